@@ -1,0 +1,24 @@
+//! The words that every part of cofit shares: sites, analyses, columns, rows and the secure sum.
+
+mod analysis;
+mod columns;
+mod digest;
+pub mod durable;
+mod row;
+mod rules;
+mod sites;
+pub mod sum;
+
+pub use analysis::{Analysis, Family};
+pub use columns::{Columns, Covariate};
+pub use digest::Digest;
+pub use row::{Calls, Estimate, Method, Outcome, Row};
+pub use rules::Rules;
+pub use sites::{SiteName, SiteSet};
+pub use sum::SecureSum;
+
+/// A variant's place in the consortium's list, which is in genome order.
+pub type VariantIndex = u32;
+
+/// Chunk `c` of every site's store holds this many variants, from `c * CHUNK_VARIANTS` on.
+pub const CHUNK_VARIANTS: u32 = 128;

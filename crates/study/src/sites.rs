@@ -1,0 +1,57 @@
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A site's name in the charter.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteName(Arc<str>);
+
+impl SiteName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for SiteName {
+    fn from(name: &str) -> Self {
+        Self(name.into())
+    }
+}
+
+impl fmt::Display for SiteName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+/// Sites in the order of their names, which is the order of their seats in a secure sum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteSet(BTreeSet<SiteName>);
+
+impl SiteSet {
+    pub fn seat_of(&self, site: &SiteName) -> Option<usize> {
+        self.0.iter().position(|member| member == site)
+    }
+}
+
+impl std::ops::Deref for SiteSet {
+    type Target = BTreeSet<SiteName>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl FromIterator<SiteName> for SiteSet {
+    fn from_iter<I: IntoIterator<Item = SiteName>>(sites: I) -> Self {
+        Self(sites.into_iter().collect())
+    }
+}
+
+impl fmt::Display for SiteSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0.iter().map(SiteName::as_str).collect::<Vec<_>>().join(","))
+    }
+}
