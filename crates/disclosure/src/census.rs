@@ -1,0 +1,272 @@
+//! What the freeze settles about each variant, once: whether anything may be opened about it,
+//! whether also on a reduced site set, and which sites' files hold it.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::sync::Arc;
+
+use cofit_study::{SecureSum, VariantIndex};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::tally::tally;
+use crate::{Consortium, MIN_SITES};
+
+/// Variants counted together, which bounds the memory and the size of a round.
+const BLOCK_VARIANTS: usize = 1 << 20;
+/// Room for 150 million variants.
+const MAX_DECODED_BYTES: u64 = 320 << 20;
+
+// A variant's code is `REDUCIBLE` or not, plus `CLOSED`, `UNLISTED` or its pattern's number + 1.
+const REDUCIBLE: u16 = 1 << 15;
+const CLOSED: u16 = 0;
+const UNLISTED: u16 = REDUCIBLE - 1;
+
+/// The same at every site, and cheap to clone. It holds verdicts, not the counts behind them.
+#[derive(Clone)]
+pub struct Census {
+    tables: Arc<Tables>,
+    /// Kept as received, so that signatures over it do not depend on the compressor's version.
+    packed: Arc<[u8]>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Tables {
+    sites: u32,
+    /// For each pattern, a bit per site of the freeze, set where its files hold the variant.
+    #[serde(with = "serde_bytes")]
+    patterns: Vec<u8>,
+    /// Two bytes a variant.
+    #[serde(with = "serde_bytes")]
+    codes: Vec<u8>,
+}
+
+impl Census {
+    pub fn variants(&self) -> u32 {
+        (self.tables.codes.len() / 2) as u32
+    }
+
+    /// Whether three sites carry the variant. Otherwise nothing more about it is ever opened.
+    pub fn carried_widely(&self, variant: VariantIndex) -> bool {
+        self.code(variant) & !REDUCIBLE != CLOSED
+    }
+
+    /// Whether every group has enough carriers for its own sum to be exposed by a reduced set.
+    pub fn reducible(&self, variant: VariantIndex) -> bool {
+        self.code(variant) & REDUCIBLE != 0
+    }
+
+    /// How many different sets of sites hold some variant.
+    pub fn patterns(&self) -> usize {
+        self.tables.patterns.len().checked_div(self.pattern_bytes()).unwrap_or(0)
+    }
+
+    /// The number of the set of sites that hold a widely carried variant. Only the first 32,766
+    /// sets are numbered, which is all of them for up to 14 sites.
+    pub fn pattern_of(&self, variant: VariantIndex) -> Option<usize> {
+        let pattern = usize::from(self.code(variant) & !REDUCIBLE).checked_sub(1)?;
+        (pattern < self.patterns().min(usize::from(UNLISTED) - 1)).then_some(pattern)
+    }
+
+    /// Whether a pattern includes the site with this seat in the freeze.
+    pub fn holds(&self, pattern: usize, seat: usize) -> bool {
+        let byte = self.tables.patterns.get(pattern * self.pattern_bytes() + seat / 8);
+        seat < self.tables.sites as usize && byte.is_some_and(|byte| byte >> (seat % 8) & 1 == 1)
+    }
+
+    fn pattern_bytes(&self) -> usize {
+        self.tables.sites.div_ceil(8) as usize
+    }
+
+    fn code(&self, variant: VariantIndex) -> u16 {
+        let code = self.tables.codes.as_chunks().0.get(variant as usize);
+        code.map_or(CLOSED, |&bytes| u16::from_le_bytes(bytes))
+    }
+
+    fn pack(tables: Tables) -> Self {
+        let bytes = postcard::to_stdvec(&tables).expect("our own types serialise");
+        let packed = zstd::encode_all(&bytes[..], 3).expect("memory does not fail to be written");
+        Self { tables: Arc::new(tables), packed: packed.into() }
+    }
+
+    fn unpack(packed: Vec<u8>) -> Option<Self> {
+        let mut bytes = Vec::new();
+        let decoder = zstd::Decoder::new(&packed[..]).ok()?;
+        decoder.take(MAX_DECODED_BYTES).read_to_end(&mut bytes).ok()?;
+        Some(Self { tables: Arc::new(postcard::from_bytes(&bytes).ok()?), packed: packed.into() })
+    }
+}
+
+impl PartialEq for Census {
+    fn eq(&self, other: &Self) -> bool {
+        self.packed == other.packed
+    }
+}
+
+impl std::fmt::Debug for Census {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Census of {} variants", self.variants())
+    }
+}
+
+impl Serialize for Census {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.packed)
+    }
+}
+
+impl<'de> Deserialize<'de> for Census {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let packed = serde_bytes::ByteBuf::deserialize(deserializer)?.into_vec();
+        Self::unpack(packed).ok_or_else(|| de::Error::custom("the census is damaged"))
+    }
+}
+
+/// Takes the census from this site's summary of each variant, over all of the charter's sites.
+///
+/// Each question is asked only about the variants that passed the one before. `min_carriers = 0`
+/// turns the gate off, here too: every variant that some site holds is then open.
+pub async fn take_census(
+    consortium: &Consortium<'_>,
+    present: &[bool],
+    carriers: &[u32],
+    sum: &mut impl SecureSum,
+) -> Census {
+    assert_eq!(present.len(), carriers.len(), "one summary per variant");
+    let mut tables = Tables { sites: sum.seats() as u32, ..Tables::default() };
+    let mut numbers = BTreeMap::new();
+    for (present, carriers) in present.chunks(BLOCK_VARIANTS).zip(carriers.chunks(BLOCK_VARIANTS)) {
+        let mut codes = vec![CLOSED; present.len()];
+        let open = find_carried_widely(consortium, present, carriers, sum).await;
+        let holders = find_holders(&open, present, sum).await;
+        for (&variant, holders) in open.iter().zip(holders.chunks(sum.seats().div_ceil(8))) {
+            codes[variant] = numbers.get(holders).copied().unwrap_or(UNLISTED);
+            if codes[variant] == UNLISTED && numbers.len() + 1 < usize::from(UNLISTED) {
+                codes[variant] = numbers.len() as u16 + 1;
+                numbers.insert(holders.to_vec(), codes[variant]);
+                tables.patterns.extend(holders);
+            }
+        }
+        for variant in find_reducible(consortium, open, carriers, sum).await {
+            codes[variant] |= REDUCIBLE;
+        }
+        tables.codes.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
+    }
+    Census::pack(tables)
+}
+
+async fn find_carried_widely(
+    consortium: &Consortium<'_>,
+    present: &[bool],
+    carriers: &[u32],
+    sum: &mut impl SecureSum,
+) -> Vec<usize> {
+    let gated = consortium.rules.min_carriers > 0;
+    let here = present.iter().zip(carriers).map(|(&held, &n)| u64::from(held && (n > 0 || !gated)));
+    let sites = tally(&here.collect::<Vec<_>>(), sum.seats() as u64, sum).await;
+    let needed = if gated { MIN_SITES as u64 } else { 1 };
+    (0..present.len()).filter(|&variant| sites[variant] >= needed).collect()
+}
+
+/// A bit per seat for each open variant. `N_CALLED` in the results tells as much.
+async fn find_holders(open: &[usize], present: &[bool], sum: &mut impl SecureSum) -> Vec<u8> {
+    let width = sum.seats().div_ceil(8);
+    let mut holders = vec![0; open.len() * width];
+    for byte in 0..width {
+        let bit = if sum.seat() / 8 == byte { 1 << (sum.seat() % 8) } else { 0 };
+        let mine: Vec<u64> = open.iter().map(|&v| if present[v] { bit } else { 0 }).collect();
+        for (i, bits) in tally(&mine, 255, sum).await.into_iter().enumerate() {
+            holders[i * width + byte] = bits as u8;
+        }
+    }
+    holders
+}
+
+/// Keeps the variants of which every group has `min_carriers`, no site counting for over half.
+async fn find_reducible(
+    consortium: &Consortium<'_>,
+    mut variants: Vec<usize>,
+    carriers: &[u32],
+    sum: &mut impl SecureSum,
+) -> Vec<usize> {
+    if consortium.groups.len() < 2 {
+        return Vec::new();
+    }
+    let needed = u64::from(consortium.rules.min_carriers);
+    let cap = (needed / 2).max(1);
+    for group in consortium.groups.iter().filter(|_| needed > 0) {
+        let my_cap = if group.contains(consortium.me) { cap } else { 0 };
+        let mine: Vec<u64> = variants.iter().map(|&v| u64::from(carriers[v]).min(my_cap)).collect();
+        let mut totals = tally(&mine, cap * group.len() as u64, sum).await.into_iter();
+        variants.retain(|_| totals.next().is_some_and(|total| total >= needed));
+    }
+    variants
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_study::sum::local_sums;
+    use cofit_study::{Rules, SiteName, SiteSet};
+    use futures::executor::block_on;
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// Carriers of each variant at nine sites in three groups; -1 where a site's files lack it.
+    fn census(min_carriers: u32, variants: &[[i32; 9]]) -> Census {
+        let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i"].map(SiteName::from);
+        let sites: SiteSet = names.iter().cloned().collect();
+        let groups: Vec<SiteSet> = names.chunks(3).map(|g| g.iter().cloned().collect()).collect();
+        let (rules, sites, groups) = (&Rules { min_carriers, ..Rules::default() }, &sites, &groups);
+        let runs = local_sums(9).into_iter().zip(&names).map(|(mut sum, me)| async move {
+            let mine = variants.iter().map(|variant| variant[sum.seat()]);
+            let (present, carriers): (Vec<_>, Vec<_>) =
+                mine.map(|n| (n >= 0, n.max(0) as u32)).unzip();
+            take_census(&Consortium { rules, groups, sites, me }, &present, &carriers, &mut sum)
+                .await
+        });
+        let mut all = block_on(join_all(runs));
+        assert!(all.iter().all(|census| *census == all[0]));
+        postcard::from_bytes(&postcard::to_stdvec(&all.remove(0)).unwrap()).unwrap()
+    }
+
+    const VARIANTS: [[i32; 9]; 5] = [
+        [900, 900, 0, 0, 0, 0, 0, 0, -1],
+        [1, 0, 0, 1, 0, 0, 1, 0, 0],
+        [7, 7, 6, 10, 10, 0, 50, 50, -1],
+        [50, 50, 50, 50, 50, 50, 900, 5, 4],
+        [-1; 9],
+    ];
+
+    #[test]
+    fn verdicts_follow_the_rules() {
+        let census = census(20, &VARIANTS);
+        assert_eq!(census.variants(), 5);
+        let all =
+            |verdict: fn(&Census, u32) -> bool| [0, 1, 2, 3, 4, 5].map(|v| verdict(&census, v));
+        assert_eq!(all(Census::carried_widely), [false, true, true, true, false, false]);
+        assert_eq!(all(Census::reducible), [false, false, true, false, false, false]);
+        assert_eq!([0, 1, 2, 3].map(|v| census.pattern_of(v)), [None, Some(0), Some(1), Some(0)]);
+        assert!(census.holds(0, 8) && census.holds(1, 7) && !census.holds(1, 8));
+    }
+
+    #[test]
+    fn no_gate_opens_all_that_is_held() {
+        let census = census(0, &VARIANTS);
+        assert_eq!([0, 1, 4].map(|v| census.carried_widely(v)), [true, true, false]);
+        assert!(census.reducible(0));
+    }
+
+    #[test]
+    fn damaged_bytes_never_panic() {
+        let packed = census(20, &VARIANTS).packed.to_vec();
+        for (at, bit) in (0..packed.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+            let mut damaged = packed.clone();
+            damaged[at] ^= 1 << bit;
+            if let Some(census) = Census::unpack(damaged) {
+                let mut patterns = (0..9).filter_map(|variant| census.pattern_of(variant));
+                assert!(!patterns.any(|pattern| census.holds(pattern, usize::MAX >> 1)));
+            }
+        }
+        assert!(Census::unpack(packed[..packed.len() - 1].to_vec()).is_none());
+    }
+}

@@ -1,0 +1,33 @@
+//! The rules that keep sums from singling out a site or a person.
+//!
+//! A secure sum hides the parts of one total, but not what two totals reveal together. Each site
+//! enforces these rules itself, from its own charter.
+
+mod census;
+mod groups;
+mod tally;
+
+pub use census::{Census, take_census};
+pub use groups::{GroupError, check_group_sizes, check_groups, form_groups, is_union_of_groups};
+
+use cofit_study::{Rules, SiteName, SiteSet};
+
+/// A site knows its own part of a sum, so it takes two others to hide each of them.
+pub const MIN_SITES: usize = 3;
+
+/// The charter's terms, as one site sees them in one secure sum.
+#[derive(Clone, Copy)]
+pub struct Consortium<'a> {
+    pub rules: &'a Rules,
+    pub groups: &'a [SiteSet],
+    /// Those in this sum.
+    pub sites: &'a SiteSet,
+    pub me: &'a SiteName,
+}
+
+impl Consortium<'_> {
+    /// Whether some of the charter's groups are missing from this sum.
+    pub fn is_reduced(&self) -> bool {
+        self.groups.iter().any(|group| !group.is_subset(self.sites))
+    }
+}
