@@ -1,0 +1,124 @@
+//! A chunk is a table with one entry per variant, and then the variants' records.
+//!
+//! The chunk's digest hashes the table, and the table has each record's checksum. So one record can
+//! be checked against the inventory without reading the others.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use crate::record::{self, Record};
+use crate::{Dosages, StoreError};
+
+/// Over all the site's people.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VariantSummary {
+    /// Whether the site's files have the variant.
+    pub present: bool,
+    /// People whose dosage is 0.5 or more from the commoner homozygote.
+    pub carriers: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    /// Zero for a variant that the site lacks.
+    pub length: u32,
+    pub carriers: u32,
+    pub commoner_homozygote: u8,
+    pub checksum: u128,
+}
+
+impl Entry {
+    pub const BYTES: usize = 25;
+
+    pub fn parse(bytes: &[u8; Self::BYTES]) -> Self {
+        let [l0, l1, l2, l3, c0, c1, c2, c3, commoner_homozygote, checksum @ ..] = *bytes;
+        Self {
+            length: u32::from_le_bytes([l0, l1, l2, l3]),
+            carriers: u32::from_le_bytes([c0, c1, c2, c3]),
+            commoner_homozygote,
+            checksum: u128::from_le_bytes(checksum),
+        }
+    }
+
+    pub fn matches(&self, record: &[u8]) -> bool {
+        XxHash3_128::oneshot(record) == self.checksum
+    }
+}
+
+pub(super) fn table_digest(chunk: u32, people: usize, table: &[u8]) -> Digest {
+    let bytes = [&chunk.to_le_bytes()[..], &(people as u64).to_le_bytes(), table].concat();
+    Digest::of_bytes("cofit store chunk", &bytes)
+}
+
+/// A chunk's bytes, as they are put together.
+#[derive(Default)]
+pub(crate) struct EncodedChunk {
+    pub(super) table: Vec<u8>,
+    pub(super) records: Vec<u8>,
+}
+
+impl EncodedChunk {
+    pub fn push(&mut self, record: Option<&Record>) {
+        let bytes = record.map_or(&[][..], |record| &record.bytes);
+        self.table.extend((bytes.len() as u32).to_le_bytes());
+        self.table.extend(record.map_or(0, |record| record.carriers).to_le_bytes());
+        self.table.push(record.map_or(0, |record| record.commoner_homozygote));
+        self.table.extend(XxHash3_128::oneshot(bytes).to_le_bytes());
+        self.records.extend_from_slice(bytes);
+    }
+}
+
+/// Some variants of one chunk, read and checked but not yet decoded.
+pub struct Chunk {
+    pub(super) store: Arc<Path>,
+    pub(super) number: u32,
+    pub(super) people: u32,
+    pub(super) entries: Vec<Entry>,
+    /// Where in `bytes` each variant that was read has its record.
+    pub(super) spans: Vec<Option<Range<usize>>>,
+    pub(super) bytes: Vec<u8>,
+}
+
+impl Chunk {
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    pub fn people(&self) -> u32 {
+        self.people
+    }
+
+    /// The size of the records that were read.
+    pub fn size_bytes(&self) -> usize {
+        self.spans.iter().flatten().map(Range::len).sum()
+    }
+
+    /// Reuses the memory of `into`.
+    pub fn decode(&self, variant: VariantIndex, into: &mut Dosages) -> Result<(), StoreError> {
+        let span = self.slot(variant).and_then(|slot| self.spans[slot].clone());
+        let span = span.ok_or(StoreError::NotRead { variant, chunk: self.number })?;
+        record::decode(&self.bytes[span], self.people, into).ok_or_else(|| {
+            let problem = format!("variant {variant} does not decode");
+            StoreError::CorruptChunk {
+                store: self.store.to_path_buf(),
+                chunk: self.number,
+                problem,
+            }
+        })
+    }
+
+    /// 0 if the mean over all the site's people is at most 1, else 2.
+    pub fn commoner_homozygote(&self, variant: VariantIndex) -> u8 {
+        self.slot(variant).map_or(0, |slot| self.entries[slot].commoner_homozygote)
+    }
+
+    fn slot(&self, variant: VariantIndex) -> Option<usize> {
+        let slot = (variant % CHUNK_VARIANTS) as usize;
+        (variant / CHUNK_VARIANTS == self.number && slot < self.entries.len()).then_some(slot)
+    }
+}

@@ -1,0 +1,131 @@
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use cofit_study::VariantIndex;
+
+use super::chunk::{Chunk, Entry, VariantSummary, table_digest};
+use super::index::{INDEX, Index, Inventory, Layout, data_path};
+use crate::StoreError;
+
+/// A finished store. Whatever it returns has been checked against the inventory it opened with.
+///
+/// It keeps no file open, so it sees a repair or a fresh import of the same genotypes at once.
+pub struct Store {
+    dir: Arc<Path>,
+    inventory: Inventory,
+    layout: RwLock<Layout>,
+}
+
+/// A chunk whose table has been checked.
+struct OpenChunk {
+    file: File,
+    records_offset: u64,
+    entries: Vec<Entry>,
+}
+
+impl Store {
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        let Index { inventory, layout, .. } = Index::read(&dir.join(INDEX))?;
+        Ok(Self { dir: dir.into(), inventory, layout: RwLock::new(layout) })
+    }
+
+    pub fn inventory(&self) -> &Inventory {
+        &self.inventory
+    }
+
+    pub fn summary(&self, chunk: u32) -> Result<Vec<VariantSummary>, StoreError> {
+        let open = self.following_imports(|| self.open_chunk(chunk))?;
+        let summary = |e: &Entry| VariantSummary { present: e.length > 0, carriers: e.carriers };
+        Ok(open.entries.iter().map(summary).collect())
+    }
+
+    /// Reads the records of the `wanted` variants (in any order) of one chunk, and no others.
+    pub fn read(&self, chunk: u32, wanted: &[VariantIndex]) -> Result<Chunk, StoreError> {
+        let variants = self.inventory.variants_of(chunk);
+        let mut is_wanted = vec![false; variants.len()];
+        for &variant in wanted {
+            if !variants.contains(&variant) {
+                return Err(StoreError::NotRead { variant, chunk });
+            }
+            is_wanted[(variant - variants.start) as usize] = true;
+        }
+        self.following_imports(|| self.read_records(chunk, &is_wanted))
+    }
+
+    fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {
+        let OpenChunk { file, records_offset: mut offset, entries } = self.open_chunk(chunk)?;
+        let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
+        let mut bytes = vec![0; wanted.map(|(entry, _)| entry.length as usize).sum()];
+        let mut spans = vec![None; entries.len()];
+        let mut filled = 0;
+        for (slot, entry) in entries.iter().enumerate() {
+            if is_wanted[slot] {
+                let span = filled..filled + entry.length as usize;
+                let record = &mut bytes[span.clone()];
+                file.read_exact_at(record, offset).map_err(|e| self.unreadable(chunk, e))?;
+                if !entry.matches(record) {
+                    return Err(self.corrupt(chunk, format!("record {slot} fails its checksum")));
+                }
+                filled = span.end;
+                spans[slot] = Some(span);
+            }
+            offset += u64::from(entry.length);
+        }
+        let people = self.inventory.people.len() as u32;
+        Ok(Chunk { store: self.dir.clone(), number: chunk, people, entries, spans, bytes })
+    }
+
+    fn open_chunk(&self, chunk: u32) -> Result<OpenChunk, StoreError> {
+        let not_held = || StoreError::NotHeld { store: self.dir.to_path_buf(), chunk };
+        let place = self.inventory.place_of(chunk).ok_or_else(not_held)?;
+        let (path, offset) = {
+            let layout = self.layout.read().unwrap_or_else(PoisonError::into_inner);
+            (data_path(&self.dir, layout.generation), layout.offsets[place])
+        };
+        let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
+        let mut table = vec![0; self.inventory.variants_of(chunk).len() * Entry::BYTES];
+        file.read_exact_at(&mut table, offset).map_err(|error| self.unreadable(chunk, error))?;
+        if table_digest(chunk, self.inventory.people.len(), &table)
+            != self.inventory.chunks[place].1
+        {
+            return Err(self.corrupt(chunk, "it does not match the index".into()));
+        }
+        let entries = table.as_chunks().0.iter().map(Entry::parse).collect();
+        Ok(OpenChunk { file, records_offset: offset + table.len() as u64, entries })
+    }
+
+    /// What looks like damage may be a fresh import that has moved the chunks.
+    fn following_imports<T>(
+        &self,
+        read: impl Fn() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        match read() {
+            Err(error) if error.is_corrupt() => {
+                let Ok(index) = Index::read(&self.dir.join(INDEX)) else { return Err(error) };
+                if index.inventory != self.inventory {
+                    return Err(StoreError::Replaced(self.dir.to_path_buf()));
+                }
+                *self.layout.write().unwrap_or_else(PoisonError::into_inner) = index.layout;
+                read()
+            }
+            result => result,
+        }
+    }
+
+    fn corrupt(&self, chunk: u32, problem: String) -> StoreError {
+        StoreError::CorruptChunk { store: self.dir.to_path_buf(), chunk, problem }
+    }
+
+    fn unreadable(&self, chunk: u32, error: io::Error) -> StoreError {
+        const EIO: i32 = 5;
+        match error.kind() {
+            ErrorKind::UnexpectedEof => self.corrupt(chunk, "the data file is cut short".into()),
+            ErrorKind::NotFound => self.corrupt(chunk, "the data file is gone".into()),
+            _ if error.raw_os_error() == Some(EIO) => self.corrupt(chunk, error.to_string()),
+            _ => StoreError::io(&self.dir)(error),
+        }
+    }
+}

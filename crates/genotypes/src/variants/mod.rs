@@ -1,0 +1,136 @@
+//! The consortium's variant list.
+
+mod builder;
+mod chromosome;
+mod tsv;
+mod union;
+mod wire;
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
+
+pub use builder::VariantListBuilder;
+pub use chromosome::chromosome_key;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Variant<'a> {
+    pub chromosome: &'a str,
+    pub position: u32,
+    pub id: &'a str,
+    pub reference: &'a str,
+    /// The effect allele.
+    pub alternate: &'a str,
+}
+
+impl Variant<'_> {
+    pub(crate) fn same_alleles(&self, other: &Variant) -> bool {
+        self.reference.eq_ignore_ascii_case(other.reference)
+            && self.alternate.eq_ignore_ascii_case(other.alternate)
+    }
+
+    pub(crate) fn swapped(self) -> Self {
+        Self { reference: self.alternate, alternate: self.reference, ..self }
+    }
+}
+
+impl std::fmt::Display for Variant<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { chromosome, position, reference, alternate, .. } = self;
+        write!(f, "{chromosome}:{position}:{reference:.20}:{alternate:.20}")
+    }
+}
+
+/// Distinct variants in genome order. Those at one position keep the order they were given in.
+#[derive(Clone, Default)]
+pub struct VariantList {
+    chromosomes: Vec<(String, Range<u32>)>,
+    positions: Vec<u32>,
+    names: Names,
+    digest: OnceLock<Digest>,
+}
+
+impl VariantList {
+    pub fn len(&self) -> u32 {
+        self.positions.len() as u32
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.positions.is_empty()
+    }
+
+    pub fn chunks(&self) -> u32 {
+        self.len().div_ceil(CHUNK_VARIANTS)
+    }
+
+    /// Panics beyond the end of the list.
+    pub fn get(&self, index: VariantIndex) -> Variant<'_> {
+        let chromosome = self.chromosomes.partition_point(|(_, range)| range.end <= index);
+        let position = self.positions[index as usize];
+        self.names.variant(index as usize, &self.chromosomes[chromosome].0, position)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Variant<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub fn chromosomes(&self) -> Vec<(String, Range<u32>)> {
+        self.chromosomes.clone()
+    }
+}
+
+impl PartialEq for VariantList {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest() == other.digest()
+    }
+}
+
+impl std::fmt::Debug for VariantList {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "VariantList({} variants)", self.len())
+    }
+}
+
+impl<'a> FromIterator<Variant<'a>> for VariantList {
+    fn from_iter<I: IntoIterator<Item = Variant<'a>>>(variants: I) -> Self {
+        let mut builder = VariantListBuilder::default();
+        variants.into_iter().for_each(|variant| builder.push(variant));
+        builder.finish()
+    }
+}
+
+/// Each variant's `ID<tab>REF<tab>ALT<newline>` in one string, which spares three allocations each.
+#[derive(Clone, Default)]
+struct Names {
+    text: String,
+    ends: Vec<usize>,
+}
+
+impl Names {
+    fn push(&mut self, variant: &Variant) {
+        let fields = [(variant.id, '\t'), (variant.reference, '\t'), (variant.alternate, '\n')];
+        for (field, separator) in fields {
+            if field.is_empty() {
+                self.text.push('.');
+            } else if field.bytes().any(|byte| byte.is_ascii_control()) {
+                self.text.push_str(&field.replace(|c: char| c.is_ascii_control(), "_"));
+            } else {
+                self.text.push_str(field);
+            }
+            self.text.push(separator);
+        }
+        self.ends.push(self.text.len());
+    }
+
+    fn variant<'a>(&'a self, index: usize, chromosome: &'a str, position: u32) -> Variant<'a> {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        let line = &self.text[start..self.ends[index] - 1];
+        let mut tabs = line.bytes().enumerate().filter(|&(_, byte)| byte == b'\t');
+        let mut tab = || tabs.next().expect("every entry has three fields").0;
+        let (first, second) = (tab(), tab());
+        let (id, reference, alternate) =
+            (&line[..first], &line[first + 1..second], &line[second + 1..]);
+        Variant { chromosome, position, id, reference, alternate }
+    }
+}

@@ -1,0 +1,50 @@
+//! `variants.tsv`: the columns CHROM POS ID REF ALT, with or without a header line.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
+
+use super::{Variant, VariantList, VariantListBuilder};
+use crate::InputError;
+
+const COLUMNS: [&str; 5] = ["CHROM", "POS", "ID", "REF", "ALT"];
+
+impl VariantList {
+    pub fn read_tsv(path: &Path) -> Result<Self, InputError> {
+        let file = File::open(path).map_err(|error| InputError::unreadable(path, error))?;
+        let mut builder = VariantListBuilder::default();
+        let mut columns = [0, 1, 2, 3, 4];
+        for (line, number) in BufReader::new(file).lines().zip(1u64..) {
+            let line = line.map_err(|error| InputError::unreadable(path, error))?;
+            let bad = |problem: &str| InputError::new(path, format!("line {number}: {problem}"));
+            let fields: Vec<&str> = line.trim_start_matches('#').split_ascii_whitespace().collect();
+            if line.starts_with("##") || fields.is_empty() {
+                continue;
+            }
+            if builder.len() == 0 && fields.contains(&"POS") {
+                for (column, name) in columns.iter_mut().zip(COLUMNS) {
+                    let found = fields.iter().position(|&field| field == name);
+                    *column = found.ok_or_else(|| bad(&format!("no column {name}; add it")))?;
+                }
+                continue;
+            }
+            let [Some(chromosome), Some(position), Some(id), Some(reference), Some(alternate)] =
+                columns.map(|column| fields.get(column).copied())
+            else {
+                return Err(bad("too few columns; give CHROM POS ID REF ALT"));
+            };
+            let position = position.parse().map_err(|_| bad("POS is no whole number; mend it"))?;
+            builder.push(Variant { chromosome, position, id, reference, alternate });
+        }
+        Ok(builder.finish())
+    }
+
+    pub fn write_tsv(&self, path: &Path) -> io::Result<()> {
+        let mut text = Vec::new();
+        writeln!(text, "{}", COLUMNS.join("\t"))?;
+        for Variant { chromosome, position, id, reference, alternate } in self.iter() {
+            writeln!(text, "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}")?;
+        }
+        cofit_study::durable::write(path, &text)
+    }
+}
