@@ -1,0 +1,217 @@
+//! A ledger in memory, on tokio's clock, for simulations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::time::Instant;
+
+use crate::record::{BATCH, Content, bitmap, take_fitting};
+use crate::{
+    Confirmed, Entry, Lease, Ledger, LedgerError, Position, Progress, Record, Result, Selection,
+};
+
+/// Clones share one ledger.
+#[derive(Clone, Default)]
+pub struct MemoryLedger(Arc<Mutex<Shared>>);
+
+#[derive(Default)]
+struct Shared {
+    disk: Snapshot,
+    full: bool,
+}
+
+/// A copy of a [`MemoryLedger`]'s disk. The default is an empty one.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    records: Vec<Arc<Record>>,
+    keys: BTreeSet<(String, String)>,
+    claims: BTreeMap<(String, u32), i64>,
+    witnessed: u64,
+    leases: BTreeMap<String, Tenure>,
+}
+
+#[derive(Clone, Default)]
+struct Tenure {
+    token: u64,
+    held: Option<(String, Instant)>,
+}
+
+impl MemoryLedger {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.lock().disk.clone()
+    }
+
+    /// Goes back in time without a word, as a machine does that boots from an old disk.
+    pub fn restore(&self, snapshot: Snapshot) {
+        self.lock().disk = snapshot;
+    }
+
+    /// While the disk is full, writes fail and reads work.
+    pub fn set_disk_full(&self, full: bool) {
+        self.lock().full = full;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().expect("no panic under this lock")
+    }
+
+    fn write<T>(&self, change: impl FnOnce(&mut Snapshot) -> Result<T>) -> Result<T> {
+        let mut shared = self.lock();
+        if shared.full {
+            return Err(LedgerError::DiskFull("simulated".into()));
+        }
+        change(&mut shared.disk)
+    }
+}
+
+impl Snapshot {
+    fn head(&self) -> Position {
+        self.records.last().map(|record| record.position).unwrap_or_default()
+    }
+
+    fn holds(&self, lease: &Lease) -> bool {
+        let tenure = self.leases.get(&lease.name);
+        tenure.is_some_and(|tenure| tenure.token == lease.token && tenure.held.is_some())
+    }
+
+    /// Claims all the variants of `contents`, or none.
+    fn claim(&mut self, contents: &[Content]) -> Result<()> {
+        let mut staged = BTreeMap::new();
+        for content in contents {
+            for (word, bits) in content.words() {
+                let key = (content.name.clone().unwrap_or_default(), word);
+                let before = self.claims.get(&key).copied().unwrap_or(0);
+                let claimed = staged.entry(key).or_insert(before);
+                if *claimed & bits != 0 {
+                    return Err(LedgerError::AlreadyPublished);
+                }
+                *claimed |= bits;
+            }
+        }
+        self.claims.extend(staged);
+        Ok(())
+    }
+
+    fn select<'a>(
+        &'a self,
+        selection: &'a Selection,
+        after: u64,
+        upto: u64,
+    ) -> impl Iterator<Item = &'a Record> {
+        let (kind, name) = selection.filter();
+        let range = self.records.iter().take(upto as usize).skip(after as usize);
+        range.map(Arc::as_ref).filter(move |Record { content, .. }| {
+            kind.is_none_or(|kind| content.kind == kind)
+                && (name.is_none() || content.name.as_deref() == name)
+        })
+    }
+}
+
+#[async_trait]
+impl Ledger for MemoryLedger {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+        let contents = Content::all(entries)?;
+        self.write(|disk| {
+            if fence.is_some_and(|lease| !disk.holds(lease)) {
+                return Err(LedgerError::Fenced);
+            }
+            disk.claim(&contents)?;
+            for content in contents {
+                let key = content.name.clone().filter(|_| content.kind != BATCH);
+                if key.is_none_or(|key| disk.keys.insert((content.kind.clone(), key))) {
+                    let head = disk.head();
+                    let position = head.followed_by(content.digest());
+                    disk.records.push(Arc::new(Record { position, previous: head.hash, content }));
+                }
+            }
+            Ok(disk.head())
+        })
+    }
+
+    async fn head(&self) -> Result<Position> {
+        Ok(self.lock().disk.head())
+    }
+
+    async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
+        self.write(|disk| {
+            if witnessed > disk.head().sequence {
+                return Err(LedgerError::behind_witnesses(witnessed));
+            }
+            disk.witnessed = disk.witnessed.max(witnessed);
+            Ok(Confirmed { head: disk.head(), witnessed: disk.witnessed })
+        })
+    }
+
+    async fn witnessed(&self) -> Result<u64> {
+        Ok(self.lock().disk.witnessed)
+    }
+
+    async fn contains(&self, position: Position) -> Result<bool> {
+        let Some(index) = position.sequence.checked_sub(1) else {
+            return Ok(position == Position::default());
+        };
+        Ok(self.lock().disk.records.get(index as usize).is_some_and(|r| r.position == position))
+    }
+
+    async fn records(
+        &self,
+        selection: Selection,
+        after: u64,
+        upto: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Record>> {
+        take_fitting(self.lock().disk.select(&selection, after, upto).cloned().map(Ok), max_bytes)
+    }
+
+    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
+        let mut progress = Progress::default();
+        for record in self.lock().disk.select(&Selection::Batches(scan.into()), 0, upto) {
+            progress.published += record.content.variant_count();
+            progress.note.clone_from(&record.content.note);
+        }
+        Ok(progress)
+    }
+
+    async fn published(&self, scan: &str) -> Result<Vec<u64>> {
+        let shared = self.lock();
+        let claims = shared.disk.claims.range((scan.to_owned(), 0)..=(scan.to_owned(), u32::MAX));
+        bitmap(claims.map(|((_, word), bits)| (*word, *bits)))
+    }
+
+    async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
+        self.write(|disk| {
+            let (tenure, now) = (disk.leases.entry(name.into()).or_default(), Instant::now());
+            match &tenure.held {
+                Some((current, _)) if current == holder => {}
+                Some((_, expiry)) if *expiry > now => return Ok(None),
+                _ => tenure.token += 1,
+            }
+            tenure.held = Some((holder.into(), now + ttl));
+            Ok(Some(Lease { name: name.into(), token: tenure.token }))
+        })
+    }
+
+    async fn release(&self, lease: &Lease) -> Result<()> {
+        self.write(|disk| {
+            if disk.holds(lease) {
+                disk.leases.insert(lease.name.clone(), Tenure { token: lease.token, held: None });
+            }
+            Ok(())
+        })
+    }
+
+    async fn leases(&self) -> Result<Vec<(String, String)>> {
+        let (shared, now) = (self.lock(), Instant::now());
+        let unexpired = shared.disk.leases.iter().filter_map(|(name, tenure)| {
+            let (holder, expiry) = tenure.held.as_ref()?;
+            (*expiry > now).then(|| (name.clone(), holder.clone()))
+        });
+        Ok(unexpired.collect())
+    }
+}

@@ -1,0 +1,144 @@
+//! The SQL. Each function runs inside a transaction that its caller holds.
+
+use std::time::{Duration, SystemTime};
+
+use cofit_study::Digest;
+use rusqlite::{Connection, OptionalExtension, Row, params};
+
+use crate::record::{BATCH, Content, bitmap, signed, take_fitting};
+use crate::{Confirmed, Lease, LedgerError, Position, Progress, Record, Result, Selection};
+
+pub fn append(db: &Connection, fence: Option<Lease>, contents: Vec<Content>) -> Result<Position> {
+    if let Some(Lease { name, token }) = fence {
+        let sql = "SELECT 1 FROM leases WHERE name = ?1 AND token = ?2 AND holder IS NOT NULL";
+        if !db.prepare_cached(sql)?.exists(params![name, signed(token)])? {
+            return Err(LedgerError::Fenced);
+        }
+    }
+    let mut newest = db.prepare_cached(
+        "SELECT published FROM entries WHERE kind = ?1 AND name = ?2 ORDER BY sequence DESC LIMIT 1",
+    )?;
+    let mut insert =
+        db.prepare_cached("INSERT INTO entries VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)")?;
+    let mut head = head(db)?;
+    for content in contents {
+        let Content { kind, name, variants, note, body } = &content;
+        let earlier: Option<i64> = newest.query_row((kind, name), |row| row.get(0)).optional()?;
+        if kind != BATCH && earlier.is_some() {
+            continue;
+        }
+        let published = earlier.unwrap_or(0) + signed(content.variant_count());
+        let previous = head.hash.0;
+        head = head.followed_by(content.digest());
+        let (sequence, hash) = (signed(head.sequence), head.hash.0);
+        insert.execute((sequence, hash, previous, kind, name, published, variants, note, body))?;
+    }
+    Ok(head)
+}
+
+pub fn head(db: &Connection) -> Result<Position> {
+    let sql = "SELECT sequence, hash FROM entries ORDER BY sequence DESC LIMIT 1";
+    Ok(db.prepare_cached(sql)?.query_row([], position).optional()?.unwrap_or_default())
+}
+
+pub fn confirm(db: &Connection, mark: u64) -> Result<Confirmed> {
+    let head = head(db)?;
+    if mark > head.sequence {
+        return Err(LedgerError::behind_witnesses(mark));
+    }
+    db.execute("UPDATE watermark SET witnessed = max(witnessed, ?1)", [signed(mark)])?;
+    Ok(Confirmed { head, witnessed: witnessed(db)? })
+}
+
+pub fn witnessed(db: &Connection) -> Result<u64> {
+    Ok(db.query_row("SELECT witnessed FROM watermark", [], |row| row.get(0))?)
+}
+
+pub fn contains(db: &Connection, position: Position) -> Result<bool> {
+    let mut find = db.prepare_cached("SELECT 1 FROM entries WHERE sequence = ?1 AND hash = ?2")?;
+    Ok(position == Position::default()
+        || find.exists((signed(position.sequence), position.hash.0))?)
+}
+
+pub fn records(
+    db: &Connection,
+    selection: &Selection,
+    after: u64,
+    upto: u64,
+    max_bytes: usize,
+) -> Result<Vec<Record>> {
+    let (kind, name) = selection.filter();
+    let mut select = db.prepare_cached(&format!(
+        "SELECT sequence, hash, previous, kind, name, variants, note, body FROM entries
+         WHERE {} AND {} AND sequence > ?3 AND sequence <= ?4 ORDER BY sequence",
+        if kind.is_some() { "kind = ?1" } else { "?1 IS NULL" },
+        if name.is_some() { "name = ?2" } else { "?2 IS NULL" },
+    ))?;
+    let rows = select.query_map((kind, name, signed(after), signed(upto)), record)?;
+    take_fitting(rows.map(|row| Ok(row?)), max_bytes)
+}
+
+pub fn progress(db: &Connection, scan: &str, upto: u64) -> Result<Progress> {
+    let mut select = db.prepare_cached(
+        "SELECT sequence, hash, previous, kind, name, variants, note, body, published FROM entries
+         WHERE kind = ?1 AND name = ?2 AND sequence <= ?3 ORDER BY sequence DESC LIMIT 1",
+    )?;
+    let newest = select.query_row((BATCH, scan, signed(upto)), |r| Ok((record(r)?, r.get(8)?)));
+    let Some((record, published)) = newest.optional()? else { return Ok(Progress::default()) };
+    Ok(Progress { published, note: record.checked()?.content.note })
+}
+
+pub fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
+    let mut select = db.prepare_cached("SELECT word, bits FROM claims WHERE scan = ?1")?;
+    let claims = select.query_map([scan], |row| row.try_into())?;
+    bitmap(claims.collect::<Result<Vec<_>, _>>()?)
+}
+
+/// A lease renewed in the future counts as expired, so that setting the clock back cannot leave a
+/// scan with a dead holder. Safety rests on the token, never on the clock.
+pub fn lease(db: &Connection, name: String, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
+    let mut take = db.prepare_cached(
+        "INSERT INTO leases VALUES (?1, 1, ?2, ?3, ?4)
+         ON CONFLICT (name) DO UPDATE
+         SET token = token + (holder IS NOT ?2), holder = ?2, renewed_ms = ?3, expires_ms = ?4
+         WHERE holder IS NULL OR holder = ?2 OR expires_ms <= ?3 OR renewed_ms > ?3
+         RETURNING token",
+    )?;
+    let now = now_ms();
+    let expires = now.saturating_add(ttl.as_millis().try_into().unwrap_or(i64::MAX));
+    let token = take.query_row((&name, holder, now, expires), |row| row.get(0)).optional()?;
+    Ok(token.map(|token| Lease { name, token }))
+}
+
+pub fn release(db: &Connection, lease: &Lease) -> Result<()> {
+    let sql = "UPDATE leases SET holder = NULL WHERE name = ?1 AND token = ?2";
+    db.execute(sql, (&lease.name, signed(lease.token)))?;
+    Ok(())
+}
+
+pub fn leases(db: &Connection) -> Result<Vec<(String, String)>> {
+    let mut select = db.prepare_cached(
+        "SELECT name, holder FROM leases
+         WHERE holder IS NOT NULL AND renewed_ms <= ?1 AND expires_ms > ?1 ORDER BY name",
+    )?;
+    Ok(select.query_map([now_ms()], |row| row.try_into())?.collect::<Result<_, _>>()?)
+}
+
+fn now_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as i64)
+}
+
+fn position(row: &Row) -> rusqlite::Result<Position> {
+    Ok(Position { sequence: row.get(0)?, hash: Digest(row.get(1)?) })
+}
+
+fn record(row: &Row) -> rusqlite::Result<Record> {
+    let content = Content {
+        kind: row.get(3)?,
+        name: row.get(4)?,
+        variants: row.get(5)?,
+        note: row.get(6)?,
+        body: row.get(7)?,
+    };
+    Ok(Record { position: position(row)?, previous: Digest(row.get(2)?), content })
+}

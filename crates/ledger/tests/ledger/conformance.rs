@@ -1,0 +1,179 @@
+//! What every back end must do. Each check gets two handles on one empty ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, Position, Progress};
+
+macro_rules! conformance {
+    ($fresh:ident) => {
+        conformance!($fresh: starts_empty, reads_back_ranges, a_key_is_written_once,
+            a_variant_is_published_once, racing_writers_publish_each_variant_once,
+            pages_are_bounded, leases_fence, the_watermark_only_rises,
+            positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain);
+    };
+    ($fresh:ident: $($check:ident),*) => {$(
+        #[tokio::test]
+        async fn $check() {
+            let (_guard, handles) = $fresh().await;
+            crate::conformance::$check(handles).await;
+        }
+    )*};
+}
+
+type Handles = [Arc<dyn Ledger>; 2];
+
+pub const ALL: u64 = u64::MAX;
+pub const LONG: Duration = Duration::from_secs(3600);
+
+pub fn event(key: Option<&str>, body: &str) -> Entry {
+    Entry::Event { key: key.map(Into::into), body: body.into() }
+}
+
+pub fn document(key: &str, body: &str) -> Entry {
+    Entry::Document { key: key.into(), body: body.into() }
+}
+
+pub fn batch(scan: &str, variants: impl IntoIterator<Item = u32>, body: &str) -> Entry {
+    let variants = variants.into_iter().collect();
+    Entry::Batch { scan: scan.into(), variants, body: body.into(), note: body.into() }
+}
+
+fn numbered(bodies: &[(u64, &str)]) -> Vec<(u64, Vec<u8>)> {
+    bodies.iter().map(|&(sequence, body)| (sequence, body.into())).collect()
+}
+
+fn a_bit_of_everything() -> Vec<Entry> {
+    vec![
+        event(None, "e1"),
+        batch("a", [0, 63, 64], "a1"),
+        document("d", "d1"),
+        batch("b", [0, u32::MAX], "b1"),
+        event(Some("k"), "e2"),
+        batch("a", [], "a2"),
+        batch("a", [1, 200], "a3"),
+    ]
+}
+
+pub async fn starts_empty([ledger, _]: Handles) {
+    assert_eq!(ledger.head().await, Ok(Position::default()));
+    assert_eq!(ledger.append(None, vec![]).await, Ok(Position::default()));
+    assert_eq!(ledger.contains(Position::default()).await, Ok(true));
+    assert_eq!(ledger.witnessed().await, Ok(0));
+    assert_eq!(ledger.events(0, ALL).await, Ok(vec![]));
+    assert_eq!(ledger.document("d").await, Ok(None));
+    assert_eq!(ledger.progress("a", ALL).await, Ok(Progress::default()));
+    assert_eq!(ledger.published("a").await, Ok(vec![]));
+    assert_eq!(ledger.leases().await, Ok(vec![]));
+}
+
+pub async fn reads_back_ranges([writer, ledger]: Handles) {
+    let head = writer.append(None, a_bit_of_everything()).await.unwrap();
+    assert_eq!((head.sequence, ledger.head().await), (7, Ok(head)));
+    assert_eq!(ledger.contains(head).await, Ok(true));
+    for sequence in [0, 6, 8, ALL] {
+        assert_eq!(ledger.contains(Position { sequence, ..head }).await, Ok(false));
+    }
+    assert_eq!(ledger.events(0, ALL).await, Ok(numbered(&[(1, "e1"), (5, "e2")])));
+    assert_eq!(ledger.events(1, 4).await, Ok(vec![]));
+    assert_eq!(ledger.document("d").await, Ok(Some("d1".into())));
+    assert_eq!(ledger.document("k").await, Ok(None));
+    assert_eq!(ledger.batches("a", 2, 6, usize::MAX).await, Ok(numbered(&[(6, "a2")])));
+    assert_eq!(ledger.progress("a", 5).await, Ok(Progress { published: 3, note: "a1".into() }));
+    assert_eq!(ledger.progress("a", ALL).await, Ok(Progress { published: 5, note: "a3".into() }));
+    assert_eq!(ledger.published("a").await, Ok(vec![1 << 63 | 3, 1, 0, 1 << 8]));
+}
+
+pub async fn a_key_is_written_once([one, two]: Handles) {
+    let first = vec![event(Some("k"), "e1"), event(Some("k"), "e2"), document("k", "d1")];
+    let head = one.append(None, first).await.unwrap();
+    assert_eq!(two.append(None, vec![event(Some("k"), "e3"), document("k", "d2")]).await, Ok(head));
+    two.append(None, vec![event(None, "e"), event(None, "e")]).await.unwrap();
+    assert_eq!(one.events(0, ALL).await, Ok(numbered(&[(1, "e1"), (3, "e"), (4, "e")])));
+    assert_eq!(one.document("k").await, Ok(Some("d1".into())));
+}
+
+pub async fn a_variant_is_published_once([one, two]: Handles) {
+    let head = one.append(None, vec![batch("a", (0..512).filter(|v| *v != 70), "")]).await.unwrap();
+    for entries in [
+        vec![event(None, ""), batch("a", [600], ""), batch("a", [63, 70], "")],
+        vec![batch("a", [600], ""), batch("a", [600], "")],
+        vec![batch("a", [600, 600], "")],
+    ] {
+        assert_eq!(two.append(None, entries).await, Err(LedgerError::AlreadyPublished));
+        assert_eq!(two.head().await, Ok(head));
+    }
+    two.append(None, vec![batch("a", [70, 600], ""), batch("b", 0..512, "")]).await.unwrap();
+    assert_eq!(one.progress("a", ALL).await.unwrap().published, 513);
+}
+
+pub async fn racing_writers_publish_each_variant_once(handles: Handles) {
+    let races = (0..40).map(|n| {
+        let ledger = &handles[n as usize % 2];
+        ledger.append(None, vec![batch("a", n / 2 * 50..n / 2 * 50 + 50, "")])
+    });
+    let outcomes = futures::future::join_all(races).await;
+    let losers = outcomes.iter().filter(|o| **o == Err(LedgerError::AlreadyPublished));
+    assert_eq!(losers.count(), 20, "{outcomes:?}");
+    assert_eq!(handles[0].head().await.unwrap().sequence, 20);
+    assert_eq!(handles[0].progress("a", ALL).await.unwrap().published, 1000);
+}
+
+pub async fn pages_are_bounded([ledger, _]: Handles) {
+    ledger.append(None, (0..1200).map(|v| batch("a", [v], "0123456789")).collect()).await.unwrap();
+    for (max_bytes, expected) in [(0, 1), (29, 2), (30, 3), (usize::MAX, 1199)] {
+        let page = ledger.batches("a", 1, ALL, max_bytes).await.unwrap();
+        assert_eq!((page[0].0, page.len()), (2, expected));
+    }
+}
+
+pub async fn leases_fence([one, two]: Handles) {
+    let first = one.lease("a", "one", LONG).await.unwrap().unwrap();
+    assert_eq!(two.lease("a", "two", LONG).await, Ok(None));
+    assert_eq!(two.leases().await, Ok(vec![("a".into(), "one".into())]));
+
+    // Expiry alone fences nobody; a new holder does.
+    assert_eq!(one.lease("a", "one", Duration::ZERO).await, Ok(Some(first.clone())));
+    assert_eq!(two.leases().await, Ok(vec![]));
+    let head = one.append(Some(&first), vec![event(None, "")]).await.unwrap();
+    let second = two.lease("a", "two", LONG).await.unwrap().unwrap();
+    assert!(second.token > first.token);
+    assert_eq!(one.append(Some(&first), vec![event(None, "")]).await, Err(LedgerError::Fenced));
+    one.release(&first).await.unwrap();
+    assert_eq!(two.append(Some(&second), vec![]).await, Ok(head));
+
+    two.release(&second).await.unwrap();
+    assert_eq!(two.append(Some(&second), vec![]).await, Err(LedgerError::Fenced));
+    assert!(two.lease("a", "two", LONG).await.unwrap().unwrap().token > second.token);
+}
+
+pub async fn the_watermark_only_rises([one, two]: Handles) {
+    let head = one.append(None, a_bit_of_everything()).await.unwrap();
+    assert_eq!(one.confirm(5).await.unwrap().head, head);
+    assert_eq!(two.confirm(3).await.unwrap().witnessed, 5);
+    assert!(matches!(two.confirm(8).await, Err(LedgerError::Corrupt(_))));
+    assert_eq!(two.witnessed().await, Ok(5));
+}
+
+pub async fn positions_depend_on_the_entries_alone([ledger, _]: Handles) {
+    let reference = MemoryLedger::new();
+    for entry in a_bit_of_everything() {
+        let expected = reference.append(None, vec![entry.clone()]).await;
+        assert_eq!(ledger.append(None, vec![entry]).await, expected);
+    }
+}
+
+pub async fn a_backup_restores_the_same_chain([ledger, _]: Handles) {
+    let (original, directory) = (MemoryLedger::new(), tempfile::tempdir().unwrap());
+    assert!(cofit_ledger::restore(directory.path(), &*ledger).await.is_err());
+    let head = original.append(None, a_bit_of_everything()).await.unwrap();
+    original.confirm(4).await.unwrap();
+    assert_eq!(cofit_ledger::backup(&original, directory.path()).await, Ok(head));
+    assert_eq!(cofit_ledger::restore(directory.path(), &*ledger).await, Ok(head));
+    assert_eq!(ledger.witnessed().await, Ok(4));
+    assert_eq!(ledger.published("a").await, original.published("a").await);
+
+    let newer = ledger.append(None, vec![event(None, "new")]).await.unwrap();
+    assert!(cofit_ledger::restore(directory.path(), &*ledger).await.is_err());
+    assert_eq!(cofit_ledger::backup(&*ledger, directory.path()).await, Ok(newer));
+}

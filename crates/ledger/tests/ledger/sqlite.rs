@@ -1,0 +1,71 @@
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use cofit_ledger::{Ledger, LedgerError};
+use tempfile::TempDir;
+
+use crate::conformance::{ALL, batch, event};
+
+async fn open(directory: &Path) -> Arc<dyn Ledger> {
+    cofit_ledger::open(directory.to_str().unwrap()).await.unwrap()
+}
+
+async fn fresh() -> (TempDir, [Arc<dyn Ledger>; 2]) {
+    let directory = tempfile::tempdir().unwrap();
+    let handles = tokio::join!(open(directory.path()), open(directory.path()));
+    (directory, handles.into())
+}
+
+conformance!(fresh);
+
+#[tokio::test]
+async fn the_database_itself_refuses_changes() {
+    let (directory, [ledger, _]) = fresh().await;
+    ledger.append(None, vec![batch("a", [0, 1], "rows")]).await.unwrap();
+    let db = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
+    for (sql, refusal) in [
+        ("UPDATE entries SET body = x''", "insert-only"),
+        ("DELETE FROM entries", "insert-only"),
+        ("UPDATE claims SET bits = 0", "insert-only"),
+        ("DELETE FROM claims", "insert-only"),
+        ("INSERT OR REPLACE INTO entries SELECT * FROM entries", "extend the chain"),
+        (
+            "INSERT INTO entries SELECT 2, hash, hash, kind, name, 0, '[[0,6]]', note, body FROM entries",
+            "already published",
+        ),
+    ] {
+        assert!(db.execute(sql, []).unwrap_err().to_string().contains(refusal), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn an_altered_body_is_not_served() {
+    let (directory, [ledger, _]) = fresh().await;
+    ledger.append(None, vec![batch("a", [0], "rows")]).await.unwrap();
+    let db = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
+    db.execute_batch("DROP TRIGGER entries_never_change; UPDATE entries SET body = x'00'").unwrap();
+    assert!(matches!(ledger.batches("a", 0, ALL, 0).await, Err(LedgerError::Corrupt(_))));
+}
+
+#[tokio::test]
+async fn a_directory_swapped_or_emptied_is_noticed() {
+    let root = tempfile::tempdir().unwrap();
+    let [live, old, aside] = ["live", "old", "aside"].map(|name| root.path().join(name));
+    let ledger = open(&live).await;
+    ledger.append(None, vec![event(None, "1")]).await.unwrap();
+    cofit_ledger::backup(&*ledger, &old).await.unwrap();
+    let head = ledger.append(None, vec![event(None, "2")]).await.unwrap();
+    assert_eq!(ledger.head().await, Ok(head));
+
+    fs::rename(&live, &aside).unwrap();
+    for replacement in [None, Some(&old)] {
+        replacement.inspect(|old| fs::rename(old, &live).unwrap());
+        assert!(matches!(ledger.head().await, Err(LedgerError::Corrupt(_))));
+        assert!(matches!(ledger.append(None, vec![]).await, Err(LedgerError::Corrupt(_))));
+    }
+
+    fs::rename(&live, &old).unwrap();
+    fs::rename(&aside, &live).unwrap();
+    assert_eq!(ledger.append(None, vec![]).await, Ok(head));
+}
