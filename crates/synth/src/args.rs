@@ -1,0 +1,66 @@
+//! The options of `cofit synth`.
+
+use clap::ValueEnum;
+use std::path::PathBuf;
+
+#[derive(clap::Args, Clone, Debug, Default)]
+pub struct Args {
+    /// The folder to write: new or empty
+    #[arg(long, value_name = "DATA")]
+    pub out: PathBuf,
+    /// Take the dimensions and traits of a known consortium
+    #[arg(long)]
+    pub preset: Option<Preset>,
+    /// How many sites [default: 14]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub sites: Option<u32>,
+    /// How many people, over all sites [default: 20000; borealis: 620000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=16_000_000))]
+    pub people: Option<u32>,
+    /// How many variants [default: 5000; borealis: 20000 of its 9000000, about 5 GB]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=500_000_000))]
+    pub variants: Option<u32>,
+    /// The same seed and dimensions give the same cohorts on any machine
+    #[arg(long, value_name = "S", default_value_t)]
+    pub seed: u64,
+    /// The format of the genotypes
+    #[arg(long, value_name = "F", value_enum, default_value_t)]
+    pub format: Format,
+    /// Write only the variants whose ids this file lists, one to a line, as the whole has them
+    #[arg(long, value_name = "FILE")]
+    pub only: Option<PathBuf>,
+}
+
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Preset {
+    /// 14 sites, 620,000 people, and the 30 traits of a week's scans
+    Borealis,
+}
+
+#[derive(ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Format {
+    #[default]
+    Pgen,
+    Bed,
+    Bgen,
+    Vcf,
+    Bcf,
+    /// The sites take turns: pgen, vcf, bgen, bed, bcf
+    Mixed,
+}
+
+impl Args {
+    /// The defaults: a consortium small enough for a demonstration.
+    pub fn new(out: impl Into<PathBuf>) -> Self {
+        Self { out: out.into(), ..Self::default() }
+    }
+
+    /// Sites, people and variants.
+    pub(crate) fn dimensions(&self) -> (u32, u32, u32) {
+        let (people, variants) = match self.preset {
+            None => (20_000, 5_000),
+            Some(Preset::Borealis) => (620_000, 20_000),
+        };
+        (self.sites.unwrap_or(14), self.people.unwrap_or(people), self.variants.unwrap_or(variants))
+    }
+}

@@ -1,0 +1,78 @@
+//! The tab-separated files: the variant list, the true loci and each site's phenotypes.
+
+use super::create;
+use crate::SynthError;
+use crate::consortium::{Consortium, Site};
+use crate::genome::{Genome, variant_id};
+use rayon::prelude::*;
+use std::io::{self, Write};
+use std::path::Path;
+
+pub fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), SynthError> {
+    create(path, |out| {
+        writeln!(out, "CHROM\tPOS\tID\tREF\tALT")?;
+        lines(out, chosen, |line, &index| {
+            let (id, locus) = (variant_id(index), genome.variant(index).locus);
+            write!(line, "{}\t{}\t{id}\t", locus.chromosome, locus.position)?;
+            writeln!(line, "{}\t{}", locus.reference, locus.alternate)
+        })
+    })
+}
+
+/// What a scan should find. The effect is that of ALT: a log odds ratio for a binary trait.
+pub fn true_loci(consortium: &Consortium, path: &Path) -> Result<(), SynthError> {
+    create(path, |out| {
+        writeln!(out, "TRAIT\tID\tEFFECT")?;
+        for t in &consortium.traits {
+            for &(index, effect) in &t.loci {
+                let flipped = consortium.genome.variant(index).alternate_is_major;
+                let effect = t.unit() * if flipped { -effect } else { effect };
+                writeln!(out, "{}\t{}\t{effect:.4}", t.name, variant_id(index))?;
+            }
+        }
+        Ok(())
+    })
+}
+
+pub fn phenotypes(site: &Site, path: &Path) -> Result<(), SynthError> {
+    let (ids, traits) = (site.ids(), site.trait_columns());
+    let columns: Vec<_> = traits.iter().chain(&site.people.covariates).collect();
+    let mut order: Vec<usize> = (0..ids.len()).collect();
+    // Half of the sites keep their phenotypes in another order than their genotypes.
+    if site.number % 2 == 1 {
+        order.sort_by_key(|&person| &ids[person]);
+    }
+    create(path, |out| {
+        write!(out, "IID")?;
+        columns.iter().try_for_each(|column| write!(out, "\t{}", column.name))?;
+        writeln!(out)?;
+        lines(out, &order, |line, &person| {
+            line.extend(ids[person].bytes());
+            for column in &columns {
+                match column.values[person] {
+                    value if value.is_nan() => line.extend(b"\tNA"),
+                    value if column.decimals == 0 => write!(line, "\t{}", value as i64)?,
+                    value => write!(line, "\t{value:.*}", column.decimals)?,
+                }
+            }
+            writeln!(line)
+        })
+    })
+}
+
+/// Formats one line for each item, in parallel.
+fn lines<T: Sync>(
+    out: &mut impl Write,
+    items: &[T],
+    line: impl Fn(&mut Vec<u8>, &T) -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    let format = |items: &[T]| {
+        let mut text = vec![];
+        items.iter().try_for_each(|item| line(&mut text, item)).map(|()| text)
+    };
+    for window in items.chunks(1 << 16) {
+        let pieces: io::Result<Vec<_>> = window.par_chunks(1 << 10).map(format).collect();
+        pieces?.iter().try_for_each(|piece| out.write_all(piece))?;
+    }
+    Ok(())
+}
