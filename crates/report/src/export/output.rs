@@ -1,0 +1,43 @@
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+/// Writes a file that is whole or absent: half an export would pass for a partial scan.
+pub fn write_whole(
+    path: &Path,
+    write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
+) -> io::Result<()> {
+    let fill = |file: &File| {
+        let mut buffered = BufWriter::with_capacity(1 << 20, file);
+        write(&mut buffered)?;
+        buffered.flush()
+    };
+    let attempt = || {
+        if is_stream(path) {
+            return fill(&File::options().append(true).open(path)?);
+        }
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let draft = tempfile::Builder::new()
+            .prefix(".cofit-")
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(path.parent().unwrap_or(&path))?;
+        fill(draft.as_file())?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path).map(|_| ()).map_err(|failure| failure.error)
+    };
+    attempt().map_err(|e| io::Error::new(e.kind(), format!("cannot write {}: {e}", path.display())))
+}
+
+/// Pipes and devices can be neither replaced nor given a sidecar.
+pub fn is_stream(path: &Path) -> bool {
+    path == Path::new("/dev/stdout")
+        || path.starts_with("/dev/fd")
+        || fs::metadata(path).is_ok_and(|file| !file.is_file())
+}
+
+pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}

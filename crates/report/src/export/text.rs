@@ -1,0 +1,42 @@
+//! Cells as tab-separated lines. Reals get the fewest digits that read back exactly.
+
+use std::io;
+
+use cofit_study::VariantIndex;
+
+use super::layout::{Cell, Layout};
+use crate::Results;
+
+pub fn header<L: Layout>() -> String {
+    L::COLUMNS.join("\t") + "\n"
+}
+
+/// Gives `take` each line of the export, with its newline, in genome order.
+pub fn for_each_line<L: Layout>(
+    results: &Results,
+    mut take: impl FnMut(VariantIndex, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut row, mut line) = (Vec::new(), Vec::new());
+    for index in 0..results.list.len() {
+        L::fill(results.list.get(index), results.get(index), &mut row);
+        line.clear();
+        for cell in &row {
+            print::<L>(cell, &mut line);
+            line.push(b'\t');
+        }
+        if let Some(last) = line.last_mut() {
+            *last = b'\n';
+            take(index, &line)?;
+        }
+    }
+    Ok(())
+}
+
+pub fn print<L: Layout>(cell: &Cell, line: &mut Vec<u8>) {
+    match cell {
+        Cell::Missing => line.extend(L::MISSING.as_bytes()),
+        Cell::Text(text) => line.extend(text.as_bytes()),
+        Cell::Count(count) => line.extend(itoa::Buffer::new().format(*count).as_bytes()),
+        Cell::Real(real) => line.extend(ryu::Buffer::new().format(*real).as_bytes()),
+    }
+}

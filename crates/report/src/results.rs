@@ -1,0 +1,188 @@
+use std::sync::Arc;
+
+use cofit_genotypes::VariantList;
+use cofit_study::{Calls, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
+
+use crate::Provenance;
+
+/// What a scan has published so far, by variant, in 40 bytes each.
+pub struct Results {
+    pub list: Arc<VariantList>,
+    pub provenance: Provenance,
+    cohorts: Vec<Cohort>,
+    slots: Vec<Slot>,
+    published: u64,
+    refused: u64,
+}
+
+/// The people behind a row: its `SITES` and `N`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cohort {
+    pub sites: SiteSet,
+    pub people: u32,
+    /// `sites`, comma-separated.
+    pub label: String,
+    /// How many rows were published on it.
+    pub rows: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CohortId(u16);
+
+/// Where a variant stands in a scan.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing<'a> {
+    Pending,
+    Refused,
+    Published(&'a Cohort, Outcome),
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("variant number {0} is published twice, or is not in the freeze; the ledger is damaged")]
+pub struct Duplicate(pub VariantIndex);
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    beta: f64,
+    se: f64,
+    log10p: f64,
+    alt_frequency: f64,
+    called: u32,
+    cohort: CohortId,
+    state: State,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Pending,
+    Refused,
+    Withheld,
+    Collinear,
+    NoConvergence,
+    Fitted(Method),
+}
+
+impl Results {
+    pub fn new(list: Arc<VariantList>, provenance: Provenance) -> Self {
+        let slots = vec![Slot::default(); list.len() as usize];
+        Self { list, provenance, cohorts: Vec::new(), slots, published: 0, refused: 0 }
+    }
+
+    /// Adding the same cohort again gives the same id.
+    pub fn add_cohort(&mut self, sites: SiteSet, people: u32) -> CohortId {
+        let known = self.cohorts.iter().position(|c| c.sites == sites && c.people == people);
+        let index = known.unwrap_or_else(|| {
+            self.cohorts.push(Cohort { label: sites.to_string(), sites, people, rows: 0 });
+            self.cohorts.len() - 1
+        });
+        CohortId(index.try_into().expect("a scan is admitted on few site sets"))
+    }
+
+    /// A published row takes the place of a refusal.
+    pub fn insert(&mut self, cohort: CohortId, row: Row) -> Result<(), Duplicate> {
+        let slot = self.slots.get_mut(row.variant as usize).ok_or(Duplicate(row.variant))?;
+        match slot.state {
+            State::Pending => {}
+            State::Refused => self.refused -= 1,
+            _ => return Err(Duplicate(row.variant)),
+        }
+        let (state, calls) = match row.outcome {
+            Outcome::Withheld => (State::Withheld, None),
+            Outcome::Collinear(calls) => (State::Collinear, Some(calls)),
+            Outcome::NoConvergence(calls) => (State::NoConvergence, Some(calls)),
+            Outcome::Fitted(calls, Estimate { beta, se, log10p, method }) => {
+                (slot.beta, slot.se, slot.log10p) = (beta, se, log10p);
+                (State::Fitted(method), Some(calls))
+            }
+        };
+        if let Some(calls) = calls {
+            (slot.called, slot.alt_frequency) = (calls.people, calls.alt_frequency);
+        }
+        (slot.state, slot.cohort) = (state, cohort);
+        self.cohorts[usize::from(cohort.0)].rows += 1;
+        self.published += 1;
+        Ok(())
+    }
+
+    /// Does nothing to a variant that is published.
+    pub fn mark_refused(&mut self, variant: VariantIndex) {
+        let slot = self.slots.get_mut(variant as usize);
+        if let Some(slot) = slot.filter(|slot| slot.state == State::Pending) {
+            slot.state = State::Refused;
+            self.refused += 1;
+        }
+    }
+
+    /// Panics beyond the end of the list.
+    pub fn get(&self, variant: VariantIndex) -> Standing<'_> {
+        let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =
+            self.slots[variant as usize];
+        let calls = Calls { people: called, alt_frequency };
+        let outcome = match state {
+            State::Pending => return Standing::Pending,
+            State::Refused => return Standing::Refused,
+            State::Withheld => Outcome::Withheld,
+            State::Collinear => Outcome::Collinear(calls),
+            State::NoConvergence => Outcome::NoConvergence(calls),
+            State::Fitted(method) => Outcome::Fitted(calls, Estimate { beta, se, log10p, method }),
+        };
+        Standing::Published(&self.cohorts[usize::from(cohort.0)], outcome)
+    }
+
+    pub fn estimate(&self, variant: VariantIndex) -> Option<Estimate> {
+        let Slot { beta, se, log10p, state, .. } = self.slots[variant as usize];
+        let State::Fitted(method) = state else { return None };
+        Some(Estimate { beta, se, log10p, method })
+    }
+
+    pub fn cohorts(&self) -> &[Cohort] {
+        &self.cohorts
+    }
+
+    pub fn published(&self) -> u64 {
+        self.published
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.refused
+    }
+}
+
+impl<'a> Standing<'a> {
+    /// The `STATUS` column.
+    pub fn status(&self) -> &'static str {
+        match self {
+            Self::Pending => "PENDING",
+            Self::Refused => "REFUSED",
+            Self::Published(_, Outcome::Fitted(..)) => "OK",
+            Self::Published(_, Outcome::Withheld) => "WITHHELD",
+            Self::Published(_, Outcome::Collinear(_)) => "COLLINEAR",
+            Self::Published(_, Outcome::NoConvergence(_)) => "NO_CONVERGENCE",
+        }
+    }
+
+    pub fn cohort(&self) -> Option<&'a Cohort> {
+        match self {
+            Self::Published(cohort, _) => Some(cohort),
+            _ => None,
+        }
+    }
+
+    pub fn calls(&self) -> Option<Calls> {
+        use Outcome::{Collinear, Fitted, NoConvergence};
+        match *self {
+            Self::Published(_, Fitted(calls, _) | Collinear(calls) | NoConvergence(calls)) => {
+                Some(calls)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn estimate(&self) -> Option<Estimate> {
+        match *self {
+            Self::Published(_, Outcome::Fitted(_, estimate)) => Some(estimate),
+            _ => None,
+        }
+    }
+}

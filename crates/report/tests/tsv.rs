@@ -1,0 +1,113 @@
+use std::fs;
+use std::sync::Arc;
+
+use cofit_genotypes::Variant;
+use cofit_report::{Checked, Duplicate, Provenance, Results, compare, read_provenance, write_tsv};
+use cofit_study::{Calls, Estimate, Method, Outcome, Row};
+
+const EXPECTED: &str = "\
+CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES
+1 10 rs1 A G 100 99 0.25 0.30000000000000004 0.5 0.6000000000000001 1234.5 ML OK a,b,c
+1 10 rs2 A T 100 NA NA NA NA NA NA NA WITHHELD a,b,c
+1 30 rs3 C CT 60 99 0.25 NA NA NA NA NA COLLINEAR a,b
+2 5 rs4 G A NA NA NA NA NA NA NA NA REFUSED NA
+X 7 rs6 T C 100 99 0.25 -1e-9 0.5 -2e-9 1234.5 FIRTH OK a,b,c
+X 8 rs7 T C 100 99 0.25 NA NA NA NA NA NO_CONVERGENCE a,b,c
+";
+
+fn results() -> Results {
+    let variants = [
+        ("1", 10, "rs1", "A", "G"),
+        ("1", 10, "rs2", "A", "T"),
+        ("1", 30, "rs3", "C", "CT"),
+        ("2", 5, "rs4", "G", "A"),
+        ("2", 6, "rs5", "G", "A"),
+        ("X", 7, "rs6", "T", "C"),
+        ("X", 8, "rs7", "T", "C"),
+    ];
+    let list = variants.map(|(chromosome, position, id, reference, alternate)| Variant {
+        chromosome,
+        position,
+        id,
+        reference,
+        alternate,
+    });
+    let provenance = Provenance { scan: "s1".into(), ..Default::default() };
+    let mut results = Results::new(Arc::new(list.into_iter().collect()), provenance);
+    let full = results.add_cohort(["a", "b", "c"].map(Into::into).into_iter().collect(), 100);
+    let reduced = results.add_cohort(["a", "b"].map(Into::into).into_iter().collect(), 60);
+    let calls = Calls { people: 99, alt_frequency: 0.25 };
+    let fitted =
+        |beta, method| Outcome::Fitted(calls, Estimate { beta, se: 0.5, log10p: 1234.5, method });
+    results.mark_refused(3);
+    results.mark_refused(5);
+    for (cohort, variant, outcome) in [
+        (full, 5, fitted(-1e-9, Method::Firth)),
+        (full, 0, fitted(0.1 + 0.2, Method::MaximumLikelihood)),
+        (full, 1, Outcome::Withheld),
+        (reduced, 2, Outcome::Collinear(calls)),
+        (full, 6, Outcome::NoConvergence(calls)),
+    ] {
+        results.insert(cohort, Row { variant, outcome }).unwrap();
+        assert_eq!(results.insert(cohort, Row { variant, outcome }), Err(Duplicate(variant)));
+    }
+    results
+}
+
+fn check(lines: &[&str]) -> Result<Checked, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, lines.join("\n").replace(' ', "\t") + "\n").unwrap();
+    compare(&results(), file.path()).map_err(|mismatch| mismatch.problem)
+}
+
+#[test]
+fn every_status_has_its_documented_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("out.tsv");
+    write_tsv(&results(), &path).unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), EXPECTED.replace(' ', "\t"));
+    assert_eq!(read_provenance(&path), Some(results().provenance));
+    let checked = compare(&results(), &path).unwrap();
+    assert_eq!(checked, Checked { rows: 5, refused: 1, superseded: 0, lacking: 0 });
+}
+
+#[test]
+fn a_change_to_any_cell_is_caught() {
+    let lines: Vec<&str> = EXPECTED.lines().collect();
+    for (number, line) in lines.iter().enumerate() {
+        let cells: Vec<&str> = line.split(' ').collect();
+        for (column, cell) in cells.iter().enumerate() {
+            let next_real = cell.parse().map_or("0".into(), |x: f64| x.next_up().to_string());
+            for wrong in [next_real.as_str(), "NA", "REFUSED", "", "1 1"] {
+                let mut cells = cells.clone();
+                cells[column] = wrong;
+                let (altered, mut lines) = (cells.join(" "), lines.clone());
+                lines[number] = &altered;
+                assert_eq!(check(&lines).is_ok(), wrong == *cell, "{altered}");
+            }
+        }
+    }
+}
+
+#[test]
+fn repeated_reordered_and_invented_rows_are_caught() {
+    let lines: Vec<&str> = EXPECTED.lines().collect();
+    for (rows, problem) in [
+        ([lines[1], lines[1]], "line 3: 1:10:A:G is repeated"),
+        ([lines[2], lines[1]], "line 3: 1:10:A:G is repeated, or out of genome order"),
+        ([lines[1], &lines[5].replace("X 7", "X 9")], "not in the scan's freeze"),
+        ([lines[1], &lines[5].replace("X 7 rs6 T C", "2 6 rs5 G A")], "signed no such result"),
+        ([lines[1], &lines[5].replace("-1e-9", "1e-9")], "BETA of X:7:T:C is 1e-9, but"),
+    ] {
+        let found = check(&[lines[0], rows[0], rows[1]]).unwrap_err();
+        assert!(found.contains(problem), "{found}");
+    }
+}
+
+#[test]
+fn an_earlier_export_passes_and_says_what_it_lacks() {
+    let lines: Vec<&str> = EXPECTED.lines().collect();
+    let refused_then = "X 7 rs6 T C NA NA NA NA NA NA NA NA REFUSED NA";
+    let checked = check(&[lines[0], lines[3], refused_then]);
+    assert_eq!(checked, Ok(Checked { rows: 1, refused: 1, superseded: 1, lacking: 4 }));
+}
