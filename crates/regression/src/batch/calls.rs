@@ -1,0 +1,66 @@
+//! The carrier gate, and then the pooled calls whose mean fills the missing dosages.
+
+use cofit_study::{Calls, Outcome, Row, Rules, SecureSum, VariantIndex};
+
+use super::rounds::Rounds;
+use crate::fixed::{Format, Width};
+use crate::{Counts, Genotype, Partials, Work, Workers};
+
+/// A variant that has passed the gate, as a column of the fit.
+#[derive(Clone)]
+pub(crate) struct Column {
+    pub variant: VariantIndex,
+    pub calls: Calls,
+    pub genotype: Genotype,
+    /// A bound on the column's pooled, unweighted length.
+    pub length: f64,
+}
+
+/// Opens one capped count of carriers per variant, and withholds those with too few.
+pub(crate) async fn gate(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    rules: &Rules,
+    variants: &[VariantIndex],
+    rows: &mut Vec<Row>,
+) -> Vec<(VariantIndex, Counts)> {
+    let requests = variants.iter().map(|&variant| (variant, ())).collect();
+    let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
+    let counts = rounds.ask(requests, |_| Work::Count, unpack).await;
+    let counted = |counts: &Counts| {
+        let mostly_zero = counts.dosage <= f64::from(counts.called);
+        let carriers = if mostly_zero { counts.away_from_zero } else { counts.away_from_two };
+        i64::from(carriers.min(rules.carriers_counted_per_site()))
+    };
+    let carriers = rounds.add_words(counts.iter().map(counted).collect()).await;
+    let mut passed = Vec::new();
+    for ((&variant, counts), carriers) in variants.iter().zip(counts).zip(carriers) {
+        if carriers >= i64::from(rules.min_carriers) {
+            passed.push((variant, counts));
+        } else {
+            rows.push(Row { variant, outcome: Outcome::Withheld });
+        }
+    }
+    passed
+}
+
+pub(crate) async fn pool(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    passed: Vec<(VariantIndex, Counts)>,
+) -> Vec<Column> {
+    let people = f64::from(rounds.model.null.people());
+    let format = |_| Format::new([people, 2.0 * people], Width::Narrow);
+    let formats: Vec<Format> = passed.iter().map(format).collect();
+    let mine = passed.iter().map(|(_, counts)| vec![f64::from(counts.called), counts.dosage]);
+    let totals = rounds.add(&formats, mine.collect()).await;
+    let column = |(&(variant, _), totals): (&(VariantIndex, Counts), Vec<f64>)| {
+        let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
+        Column {
+            variant,
+            calls: Calls { people: totals[0] as u32, alt_frequency: 0.5 * mean },
+            genotype: Genotype { mean, explained: Vec::new() },
+            // Dosages in [0, 2] have a variance of at most mean (2 - mean).
+            length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt(),
+        }
+    };
+    passed.iter().zip(totals).map(column).collect()
+}

@@ -1,0 +1,49 @@
+//! Newton rounds in which every site sends its whole score and information matrix.
+
+use cofit_study::{Row, SecureSum};
+
+use super::Patience;
+use super::climb::Climb;
+use super::rounds::Rounds;
+use super::system::{Own, System, format};
+use crate::fixed::Format;
+use crate::{Partials, Work, Workers};
+
+/// Ordinary variants need three or four.
+const FEW_ROUNDS: usize = 6;
+
+/// Takes the `climbs`, which are in the variants' order, as far as `patience` allows.
+pub(crate) async fn run(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    mut climbs: Vec<Climb>,
+    patience: Patience,
+    rows: &mut Vec<Row>,
+) {
+    let (model, seats) = (rounds.model, rounds.sum.seats());
+    for round in 1.. {
+        if patience == Patience::FewRounds {
+            climbs.retain(|climb| round <= FEW_ROUNDS && !climb.is_penalised());
+        }
+        if climbs.is_empty() {
+            break;
+        }
+        let points = climbs.iter().map(|climb| (climb.column.variant, climb.point())).collect();
+        let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
+        let evaluations = rounds.ask(points, Work::Evaluate, unpack).await;
+        let formats: Vec<Format> = climbs
+            .iter()
+            .map(|climb| format(&model.null, climb.column.length, climb.width, seats))
+            .collect();
+        let (owns, mine): (Vec<Own>, Vec<Vec<f64>>) =
+            evaluations.iter().map(|evaluation| Own::eliminate(model, evaluation)).unzip();
+        let totals = rounds.add(&formats, mine).await;
+
+        let mut opened = owns.into_iter().zip(totals).zip(&formats);
+        climbs.retain_mut(|climb| {
+            let ((own, totals), format) = opened.next().expect("one total per variant");
+            let outcome = climb.advance(System::open(&model.null, own, totals, format, seats));
+            rows.extend(outcome.map(|outcome| Row { variant: climb.column.variant, outcome }));
+            outcome.is_none()
+        });
+    }
+}

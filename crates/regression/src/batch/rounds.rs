@@ -1,0 +1,60 @@
+//! The two things that a stage can do: ask the site's workers, and add across the sites.
+
+use cofit_study::{CHUNK_VARIANTS, SecureSum, VariantIndex};
+
+use crate::fixed::Format;
+use crate::{Partials, SiteModel, Task, Work, Workers, stall};
+
+pub(crate) struct Rounds<'a, S, W> {
+    pub model: &'a SiteModel,
+    pub sum: &'a mut S,
+    pub workers: &'a mut W,
+}
+
+impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
+    /// Makes one task per chunk of the `requests`, and returns the answers in their order.
+    pub async fn ask<Request: Clone, Answer>(
+        &mut self,
+        requests: Vec<(VariantIndex, Request)>,
+        work: fn(Vec<Request>) -> Work,
+        answers: fn(Partials) -> Option<Vec<Answer>>,
+    ) -> Vec<Answer> {
+        let task = |requests: &[(VariantIndex, Request)]| {
+            let (variants, requests): (Vec<_>, Vec<_>) = requests.iter().cloned().unzip();
+            Task { chunk: variants[0] / CHUNK_VARIANTS, variants, work: work(requests) }
+        };
+        let chunks = requests.chunk_by(|a, b| a.0 / CHUNK_VARIANTS == b.0 / CHUNK_VARIANTS);
+        let tasks: Vec<Task> = chunks.map(task).collect();
+        if tasks.is_empty() {
+            return Vec::new();
+        }
+        let replies = self.workers.run(tasks.clone()).await;
+        let design = self.model.design();
+        let sound = |(reply, task): (&Partials, &Task)| reply.answers(task, design);
+        if replies.len() != tasks.len() || !replies.iter().zip(&tasks).all(sound) {
+            return stall("a worker's reply does not answer its task").await;
+        }
+        replies.into_iter().filter_map(answers).flatten().collect()
+    }
+
+    /// One round, unless there is nothing to add. Returns each variant's totals.
+    pub async fn add(&mut self, formats: &[Format], mine: Vec<Vec<f64>>) -> Vec<Vec<f64>> {
+        if !formats.iter().zip(&mine).all(|(format, numbers)| format.holds(numbers)) {
+            return stall("a worker's sums are outside their proved range").await;
+        }
+        let mut words = Vec::with_capacity(formats.iter().map(Format::words).sum());
+        formats.iter().zip(mine).for_each(|(format, mine)| format.encode(&mine, &mut words));
+        let totals = self.add_words(words).await;
+        let mut rest = &totals[..];
+        let decode = |format: &Format| {
+            format.decode(rest.split_off(..format.words()).expect("the length was checked"))
+        };
+        formats.iter().map(decode).collect()
+    }
+
+    pub async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        let length = mine.len();
+        let totals = if length == 0 { mine } else { self.sum.words(mine).await };
+        if totals.len() == length { totals } else { stall("a total has the wrong length").await }
+    }
+}

@@ -1,0 +1,129 @@
+//! One site's view of the null model.
+
+use cofit_study::{Columns, Family};
+use serde::{Deserialize, Serialize};
+
+use crate::NullModel;
+use crate::linalg::{add_scaled, dot, total};
+use crate::logistic::Terms;
+use crate::null::{Sample, centre};
+
+/// What a worker needs to know of a scan. These are participant records.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Design {
+    pub family: Family,
+    /// One entry per person in the store. The vectors below have one per analysed person.
+    pub analysed: Vec<bool>,
+    /// Logistic: 0 or 1. Linear: the null fit's residual, scaled to a pooled sum of squares of 1.
+    #[serde(with = "raw")]
+    pub outcome: Vec<f64>,
+    /// The null fit's linear predictor. All zeros for a linear trait.
+    #[serde(with = "raw")]
+    pub predictor: Vec<f64>,
+    /// A constant, then the covariates, whitened so that the pooled null information is the
+    /// identity. With site intercepts the constant is 1 and is left out of that, and the others
+    /// have a null-weighted mean of zero at each site.
+    #[serde(with = "raw::columns")]
+    pub columns: Vec<Vec<f64>>,
+}
+
+impl Design {
+    /// Whether the vectors' lengths agree, as they do unless the sender was faulty.
+    pub fn is_whole(&self) -> bool {
+        let people = self.analysed.iter().filter(|&&analysed| analysed).count();
+        let mut vectors = self.columns.iter().chain([&self.outcome, &self.predictor]);
+        !self.columns.is_empty() && vectors.all(|vector| vector.len() == people)
+    }
+}
+
+/// The null model together with this site's people.
+pub struct SiteModel {
+    pub(crate) null: NullModel,
+    design: Design,
+    /// The unweighted means of the design's columns at this site.
+    pub(crate) column_means: Vec<f64>,
+}
+
+impl SiteModel {
+    /// `columns` must be those that `null` was fitted to.
+    pub fn new(null: &NullModel, columns: &Columns) -> Self {
+        let sample = Sample::of(columns);
+        let people = sample.outcome.len();
+        let mut shared = null.basis.columns(&sample);
+        let (outcome, predictor) = match null.family {
+            Family::Logistic => {
+                let predictor = sample.logistic_predictor(&shared, &null.coefficients, &mut 0.0);
+                if null.site_intercepts {
+                    let terms = predictor.iter().zip(&sample.outcome);
+                    let weights: Vec<f64> = terms.map(|(&p, &y)| Terms::at(p, y).weight).collect();
+                    for column in &mut shared {
+                        let mean = dot(column, &weights) / total(&weights);
+                        column.iter_mut().for_each(|value| *value -= mean);
+                    }
+                }
+                (sample.outcome, predictor)
+            }
+            Family::Linear => {
+                let mut residual = null.outcome_scale.apply(&sample.outcome);
+                if null.site_intercepts {
+                    centre(&mut residual);
+                }
+                for (column, coefficient) in shared.iter().zip(&null.coefficients) {
+                    add_scaled(&mut residual, -coefficient, column);
+                }
+                residual.iter_mut().for_each(|value| *value /= null.loss.sqrt());
+                (residual, vec![0.0; people])
+            }
+        };
+        if null.site_intercepts {
+            shared.insert(0, vec![1.0; people]);
+        }
+        let column_means = shared.iter().map(|c| total(c) / people.max(1) as f64).collect();
+        let analysed = columns.analysed.clone();
+        let design = Design { family: null.family, analysed, outcome, predictor, columns: shared };
+        Self { null: null.clone(), design, column_means }
+    }
+
+    pub fn design(&self) -> &Design {
+        &self.design
+    }
+
+    /// The people analysed at this site.
+    pub(crate) fn people(&self) -> usize {
+        self.design.outcome.len()
+    }
+}
+
+/// Long vectors of numbers as little-endian bytes.
+mod raw {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use serde_bytes::ByteBuf;
+
+    fn to_bytes(numbers: &[f64]) -> ByteBuf {
+        ByteBuf::from(numbers.iter().flat_map(|number| number.to_le_bytes()).collect::<Vec<u8>>())
+    }
+
+    fn from_bytes(bytes: ByteBuf) -> Vec<f64> {
+        bytes.as_chunks().0.iter().map(|&word| f64::from_le_bytes(word)).collect()
+    }
+
+    pub fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&to_bytes(numbers))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+        ByteBuf::deserialize(from).map(from_bytes)
+    }
+
+    pub mod columns {
+        use super::*;
+
+        pub fn serialize<S: Serializer>(columns: &[Vec<f64>], to: S) -> Result<S::Ok, S::Error> {
+            to.collect_seq(columns.iter().map(|column| to_bytes(column)))
+        }
+
+        pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<f64>>, D::Error> {
+            Ok(Vec::<ByteBuf>::deserialize(from)?.into_iter().map(from_bytes).collect())
+        }
+    }
+}

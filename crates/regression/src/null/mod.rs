@@ -1,0 +1,208 @@
+//! The fit without any variant, once per scan. It fixes the basis and the ranges of all later sums.
+
+mod basis;
+mod newton;
+
+use cofit_study::{Columns, Family, SecureSum};
+use serde::{Deserialize, Serialize};
+
+use self::basis::{Basis, Scale};
+use crate::linalg::{Lower, add_scaled, dot, total};
+use crate::logistic::solve_intercept;
+use crate::{SiteModel, stall};
+
+/// Pooled quantities only, with the same bits at every site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NullModel {
+    pub(crate) family: Family,
+    pub(crate) site_intercepts: bool,
+    people: u32,
+    /// One, or the number of sites that analyse anybody.
+    intercepts: u32,
+    dropped: Vec<String>,
+    pub(crate) basis: Basis,
+    /// Turns the shared columns into ones that are orthonormal without weights.
+    pub(crate) to_orthonormal: Lower,
+    /// Of the shared columns. Sites' own intercepts are never pooled.
+    pub(crate) coefficients: Vec<f64>,
+    /// Standardises a linear trait.
+    pub(crate) outcome_scale: Scale,
+    /// Minus the log likelihood, or the standardised trait's residual sum of squares.
+    pub(crate) loss: f64,
+    /// The pooled, unweighted length of each shared column.
+    pub(crate) lengths: Vec<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum NullFitError {
+    #[error(
+        "nobody can be analysed: check that the phenotype files' IIDs match the genotype files', \
+         that some people have the trait and every covariate, and, with --site-intercepts, that \
+         some site has both cases and controls"
+    )]
+    NoPeople,
+    #[error("the trait is constant among the analysed people: check the column given to --pheno")]
+    ConstantTrait,
+    #[error("{people} people are too few to fit {terms} terms: use fewer covariates")]
+    TooFewPeople { people: u32, terms: u32 },
+    #[error(
+        "the covariates and intercepts explain the trait exactly, so nothing is left to test: \
+         remove the trait, or what it was computed from, from --covar"
+    )]
+    TraitExplained,
+    #[error(
+        "separation by the covariate {}: some of its values occur only in cases or only in \
+         controls, so the model has no fit. Remove it from --covar, or merge its rare levels",
+        .covariates.join(", ")
+    )]
+    Separation { covariates: Vec<String> },
+}
+
+impl NullModel {
+    pub fn people(&self) -> u32 {
+        self.people
+    }
+
+    pub fn notices(&self) -> Vec<String> {
+        let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
+        let notice = |name| {
+            format!("covariate {name} was dropped: it is collinear with {intercept} and the covariates before it")
+        };
+        self.dropped.iter().map(notice).collect()
+    }
+
+    /// The columns of a variant's fit, with the genotype and every intercept.
+    pub(crate) fn rank(&self) -> u32 {
+        self.intercepts + self.basis.covariates().count() as u32 + 1
+    }
+
+    /// How many of the design's first columns belong to each site alone.
+    pub(crate) fn own_columns(&self) -> usize {
+        usize::from(self.site_intercepts)
+    }
+}
+
+pub async fn fit_null(
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<NullModel, NullFitError> {
+    let sample = Sample::of(columns);
+    let mine = sample.outcome.len() as f64;
+    let counts = add(sum, vec![mine, mine.min(1.0)]).await;
+    let people = counts[0];
+    if people < 1.0 {
+        return Err(NullFitError::NoPeople);
+    }
+    let raw: Vec<&[f64]> =
+        [&sample.outcome].into_iter().chain(&sample.covariates).map(Vec::as_slice).collect();
+    let scales = Scale::pooled(&raw, people, sum).await;
+    let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
+    let (basis, shared) = Basis::orthonormal(&sample, &scales[1..], people, sum).await;
+
+    let names = columns.covariates.iter().map(|covariate| covariate.name.clone()).enumerate();
+    let dropped = names.filter(|(place, _)| !basis.covariates().any(|kept| kept == *place));
+    let mut null = NullModel {
+        family: columns.family,
+        site_intercepts: columns.site_intercepts,
+        people: people as u32,
+        intercepts: if columns.site_intercepts { counts[1] as u32 } else { 1 },
+        dropped: dropped.map(|(_, name)| name).collect(),
+        basis,
+        to_orthonormal: Lower::identity(shared.len()),
+        coefficients: vec![0.0; shared.len()],
+        outcome_scale,
+        loss: 0.0,
+        lengths: vec![1.0; shared.len()],
+    };
+    if null.people <= null.rank() {
+        return Err(NullFitError::TooFewPeople { people: null.people, terms: null.rank() });
+    }
+    match columns.family {
+        Family::Linear => fit_linear(&mut null, &sample, &shared, sum).await?,
+        Family::Logistic => {
+            let name = |place: usize| columns.covariates[place].name.clone();
+            newton::fit_logistic(&mut null, &sample, shared, sum).await.map_err(|places| {
+                NullFitError::Separation { covariates: places.into_iter().map(name).collect() }
+            })?;
+            let model = SiteModel::new(&null, columns);
+            let shared = &model.design().columns[null.own_columns()..];
+            let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
+            null.lengths = squares.into_iter().map(f64::sqrt).collect();
+        }
+    }
+    Ok(null)
+}
+
+async fn fit_linear(
+    null: &mut NullModel,
+    sample: &Sample,
+    shared: &[Vec<f64>],
+    sum: &mut impl SecureSum,
+) -> Result<(), NullFitError> {
+    let mut residual = null.outcome_scale.apply(&sample.outcome);
+    if null.site_intercepts {
+        centre(&mut residual);
+    }
+    // The second projection removes what rounding left of the first.
+    for _ in 0..2 {
+        let step = add(sum, shared.iter().map(|column| dot(column, &residual)).collect()).await;
+        shared.iter().zip(&step).for_each(|(column, s)| add_scaled(&mut residual, -s, column));
+        add_scaled(&mut null.coefficients, 1.0, &step);
+    }
+    null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
+    if null.loss > 1e-20 * f64::from(null.people) { Ok(()) } else { Err(NullFitError::TraitExplained) }
+}
+
+/// A site's analysed people, on their raw scales.
+pub(crate) struct Sample {
+    pub outcome: Vec<f64>,
+    covariates: Vec<Vec<f64>>,
+    site_intercepts: bool,
+}
+
+impl Sample {
+    pub fn of(columns: &Columns) -> Self {
+        let analysed = |values: &[f64]| -> Vec<f64> {
+            values.iter().zip(&columns.analysed).filter_map(|(&v, &is)| is.then_some(v)).collect()
+        };
+        Self {
+            outcome: analysed(&columns.outcome),
+            covariates: columns.covariates.iter().map(|c| analysed(&c.values)).collect(),
+            site_intercepts: columns.site_intercepts,
+        }
+    }
+
+    /// With site intercepts, the site's own is solved for, from and into `intercept`.
+    pub fn logistic_predictor(
+        &self,
+        shared: &[Vec<f64>],
+        coefficients: &[f64],
+        intercept: &mut f64,
+    ) -> Vec<f64> {
+        let mut predictor = vec![0.0; self.outcome.len()];
+        shared.iter().zip(coefficients).for_each(|(c, &b)| add_scaled(&mut predictor, b, c));
+        if self.site_intercepts {
+            *intercept = solve_intercept(&predictor, &self.outcome, *intercept);
+            predictor.iter_mut().for_each(|value| *value += *intercept);
+        }
+        predictor
+    }
+}
+
+pub(crate) fn centre(values: &mut [f64]) {
+    // Twice, since the first mean is only as exact as the values are large.
+    for _ in 0..2 {
+        let mean = total(values) / values.len() as f64;
+        values.iter_mut().for_each(|value| *value -= mean);
+    }
+}
+
+async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
+    let length = mine.len();
+    let totals = sum.reals(mine).await;
+    if totals.len() == length { totals } else { stall("a total has the wrong length").await }
+}
+
+async fn add_matrices(sum: &mut impl SecureSum, mine: Lower) -> Lower {
+    Lower::try_from(add(sum, mine.into()).await).expect("the length is that of our own triangle")
+}

@@ -1,0 +1,64 @@
+//! Two-sided tail probabilities as -log10 p, which stays finite long after p underflows.
+
+use std::f64::consts::{LN_10, PI, SQRT_2};
+
+use libm::{erf, erfc, exp, lgamma, log, log1p};
+
+pub fn normal_log10p(z: f64) -> f64 {
+    let x = z.abs() / SQRT_2;
+    let log_p = if x < 0.5 {
+        log1p(-erf(x))
+    } else if x < 20.0 {
+        log(erfc(x))
+    } else {
+        // Laplace's continued fraction (Abramowitz and Stegun 7.1.14).
+        let fraction = (1..=20).rev().fold(x, |tail, k| x + 0.5 * f64::from(k) / tail);
+        -x * x - log(fraction) - 0.5 * log(PI)
+    };
+    log_p.abs() / LN_10
+}
+
+/// p is the incomplete beta function I_x(freedom / 2, 1 / 2), at x = freedom / (freedom + t²).
+pub fn student_log10p(t: f64, freedom: f64) -> f64 {
+    let (a, ratio) = (0.5 * freedom, t * t / freedom);
+    if ratio == 0.0 {
+        return 0.0;
+    }
+    let (x, rest) = (1.0 / (1.0 + ratio), ratio / (1.0 + ratio));
+    let log_front = -a * log1p(ratio) + 0.5 * log(rest) - log_beta_half(a);
+    let log_p = if x < (a + 1.0) / (a + 2.5) {
+        log_front - log(a * beta_fraction(a, 0.5, x))
+    } else {
+        log1p(-exp(log_front) / (0.5 * beta_fraction(0.5, a, rest)))
+    };
+    log_p.abs() / LN_10
+}
+
+/// ln B(a, 1/2). For large `a` the two log gammas would cancel, so Stirling's series is used.
+fn log_beta_half(a: f64) -> f64 {
+    if a < 500.0 {
+        lgamma(a) + lgamma(0.5) - lgamma(a + 0.5)
+    } else {
+        0.5 * log(PI / a) + 1.0 / (8.0 * a) - 1.0 / (192.0 * a * a * a)
+    }
+}
+
+/// The denominator 1 + d1 / (1 + d2 / ...) of DLMF 8.17.22, by Lentz's method.
+fn beta_fraction(a: f64, b: f64, x: f64) -> f64 {
+    let away_from_zero = |value: f64| if value.abs() < 1e-300 { 1e-300 } else { value };
+    let (mut value, mut upper, mut lower) = (1.0, 1.0, 0.0);
+    for m in (0..20_000).map(f64::from) {
+        let odd = -(a + m) * (a + b + m) * x / ((a + 2.0 * m) * (a + 2.0 * m + 1.0));
+        let even = (m + 1.0) * (b - m - 1.0) * x / ((a + 2.0 * m + 1.0) * (a + 2.0 * m + 2.0));
+        let before = value;
+        for term in [odd, even] {
+            lower = 1.0 / away_from_zero(1.0 + term * lower);
+            upper = away_from_zero(1.0 + term / upper);
+            value *= upper * lower;
+        }
+        if (value / before - 1.0).abs() < 1e-15 {
+            break;
+        }
+    }
+    value
+}
