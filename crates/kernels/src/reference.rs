@@ -27,19 +27,32 @@ pub fn multiply(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Pr
 pub fn evaluate(design: &Design, point: &Point, dosages: &mut [f64]) -> Evaluation {
     let genotype = into_column(design, &point.genotype, dosages);
     let order = point.coefficients.len();
-    let mut sums = Evaluation { loss: 0.0, score: vec![0.0; order], information: Lower::zeros(order) };
+    let mut sums =
+        Evaluation { loss: 0.0, score: vec![0.0; order], information: Lower::zeros(order) };
     let mut columns = Vec::with_capacity(order);
     for start in (0..genotype.len()).step_by(BLOCK) {
         let people = start..genotype.len().min(start + BLOCK);
         columns.clear();
         columns.extend(design.columns.iter().map(|column| &column[people.clone()]));
         columns.push(&genotype[people.clone()]);
-        add_block(&mut sums, point, &columns, &design.predictor[people.clone()], &design.outcome[people]);
+        add_block(
+            &mut sums,
+            point,
+            &columns,
+            &design.predictor[people.clone()],
+            &design.outcome[people],
+        );
     }
     sums
 }
 
-fn add_block(sums: &mut Evaluation, point: &Point, columns: &[&[f64]], null: &[f64], outcomes: &[f64]) {
+fn add_block(
+    sums: &mut Evaluation,
+    point: &Point,
+    columns: &[&[f64]],
+    null: &[f64],
+    outcomes: &[f64],
+) {
     let mut predictors = combine(&point.coefficients, columns);
     add_scaled(&mut predictors, 1.0, null);
     let (mut residuals, mut weights, mut loss) = ([0.0; BLOCK], [0.0; BLOCK], 0.0);

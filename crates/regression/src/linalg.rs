@@ -62,7 +62,9 @@ impl Lower {
         for (block, weights) in weights.chunks(BLOCK).enumerate() {
             let people = block * BLOCK..block * BLOCK + weights.len();
             for (i, column) in columns.iter().enumerate() {
-                for ((product, x), w) in weighted.iter_mut().zip(&column[people.clone()]).zip(weights) {
+                for ((product, x), w) in
+                    weighted.iter_mut().zip(&column[people.clone()]).zip(weights)
+                {
                     *product = x * w;
                 }
                 for j in 0..=i {

@@ -78,7 +78,8 @@ impl Climb {
     /// Takes in the round at [`Self::point`], and returns the outcome once there is one.
     pub fn advance(&mut self, system: Option<System>) -> Option<Outcome> {
         self.rounds += 1;
-        let too_coarse = |system: &System| system.rounding > 0.25 * self.tolerated_decrement(system);
+        let too_coarse =
+            |system: &System| system.rounding > 0.25 * self.tolerated_decrement(system);
         if self.width == Width::Narrow && system.as_ref().is_none_or(too_coarse) {
             self.width = Width::Wide;
             return None;

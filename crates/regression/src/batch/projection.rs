@@ -82,19 +82,27 @@ async fn round(
     // By Cauchy and Schwarz. Centring a column within its site only shortens it.
     let format = |&Column { length, .. }: &Column| {
         let with_columns = model.null.lengths.iter().map(|other| other * length);
-        Format::new([length * length, length * length, length].into_iter().chain(with_columns), width)
+        Format::new(
+            [length * length, length * length, length].into_iter().chain(with_columns),
+            width,
+        )
     };
     let formats: Vec<Format> = columns.iter().map(format).collect();
     let mine = products.iter().map(|products| contribution(model, products)).collect();
     let totals = rounds.add(&formats, mine).await;
 
     let mut projected = Vec::with_capacity(columns.len());
-    for (((mut column, mine), format), totals) in columns.into_iter().zip(products).zip(formats).zip(totals) {
+    for (((mut column, mine), format), totals) in
+        columns.into_iter().zip(products).zip(formats).zip(totals)
+    {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
         let mut explained = model.null.to_orthonormal.transposed_times(&orthonormal);
         let error = |index| format.error(index, seats);
-        let from_columns: f64 =
-            explained.iter().enumerate().map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j)).sum();
+        let from_columns: f64 = explained
+            .iter()
+            .enumerate()
+            .map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j))
+            .sum();
         if model.null.site_intercepts {
             let mean = mine.with_columns[0] / model.people().max(1) as f64;
             explained.insert(0, mean - dot(&explained, &model.column_means[1..]));
@@ -120,7 +128,8 @@ fn contribution(model: &SiteModel, products: &Products) -> Vec<f64> {
     let own = model.null.own_columns();
     let total = if model.null.site_intercepts { products.with_columns[0] } else { 0.0 };
     let between = total * total / model.people().max(1) as f64;
-    let with_outcome = if model.null.family == Family::Linear { products.with_outcome } else { 0.0 };
+    let with_outcome =
+        if model.null.family == Family::Linear { products.with_outcome } else { 0.0 };
     let shared = products.with_columns.iter().zip(&model.column_means).skip(own);
     [products.with_itself, products.with_itself - between, with_outcome]
         .into_iter()

@@ -44,7 +44,11 @@ pub(crate) enum Own {
     Nothing,
     /// The site has an intercept but no people to give it any information.
     Idle,
-    Intercept { score: f64, information: f64, weighted_means: Vec<f64> },
+    Intercept {
+        score: f64,
+        information: f64,
+        weighted_means: Vec<f64>,
+    },
 }
 
 impl Own {
@@ -72,7 +76,8 @@ impl Own {
         // Only its smallness matters, so the decrement can stop at 1.
         let mut numbers = vec![*loss, libm::log(weight), (score[0].abs() / weight.sqrt()).min(1.0)];
         numbers.extend(score[1..].iter().zip(&means).map(|(part, mean)| part - score[0] * mean));
-        let within = |i: usize, j: usize| information[(i + 1, j + 1)] - weight * means[i] * means[j];
+        let within =
+            |i: usize, j: usize| information[(i + 1, j + 1)] - weight * means[i] * means[j];
         numbers.extend(Lower::from_fn(shared, within).packed());
         (Self::Intercept { score: score[0], information: weight, weighted_means: means }, numbers)
     }

@@ -19,7 +19,11 @@ pub(crate) struct Scale {
 
 impl Scale {
     /// `None` for a constant column.
-    pub async fn pooled(raw: &[&[f64]], people: f64, sum: &mut impl SecureSum) -> Vec<Option<Self>> {
+    pub async fn pooled(
+        raw: &[&[f64]],
+        people: f64,
+        sum: &mut impl SecureSum,
+    ) -> Vec<Option<Self>> {
         let totals = add(sum, raw.iter().map(|column| total(column)).collect()).await;
         let centres: Vec<f64> = totals.iter().map(|total| total / people).collect();
         let deviations = raw.iter().zip(&centres).flat_map(|(column, centre)| {
@@ -74,7 +78,8 @@ impl Basis {
         sum: &mut impl SecureSum,
     ) -> (Self, Vec<Vec<f64>>) {
         let varying = scales.iter().enumerate();
-        let covariates = varying.filter_map(|(place, s)| Some(Source::Covariate { place, scale: (*s)? }));
+        let covariates =
+            varying.filter_map(|(place, s)| Some(Source::Covariate { place, scale: (*s)? }));
         let intercept = (!sample.site_intercepts).then_some(Source::Intercept);
         let sources: Vec<Source> = intercept.into_iter().chain(covariates).collect();
         let mut basis = Self { mix: Lower::identity(sources.len()), sources };
@@ -83,7 +88,8 @@ impl Basis {
         let mut columns = basis.standardised(sample);
         let moments = columns.iter().flat_map(|column| [total(column), dot(column, column)]);
         let moments = add(sum, moments.collect()).await;
-        let mut variation: Vec<f64> = moments.chunks(2).map(|m| m[1] - m[0] * m[0] / people).collect();
+        let mut variation: Vec<f64> =
+            moments.chunks(2).map(|m| m[1] - m[0] * m[0] / people).collect();
         if sample.site_intercepts {
             columns.iter_mut().for_each(|column| centre(column));
         }
@@ -93,7 +99,8 @@ impl Basis {
         let mut polished = false;
         loop {
             let gram = add_matrices(sum, Lower::gram(&columns, &ones)).await;
-            let floor = |j: usize| COLLINEAR_BELOW * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)];
+            let floor =
+                |j: usize| COLLINEAR_BELOW * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)];
             let (factor, sweep) = sweep(&gram, |j| if j < settled { 0.0 } else { floor(j) });
             let whitener = factor.inverse();
             basis.remix(&whitener);

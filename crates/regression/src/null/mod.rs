@@ -66,7 +66,9 @@ impl NullModel {
     pub fn notices(&self) -> Vec<String> {
         let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
         let notice = |name| {
-            format!("covariate {name} was dropped: it is collinear with {intercept} and the covariates before it")
+            format!(
+                "covariate {name} was dropped: it is collinear with {intercept} and the covariates before it"
+            )
         };
         self.dropped.iter().map(notice).collect()
     }
@@ -150,7 +152,11 @@ async fn fit_linear(
         add_scaled(&mut null.coefficients, 1.0, &step);
     }
     null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
-    if null.loss > 1e-20 * f64::from(null.people) { Ok(()) } else { Err(NullFitError::TraitExplained) }
+    if null.loss > 1e-20 * f64::from(null.people) {
+        Ok(())
+    } else {
+        Err(NullFitError::TraitExplained)
+    }
 }
 
 /// A site's analysed people, on their raw scales.

@@ -1,0 +1,115 @@
+//! The sites settle what an analysis means, or all turn it down for the same reason.
+
+use std::collections::BTreeSet;
+
+use cofit_study::{Analysis, Family, SecureSum, SiteName};
+use serde::{Deserialize, Serialize};
+
+use crate::recipe::names_in;
+use crate::{Recipe, Table, TableError};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Problem {
+    #[error("at site {site}, {error}")]
+    Table { site: SiteName, error: String },
+    #[error("unknown column {name}: no site's phenotype file has it. {}", suggest(.near))]
+    UnknownColumn { name: String, near: BTreeSet<String> },
+    #[error(
+        "the trait {0} has values among 0, 1, 2 and -9, which looks like PLINK's 1/2 coding. Code \
+         controls 0, cases 1 and missing values NA, or pass --model linear if it is a quantity"
+    )]
+    PlinkCoding(String),
+    #[error(
+        "the trait {0} has values other than 0 and 1. Code controls 0, cases 1 and missing values \
+         NA, or pass --model linear"
+    )]
+    NotBinary(String),
+    #[error("a site's statement could not be read: run the same version of cofit at every site")]
+    Garbled,
+}
+
+fn suggest(near: &BTreeSet<String>) -> String {
+    if near.is_empty() {
+        return "Check its spelling against the files' first lines".to_owned();
+    }
+    format!("Did you mean {}?", near.iter().take(5).cloned().collect::<Vec<_>>().join(" or "))
+}
+
+/// What a site tells the others: facts about its file, and none about its people.
+#[derive(Serialize, Deserialize)]
+struct Statement {
+    site: SiteName,
+    /// The columns that it lacks, each with the names that it has instead.
+    lacking: Result<Vec<(String, Vec<String>)>, String>,
+}
+
+/// Returns the same at every site. `people` are the IIDs in the store's order.
+pub async fn agree(
+    table: Result<&Table, &TableError>,
+    site: &SiteName,
+    people: &[String],
+    analysis: &Analysis,
+    sum: &mut impl SecureSum,
+) -> Result<Recipe, Problem> {
+    let names = names_in(analysis);
+    let read =
+        table.map_err(Clone::clone).and_then(|table| Ok((table, table.numbers(&names, people)?)));
+    let (lacking, outcomes) = match read {
+        Ok((table, mut numbers)) => (Ok(lacking(table, &names)), numbers.swap_remove(0)),
+        Err(error) => (Err(error.to_string()), Vec::new()),
+    };
+    let mine = postcard::to_stdvec(&Statement { site: site.clone(), lacking });
+    let mut lacking = Vec::new();
+    for bytes in sum.gather(mine.expect("our own types serialise")).await {
+        let Statement { site, lacking: columns } =
+            postcard::from_bytes(&bytes).map_err(|_| Problem::Garbled)?;
+        let columns = columns.map_err(|error| Problem::Table { site: site.clone(), error })?;
+        lacking.extend(columns.into_iter().map(|(name, near)| (site.clone(), name, near)));
+    }
+
+    let mut notices = Vec::new();
+    for name in names.into_iter().collect::<BTreeSet<_>>() {
+        let lackers: Vec<_> = lacking.iter().filter(|(_, lacked, _)| lacked == name).collect();
+        if lackers.len() >= sum.seats() {
+            let near = lackers.into_iter().flat_map(|(.., near)| near.clone()).collect();
+            return Err(Problem::UnknownColumn { name: name.to_owned(), near });
+        }
+        for (site, ..) in lackers {
+            notices.push(format!("site {site} has no column {name}, so it analyses nobody"));
+        }
+    }
+    let family = settle_family(analysis, &outcomes, sum).await?;
+    Ok(Recipe { analysis: analysis.clone(), family, notices })
+}
+
+fn lacking(table: &Table, names: &[&str]) -> Vec<(String, Vec<String>)> {
+    let near = |name: &str| {
+        let is_near = |known: &&String| {
+            strsim::damerau_levenshtein(&known.to_lowercase(), &name.to_lowercase())
+                <= name.len() / 3
+        };
+        table.names().iter().filter(is_near).take(5).cloned().collect()
+    };
+    let absent: BTreeSet<&str> = names.iter().copied().filter(|name| !table.has(name)).collect();
+    absent.into_iter().map(|name| (name.to_owned(), near(name))).collect()
+}
+
+/// Opens only how many sites have a value outside each coding.
+async fn settle_family(
+    analysis: &Analysis,
+    outcomes: &[f64],
+    sum: &mut impl SecureSum,
+) -> Result<Family, Problem> {
+    if analysis.family == Some(Family::Linear) {
+        return Ok(Family::Linear);
+    }
+    let outside =
+        |coding: &[f64]| outcomes.iter().any(|y| !y.is_nan() && !coding.contains(y)).into();
+    let sites = sum.words(vec![outside(&[0.0, 1.0]), outside(&[0.0, 1.0, 2.0, -9.0])]).await;
+    match (&sites[..], analysis.family) {
+        ([0, _], _) => Ok(Family::Logistic),
+        ([_, 0], _) => Err(Problem::PlinkCoding(analysis.phenotype.clone())),
+        (_, None) => Ok(Family::Linear),
+        _ => Err(Problem::NotBinary(analysis.phenotype.clone())),
+    }
+}

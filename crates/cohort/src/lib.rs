@@ -1,0 +1,11 @@
+//! From a site's phenotype file to the columns of a scan.
+//!
+//! Errors travel to the analyst, so they name files, lines and columns, and never a value or an id.
+
+mod agree;
+mod recipe;
+mod table;
+
+pub use agree::{Problem, agree};
+pub use recipe::{Recipe, columns};
+pub use table::{Table, TableError};
