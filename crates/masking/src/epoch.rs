@@ -1,0 +1,192 @@
+//! Key agreement. An epoch's secrets live in memory only, so a site that restarts cannot reuse a mask.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
+use cofit_study::Digest;
+use hkdf::Hkdf;
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use x25519_dalek::StaticSecret;
+
+use crate::secret::Secret;
+use crate::{Identity, MaskError, PublicKey, Rounds, Signature};
+
+/// The seat that picks the group key, and puts the pad on every total.
+pub(crate) const DEALER: usize = 0;
+
+/// A site's fresh X25519 key, signed with its identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    key: [u8; 32],
+    signature: Signature,
+}
+
+impl Offer {
+    fn statement(context: Digest, member: PublicKey, key: [u8; 32]) -> Digest {
+        Digest::of("cofit 1 offer", &(context, member, key))
+    }
+
+    pub fn is_from(&self, member: PublicKey, context: Digest) -> bool {
+        member.verify(&Self::statement(context, member, self.key), &self.signature)
+    }
+}
+
+/// The group key, as only one seat of one epoch can read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedGroupKey {
+    ciphertext: [u8; 32],
+    tag: [u8; 16],
+}
+
+/// A site that has made its offer, and waits for the others'.
+pub struct Handshake {
+    context: Digest,
+    me: PublicKey,
+    secret: StaticSecret,
+    offer: Offer,
+    /// Used only if this site turns out to be the dealer.
+    group_key: Secret,
+}
+
+impl Handshake {
+    /// The `context` hashes all that the sites must agree on: charter, site set and version.
+    pub fn begin(identity: &Identity, context: Digest) -> (Self, Offer) {
+        Self::begin_with(identity, context, &Secret::random(), Secret::random())
+    }
+
+    pub(crate) fn begin_with(
+        identity: &Identity,
+        context: Digest,
+        secret: &Secret,
+        group_key: Secret,
+    ) -> (Self, Offer) {
+        let me = identity.public();
+        let secret = StaticSecret::from(*secret.expose());
+        let key = x25519_dalek::PublicKey::from(&secret).to_bytes();
+        let offer = Offer { key, signature: identity.sign(&Offer::statement(context, me, key)) };
+        (Self { context, me, secret, offer: offer.clone(), group_key }, offer)
+    }
+
+    /// Agrees a key with every seat. `members` come from this site's own charter, `offers` from anyone.
+    pub fn pair(
+        self,
+        seat: usize,
+        members: &[PublicKey],
+        offers: &[Offer],
+    ) -> Result<Paired, MaskError> {
+        self.check(seat, members, offers)?;
+        let fresh_keys: Vec<_> = offers.iter().map(|offer| offer.key).collect();
+        let id = Digest::of("cofit 1 epoch", &(self.context, members, &fresh_keys));
+        let mut pair_keys = Vec::with_capacity(members.len());
+        let mut sealing_keys = Vec::with_capacity(members.len());
+        for (peer, key) in fresh_keys.into_iter().enumerate() {
+            let shared = self.secret.diffie_hellman(&key.into());
+            if !shared.was_contributory() {
+                return Err(MaskError::WeakOffer { seat: peer });
+            }
+            let hkdf = Hkdf::<Sha256>::new(Some(&id.0), shared.as_bytes());
+            pair_keys.push(expand(&hkdf, "cofit 1 pair key", seat, peer));
+            sealing_keys.push(expand(&hkdf, "cofit 1 sealing key", seat, peer));
+        }
+        Ok(Paired { id, seat, pair_keys, sealing_keys, group_key: self.group_key })
+    }
+
+    fn check(&self, seat: usize, members: &[PublicKey], offers: &[Offer]) -> Result<(), MaskError> {
+        if offers.len() != members.len() {
+            return Err(MaskError::OfferCount { offers: offers.len(), members: members.len() });
+        }
+        // Our own fresh key in the epoch's id is what makes every mask new, whatever is replayed.
+        if members.get(seat) != Some(&self.me) || offers[seat] != self.offer {
+            return Err(MaskError::OwnOfferMissing);
+        }
+        if members.iter().collect::<BTreeSet<_>>().len() != members.len() {
+            return Err(MaskError::RepeatedMember);
+        }
+        let forged = (0..members.len()).find(|&at| !offers[at].is_from(members[at], self.context));
+        forged.map_or(Ok(()), |seat| Err(MaskError::ForgedOffer { seat }))
+    }
+}
+
+fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, seat: usize, peer: usize) -> Secret {
+    let [low, high] = [seat.min(peer), seat.max(peer)].map(|seat| (seat as u32).to_le_bytes());
+    let mut key = Secret::new([0; 32]);
+    hkdf.expand_multi_info(&[purpose.as_bytes(), &low, &high], key.expose_mut())
+        .expect("HKDF can give 32 bytes");
+    key
+}
+
+/// A site that has its pair keys, and waits for the group key.
+pub struct Paired {
+    id: Digest,
+    seat: usize,
+    pair_keys: Vec<Secret>,
+    sealing_keys: Vec<Secret>,
+    group_key: Secret,
+}
+
+impl Paired {
+    /// At seat 0, the group key sealed for each seat, its own included. At the others, nothing.
+    pub fn deal(&mut self) -> Vec<SealedGroupKey> {
+        if self.seat != DEALER {
+            return Vec::new();
+        }
+        let seal = |key: &Secret| {
+            let mut ciphertext = *self.group_key.expose();
+            // Each sealing key only ever seals this one message, so the nonce can be fixed.
+            let tag = ChaCha20Poly1305::new(key.expose().into())
+                .encrypt_inout_detached(&Nonce::default(), &self.id.0, (&mut ciphertext[..]).into())
+                .expect("32 bytes are not too long to seal");
+            SealedGroupKey { ciphertext, tag: tag.into() }
+        };
+        self.sealing_keys.iter().map(seal).collect()
+    }
+
+    pub fn finish(self, sealed: &SealedGroupKey) -> Result<Epoch, MaskError> {
+        let mut group_key = Secret::new(sealed.ciphertext);
+        let text = (&mut group_key.expose_mut()[..]).into();
+        ChaCha20Poly1305::new(self.sealing_keys[DEALER].expose().into())
+            .decrypt_inout_detached(&Nonce::default(), &self.id.0, text, &sealed.tag.into())
+            .map_err(|_| MaskError::ForgedGroupKey)?;
+        let keys = EpochKeys { seat: self.seat, pair_keys: self.pair_keys, group_key };
+        Ok(Epoch { id: self.id, keys: Arc::new(keys), last_ticket: None })
+    }
+}
+
+pub(crate) struct EpochKeys {
+    pub seat: usize,
+    /// By seat. The one at this site's own seat is never used.
+    pub pair_keys: Vec<Secret>,
+    pub group_key: Secret,
+}
+
+/// One site's keys for one site set, from one handshake until any of those sites loses its link.
+pub struct Epoch {
+    id: Digest,
+    keys: Arc<EpochKeys>,
+    last_ticket: Option<u64>,
+}
+
+impl Epoch {
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn seat(&self) -> usize {
+        self.keys.seat
+    }
+
+    pub fn seats(&self) -> usize {
+        self.keys.pair_keys.len()
+    }
+
+    /// Begins the job that `subject` hashes. Tickets must rise, so no header is ever masked twice.
+    pub fn open_job(&mut self, ticket: u64, subject: Digest) -> Result<Rounds, MaskError> {
+        if let Some(last) = self.last_ticket.filter(|&last| ticket <= last) {
+            return Err(MaskError::StaleTicket { ticket, last });
+        }
+        self.last_ticket = Some(ticket);
+        Ok(Rounds::new(self.keys.clone(), Digest::of("cofit 1 job", &(self.id, ticket, subject))))
+    }
+}

@@ -1,0 +1,170 @@
+//! The long-lived Ed25519 keys that the charter names.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::{fmt, str};
+
+use cofit_study::Digest;
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use zeroize::Zeroizing;
+
+use crate::secret::Secret;
+
+const SECRET_PREFIX: &str = "cofit-secret-key:";
+const PUBLIC_PREFIX: &str = "ed25519:";
+const MAX_KEY_FILE_BYTES: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("cannot read the key file {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write the key file {}: {cause}", path.display())]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("{} is not a secret key: expected one line that starts with `{SECRET_PREFIX}`", path.display())]
+    NotASecretKey { path: PathBuf },
+    // The text is left out, since the usual mistake is to paste the secret key.
+    #[error("not a public key: expected `{PUBLIC_PREFIX}` and the key's 64 hexadecimal digits")]
+    NotAPublicKey,
+}
+
+/// The secret key of a site, worker, coordinator or analyst.
+#[derive(Clone)]
+pub struct Identity(SigningKey);
+
+impl Identity {
+    pub fn generate() -> Self {
+        Self(SigningKey::from_bytes(Secret::random().expose()))
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    pub fn load(path: &Path) -> Result<Self, KeyError> {
+        let mut text = Zeroizing::new(Vec::with_capacity(2 * MAX_KEY_FILE_BYTES));
+        File::open(path)
+            .and_then(|file| file.take(MAX_KEY_FILE_BYTES as u64).read_to_end(&mut text))
+            .map_err(|cause| KeyError::Read { path: path.into(), cause })?;
+        let mut seed = Secret::new([0; 32]);
+        let digits = text.trim_ascii().strip_prefix(SECRET_PREFIX.as_bytes());
+        digits
+            .and_then(|digits| hex::decode_to_slice(digits, seed.expose_mut()).ok())
+            .ok_or_else(|| KeyError::NotASecretKey { path: path.into() })?;
+        Ok(Self(SigningKey::from_bytes(seed.expose())))
+    }
+
+    /// Writes a new file that only its owner can read. A key cannot be remade, so none is overwritten.
+    pub fn save(&self, path: &Path) -> Result<(), KeyError> {
+        let digits = Zeroizing::new(hex::encode(self.0.as_bytes()));
+        let directory = path.parent().filter(|p| *p != Path::new("")).unwrap_or(Path::new("."));
+        let write = || {
+            fs::create_dir_all(directory)?;
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            writeln!(file, "{SECRET_PREFIX}{}", *digits)?;
+            file.sync_all()?;
+            File::open(directory)?.sync_all()
+        };
+        write().map_err(|cause| KeyError::Write { path: path.into(), cause })
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+
+    /// Signs a TLS 1.3 `CertificateVerify` message and nothing else. Those open with 64 spaces
+    /// (RFC 8446, 4.4.3), so none can pass for a 32-byte digest.
+    pub fn sign_tls(&self, message: &[u8]) -> Option<[u8; 64]> {
+        message.starts_with(&[b' '; 64]).then(|| self.0.sign(message).to_bytes())
+    }
+
+    /// A digest that only this identity can compute, so that nobody can test guesses at `bytes`.
+    pub fn keyed_digest(&self, domain: &str, bytes: &[u8]) -> Digest {
+        let key = Secret::new(blake3::derive_key(domain, self.0.as_bytes()));
+        Digest(blake3::keyed_hash(key.expose(), bytes).into())
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Identity({:?})", self.public())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey([u8; 32]);
+
+impl PublicKey {
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{PUBLIC_PREFIX}{}", hex::encode(self.0)))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.20}")
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = KeyError;
+
+    fn from_str(text: &str) -> Result<Self, KeyError> {
+        let mut bytes = [0; 32];
+        text.trim()
+            .strip_prefix(PUBLIC_PREFIX)
+            .and_then(|digits| hex::decode_to_slice(digits, &mut bytes).ok())
+            .filter(|()| VerifyingKey::from_bytes(&bytes).is_ok_and(|key| !key.is_weak()))
+            .map(|()| Self(bytes))
+            .ok_or(KeyError::NotAPublicKey)
+    }
+}
+
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(de::Error::custom)
+        } else {
+            Deserialize::deserialize(from).map(Self)
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "serde_bytes")] [u8; 64]);
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Signature({})", hex::encode(&self.0[..6]))
+    }
+}

@@ -1,0 +1,98 @@
+//! AES-128 in counter mode, under a fresh key for each secret, purpose and header.
+
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use aes::{Aes128Enc, Block};
+use cofit_study::Digest;
+use zeroize::Zeroize;
+
+use crate::Masked;
+use crate::limbs::{self, Sign};
+use crate::masked::Parts;
+use crate::secret::Secret;
+
+/// A vector takes all its streams a tile at a time, so that it passes through the cache only once.
+pub(crate) const TILE_LIMBS: usize = 512;
+/// The widest AES back end takes 64 blocks at once, and is far slower on fewer.
+const STRIDE_LIMBS: usize = 128;
+/// The trailer's masks come from blocks that no body reaches.
+const TRAILER_BLOCK: u64 = 1 << 63;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Mask = 0,
+    Pad = 1,
+    Coefficients = 2,
+}
+
+pub(crate) struct Stream(Aes128Enc);
+
+impl Stream {
+    pub fn new(secret: &Secret, purpose: Purpose, header: Digest) -> Self {
+        let mut input = [purpose as u8; 33];
+        input[1..].copy_from_slice(&header.0);
+        let mut key = blake3::keyed_hash(secret.expose(), &input);
+        let cipher = Aes128Enc::new_from_slice(&key.as_bytes()[..16]).expect("16 bytes are a key");
+        key.zeroize();
+        Self(cipher)
+    }
+}
+
+/// A stretch of counter blocks, which all of a header's streams share, and room for their output.
+#[repr(align(64))]
+pub(crate) struct Tile {
+    counters: [u64; TILE_LIMBS],
+    output: [u64; TILE_LIMBS],
+    limbs: usize,
+}
+
+impl Tile {
+    pub fn new(header: Digest) -> Self {
+        // The nonce keeps a search for any one of very many keys as hard as a search for one.
+        let nonce = u64::from_le_bytes(header.0.as_chunks().0[0]);
+        Self { counters: [nonce; TILE_LIMBS], output: [0; TILE_LIMBS], limbs: 0 }
+    }
+
+    /// Moves to the tile of that number, of which only the first `limbs` are wanted.
+    pub fn seek(&mut self, tile: usize, limbs: usize) {
+        self.count_from((tile * TILE_LIMBS / 2) as u64, limbs.next_multiple_of(STRIDE_LIMBS));
+    }
+
+    fn count_from(&mut self, first_block: u64, limbs: usize) {
+        self.limbs = limbs;
+        let blocks = self.counters[..limbs].chunks_exact_mut(2);
+        blocks.zip(first_block..).for_each(|(block, counter)| block[0] = counter);
+    }
+
+    pub fn read(&mut self, stream: &Stream) -> &[u64] {
+        let counters = Block::slice_as_chunks(bytemuck::cast_slice(&self.counters[..self.limbs])).0;
+        let output = bytemuck::cast_slice_mut(&mut self.output[..self.limbs]);
+        let output = Block::slice_as_chunks_mut(output).0;
+        stream.0.encrypt_blocks_b2b(counters, output).expect("the lengths are equal");
+        &self.output[..self.limbs]
+    }
+}
+
+impl Drop for Tile {
+    fn drop(&mut self) {
+        self.output.zeroize();
+    }
+}
+
+/// Adds or subtracts each stream over the vector's words, tag and check word.
+pub(crate) fn apply(vector: &mut Masked, header: Digest, streams: &[(Sign, Stream)]) {
+    let kind = vector.shape().kind;
+    let Parts { body, tag, check } = vector.parts();
+    let mut tile = Tile::new(header);
+    for (number, words) in body.chunks_mut(TILE_LIMBS).enumerate() {
+        tile.seek(number, words.len());
+        for (sign, stream) in streams {
+            limbs::add_words(words, *sign, tile.read(stream), kind.width());
+        }
+    }
+    tile.count_from(TRAILER_BLOCK, kind.trailer().next_multiple_of(2));
+    for (sign, stream) in streams {
+        let (for_tag, for_check) = tile.read(stream).split_at(tag.len());
+        limbs::add(tag, *sign, for_tag);
+        limbs::add(std::slice::from_mut(check), *sign, for_check);
+    }
+}
