@@ -1,0 +1,44 @@
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::LinkError;
+
+/// Each frame starts with its message's length, as a little-endian `u32`.
+pub(crate) const PREFIX_BYTES: usize = 4;
+/// A prefix that stands alone and only says that its sender is alive.
+pub(crate) const HEARTBEAT_PREFIX: [u8; PREFIX_BYTES] = [0xff; PREFIX_BYTES];
+
+/// A message encoded once, to be sent on any number of links. Clones share the bytes.
+#[derive(Clone)]
+pub struct Frame(Arc<Vec<u8>>);
+
+impl Frame {
+    pub fn of<T: Serialize + ?Sized>(message: &T) -> Self {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.extend([0; PREFIX_BYTES]);
+        let mut bytes = postcard::to_io(message, bytes).expect("our own types serialise");
+        // A length that does not fit is far beyond the backlog limit, and so is never written.
+        let length = (bytes.len() - PREFIX_BYTES) as u32;
+        bytes[..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+        Self(Arc::new(bytes))
+    }
+
+    /// With the prefix.
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, LinkError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        Ok((_, rest)) => Err(LinkError::Malformed(format!("{} bytes too long", rest.len()))),
+        Err(error) => Err(LinkError::Malformed(error.to_string())),
+    }
+}

@@ -1,0 +1,232 @@
+//! Mutual TLS 1.3 on raw Ed25519 keys (RFC 7250): no certificates, authorities, names or expiry dates.
+
+use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
+
+use cofit_masking::{Identity, PublicKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
+use rustls::version::TLS13;
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Link;
+
+/// Says whether a key may connect. It is asked at every handshake, so its answers may change.
+pub type Allowed = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+
+/// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself (RFC 8410).
+const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
+/// A TLS 1.3 client finishes before its key is judged, so it waits for this byte, or for an alert.
+const WELCOME: u8 = 1;
+
+pub(crate) async fn connect(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    identity: &Identity,
+    peer: PublicKey,
+) -> io::Result<Link> {
+    let pin = KeyPin::new(Arc::new(move |key| *key == peer));
+    let mut config = ClientConfig::builder_with_provider(pin.provider.clone())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(io::Error::other)?
+        .dangerous()
+        .with_custom_certificate_verifier(pin.clone())
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own(identity))));
+    config.resumption = Resumption::disabled();
+    config.enable_sni = false;
+    let name = ServerName::try_from("cofit").expect("a valid name");
+    let handshake = async {
+        let mut stream = TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
+        match stream.read_u8().await? {
+            WELCOME => Ok(Link::over(stream, peer)),
+            _ => Err(io::Error::other("it runs another version of cofit")),
+        }
+    };
+    handshake.await.map_err(|error| match pin.refused() {
+        Some(key) => wrong_key(format!("it holds the key {key}, where {peer} was expected")),
+        None => explain(error, identity),
+    })
+}
+
+pub(crate) async fn accept(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    identity: &Identity,
+    allowed: Allowed,
+) -> io::Result<Link> {
+    let pin = KeyPin::new(allowed);
+    let mut config = ServerConfig::builder_with_provider(pin.provider.clone())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(io::Error::other)?
+        .with_client_cert_verifier(pin.clone())
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own(identity))));
+    // A resumed session would skip the check of a key that has since been revoked.
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+    let handshake = async {
+        let mut stream = TlsAcceptor::from(Arc::new(config)).accept(stream).await?;
+        let peer = pin.accepted().ok_or_else(|| io::Error::other("it showed no key"))?;
+        stream.write_u8(WELCOME).await?;
+        stream.flush().await?;
+        Ok(Link::over(stream, peer))
+    };
+    handshake.await.map_err(|error| match pin.refused() {
+        Some(key) => wrong_key(format!("its key {key} is not allowed here")),
+        None => explain(error, identity),
+    })
+}
+
+fn explain(error: io::Error, identity: &Identity) -> io::Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
+            wrong_key(format!("it does not accept our key {}", identity.public()))
+        }
+        _ => error,
+    }
+}
+
+fn wrong_key(what: String) -> io::Error {
+    let remedy = "check the key files, and that both ends have the same charter";
+    io::Error::new(io::ErrorKind::PermissionDenied, format!("wrong key: {what}; {remedy}"))
+}
+
+fn own(identity: &Identity) -> Arc<CertifiedKey> {
+    let key_info = [&KEY_INFO_PREFIX[..], identity.public().as_bytes()].concat();
+    Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(identity.clone()))))
+}
+
+#[derive(Clone, Debug)]
+struct OwnKey(Identity);
+
+impl SigningKey for OwnKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for OwnKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        self.0.sign_tls(message).map(Vec::from).ok_or(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}
+
+/// Judges the peer's key in one handshake, and remembers it for the link or for the error.
+struct KeyPin {
+    allowed: Allowed,
+    provider: Arc<CryptoProvider>,
+    verdict: OnceLock<Result<PublicKey, PublicKey>>,
+}
+
+impl KeyPin {
+    fn new(allowed: Allowed) -> Arc<Self> {
+        #[allow(deprecated, reason = "it has no post-quantum exchange, and nor have the masks")]
+        let mut provider = ring::default_provider();
+        provider.cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        Arc::new(Self { allowed, provider: Arc::new(provider), verdict: OnceLock::new() })
+    }
+
+    fn accepted(&self) -> Option<PublicKey> {
+        self.verdict.get()?.ok()
+    }
+
+    fn refused(&self) -> Option<PublicKey> {
+        self.verdict.get()?.err()
+    }
+
+    fn judge(&self, key_info: &[u8]) -> Result<(), Error> {
+        let key = key_info.strip_prefix(&KEY_INFO_PREFIX).and_then(|key| key.try_into().ok());
+        let key = PublicKey::from_bytes(key.ok_or(CertificateError::BadEncoding)?);
+        let verdict = if (self.allowed)(&key) { Ok(key) } else { Err(key) };
+        match (self.verdict.set(verdict), verdict) {
+            (Ok(()), Ok(_)) => Ok(()),
+            _ => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+}
+
+impl fmt::Debug for KeyPin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("KeyPin").field(&self.verdict).finish()
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! proof_of_possession {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key_info: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key_info = SubjectPublicKeyInfoDer::from(key_info.as_ref());
+            let algorithms = &self.provider.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &key_info, signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for KeyPin {
+    fn verify_server_cert(
+        &self,
+        key_info: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.judge(key_info).map(|()| ServerCertVerified::assertion())
+    }
+
+    proof_of_possession!();
+}
+
+impl ClientCertVerifier for KeyPin {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key_info: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.judge(key_info).map(|()| ClientCertVerified::assertion())
+    }
+
+    proof_of_possession!();
+}

@@ -1,0 +1,54 @@
+//! Real TLS over loopback.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use cofit_masking::Identity;
+use cofit_transport::{Dial, Link, LinkError, Listener, TlsDialer};
+use tokio::sync::mpsc;
+
+const SERVER: u8 = 1;
+const CLIENT: u8 = 2;
+const STRANGER: u8 = 3;
+
+fn identity(seed: u8) -> Identity {
+    Identity::from_seed([seed; 32])
+}
+
+async fn serve(address: &str) -> (String, mpsc::Receiver<Link>) {
+    let listener = Listener::bind(address).await.unwrap();
+    let address = listener.address().unwrap().to_string();
+    (address, listener.serve(identity(SERVER), Arc::new(|key| *key == identity(CLIENT).public())))
+}
+
+async fn dial(address: &str, me: u8, expected: u8) -> std::io::Result<Link> {
+    TlsDialer::new(identity(me)).dial(address, identity(expected).public()).await
+}
+
+#[tokio::test]
+async fn pinned_peers_talk_and_last_words_arrive() {
+    let (address, mut links) = serve("127.0.0.1:0").await;
+    let mut client = dial(&address, CLIENT, SERVER).await.unwrap();
+    let mut server = links.recv().await.unwrap();
+    assert_eq!(server.peer, identity(CLIENT).public());
+    client.sender.send(&"x".repeat(3 << 20));
+    assert_eq!(server.receiver.recv::<String>().await.unwrap().len(), 3 << 20);
+    client.sender.send("never read");
+    server.sender.send("goodbye");
+    drop(server);
+    assert_eq!(client.receiver.recv::<String>().await.unwrap(), "goodbye");
+    assert_eq!(client.receiver.recv::<String>().await, Err(LinkError::Closed));
+}
+
+#[tokio::test]
+async fn the_dialler_is_told_whose_key_is_wrong() {
+    let (address, mut links) = serve("127.0.0.1:0").await;
+    for (me, expected, words) in
+        [(STRANGER, SERVER, "does not accept our key"), (CLIENT, STRANGER, "was expected")]
+    {
+        let error = dial(&address, me, expected).await.err().unwrap();
+        assert_eq!(error.kind(), ErrorKind::PermissionDenied, "{error}");
+        assert!(error.to_string().contains(words), "{error}");
+    }
+    assert!(links.try_recv().is_err());
+}
