@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Installs what the tests need, then checks formatting and lints and runs every test.
+#
+#   ./test.sh                 everything
+#   ./test.sh --setup         only install: Debian packages, and Python's into .venv
+#   ./test.sh -k firth -x     build, then only pytest, with these arguments
+set -euo pipefail
+cd "$(dirname "$0")"
+
+install_debian_packages() {
+  local missing=() package as_root=()
+  for package in $(sed 's/#.*//' tests/packages.txt); do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+  echo "Installing ${missing[*]}"
+  ((EUID == 0)) || as_root=(sudo)
+  "${as_root[@]}" apt-get update -q
+  # The real genotypes are under /usr/share/doc, which container images tell dpkg to leave out.
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends \
+    -o 'Dpkg::Options::=--path-include=/usr/share/doc/*' "${missing[@]}"
+}
+
+install_python_packages() {
+  cmp -s tests/requirements.txt .venv/requirements.txt && return 0
+  python3 -m venv .venv
+  .venv/bin/python -m pip install -q --disable-pip-version-check -r tests/requirements.txt
+  cp tests/requirements.txt .venv/requirements.txt
+}
+
+install_debian_packages
+install_python_packages
+[[ ${1:-} == --setup ]] && exit
+export PATH="$PWD/.venv/bin:$PATH"
+
+if (($# == 0)); then
+  cargo fmt --all --check
+  cargo clippy --workspace --all-targets --locked -- -D warnings
+  cargo test --workspace --locked
+fi
+cargo build --release --locked
+
+# Most tests start a cluster of several processes, so each gets a few cores.
+workers=$(($(nproc) / 4))
+pytest --numprocesses $((workers > 2 ? workers : 2)) --dist loadscope "$@"

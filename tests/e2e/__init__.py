@@ -1,0 +1,1 @@
+"""Tests that drive real clusters through the `cofit` command, and their helpers."""

@@ -1,0 +1,160 @@
+"""A local cluster, driven only through the `cofit` command. Needs nothing but Python itself.
+
+    with Cluster(data, tmp_path / "state", rules=NO_ADMISSION) as cluster:
+        results = cluster.scan("--pheno", "disease")
+
+`COFIT_BIN` names the program to test. By default it is this checkout's release build.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+COFIT = Path(os.environ.get("COFIT_BIN", Path(__file__).parents[2] / "target/release/cofit"))
+
+# For scans that the sites would rightly refuse, as in tiny cohorts. The carrier gate stays.
+NO_ADMISSION = {"min_difference": 0, "max_site_share": 1, "max_leverage": 1}
+
+# Only there to end a hang: far longer than anything takes on two busy cores.
+PATIENCE_S = 300
+
+
+class Failed(AssertionError):
+    """A command exited with an error."""
+
+    def __init__(self, done: subprocess.CompletedProcess):
+        super().__init__(f"{' '.join(done.args)} exited with {done.returncode}:\n{done.stderr}")
+        self.stderr = done.stderr
+
+
+def cofit(*words, check=True, program=None, timeout=PATIENCE_S, **options):
+    command = [str(word) for word in (program or COFIT, *words)]
+    done = subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout, **options
+    )
+    assert "panicked at" not in done.stderr, done.stderr
+    if check and done.returncode != 0:
+        raise Failed(done)
+    return done
+
+
+def flags(**options):
+    return [word for name, value in options.items() for word in (f"--{name}", value)]
+
+
+def synth(out, program=None, **options):
+    """`synth(out, sites=5, format="mixed")`; returns `out`."""
+    cofit("synth", "--out", out, *flags(**options), program=program, timeout=None)
+    return Path(out)
+
+
+def until(condition, what, timeout=PATIENCE_S):
+    """Polls `condition` until it gives something true, and returns that."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return value
+
+
+def processes_under(folder):
+    """The ids of the live processes whose command lines name something in this folder."""
+    found, wanted = [], os.fsencode(folder)
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            words = path.read_bytes().split(b"\0")
+            if any(word == wanted or wanted + b"/" in word for word in words):
+                found.append(int(path.parent.name))
+    return [pid for pid in found if pid != os.getpid()]
+
+
+class Cluster:
+    """`options` go to `local up`: workers, threads, coordinators, ledger."""
+
+    def __init__(self, data, state, rules=None, program=None, timeout=PATIENCE_S, **options):
+        self.data, self.state = Path(data).resolve(), Path(state).resolve()
+        self.profile = self.state / "analyst.toml"
+        self.rules, self.program, self.timeout = rules or {}, program, timeout
+        self.options = {"threads": 1, **options}
+
+    def __enter__(self):
+        try:
+            self.up()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def run(self, *words, check=True):
+        """Any command, as this cluster's analyst."""
+        env = {**os.environ, "COFIT_PROFILE": str(self.profile)}
+        return cofit(*words, check=check, program=self.program, timeout=self.timeout, env=env)
+
+    def up(self):
+        rules = [word for item in self.rules.items() for word in ("--rule", "%s=%s" % item)]
+        return self.run("local", "up", self.data, *flags(state=self.state, **self.options), *rules)
+
+    def down(self):
+        self.run("local", "down", "--state", self.state)
+
+    def close(self):
+        """Leaves no process behind, even if the cluster is broken or paused."""
+        try:
+            self._signal_all(signal.SIGCONT)
+            self.run("local", "down", "--state", self.state, check=False)
+        finally:
+            self._signal_all(signal.SIGKILL)
+
+    def _signal_all(self, number):
+        for pid in processes_under(self.state):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def status(self):
+        return json.loads(self.run("local", "status", "--state", self.state, "--json").stdout)
+
+    def nodes(self, **wanted):
+        """`nodes(role="gateway", site="site01")`, as `local status` lists them."""
+        return [node for node in self.status()["nodes"] if wanted.items() <= node.items()]
+
+    def node(self, **wanted):
+        (node,) = self.nodes(**wanted)
+        return node
+
+    def signal(self, name, number):
+        os.kill(self.node(name=name)["pid"], number)
+
+    def kill(self, name):
+        self.signal(name, signal.SIGKILL)
+        until(lambda: self.node(name=name)["pid"] is None, f"{name} to die")
+
+    def start(self, name):
+        self.run("local", "start", "--state", self.state, name)
+
+    def submit(self, *arguments):
+        return json.loads(self.run("scan", "submit", *arguments, "--json").stdout)["id"]
+
+    def scan_status(self, scan_id):
+        return json.loads(self.run("scan", "status", scan_id, "--json").stdout)
+
+    def wait(self, scan_id, check=True):
+        return self.run("scan", "wait", scan_id, check=check)
+
+    def results(self, scan_id, out=None):
+        """Exports what is published so far, and returns the file."""
+        out = out or self.state.parent / f"{self.state.name}-{scan_id}.tsv"
+        self.run("scan", "results", scan_id, "--out", out)
+        return Path(out)
+
+    def scan(self, *arguments):
+        """Submits, waits, and returns the results file."""
+        scan_id = self.submit(*arguments)
+        self.wait(scan_id)
+        return self.results(scan_id)

@@ -1,0 +1,121 @@
+"""Input files that cofit had no part in: written by hand, by plink2 and by bcftools."""
+
+import gzip
+import shutil
+import subprocess
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+
+# The model of a typical scan of `cofit synth`'s cohorts: twelve columns with the intercept.
+COVARIATES = ["age", "sex", *(f"PC{k}" for k in range(1, 10))]
+
+
+def tool(*words):
+    done = subprocess.run([str(word) for word in words], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def plink2(*words):
+    return tool("plink2", "--threads", 1, "--memory", 1000, *words)
+
+
+def read_phenotypes(site: Path):
+    return pd.read_csv(site / "phenotypes.tsv", sep="\t", dtype={"IID": str})
+
+
+def write_phenotypes(site: Path, table):
+    site.mkdir(parents=True, exist_ok=True)
+    table.to_csv(site / "phenotypes.tsv", sep="\t", index=False, na_rep="NA", float_format="%.12g")
+
+
+def edit_phenotypes(data: Path, edit):
+    """Replaces each site's table by `edit(site's name, table)`."""
+    for site in sorted((data / "sites").iterdir()):
+        write_phenotypes(site, edit(site.name, read_phenotypes(site)))
+
+
+def write_vcf(site: Path, people, variants):
+    """`variants` has (position, ref, alt, dosages) for each variant of chromosome 1."""
+    site.mkdir(parents=True, exist_ok=True)
+    lines = [
+        "##fileformat=VCFv4.2",
+        "##contig=<ID=1>",
+        '##FORMAT=<ID=DS,Number=A,Type=Float,Description="Dosage">',
+        "\t".join(["#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT", *people]),
+    ]
+    for position, ref, alt, dosages in variants:
+        cells = "\t".join("." if np.isnan(d) else f"{d:g}" for d in dosages)
+        lines.append(f"1\t{position}\tv{position}\t{ref}\t{alt}\t.\t.\t.\tDS\t{cells}")
+    text = "\n".join(lines).encode() + b"\n"
+    with open(site / "genotypes.vcf.gz", "wb") as out:
+        subprocess.run(["bgzip"], input=text, stdout=out, check=True)
+
+
+def export(source, site: Path, format_):
+    """Has plink2 write a site's genotypes, from its own input options `source`."""
+    site.mkdir(parents=True, exist_ok=True)
+    out = site / "genotypes"
+    how = {
+        "pgen": ["--make-pgen"],
+        "bed": ["--make-bed"],
+        "bgen-1.2": ["--export", "bgen-1.2", "ref-first", "bits=8"],
+        "bgen-1.3": ["--export", "bgen-1.3", "ref-first", "bits=16"],
+        "vcf": ["--export", "vcf-4.2", "bgz", "vcf-dosage=DS-force", "id-paste=iid"],
+        "bcf": ["--export", "vcf-4.2", "bgz", "id-paste=iid"],
+    }
+    plink2(*source, *how[format_], "--out", out)
+    (site / "genotypes.log").unlink()
+    if format_ == "bcf":
+        tool("bcftools", "view", "-Ob", "-o", f"{out}.bcf", f"{out}.vcf.gz")
+        Path(f"{out}.vcf.gz").unlink()
+
+
+FORMATS = ["pgen", "bed", "bgen-1.2", "bgen-1.3", "vcf", "bcf"]
+
+
+def european_genomes(folder: Path):
+    """Debian's copy of 379 people of the 1000 Genomes Project: plink2's options to read it."""
+    with tarfile.open("/usr/share/doc/bolt-lmm/examples/examples.tar.xz") as archive:
+        for end in ("bed", "bim", "fam"):
+            (folder / f"real.{end}").write_bytes(archive.extractfile(f"EUR_subset.{end}").read())
+    return folder / "real"
+
+
+def liver_cohort(folder: Path):
+    """Debian's copy of the 427 people of the Human Liver Cohort, with their missing calls."""
+    for end in ("bed", "bim", "fam"):
+        with gzip.open(f"/usr/share/doc/gemma/example/HLC.{end}.gz") as packed:
+            with open(folder / f"real.{end}", "wb") as plain:
+                shutil.copyfileobj(packed, plain)
+    return folder / "real"
+
+
+def split_into_sites(bed: Path, data: Path, variants):
+    """Uneven sites, one for each format, with traits that depend on a real genotype."""
+    bim = pd.read_csv(f"{bed}.bim", sep=r"\s+", header=None, dtype=str)
+    bim = bim[bim[0].isin(map(str, range(1, 23))) & (bim[4] != "0") & (bim[5] != "0")]
+    bim = bim[~bim.duplicated([0, 3]) & ~bim.duplicated(1)]
+    chosen = bim[1].iloc[:: len(bim) // variants]
+    chosen.to_csv(f"{bed}.chosen", header=False, index=False)
+    plink2("--bfile", bed, "--extract", f"{bed}.chosen", "--make-pgen", "--out", bed)
+    plink2("--pfile", bed, "--export", "A", "--out", bed)
+    raw = pd.read_csv(f"{bed}.raw", sep="\t", dtype={"FID": str, "IID": str})
+
+    random = np.random.default_rng(1)
+    genotypes = raw.iloc[:, 6:]
+    causal = genotypes[genotypes.std().idxmax()].fillna(1)
+    table = pd.DataFrame({"IID": raw["IID"], "age": random.integers(20, 80, len(raw))})
+    table["sex"] = random.integers(0, 2, len(raw))
+    table["level"] = 300 + 25 * causal + 0.5 * table["age"] + 30 * random.normal(size=len(raw))
+    table["high"] = (table["level"] > table["level"].quantile(0.85)).astype(int)
+    homes = random.choice(FORMATS, len(raw), p=[0.3, 0.2, 0.15, 0.15, 0.1, 0.1])
+    for number, format_ in enumerate(FORMATS):
+        site, here = data / "sites" / f"site{number}", homes == format_
+        raw.loc[here, ["FID", "IID"]].to_csv(f"{bed}.keep", sep="\t", header=False, index=False)
+        export(["--pfile", bed, "--keep", f"{bed}.keep"], site, format_)
+        write_phenotypes(site, table[here])
+    return data

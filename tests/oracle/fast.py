@@ -1,0 +1,122 @@
+"""The pooled fits in plain numpy. `test_oracle.py` holds them against statsmodels and brglm2.
+
+Matrices have one row for each coefficient, the genotype's last. The genotype is replaced by its
+residual on the covariates, which changes neither its estimate nor its standard error.
+"""
+
+import weakref
+
+import numpy as np
+from scipy.linalg import LinAlgError, cho_solve, cholesky, solve_triangular
+
+from .design import ML_BOUND, Fit
+
+# On the squared length of a step, in standard errors.
+CONVERGED = 1e-20
+
+_null_fits = weakref.WeakKeyDictionary()
+
+
+def fit_all(design, genotypes):
+    """A `Fit` for each genotype, or None where there is none."""
+    fit = _logistic if design.logistic else _least_squares
+    return [fit(design, design.residual(genotype)) for genotype in genotypes]
+
+
+def _least_squares(design, g):
+    y = design.y - design.y.mean()
+    y = y - (design.basis @ y) @ design.basis
+    beta = (g @ y) / (g @ g)
+    left = y - beta * g
+    return Fit("OLS", beta, np.sqrt((left @ left) / design.degrees_of_freedom / (g @ g)))
+
+
+def _logistic(design, g):
+    if design not in _null_fits:
+        _null_fits[design] = _maximum_likelihood(design.basis, design.y, np.zeros(len(design.x)))
+    if _null_fits[design] is None:
+        raise ValueError("the covariates separate the cases from the controls")
+    scale = np.linalg.norm(g)
+    x = np.vstack([design.basis, g / scale])
+    start = np.append(_null_fits[design].coefficients, 0)
+
+    def as_fit(method, point):
+        return Fit(method, point.coefficients[-1] / scale, 1 / point.root[-1, -1] / scale)
+
+    if point := _maximum_likelihood(x, design.y, start):
+        fit = as_fit("ML", point)
+        if abs(fit.beta) <= ML_BOUND and fit.se <= ML_BOUND:
+            return fit
+    point = _firth(x, design.y, start)
+    return point and as_fit("FIRTH", point)
+
+
+class _Point:
+    """The log-likelihood, its gradient, and the Cholesky root of the information."""
+
+    def __init__(self, x, y, coefficients, penalised):
+        self.coefficients = coefficients
+        sign = 2 * y - 1
+        margin = sign * (coefficients @ x)
+        tail = np.exp(-np.abs(margin))
+        # Written so that no probability is ever subtracted from one.
+        residual = sign * np.where(margin > 0, tail, 1) / (1 + tail)
+        weighted = x * (np.sqrt(tail) / (1 + tail))
+        self.root = cholesky(weighted @ weighted.T, lower=True, check_finite=False)
+        self.value = np.sum(np.minimum(margin, 0) - np.log1p(tail))
+        if penalised:
+            whitened = solve_triangular(self.root, np.eye(len(x)), lower=True) @ weighted
+            hat = np.einsum("ij,ij->j", whitened, whitened)
+            residual = residual + hat * (0.5 - (y - residual))
+            self.value += np.log(np.diag(self.root)).sum()
+        self.gradient = x @ residual
+        self.scoring_step = cho_solve((self.root, True), self.gradient, check_finite=False)
+        self.decrement = self.gradient @ self.scoring_step
+
+
+def _climb(x, y, point, step, penalised, reach):
+    """Goes along `step` without going down, and moves nobody's log odds by more than `reach`."""
+    step = step / max(1, np.abs(step @ x).max() / reach)
+    for _ in range(30):
+        try:
+            there = _Point(x, y, point.coefficients + step, penalised)
+            if there.value >= point.value - 1e-13 * (1 + abs(point.value)):
+                return there
+        except LinAlgError:
+            pass
+        step = step / 2
+    return None
+
+
+def _maximum_likelihood(x, y, start):
+    point = _Point(x, y, start, penalised=False)
+    for _ in range(60):
+        # Under separation the decrement vanishes too, but someone's log odds keep moving.
+        if point.decrement < CONVERGED and np.abs(point.scoring_step @ x).max() < 1e-6:
+            return point
+        point = _climb(x, y, point, point.scoring_step, penalised=False, reach=8)
+        if point is None:
+            break
+    return None
+
+
+def _firth(x, y, start):
+    """Short steps, as the penalised likelihood can have several peaks and the nearest is meant.
+
+    Fisher scoring alone crawls where the penalty's curvature matters, so BFGS corrects it.
+    """
+    point, inverse = _Point(x, y, start, penalised=True), None
+    for _ in range(1000):
+        if point.decrement < CONVERGED:
+            return point
+        if inverse is None or point.decrement > 1e-2:
+            inverse = cho_solve((point.root, True), np.eye(len(x)))
+        there = _climb(x, y, point, inverse @ point.gradient, penalised=True, reach=1)
+        if there is None:
+            break
+        moved, change = there.coefficients - point.coefficients, point.gradient - there.gradient
+        if (curvature := moved @ change) > 0:
+            shear = np.eye(len(x)) - np.outer(moved, change) / curvature
+            inverse = shear @ inverse @ shear.T + np.outer(moved, moved) / curvature
+        point = there
+    return None

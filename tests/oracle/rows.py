@@ -1,0 +1,85 @@
+"""The row that a scan should publish for a variant: the gate, the mean fill, then the fit."""
+
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+from typing import NamedTuple, Optional
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from . import fast, reference
+from .design import Fit
+
+ENGINES = {"fast": fast.fit_all, "reference": reference.fit_all}
+
+# The most dosages that one process holds at a time.
+BLOCK_DOSAGES = 20_000_000
+
+
+class Expected(NamedTuple):
+    status: str
+    called: Optional[int] = None
+    frequency: Optional[float] = None
+    fit: Optional[Fit] = None
+
+
+def expected_rows(data, design, variants, min_carriers, engine="fast", jobs=None):
+    """An `Expected` for each variant."""
+    if not variants:
+        return []
+    jobs = jobs or len(os.sched_getaffinity(0))
+    size = max(1, min(-(-len(variants) // jobs), BLOCK_DOSAGES // len(design.y)))
+    blocks = [variants[start : start + size] for start in range(0, len(variants), size)]
+    shared = (data, design, min_carriers, ENGINES[engine])
+    with threadpool_limits(1):
+        if jobs == 1:
+            return [row for block in blocks for row in _block(*shared, block)]
+        # Forked processes inherit the design, which can be hundreds of megabytes.
+        fork = multiprocessing.get_context("fork")
+        with ProcessPoolExecutor(min(jobs, len(blocks)), fork, _shared.extend, [shared]) as pool:
+            return [row for rows in pool.map(_shared_block, blocks) for row in rows]
+
+
+_shared = []
+
+
+def _shared_block(variants):
+    return _block(*_shared, variants)
+
+
+def _block(data, design, min_carriers, fit_all, variants):
+    rows, genotypes = [], {}
+    for variant in variants:
+        dosages = data.dosages(variant)
+        if not passes_gate(dosages, design.analysed, min_carriers):
+            rows.append(Expected("WITHHELD"))
+            continue
+        pooled = np.concatenate([dosages[site][chosen] for site, chosen in design.analysed.items()])
+        missing = np.isnan(pooled)
+        called = pooled[~missing]
+        mean = called.mean() if len(called) else np.nan
+        pooled[missing] = mean
+        if len(called) and np.ptp(called) > 0 and design.residual(pooled) is not None:
+            genotypes[len(rows)] = pooled
+        rows.append(Expected("COLLINEAR", len(called), mean / 2))
+    for place, fit in zip(genotypes, fit_all(design, list(genotypes.values()))):
+        rows[place] = rows[place]._replace(status="OK" if fit else "NO_CONVERGENCE", fit=fit)
+    return rows
+
+
+def passes_gate(dosages, analysed, min_carriers):
+    """`dosages` has every site of the consortium, since the freeze counts over them all."""
+    held = {site: d for site, d in dosages.items() if not np.isnan(d).all()}
+    if min_carriers == 0:
+        return bool(held)
+    carriers = {site: _carriers(d) for site, d in held.items()}
+    if sum(who.any() for who in carriers.values()) < 3:
+        return False
+    counts = [carriers[site][analysed[site]].sum() for site in analysed if site in carriers]
+    return sum(min(count, -(-min_carriers // 3)) for count in counts) >= min_carriers
+
+
+def _carriers(dosages):
+    commoner_homozygote = 0 if np.nanmean(dosages) <= 1 else 2
+    return np.abs(dosages - commoner_homozygote) >= 0.5
