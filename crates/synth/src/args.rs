@@ -1,13 +1,14 @@
 //! The options of `cofit synth`.
 
 use clap::ValueEnum;
+use cofit_genotypes::Shard;
 use std::path::PathBuf;
 
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct Args {
     /// The folder to write: new or empty
-    #[arg(long, value_name = "DATA")]
-    pub out: PathBuf,
+    #[arg(long, value_name = "DATA", required_unless_present = "store")]
+    pub out: Option<PathBuf>,
     /// Take the dimensions and traits of a known consortium
     #[arg(long)]
     pub preset: Option<Preset>,
@@ -29,6 +30,18 @@ pub struct Args {
     /// Write only the variants whose ids this file lists, one to a line, as the whole has them
     #[arg(long, value_name = "FILE")]
     pub only: Option<PathBuf>,
+    /// Write only this site
+    #[arg(long, value_name = "NAME")]
+    pub site: Option<String>,
+    /// Write the variant list and the phenotypes, but no genotype files
+    #[arg(long, conflicts_with = "format")]
+    pub no_genotypes: bool,
+    /// Write the site's dosages straight into a worker's store; run it again to resume
+    #[arg(long, value_name = "DIR", requires = "site", conflicts_with_all = ["only", "format"])]
+    pub store: Option<PathBuf>,
+    /// Write only the store's shard I of N, counting from 0
+    #[arg(long, value_name = "I/N", requires = "store", value_parser = parse_shard)]
+    pub shard: Option<Shard>,
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +65,7 @@ pub enum Format {
 impl Args {
     /// The defaults: a consortium small enough for a demonstration.
     pub fn new(out: impl Into<PathBuf>) -> Self {
-        Self { out: out.into(), ..Self::default() }
+        Self { out: Some(out.into()), ..Self::default() }
     }
 
     /// Sites, people and variants.
@@ -62,5 +75,13 @@ impl Args {
             Some(Preset::Borealis) => (620_000, 20_000),
         };
         (self.sites.unwrap_or(14), self.people.unwrap_or(people), self.variants.unwrap_or(variants))
+    }
+}
+
+fn parse_shard(text: &str) -> Result<Shard, &'static str> {
+    let numbers = text.split_once('/').and_then(|(i, n)| Some((i.parse().ok()?, n.parse().ok()?)));
+    match numbers {
+        Some((index, count)) if index < count => Ok(Shard { index, count }),
+        _ => Err("write it as 0/4, with the first number below the second"),
     }
 }

@@ -8,7 +8,7 @@ use crate::traits::{self, Trait};
 use rayon::prelude::*;
 
 pub struct Consortium {
-    seed: u64,
+    pub seed: u64,
     pub genome: Genome,
     pub sizes: Vec<u32>,
     pub traits: Vec<Trait>,
@@ -155,6 +155,6 @@ mod tests {
         let site = consortium.site(1);
         let codes = (0..1_000).flat_map(|index| dosages(&site, index));
         let bytes: Vec<u8> = codes.flat_map(u16::to_le_bytes).collect();
-        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "e1393ae6f6cc1dcb");
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "11493078dec176de");
     }
 }

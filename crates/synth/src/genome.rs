@@ -115,7 +115,7 @@ impl Genome {
             arc_start,
             recombined: random.log_between(0.02, 0.5),
             typed: random.chance(0.07),
-            uncertainty: random.log_between(0.07, 0.65),
+            uncertainty: random.log_between(0.06, 0.63),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Everything is a function of the seed and the dimensions, and any site's dosages at any variant
 //! can be drawn without the others. [`genome`] places the variants, [`people`] gives ancestry and
 //! covariates, [`dosages`] draws genotypes from the two, and [`traits`] adds outcomes.
-//! [`consortium`] joins them, and [`write`] turns a site into files.
+//! [`consortium`] joins them, and [`write`] turns a site into files or a store.
 
 mod args;
 mod consortium;
@@ -17,6 +17,7 @@ mod write;
 pub use args::{Args, Format, Preset};
 pub use traits::DISEASE;
 
+use cofit_genotypes::{Shard, StoreError};
 use consortium::Consortium;
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,10 @@ pub enum SynthError {
     TooFewPeople { people: u32, sites: u32 },
     #[error("{} is not empty: give --out a new or empty folder", .0.display())]
     NotEmpty(PathBuf),
+    #[error("--site must name one of {first} to {last}")]
+    UnknownSite { first: String, last: String },
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error("cannot write {}: {source}; check the path and the free space", path.display())]
     Write { path: PathBuf, source: io::Error },
     #[error("cannot read {}: {source}", path.display())]
@@ -71,40 +76,64 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Writes a consortium's data, as `cofit local up` reads them.
+/// Writes a consortium's data as `cofit local up` reads them, or one worker's store, or both.
 pub fn run(args: Args) -> Result<Summary, SynthError> {
     let (sites, people, variants) = args.dimensions();
     if people < sites {
         return Err(SynthError::TooFewPeople { people, sites });
     }
     let consortium = Consortium::new(args.seed, sites, people, variants, args.preset.is_some());
+    let names = consortium.site_names();
+    let wanted = |&number: &u32| args.site.as_ref().is_none_or(|s| *s == names[number as usize]);
+    let numbers: Vec<u32> = (0..sites).filter(wanted).collect();
+    if numbers.is_empty() || (args.store.is_some() && numbers.len() > 1) {
+        let (first, last) = (names[0].clone(), names[names.len() - 1].clone());
+        return Err(SynthError::UnknownSite { first, last });
+    }
     let chosen = match &args.only {
         Some(path) => read_choice(path, variants)?,
         None => (0..variants).collect(),
     };
-    if fs::read_dir(&args.out).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(SynthError::NotEmpty(args.out));
+    if let Some(out) = &args.out {
+        let format = (!args.no_genotypes && args.store.is_none()).then_some(args.format);
+        write_folder(&consortium, &numbers, &chosen, format, out)?;
     }
-    (0..sites).into_par_iter().try_for_each(|number| {
-        let site = consortium.site(number);
-        let dir = args.out.join("sites").join(&site.name);
-        make_dir(&dir)?;
-        write::tables::phenotypes(&site, &dir.join("phenotypes.tsv"))?;
-        write::genotypes(&site, &chosen, args.format, &dir)
-    })?;
-    write::tables::variants(&consortium.genome, &chosen, &args.out.join("variants.tsv"))?;
-    write::tables::true_loci(&consortium, &args.out.join("true_loci.tsv"))?;
+    if let Some(store) = &args.store {
+        write::store(&consortium.site(numbers[0]), args.shard.unwrap_or(Shard::WHOLE), store)?;
+    }
 
-    let sites = consortium.site_names().into_iter().zip(&consortium.sizes);
+    let site = |n: usize| SiteSummary { name: names[n].clone(), people: consortium.sizes[n] };
+    let sites: Vec<_> = numbers.iter().map(|&number| site(number as usize)).collect();
     Ok(Summary {
-        out: args.out,
+        out: args.store.or(args.out).unwrap_or_default(),
         seed: args.seed,
-        people,
+        people: sites.iter().map(|site| site.people).sum(),
         variants: chosen.len() as u32,
-        sites: sites.map(|(name, &people)| SiteSummary { name, people }).collect(),
+        sites,
         traits: consortium.traits.iter().map(|t| t.name.clone()).collect(),
         covariates: COVARIATES.map(String::from).to_vec(),
     })
+}
+
+fn write_folder(
+    consortium: &Consortium,
+    sites: &[u32],
+    variants: &[u32],
+    format: Option<Format>,
+    out: &Path,
+) -> Result<(), SynthError> {
+    if fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(SynthError::NotEmpty(out.into()));
+    }
+    sites.par_iter().try_for_each(|&number| {
+        let site = consortium.site(number);
+        let dir = out.join("sites").join(&site.name);
+        make_dir(&dir)?;
+        write::tables::phenotypes(&site, &dir.join("phenotypes.tsv"))?;
+        format.map_or(Ok(()), |format| write::genotypes(&site, variants, format, &dir))
+    })?;
+    write::tables::variants(&consortium.genome, variants, &out.join("variants.tsv"))?;
+    write::tables::true_loci(consortium, &out.join("true_loci.tsv"))
 }
 
 fn make_dir(path: &Path) -> Result<(), SynthError> {

@@ -10,6 +10,9 @@ pub const DISEASE: &str = "disease";
 
 const MOST_LOCI: u32 = 8;
 
+/// Sites refuse a scan that leaves out only a few people, so a trait lacks this many or none.
+const FEWEST_MISSING: f64 = 300.0;
+
 #[derive(Clone, Copy)]
 enum Scale {
     Binary { prevalence: f64 },
@@ -53,7 +56,9 @@ pub fn choose(seed: u64, genome: &Genome, sizes: &[u32], week: bool) -> Vec<Trai
         let weighted: f64 = site_factors.iter().zip(sizes).map(|(f, &n)| f * f64::from(n)).sum();
         site_factors.iter_mut().for_each(|factor| *factor *= total / weighted);
         let loci = true_loci(&mut random, genome);
-        Trait { name, loci, number, scale, site_factors, missing: random.between(0.02, 0.05) }
+        let missing = random.between(0.02, 0.05).max(FEWEST_MISSING / total);
+        let missing = if missing > 0.15 { 0.0 } else { missing };
+        Trait { name, loci, number, scale, site_factors, missing }
     });
     traits.collect()
 }

@@ -4,8 +4,11 @@ mod bed;
 mod bgen;
 mod bgzf;
 mod pgen;
+mod store;
 pub mod tables;
 mod vcf;
+
+pub use store::store;
 
 use crate::consortium::{Listing, Site};
 use crate::genome::{self, Locus};

@@ -1,0 +1,48 @@
+//! A worker's store, written directly: what importing the site's PGEN would give, with no PGEN.
+
+use crate::consortium::{Listing, Site};
+use crate::dosages::ONE;
+use crate::genome::{Genome, variant_id};
+use cofit_genotypes::{Dosages, Shard, StoreError, StoreWriter, Variant, VariantListBuilder};
+use cofit_study::{CHUNK_VARIANTS, Digest};
+use rayon::prelude::*;
+use std::path::Path;
+
+/// Carries on from where an interrupted run with the same arguments last saved.
+pub fn store(site: &Site, shard: Shard, dir: &Path) -> Result<(), StoreError> {
+    let consortium = site.consortium;
+    let (genome, variants) = (&consortium.genome, consortium.genome.variants());
+    let source = (env!("CARGO_PKG_VERSION"), consortium.seed, &consortium.sizes, site.number);
+    let source = Digest::of("cofit synthetic site", &source);
+    let writer =
+        StoreWriter::resume(dir, list_digest(genome), variants, site.ids(), shard, source)?;
+    // Taken in order, so that the chunks lie on the disk nearly as a scan will read them.
+    writer.missing_chunks().into_iter().par_bridge().try_for_each(|chunk| {
+        let first = chunk * CHUNK_VARIANTS;
+        let dosages = (first..variants.min(first + CHUNK_VARIANTS)).map(|index| {
+            (site.listing(index) != Listing::Absent).then(|| {
+                let mut codes = vec![];
+                site.dosages(&genome.variant(index), &mut codes);
+                Dosages::Dense { codes, denominator: ONE }
+            })
+        });
+        writer.put_chunk(chunk, dosages)
+    })?;
+    writer.finish()
+}
+
+/// The digest that `variants.tsv` has.
+fn list_digest(genome: &Genome) -> Digest {
+    let mut list = VariantListBuilder::default();
+    for index in 0..genome.variants() {
+        let locus = genome.variant(index).locus;
+        list.push(Variant {
+            chromosome: &locus.chromosome.to_string(),
+            position: locus.position,
+            id: &variant_id(index),
+            reference: locus.reference,
+            alternate: locus.alternate,
+        });
+    }
+    list.finish().digest()
+}
