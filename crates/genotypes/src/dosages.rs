@@ -58,6 +58,56 @@ impl Dosages {
             Self::Real(real) => values.extend_from_slice(real),
         }
     }
+
+    /// The buffer of codes, for reuse, with whatever it held.
+    pub(crate) fn take_codes(&mut self) -> Vec<u16> {
+        match self {
+            Self::Dense { codes, .. } | Self::Sparse { codes, .. } => std::mem::take(codes),
+            Self::Real(_) => Vec::new(),
+        }
+    }
+
+    pub(crate) fn take_values(&mut self) -> Vec<f64> {
+        if let Self::Real(values) = self { std::mem::take(values) } else { Vec::new() }
+    }
+
+    /// Reals as codes, if one of the grids that files use gives back every one of them exactly.
+    pub(crate) fn on_grid(values: &[f64]) -> Option<Self> {
+        /// Four decimals, PGEN and 8-bit BGEN.
+        const GRIDS: [u16; 3] = [10_000, 16_384, 255];
+        GRIDS.into_iter().find_map(|denominator| {
+            let mut codes = Vec::with_capacity(values.len());
+            for block in values.chunks(256) {
+                let mut exact = true;
+                codes.extend(block.iter().map(|&value| {
+                    let code = (value * f64::from(denominator) + 0.5) as u16;
+                    let back = f64::from(code) / f64::from(denominator);
+                    exact &= value.is_nan() | ((back == value) & (value <= 2.0));
+                    if value.is_nan() { MISSING } else { code }
+                }));
+                if !exact {
+                    return None;
+                }
+            }
+            Some(Self::Dense { codes, denominator })
+        })
+    }
+
+    /// Counts the other allele: d becomes 2 - d.
+    pub(crate) fn swap_alleles(&mut self) {
+        let swap = |code: &mut u16, denominator: u16| {
+            *code = if *code == MISSING { MISSING } else { (2 * denominator).wrapping_sub(*code) };
+        };
+        match self {
+            Self::Dense { codes, denominator } => {
+                codes.iter_mut().for_each(|c| swap(c, *denominator))
+            }
+            Self::Sparse { base, codes, denominator, .. } => {
+                codes.iter_mut().chain([base]).for_each(|code| swap(code, *denominator));
+            }
+            Self::Real(values) => values.iter_mut().for_each(|value| *value = 2.0 - *value),
+        }
+    }
 }
 
 fn value_of(code: u16, denominator: u16) -> f64 {

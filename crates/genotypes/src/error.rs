@@ -50,3 +50,44 @@ impl StoreError {
         move |source| Self::Io { path: path.into(), source }
     }
 }
+
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error(transparent)]
+    Input(#[from] InputError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("{}: the genotype files no longer give chunk {chunk} as it was imported; put the original files back, or import them all and make a new freeze", store.display())]
+    FilesChanged { store: PathBuf, chunk: u32 },
+    #[error("the import's threads cannot start ({0}); ask for fewer")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+}
+
+/// What is wrong with some bytes, and the remedy. Whoever knows the file and the place adds them.
+#[derive(Debug)]
+pub(crate) struct Problem(pub String);
+
+impl Problem {
+    pub fn damaged(what: impl std::fmt::Display) -> Self {
+        Self(format!("{what}; the file is damaged or cut short, so copy or export it again"))
+    }
+
+    pub fn in_file(self, file: &Path) -> InputError {
+        InputError::new(file, self.0)
+    }
+
+    /// `unit` is "line" or "variant".
+    pub fn at(self, file: &Path, unit: &str, number: impl Into<u64>) -> InputError {
+        InputError::new(file, format!("{unit} {}: {}", number.into(), self.0))
+    }
+}
+
+impl From<io::Error> for Problem {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Self::damaged("it ends too soon"),
+            _ if error.raw_os_error().is_none() => Self::damaged(error),
+            _ => Self(format!("cannot be read ({error}); check the disk and the permissions")),
+        }
+    }
+}

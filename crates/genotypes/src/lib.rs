@@ -1,12 +1,20 @@
 //! From a site's genotype files to a lossless store that is aligned to the consortium's variants.
+//!
+//! [`GenotypeFile`] reads any of the formats. [`Import`] matches the files' variants to a
+//! [`VariantList`] and fills a [`StoreWriter`]. Scans read the [`Store`], a [`Chunk`] at a time.
 
 mod dosages;
 mod error;
+mod formats;
+mod import;
+mod input;
 mod record;
 mod store;
 mod variants;
 
 pub use dosages::{Dosages, MISSING};
-pub use error::{InputError, StoreError};
+pub use error::{ImportError, InputError, StoreError};
+pub use formats::{Format, GenotypeFile, find_genotype_files};
+pub use import::{Import, ImportReport};
 pub use store::{Chunk, Inventory, Shard, Store, StoreWriter, VariantSummary};
 pub use variants::{Variant, VariantList, VariantListBuilder, chromosome_key};

@@ -1,48 +1,68 @@
 //! One variant's dosages as bytes.
+//!
+//! Most dosages are exactly 0, 1 or 2. A record *peels* these off one after another: a layer is one
+//! bit for each value that is left, set if it differs from the layer's own. What no layer took is
+//! the *tail*, written out in full. For a rare variant, a list of gaps replaces the first layer.
+//!
+//! ```text
+//! form, homozygote, layers, tail: u8 each    denominator: u16
+//! gaps, if sparse: count u32, length u32, then the gaps
+//! each layer: the values it leaves u32, then its bits
+//! the tail
+//! ```
+//!
+//! The bytes depend on the values alone, not on the form that they came in. Repairs and the
+//! inventory's digests rely on that, so any change here is a new version of the store.
 
-use crate::{Dosages, MISSING};
+mod decode;
+mod encode;
+mod gaps;
+mod layers;
+mod simd;
+#[cfg(test)]
+mod tests;
 
-pub(crate) struct Record {
-    pub bytes: Vec<u8>,
+pub(crate) use decode::decode;
+pub(crate) use encode::Encoder;
+
+#[cfg(target_endian = "big")]
+compile_error!("records are cast to and from little-endian words");
+
+/// A variant is sparse when at most one person in so many differs from the commoner homozygote.
+const SPARSE_ONE_IN: usize = 16;
+
+mod form {
+    pub const DENSE: u8 = 1;
+    pub const SPARSE: u8 = 2;
+    pub const REAL: u8 = 3;
+}
+
+mod tail {
+    /// Values from 0 to 3 say that the whole tail has that layer's value, and takes no bytes.
+    pub const BYTES: u8 = 4;
+    pub const WORDS: u8 = 5;
+    pub const SINGLES: u8 = 6;
+    /// 2 minus a float32, as when a BCF has the alleles the other way round.
+    pub const SWAPPED_SINGLES: u8 = 7;
+    pub const DOUBLES: u8 = 8;
+}
+
+/// What encoding finds out about a variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Tally {
     pub carriers: u32,
     pub commoner_homozygote: u8,
 }
 
-pub(crate) fn encode(dosages: &Dosages) -> Result<Record, &'static str> {
-    let mut values = Vec::new();
-    dosages.to_f64(&mut values);
-    values.retain(|value| !value.is_nan());
-    if values.iter().any(|value| !(0.0..=2.0).contains(value)) {
-        return Err("a dosage is not between 0 and 2");
-    }
-    let commoner = if values.iter().sum::<f64>() <= values.len() as f64 { 0 } else { 2 };
-    let carriers = values.iter().filter(|&&d| (d - f64::from(commoner)).abs() >= 0.5).count();
-    let bytes = match dosages {
-        Dosages::Dense { codes, denominator } => postcard::to_stdvec(&(0u8, codes, denominator)),
-        Dosages::Sparse { base, at, codes, denominator, .. } => {
-            postcard::to_stdvec(&(1u8, base, at, codes, denominator))
-        }
-        Dosages::Real(values) => postcard::to_stdvec(&(2u8, values)),
-    };
-    let bytes = bytes.expect("our own types serialise");
-    Ok(Record { bytes, carriers: carriers as u32, commoner_homozygote: commoner })
+/// The values that layers can take, in order: the commoner homozygote, the heterozygote, the other
+/// homozygote, and missing.
+fn layer_codes(commoner_homozygote: u8, denominator: u16) -> [u16; 4] {
+    let base = u16::from(commoner_homozygote) * denominator;
+    [base, denominator, 2 * denominator - base, crate::MISSING]
 }
 
-/// An empty record is a variant that the site lacks. Gives `None` if the bytes are no record.
-pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()> {
-    *into = match bytes.split_first() {
-        None => {
-            Dosages::Sparse { people, base: MISSING, at: vec![], codes: vec![], denominator: 1 }
-        }
-        Some((0, rest)) => {
-            let (codes, denominator) = postcard::from_bytes(rest).ok()?;
-            Dosages::Dense { codes, denominator }
-        }
-        Some((1, rest)) => {
-            let (base, at, codes, denominator) = postcard::from_bytes(rest).ok()?;
-            Dosages::Sparse { people, base, at, codes, denominator }
-        }
-        Some((_, rest)) => Dosages::Real(postcard::from_bytes(rest).ok()?),
-    };
-    Some(())
+/// The same for reals, as their bits.
+fn layer_reals(commoner_homozygote: u8) -> [u64; 4] {
+    let base = f64::from(commoner_homozygote);
+    [base, 1.0, 2.0 - base, f64::NAN].map(f64::to_bits)
 }

@@ -3,15 +3,18 @@
 //! The chunk's digest hashes the table, and the table has each record's checksum. So one record can
 //! be checked against the inventory without reading the others.
 
+use std::fs::File;
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::record::{self, Record};
+use crate::record::{self, Encoder, Tally};
 use crate::{Dosages, StoreError};
 
 /// Over all the site's people.
@@ -56,20 +59,55 @@ pub(super) fn table_digest(chunk: u32, people: usize, table: &[u8]) -> Digest {
 }
 
 /// A chunk's bytes, as they are put together.
-#[derive(Default)]
 pub(crate) struct EncodedChunk {
-    pub(super) table: Vec<u8>,
-    pub(super) records: Vec<u8>,
+    people: usize,
+    table: Vec<u8>,
+    records: Vec<u8>,
+    encoder: Encoder,
 }
 
 impl EncodedChunk {
-    pub fn push(&mut self, record: Option<&Record>) {
-        let bytes = record.map_or(&[][..], |record| &record.bytes);
-        self.table.extend((bytes.len() as u32).to_le_bytes());
-        self.table.extend(record.map_or(0, |record| record.carriers).to_le_bytes());
-        self.table.push(record.map_or(0, |record| record.commoner_homozygote));
-        self.table.extend(XxHash3_128::oneshot(bytes).to_le_bytes());
-        self.records.extend_from_slice(bytes);
+    pub fn new(people: usize) -> Self {
+        Self { people, table: Vec::new(), records: Vec::new(), encoder: Encoder::default() }
+    }
+
+    pub fn push(&mut self, dosages: &Dosages) -> Result<(), &'static str> {
+        if dosages.people() != self.people {
+            return Err("there is not one dosage per person");
+        }
+        let start = self.records.len();
+        let tally = self.encoder.encode(dosages, &mut self.records)?;
+        self.push_entry(start, tally);
+        Ok(())
+    }
+
+    pub fn push_absent(&mut self) {
+        self.push_entry(self.records.len(), Tally::default());
+    }
+
+    fn push_entry(&mut self, start: usize, tally: Tally) {
+        let record = &self.records[start..];
+        self.table.extend((record.len() as u32).to_le_bytes());
+        self.table.extend(tally.carriers.to_le_bytes());
+        self.table.push(tally.commoner_homozygote);
+        self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
+    }
+
+    pub(super) fn variants(&self) -> usize {
+        self.table.len() / Entry::BYTES
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        (self.table.len() + self.records.len()) as u64
+    }
+
+    pub(super) fn digest(&self, chunk: u32) -> Digest {
+        table_digest(chunk, self.people, &self.table)
+    }
+
+    pub(super) fn write_at(&self, data: &File, offset: u64) -> io::Result<()> {
+        data.write_all_at(&self.table, offset)?;
+        data.write_all_at(&self.records, offset + self.table.len() as u64)
     }
 }
 
@@ -82,6 +120,28 @@ pub struct Chunk {
     /// Where in `bytes` each variant that was read has its record.
     pub(super) spans: Vec<Option<Range<usize>>>,
     pub(super) bytes: Vec<u8>,
+    pub(super) spare_buffers: Arc<SpareBuffers>,
+}
+
+/// The memory of dropped chunks. Fresh pages would cost more than reading into them does.
+#[derive(Default)]
+pub(super) struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
+
+impl SpareBuffers {
+    /// A buffer of at least this length, with any contents.
+    pub fn take(&self, length: usize) -> Vec<u8> {
+        let spare = self.0.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        spare
+            .filter(|buffer| buffer.len() >= length)
+            .unwrap_or_else(|| vec![0; length + length / 4])
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        let mut spare = self.spare_buffers.0.lock().unwrap_or_else(PoisonError::into_inner);
+        spare.push(std::mem::take(&mut self.bytes));
+    }
 }
 
 impl Chunk {

@@ -6,7 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use cofit_study::VariantIndex;
 
-use super::chunk::{Chunk, Entry, VariantSummary, table_digest};
+use super::chunk::{Chunk, Entry, SpareBuffers, VariantSummary, table_digest};
 use super::index::{INDEX, Index, Inventory, Layout, data_path};
 use crate::StoreError;
 
@@ -17,6 +17,7 @@ pub struct Store {
     dir: Arc<Path>,
     inventory: Inventory,
     layout: RwLock<Layout>,
+    spare_buffers: Arc<SpareBuffers>,
 }
 
 /// A chunk whose table has been checked.
@@ -29,7 +30,12 @@ struct OpenChunk {
 impl Store {
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let Index { inventory, layout, .. } = Index::read(&dir.join(INDEX))?;
-        Ok(Self { dir: dir.into(), inventory, layout: RwLock::new(layout) })
+        Ok(Self {
+            dir: dir.into(),
+            inventory,
+            layout: RwLock::new(layout),
+            spare_buffers: Arc::default(),
+        })
     }
 
     pub fn inventory(&self) -> &Inventory {
@@ -55,10 +61,16 @@ impl Store {
         self.following_imports(|| self.read_records(chunk, &is_wanted))
     }
 
+    /// Reads and checks a whole chunk.
+    pub fn check(&self, chunk: u32) -> Result<(), StoreError> {
+        self.read(chunk, &self.inventory.variants_of(chunk).collect::<Vec<_>>()).map(drop)
+    }
+
     fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {
         let OpenChunk { file, records_offset: mut offset, entries } = self.open_chunk(chunk)?;
         let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
-        let mut bytes = vec![0; wanted.map(|(entry, _)| entry.length as usize).sum()];
+        let mut bytes =
+            self.spare_buffers.take(wanted.map(|(entry, _)| entry.length as usize).sum());
         let mut spans = vec![None; entries.len()];
         let mut filled = 0;
         for (slot, entry) in entries.iter().enumerate() {
@@ -75,7 +87,15 @@ impl Store {
             offset += u64::from(entry.length);
         }
         let people = self.inventory.people.len() as u32;
-        Ok(Chunk { store: self.dir.clone(), number: chunk, people, entries, spans, bytes })
+        Ok(Chunk {
+            store: self.dir.clone(),
+            number: chunk,
+            people,
+            entries,
+            spans,
+            bytes,
+            spare_buffers: self.spare_buffers.clone(),
+        })
     }
 
     fn open_chunk(&self, chunk: u32) -> Result<OpenChunk, StoreError> {

@@ -1,15 +1,15 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use cofit_study::Digest;
 
-use super::chunk::{EncodedChunk, Entry, table_digest};
-use super::index::{DATA_PREFIX, INDEX, Index, Inventory, Layout, PROGRESS, Shard, data_path};
-use crate::{Dosages, StoreError, record};
+use super::chunk::EncodedChunk;
+use super::files::{lock, open_for_writing, remove_all_but};
+use super::index::{INDEX, Index, Inventory, Layout, PROGRESS, Shard, data_path};
+use crate::{Dosages, StoreError};
 
 /// The most that a power cut can cost a resumable writer.
 const CHECKPOINT_BYTES: u64 = 2 << 30;
@@ -75,7 +75,10 @@ impl StoreWriter {
         source: Option<Digest>,
     ) -> Result<Self, StoreError> {
         let lock = lock(dir)?;
-        let finished = Index::read(&dir.join(INDEX)).ok();
+        let finished = match Index::read(&dir.join(INDEX)) {
+            Err(StoreError::Unfinished(_) | StoreError::CorruptIndex(_)) => None,
+            index => Some(index?),
+        };
         let live = finished.as_ref().map(|index| index.layout.generation);
         let earlier =
             Index::read(&dir.join(PROGRESS)).ok().into_iter().chain(finished).find(|index| {
@@ -127,36 +130,32 @@ impl StoreWriter {
         chunk: u32,
         variants: impl IntoIterator<Item = V>,
     ) -> Result<(), StoreError> {
-        let mut encoded = EncodedChunk::default();
+        let mut encoded = EncodedChunk::new(self.inventory.people.len());
         for (slot, dosages) in variants.into_iter().enumerate() {
-            let record = dosages.borrow().as_ref().map(|dosages| {
-                if dosages.people() != self.inventory.people.len() {
-                    return Err("there is not one dosage per person");
-                }
-                record::encode(dosages)
-            });
             let invalid = |why| self.invalid(format!("variant {slot} of chunk {chunk}: {why}"));
-            encoded.push(record.transpose().map_err(invalid)?.as_ref());
+            match dosages.borrow() {
+                Some(dosages) => encoded.push(dosages).map_err(invalid)?,
+                None => encoded.push_absent(),
+            }
         }
         self.put_encoded(chunk, &encoded)
     }
 
     pub(crate) fn put_encoded(&self, chunk: u32, encoded: &EncodedChunk) -> Result<(), StoreError> {
-        let (given, expected) =
-            (encoded.table.len() / Entry::BYTES, self.inventory.variants_of(chunk).len());
+        let (given, expected) = (encoded.variants(), self.inventory.variants_of(chunk).len());
         if !self.shard.holds(chunk) || expected == 0 {
             return Err(StoreError::NotHeld { store: self.dir.clone(), chunk });
         } else if given != expected {
             return Err(self.invalid(format!("chunk {chunk} has {expected} variants, not {given}")));
         }
-        let length = (encoded.table.len() + encoded.records.len()) as u64;
+        let length = encoded.size_bytes();
         let offset = {
             let mut written = self.written();
             written.end += length;
             written.end - length
         };
-        write_chunk(&self.data, offset, encoded).map_err(StoreError::io(&self.dir))?;
-        let digest = table_digest(chunk, self.inventory.people.len(), &encoded.table);
+        encoded.write_at(&self.data, offset).map_err(StoreError::io(&self.dir))?;
+        let digest = encoded.digest(chunk);
         let mut written = self.written();
         written.chunks.insert(chunk, (offset, digest));
         written.unsaved_bytes += length;
@@ -204,38 +203,4 @@ impl StoreWriter {
     fn invalid(&self, problem: String) -> StoreError {
         StoreError::Invalid { store: self.dir.clone(), problem }
     }
-}
-
-fn write_chunk(data: &File, offset: u64, encoded: &EncodedChunk) -> std::io::Result<()> {
-    data.write_all_at(&encoded.table, offset)?;
-    data.write_all_at(&encoded.records, offset + encoded.table.len() as u64)
-}
-
-fn open_for_writing(path: &Path) -> Result<File, StoreError> {
-    File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(path)
-        .map_err(StoreError::io(path))
-}
-
-fn lock(dir: &Path) -> Result<File, StoreError> {
-    fs::create_dir_all(dir).map_err(StoreError::io(dir))?;
-    let file = open_for_writing(&dir.join("lock"))?;
-    file.lock().map_err(StoreError::io(dir))?;
-    Ok(file)
-}
-
-/// Removes the checkpoint and every data file but one generation's.
-fn remove_all_but(dir: &Path, generation: Option<u64>) -> Result<(), StoreError> {
-    let keep = generation.map(|generation| data_path(dir, generation));
-    for entry in fs::read_dir(dir).map_err(StoreError::io(dir))? {
-        let path = entry.map_err(StoreError::io(dir))?.path();
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name == PROGRESS || (name.starts_with(DATA_PREFIX) && Some(&path) != keep.as_ref()) {
-            fs::remove_file(&path).map_err(StoreError::io(&path))?;
-        }
-    }
-    Ok(())
 }

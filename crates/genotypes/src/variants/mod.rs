@@ -78,6 +78,15 @@ impl VariantList {
     pub fn chromosomes(&self) -> Vec<(String, Range<u32>)> {
         self.chromosomes.clone()
     }
+
+    /// The variants at one position, given those of its chromosome.
+    pub(crate) fn at_position(&self, chromosome: Range<u32>, position: u32) -> Range<u32> {
+        let positions = &self.positions[chromosome.start as usize..chromosome.end as usize];
+        let before = positions.partition_point(|&other| other < position);
+        let here = positions[before..].iter().take_while(|&&other| other == position).count();
+        let start = chromosome.start + before as u32;
+        start..start + here as u32
+    }
 }
 
 impl PartialEq for VariantList {

@@ -1,0 +1,100 @@
+//! The text files beside a .pgen, .bed or .bgen, which name its variants and people.
+
+use super::{People, Visitor, next_number, parse_position, text, visit_alleles};
+use crate::error::Problem;
+use crate::input::{Input, Packing, Stream};
+use crate::{InputError, Variant};
+
+/// Visits each line that is neither blank nor a `##` comment, with its number.
+fn for_each_line(
+    input: &Input,
+    mut visit: impl FnMut(&str, u64) -> Result<(), Problem>,
+) -> Result<(), InputError> {
+    let mut stream = Stream::sequential(input, Packing::of(input)?);
+    let mut line = Vec::new();
+    for number in 1u64.. {
+        let here = |problem: Problem| problem.at(&input.path, "line", number);
+        if !stream.line(&mut line).map_err(here)? {
+            break;
+        } else if !line.starts_with(b"##") && !line.trim_ascii().is_empty() {
+            text(&line).and_then(|line| visit(line, number)).map_err(here)?;
+        }
+    }
+    Ok(())
+}
+
+fn column_named(header: &str, name: &str) -> Result<usize, Problem> {
+    let column = header[1..].split_ascii_whitespace().position(|field| field == name);
+    column.ok_or_else(|| Problem(format!("the header has no column {name}; add it")))
+}
+
+fn field(line: &str, column: usize) -> Result<&str, Problem> {
+    line.split_ascii_whitespace().nth(column).ok_or_else(|| Problem::damaged("too few columns"))
+}
+
+/// The IIDs of a .psam or .fam.
+pub(super) fn read_psam(input: &Input) -> Result<Vec<String>, InputError> {
+    let (mut people, mut column) = (People::default(), 1);
+    for_each_line(input, |line, number| {
+        if !people.ids.is_empty() || !line.starts_with('#') {
+            people.push(field(line, column)?, "line", number)?;
+        } else if line.starts_with("#FID") || line.starts_with("#IID") {
+            column = column_named(line, "IID")?;
+        }
+        Ok(())
+    })?;
+    Ok(people.ids)
+}
+
+/// The IIDs of an Oxford .sample: its column ID_2 if it has one, else the first.
+pub(super) fn read_sample(input: &Input) -> Result<Vec<String>, InputError> {
+    let (mut people, mut column, mut lines) = (People::default(), 0, 0u64);
+    for_each_line(input, |line, number| {
+        lines += 1;
+        match lines {
+            1 => {
+                column = usize::from(
+                    field(line, 1).is_ok_and(|name| matches!(name, "ID_2" | "ID2" | "IID")),
+                )
+            }
+            2 if field(line, 0)? == "0" => {}
+            2 => {
+                return Err(Problem(
+                    "the line of column types (`0 0 0`) is missing; add it".into(),
+                ));
+            }
+            _ => people.push(field(line, column)?, "line", number)?,
+        }
+        Ok(())
+    })?;
+    Ok(people.ids)
+}
+
+/// Visits the variants of a .pvar or .bim, and gives the number of its records.
+pub(super) fn list_pvar(input: &Input, visit: Visitor) -> Result<u32, InputError> {
+    let (mut columns, mut records) = (None, 0);
+    for_each_line(input, |line, _| {
+        if records == 0 && line.starts_with('#') {
+            if line.starts_with("#CHROM") {
+                let [position, id, reference, alternate] =
+                    ["POS", "ID", "REF", "ALT"].map(|name| column_named(line, name));
+                columns = Some([0, position?, id?, reference?, alternate?]);
+            }
+            return Ok(());
+        }
+        // Without a header: CHROM ID [CM] POS ALT REF.
+        let bim = || if field(line, 5).is_ok() { [0, 3, 1, 5, 4] } else { [0, 2, 1, 4, 3] };
+        let [chromosome, position, id, reference, alternate] =
+            columns.get_or_insert_with(bim).map(|column| field(line, column));
+        let variant = Variant {
+            chromosome: chromosome?,
+            position: parse_position(position?)?,
+            id: id?,
+            reference: reference?,
+            alternate: alternate?,
+        };
+        next_number(&mut records)?;
+        visit_alleles(variant, 0, records, visit)
+    })?;
+    Ok(records)
+}

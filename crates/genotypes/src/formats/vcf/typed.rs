@@ -1,0 +1,90 @@
+//! BCF's typed vectors.
+
+use crate::error::Problem;
+use crate::input::Cursor;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Type {
+    /// Of so many bytes.
+    Integer(usize),
+    Float,
+    Text,
+    Empty,
+}
+
+/// One element of a person's vector, which is padded to the length of the longest.
+pub(super) enum Element<T> {
+    Value(T),
+    Missing,
+    Padding,
+}
+
+impl Type {
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Integer(bytes) => bytes,
+            Self::Float => 4,
+            Self::Text => 1,
+            Self::Empty => 0,
+        }
+    }
+
+    fn of(descriptor: u8) -> Result<Self, Problem> {
+        Ok(match descriptor & 15 {
+            0 => Self::Empty,
+            code @ 1..=3 => Self::Integer(1 << (code - 1)),
+            5 => Self::Float,
+            7 => Self::Text,
+            _ => return Err(Problem::damaged("a field has an unknown type")),
+        })
+    }
+}
+
+/// The type and length of the vector that follows.
+pub(super) fn descriptor(record: &mut Cursor) -> Result<(Type, usize), Problem> {
+    let byte = record.u8()?;
+    let length = if byte >> 4 == 15 { natural(record)? } else { u32::from(byte >> 4) };
+    Ok((Type::of(byte)?, length as usize))
+}
+
+/// A single integer that is not negative.
+pub(super) fn natural(record: &mut Cursor) -> Result<u32, Problem> {
+    let byte = record.u8()?;
+    if let (Type::Integer(bytes), 1) = (Type::of(byte)?, byte >> 4)
+        && let Element::Value(value @ 0..) = integer(record.bytes(bytes)?)
+    {
+        return Ok(value as u32);
+    }
+    Err(Problem::damaged("a key or a length is not a number"))
+}
+
+pub(super) fn string<'a>(record: &mut Cursor<'a>) -> Result<&'a str, Problem> {
+    let (kind, length) = descriptor(record)?;
+    let string = crate::formats::text(record.bytes(length * kind.bytes())?)?.trim_end_matches('\0');
+    Ok(if string.is_empty() { "." } else { string })
+}
+
+#[inline]
+pub(super) fn integer(bytes: &[u8]) -> Element<i32> {
+    let (value, lowest) = match *bytes {
+        [a] => (i32::from(a as i8), i8::MIN.into()),
+        [a, b] => (i16::from_le_bytes([a, b]).into(), i16::MIN.into()),
+        [a, b, c, d] => (i32::from_le_bytes([a, b, c, d]), i32::MIN),
+        _ => return Element::Padding,
+    };
+    match value.wrapping_sub(lowest) {
+        0 => Element::Missing,
+        1 => Element::Padding,
+        _ => Element::Value(value),
+    }
+}
+
+#[inline]
+pub(super) fn float(bytes: [u8; 4]) -> Element<f32> {
+    const PADDING: u32 = 0x7f80_0002;
+    match f32::from_le_bytes(bytes) {
+        _ if u32::from_le_bytes(bytes) == PADDING => Element::Padding,
+        value if value.is_nan() => Element::Missing,
+        value => Element::Value(value),
+    }
+}

@@ -1,0 +1,74 @@
+//! Peeling a value off a vector, and putting it back. Both work in place.
+
+use super::simd;
+
+pub(super) trait Value: Copy + PartialEq {
+    /// Moves the values that differ from `fill` to the front, and sets their bits in `mask`, which
+    /// has one bit per value. Gives their number.
+    fn peel(values: &mut [Self], fill: Self, mask: &mut [u8]) -> usize {
+        peel_from(0, 0, values, fill, mask)
+    }
+
+    /// Undoes `peel`, given the `kept` values at the front. Gives `None` if the mask has another
+    /// number of bits set.
+    fn restore(values: &mut [Self], kept: usize, fill: Self, mask: &[u8]) -> Option<()> {
+        (restore_down_to(0, values, kept, fill, mask)? == 0).then_some(())
+    }
+}
+
+impl Value for u64 {}
+
+impl Value for u16 {
+    fn peel(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
+        simd::Level::best().peel(values, fill, mask)
+    }
+
+    fn restore(values: &mut [u16], kept: usize, fill: u16, mask: &[u8]) -> Option<()> {
+        simd::Level::best().restore(values, kept, fill, mask)
+    }
+}
+
+/// Peels `values[start..]`, when `kept` values are at the front already. `start` is a multiple of 8.
+pub(super) fn peel_from<T: Value>(
+    start: usize,
+    mut kept: usize,
+    values: &mut [T],
+    fill: T,
+    mask: &mut [u8],
+) -> usize {
+    for first in (start..values.len()).step_by(8) {
+        let mut bits = 0;
+        for index in first..values.len().min(first + 8) {
+            let value = values[index];
+            values[kept] = value;
+            kept += usize::from(value != fill);
+            bits |= u8::from(value != fill) << (index - first);
+        }
+        mask[first / 8] = bits;
+    }
+    kept
+}
+
+/// Restores `values[start..]` from the back, and gives how many kept values are left before it.
+pub(super) fn restore_down_to<T: Value>(
+    start: usize,
+    values: &mut [T],
+    mut kept: usize,
+    fill: T,
+    mask: &[u8],
+) -> Option<usize> {
+    for index in (start..values.len()).rev() {
+        let differs = mask[index / 8] >> (index % 8) & 1 == 1;
+        kept = kept.checked_sub(usize::from(differs))?;
+        let value = values.get(kept).copied().unwrap_or(fill);
+        values[index] = std::hint::select_unpredictable(differs, value, fill);
+    }
+    Some(kept)
+}
+
+pub(super) fn count<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> usize {
+    // Narrow counters let the compiler use narrow lanes.
+    let in_block =
+        |block: &[T]| block.iter().fold(0u16, |sum, &v| sum.wrapping_add(u16::from(test(v))));
+    values.chunks(1 << 15).map(|block| usize::from(in_block(block))).sum()
+}

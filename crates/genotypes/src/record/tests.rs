@@ -1,0 +1,139 @@
+use proptest::prelude::*;
+
+use super::simd::Level;
+use super::*;
+use crate::{Dosages, MISSING};
+
+fn encode(dosages: &Dosages) -> (Vec<u8>, Tally) {
+    let mut bytes = Vec::new();
+    let tally = Encoder::default().encode(dosages, &mut bytes).unwrap();
+    (bytes, tally)
+}
+
+fn values_of(dosages: &Dosages) -> Vec<Option<f64>> {
+    let mut values = Vec::new();
+    dosages.to_f64(&mut values);
+    values.into_iter().map(|value| Some(value).filter(|value| !value.is_nan())).collect()
+}
+
+fn check_round_trip(dosages: &Dosages) {
+    let (bytes, tally) = encode(dosages);
+    // Whatever the buffer held before must not show through.
+    let mut decoded = Dosages::Dense { codes: vec![7; 100], denominator: 9 };
+    decode(&bytes, dosages.people() as u32, &mut decoded).unwrap();
+    assert_eq!(values_of(&decoded), values_of(dosages));
+    assert_eq!(encode(&decoded), (bytes, tally));
+
+    let called: Vec<f64> = values_of(dosages).into_iter().flatten().collect();
+    let excess = called.iter().sum::<f64>() - called.len() as f64;
+    if excess.abs() > 1e-9 {
+        assert_eq!(tally.commoner_homozygote, if excess < 0.0 { 0 } else { 2 });
+    }
+    let is_carrier = |value: &&f64| (**value - f64::from(tally.commoner_homozygote)).abs() >= 0.5;
+    assert_eq!(tally.carriers as usize, called.iter().filter(is_carrier).count());
+}
+
+/// Codes from mostly one value to all fractional, so that every layer and tail is reached.
+fn grid() -> impl Strategy<Value = (Vec<u16>, u16)> {
+    let weight = || prop::sample::select(vec![0u32, 0, 1, 30, 1000]);
+    let denominators =
+        prop::sample::select(vec![1u16, 2, 100, 127, 128, 255, 1000, 16_384, 32_767]);
+    (denominators, [weight(), weight(), weight(), weight(), weight()]).prop_flat_map(
+        |(one, weights)| {
+            let code = (0..weights.iter().sum::<u32>().max(1), 0..=2 * one).prop_map(
+                move |(draw, any)| {
+                    let kind = (0..4).find(|&kind| draw < weights[..=kind].iter().sum());
+                    kind.map_or(any, |kind| [0, one, 2 * one, MISSING][kind])
+                },
+            );
+            (prop::collection::vec(code, 0..1500), Just(one))
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn codes_come_back_exactly((codes, denominator) in grid()) {
+        check_round_trip(&Dosages::Dense { codes, denominator });
+    }
+
+    #[test]
+    fn reals_come_back_exactly((codes, denominator) in grid(), kind in 0..3usize) {
+        let mut values = Vec::new();
+        Dosages::Dense { codes, denominator }.to_f64(&mut values);
+        let real = |value: f64| [value, f64::from(value as f32), 2.0 - f64::from(value as f32)][kind];
+        check_round_trip(&Dosages::Real(values.into_iter().map(real).collect()));
+    }
+
+    #[test]
+    fn bytes_depend_on_the_values_alone((codes, denominator) in grid(), layer in 0..4usize) {
+        let dense = encode(&Dosages::Dense { codes: codes.clone(), denominator });
+        let base = layer_codes(0, denominator)[layer];
+        let (at, others) = (0..).zip(codes.iter().copied()).filter(|&(i, code)| code != base || i == 3).unzip();
+        let sparse = Dosages::Sparse { people: codes.len() as u32, base, at, codes: others, denominator };
+        prop_assert_eq!(&encode(&sparse), &dense);
+        if denominator <= 10_000 {
+            let codes = codes.iter().map(|&code| if code == MISSING { code } else { 3 * code }).collect();
+            prop_assert_eq!(&encode(&Dosages::Dense { codes, denominator: 3 * denominator }), &dense);
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_agrees((codes, _) in grid()) {
+        let kept: Vec<u16> = codes.iter().copied().filter(|&code| code != 0).collect();
+        let bits = |eight: &[u16]| eight.iter().rev().fold(0, |bits, &code| bits << 1 | u8::from(code != 0));
+        let expected_mask: Vec<u8> = codes.chunks(8).map(bits).collect();
+        for level in Level::available() {
+            let (mut values, mut mask) = (codes.clone(), vec![0xaa; expected_mask.len()]);
+            prop_assert_eq!(level.peel(&mut values, 0, &mut mask), kept.len());
+            prop_assert_eq!((&values[..kept.len()], &mask), (&kept[..], &expected_mask));
+            prop_assert!(level.restore(&mut values.clone(), kept.len() + 1, 0, &mask).is_none());
+            level.restore(&mut values, kept.len(), 9, &mask).unwrap();
+            let expected: Vec<u16> = codes.iter().map(|&code| if code == 0 { 9 } else { code }).collect();
+prop_assert_eq!(values, expected);
+        }
+    }
+
+    #[test]
+    fn damaged_records_never_panic((codes, denominator) in grid(), changes: [(prop::sample::Index, u8); 3], early: bool) {
+        let people = codes.len() as u32;
+        let (mut bytes, _) = encode(&Dosages::Dense { codes, denominator });
+        for (index, byte) in changes {
+            let at = index.index(if early { bytes.len().min(16) } else { bytes.len() });
+            bytes[at] = byte;
+            let mut decoded = Dosages::default();
+            if decode(&bytes, people, &mut decoded).is_some() {
+                prop_assert_eq!(values_of(&decoded).len(), people as usize);
+            }
+        }
+    }
+}
+
+#[test]
+fn gaps_of_any_size_come_back() {
+    let wide = vec![0, 254, 510, 766, 66_301, 131_837, 199_999];
+    let narrow = (0..1000).chain([1254, 1510, 1767, 199_999]).collect();
+    for at in [wide, narrow] {
+        let codes = vec![1; at.len()];
+        check_round_trip(&Dosages::Sparse { people: 200_000, base: 2, at, codes, denominator: 1 });
+    }
+}
+
+#[test]
+fn impossible_dosages_are_refused() {
+    let sparse =
+        |base, at| Dosages::Sparse { people: 99, base, at, codes: vec![1, 1], denominator: 1 };
+    for dosages in [
+        Dosages::Dense { codes: vec![0, 3], denominator: 1 },
+        Dosages::Dense { codes: vec![0], denominator: 0 },
+        Dosages::Dense { codes: vec![0], denominator: 32_768 },
+        Dosages::Real(vec![2.0001]),
+        Dosages::Real(vec![-1e-9]),
+        Dosages::Real(vec![f64::INFINITY]),
+        sparse(0, vec![5, 5]),
+        sparse(0, vec![5, 99]),
+        sparse(3, vec![5, 6]),
+    ] {
+        assert!(Encoder::default().encode(&dosages, &mut Vec::new()).is_err(), "{dosages:?}");
+    }
+}
