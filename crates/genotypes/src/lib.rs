@@ -16,5 +16,6 @@ pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{Format, GenotypeFile, find_genotype_files};
 pub use import::{Import, ImportReport};
+pub use record::CodeWalk;
 pub use store::{Chunk, Inventory, Shard, Store, StoreWriter, VariantSummary};
 pub use variants::{Variant, VariantList, VariantListBuilder, chromosome_key};

@@ -54,3 +54,9 @@ pub(crate) fn packed(bytes: &[u8], width: usize, index: usize) -> u64 {
     };
     word >> (index * width % 8) & ((1 << width) - 1)
 }
+
+pub(crate) fn count_ones(bits: &[u8]) -> usize {
+    let (words, rest) = bits.as_chunks();
+    let words = words.iter().map(|&word| u64::from_le_bytes(word));
+    words.chain(rest.iter().map(|&byte| byte.into())).map(|word| word.count_ones() as usize).sum()
+}

@@ -1,8 +1,11 @@
 //! Peeling a value off a vector, and putting it back. Both work in place.
 
-use super::simd;
+use super::{simd, walk};
 
-pub(super) trait Value: Copy + PartialEq {
+pub(super) trait Value: Copy + Default + PartialEq {
+    /// Takes `values` from the front of a tail's bytes.
+    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [Self]) -> Option<()>;
+
     /// Moves the values that differ from `fill` to the front, and sets their bits in `mask`, which
     /// has one bit per value. Gives their number.
     fn peel(values: &mut [Self], fill: Self, mask: &mut [u8]) -> usize {
@@ -16,9 +19,18 @@ pub(super) trait Value: Copy + PartialEq {
     }
 }
 
-impl Value for u64 {}
+/// The bits of a real.
+impl Value for u64 {
+    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [u64]) -> Option<()> {
+        walk::read_reals(form, bytes, values)
+    }
+}
 
 impl Value for u16 {
+    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [u16]) -> Option<()> {
+        walk::read_codes(form, bytes, values)
+    }
+
     fn peel(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
         simd::Level::best().peel(values, fill, mask)
     }

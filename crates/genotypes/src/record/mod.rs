@@ -21,9 +21,11 @@ mod layers;
 mod simd;
 #[cfg(test)]
 mod tests;
+mod walk;
 
-pub(crate) use decode::decode;
+pub(crate) use decode::{decode, walk};
 pub(crate) use encode::Encoder;
+pub use walk::CodeWalk;
 
 #[cfg(target_endian = "big")]
 compile_error!("records are cast to and from little-endian words");

@@ -95,6 +95,20 @@ prop_assert_eq!(values, expected);
     }
 
     #[test]
+    fn walks_in_steps_of_any_size_agree((codes, denominator) in grid(), step in 1..9000usize, small: bool) {
+        let (codes, step) = (codes.repeat(7), if small { 1 + step % 200 } else { step });
+        let (bytes, _) = encode(&Dosages::Dense { codes: codes.clone(), denominator });
+        for level in Level::available() {
+            let Some(mut walk) = walk(&bytes, codes.len() as u32) else { continue };
+            let mut got = vec![7; codes.len()];
+            got.chunks_mut(step).for_each(|tile| walk.walk.next_codes(level, tile).unwrap());
+            prop_assert!(walk.next_codes(&mut [0]).is_none());
+            let got = Dosages::Dense { codes: got, denominator: walk.denominator() };
+            prop_assert_eq!(values_of(&got), values_of(&Dosages::Dense { codes: codes.clone(), denominator }));
+        }
+    }
+
+    #[test]
     fn damaged_records_never_panic((codes, denominator) in grid(), changes: [(prop::sample::Index, u8); 3], early: bool) {
         let people = codes.len() as u32;
         let (mut bytes, _) = encode(&Dosages::Dense { codes, denominator });

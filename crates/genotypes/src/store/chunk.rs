@@ -14,7 +14,7 @@ use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::record::{self, Encoder, Tally};
+use crate::record::{self, CodeWalk, Encoder, Tally};
 use crate::{Dosages, StoreError};
 
 /// Over all the site's people.
@@ -170,6 +170,11 @@ impl Chunk {
                 problem,
             }
         })
+    }
+
+    /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
+    pub fn walk(&self, variant: VariantIndex) -> Option<CodeWalk<'_>> {
+        record::walk(&self.bytes[self.spans[self.slot(variant)?].clone()?], self.people)
     }
 
     /// 0 if the mean over all the site's people is at most 1, else 2.

@@ -1,0 +1,168 @@
+//! Decodes a record's layers from front to back, any number of people at a time.
+
+use super::layers::Value;
+use super::simd::{Level, prefetch_after};
+use super::tail;
+use crate::MISSING;
+use crate::input::{Cursor, count_ones};
+
+/// So many people's layers are restored together, within the first-level cache.
+const PIECE: usize = 4096;
+
+/// Where decoding has got to in one layer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Layer<'a, T> {
+    pub fill: T,
+    /// The layer's bits and all of the record after them, so that wide loads seldom fall short.
+    pub bits: &'a [u8],
+    pub position: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Tail<'a, T> {
+    Uniform(T),
+    /// The values that are still to come, in one of the forms of [`tail`].
+    Listed(u8, &'a [u8]),
+}
+
+#[derive(Clone)]
+pub(super) struct Walk<'a, T> {
+    pub layers: [Layer<'a, T>; 4],
+    pub depth: usize,
+    pub tail: Tail<'a, T>,
+    pub remaining: usize,
+}
+
+impl<'a, T: Value> Walk<'a, T> {
+    pub fn start(
+        mut body: Cursor<'a>,
+        written: u8,
+        tail: u8,
+        fills: [T; 4],
+        people: usize,
+    ) -> Option<Self> {
+        let (mut layers, mut depth, mut values) = ([Layer::default(); 4], 0, people);
+        for index in (0..4).filter(|index| written >> index & 1 == 1) {
+            let kept = body.u32().ok()? as usize;
+            layers[depth] = Layer { fill: fills[index], bits: body.0, position: 0 };
+            body.bits(values).ok()?;
+            (depth, values) = (depth + 1, kept);
+        }
+        let tail = fills
+            .get(usize::from(tail))
+            .map_or(Tail::Listed(tail, body.0), |&fill| Tail::Uniform(fill));
+        Some(Self { layers, depth, tail, remaining: people })
+    }
+
+    /// Restores the layers one after another, from the tail outwards.
+    pub fn next_in_stages(&mut self, values: &mut [T]) -> Option<()> {
+        self.remaining = self.remaining.checked_sub(values.len())?;
+        for piece in values.chunks_mut(PIECE) {
+            self.restore_from(0, piece)?;
+        }
+        Some(())
+    }
+
+    fn restore_from(&mut self, depth: usize, values: &mut [T]) -> Option<()> {
+        if depth == self.depth {
+            match &mut self.tail {
+                Tail::Uniform(fill) => values.fill(*fill),
+                Tail::Listed(form, bytes) => T::read_tail(*form, bytes, values)?,
+            }
+            return Some(());
+        }
+        let mut buffer = [0; PIECE / 8];
+        let mask = self.layers[depth].take(values.len(), &mut buffer)?;
+        let kept = count_ones(mask);
+        self.restore_from(depth + 1, &mut values[..kept])?;
+        T::restore(values, kept, self.layers[depth].fill, mask)
+    }
+}
+
+impl<T> Layer<'_, T> {
+    /// The next `count` bits, moved to the start of `buffer`.
+    fn take<'b>(&mut self, count: usize, buffer: &'b mut [u8]) -> Option<&'b [u8]> {
+        let (first, shift) = (self.position / 8, self.position % 8);
+        self.position += count;
+        let source = self.bits.get(first..self.position.div_ceil(8))?;
+        prefetch_after(source);
+        let mask = &mut buffer[..count.div_ceil(8)];
+        let join = |low: u8, high: u8| (u16::from_le_bytes([low, high]) >> shift) as u8;
+        let Some(last) = mask.len().checked_sub(1) else { return Some(mask) };
+        for ((byte, &low), &high) in mask.iter_mut().zip(source).zip(&source[1..]) {
+            *byte = join(low, high);
+        }
+        let spare_bits = 8 * mask.len() - count;
+        mask[last] =
+            join(source[last], source.get(last + 1).copied().unwrap_or(0)) & 0xff >> spare_bits;
+        Some(mask)
+    }
+}
+
+impl Walk<'_, u16> {
+    pub fn next_codes(&mut self, level: Level, codes: &mut [u16]) -> Option<()> {
+        if codes.len() > self.remaining {
+            return None;
+        }
+        let done = level.walk(self, codes);
+        self.remaining -= done;
+        self.next_in_stages(&mut codes[done..])
+    }
+}
+
+/// A dense variant's codes, decoded as they are asked for.
+///
+/// A kernel can hold one for each variant of a chunk and take a thousand people from each in turn,
+/// so that no variant is ever whole in memory.
+#[derive(Clone)]
+pub struct CodeWalk<'a> {
+    pub(super) walk: Walk<'a, u16>,
+    pub(super) denominator: u16,
+}
+
+impl CodeWalk<'_> {
+    pub fn denominator(&self) -> u16 {
+        self.denominator
+    }
+
+    /// Fills `codes` with the next people's, [`MISSING`] among them. Multiples of 32 are quickest.
+    ///
+    /// Gives `None` past the last person, or if the record contradicts itself.
+    #[must_use]
+    pub fn next_codes(&mut self, codes: &mut [u16]) -> Option<()> {
+        self.walk.next_codes(Level::best(), codes)
+    }
+}
+
+pub(super) fn read_codes(form: u8, bytes: &mut &[u8], codes: &mut [u16]) -> Option<()> {
+    match form {
+        tail::BYTES => {
+            read(bytes, codes, |[byte]| if byte == u8::MAX { MISSING } else { byte.into() })
+        }
+        tail::WORDS => read(bytes, codes, u16::from_le_bytes),
+        _ => None,
+    }
+}
+
+pub(super) fn read_reals(form: u8, bytes: &mut &[u8], bits: &mut [u64]) -> Option<()> {
+    let single = |bytes| f64::from(f32::from_le_bytes(bytes));
+    match form {
+        tail::SINGLES => read(bytes, bits, |bytes| single(bytes).to_bits()),
+        tail::SWAPPED_SINGLES => read(bytes, bits, |bytes| (2.0 - single(bytes)).to_bits()),
+        tail::DOUBLES => read(bytes, bits, u64::from_le_bytes),
+        _ => None,
+    }
+}
+
+fn read<T, const WIDTH: usize>(
+    bytes: &mut &[u8],
+    values: &mut [T],
+    convert: impl Fn([u8; WIDTH]) -> T,
+) -> Option<()> {
+    let source = bytes.split_off(..WIDTH * values.len())?;
+    prefetch_after(source);
+    for (value, &bytes) in values.iter_mut().zip(source.as_chunks().0) {
+        *value = convert(bytes);
+    }
+    Some(())
+}
