@@ -5,6 +5,7 @@
 mod copy;
 mod error;
 mod memory;
+mod postgres;
 mod record;
 mod sqlite;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use copy::{backup, restore};
 pub use error::{LedgerError, Result};
 pub use memory::{MemoryLedger, Snapshot};
+pub use postgres::PostgresLedger;
 pub use record::{Entry, Record, Selection};
 pub use sqlite::{SqliteLedger, run_keeper_if_asked};
 
@@ -58,7 +60,7 @@ pub trait Ledger: Send + Sync {
     /// if every key was there already.
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position>;
 
-    /// A cheap read. The newest entries may not be replicated yet.
+    /// The newest entry. Unlike [`Ledger::confirm`], this need not write.
     async fn head(&self) -> Result<Position>;
 
     /// Raises the watermark to `witnessed` with a real write, so that all that was visible before
@@ -119,7 +121,13 @@ fn bodies(records: Vec<Record>) -> Vec<(u64, Vec<u8>)> {
     records.into_iter().map(|record| (record.position.sequence, record.content.body)).collect()
 }
 
-/// Opens, or creates, the ledger in a directory.
+/// Opens, or creates, the ledger in a directory or at `postgres://user@h1,h2,h3/database`.
 pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
-    Ok(Arc::new(SqliteLedger::open(Path::new(url)).await?))
+    match url.split_once("://") {
+        None => Ok(Arc::new(SqliteLedger::open(Path::new(url)).await?)),
+        Some(("postgres" | "postgresql", _)) => Ok(Arc::new(PostgresLedger::open(url).await?)),
+        Some((scheme, _)) => Err(LedgerError::Unavailable(format!(
+            "{scheme}:// is no kind of ledger; give a directory or a postgres:// URL"
+        ))),
+    }
 }

@@ -2,7 +2,30 @@
 
 #[macro_use]
 mod conformance;
+mod failover;
+mod postgres;
+mod server;
 mod sqlite;
+
+/// Runs a shell script with `$1` and so on, and gives its standard output.
+fn shell(script: &str, arguments: &[&dyn AsRef<std::ffi::OsStr>]) -> String {
+    let mut command = std::process::Command::new("bash");
+    command.args(["-ec", script, "-"]).args(arguments.iter().map(|argument| argument.as_ref()));
+    let output = command.output().unwrap();
+    let quiet = output.status.success() || std::thread::panicking();
+    assert!(quiet, "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+/// The first of `count` free ports, below the range that the kernel hands out by itself.
+fn free_ports(count: u16) -> u16 {
+    use std::sync::atomic::{AtomicU16, Ordering};
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let start = 10_000 + (std::process::id() % 100) as u16 * 200;
+    let free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut firsts = std::iter::repeat_with(|| start + TAKEN.fetch_add(count, Ordering::Relaxed));
+    firsts.find(|&first| (first..first + count).all(free)).unwrap()
+}
 
 mod memory {
     use std::sync::Arc;

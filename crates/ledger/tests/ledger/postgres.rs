@@ -1,0 +1,132 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_ledger::{Ledger, LedgerError, open};
+
+use crate::conformance::{ALL, batch, event};
+use crate::server::Server;
+
+async fn fresh() -> (Server, [Arc<dyn Ledger>; 2]) {
+    let server = Server::start();
+    let url = server.url();
+    let handles = tokio::try_join!(open(&url), open(&url)).unwrap();
+    (server, handles.into())
+}
+
+conformance!(fresh);
+
+#[tokio::test]
+async fn the_database_itself_refuses_changes() {
+    let (server, [ledger, _]) = fresh().await;
+    ledger.append(None, vec![batch("a", [0, 1], "rows")]).await.unwrap();
+    let client = server.client().await;
+    for (sql, refusal) in [
+        ("UPDATE cofit.entries SET body = ''", "insert-only"),
+        ("DELETE FROM cofit.entries", "insert-only"),
+        ("TRUNCATE cofit.claims", "insert-only"),
+        ("INSERT INTO cofit.entries SELECT * FROM cofit.entries", "extend the chain"),
+        (
+            "INSERT INTO cofit.entries
+             SELECT 2, hash, hash, kind, name, 0, '[[0,6]]', note, body FROM cofit.entries",
+            "already published",
+        ),
+    ] {
+        let error = client.batch_execute(sql).await.unwrap_err();
+        assert!(error.as_db_error().unwrap().message().contains(refusal), "{sql}");
+    }
+
+    let tamper = "DROP TRIGGER insert_only ON cofit.entries; UPDATE cofit.entries SET body = ''";
+    client.batch_execute(tamper).await.unwrap();
+    assert!(matches!(ledger.batches("a", 0, ALL, 0).await, Err(LedgerError::Corrupt(_))));
+}
+
+#[tokio::test]
+async fn a_server_back_on_an_old_disk_is_noticed() {
+    let (server, [ledger, _]) = fresh().await;
+    server.restart("cp -a data old");
+    let _ = ledger.confirm(0).await; // finds its connection dead
+    ledger.append(None, vec![event(None, "1")]).await.unwrap();
+    server.restart("rm -r data; mv old data");
+    let _ = ledger.confirm(0).await;
+    assert!(matches!(ledger.events(0, ALL).await, Err(LedgerError::Corrupt(_))));
+    assert!(matches!(ledger.append(None, vec![]).await, Err(LedgerError::Corrupt(_))));
+}
+
+#[tokio::test]
+async fn a_commit_that_no_replica_has_is_neither_acknowledged_nor_shown() {
+    let (server, [writer, reader]) = fresh().await;
+    server.restart("echo \"synchronous_standby_names = 'absent'\" >>data/postgresql.conf");
+    let _ = writer.witnessed().await;
+    let _ = reader.witnessed().await;
+    let client = server.client().await;
+    let cancel_waits = async {
+        let sql =
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        loop {
+            client.batch_execute(sql).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let attempts = async {
+        // The retries find their key, and their variant, there already.
+        for entry in [event(Some("k"), ""), batch("a", [0], "")] {
+            for _ in 0..2 {
+                let outcome = writer.append(None, vec![entry.clone()]).await;
+                assert!(matches!(outcome, Err(LedgerError::Unavailable(_))), "{outcome:?}");
+            }
+        }
+        assert!(matches!(reader.events(0, ALL).await, Err(LedgerError::Unavailable(_))));
+        assert!(matches!(reader.published("a").await, Err(LedgerError::Unavailable(_))));
+    };
+    tokio::select! { () = attempts => {}, () = cancel_waits => {} }
+    let visible = client.query("SELECT FROM cofit.entries", &[]).await.unwrap();
+    assert_eq!(visible.len(), 2, "the trap was not sprung");
+}
+
+#[tokio::test]
+async fn a_client_stalled_with_the_lock_is_evicted() {
+    let (server, [ledger, _]) = fresh().await;
+    let stalled = server.client().await;
+    stalled.batch_execute("BEGIN; SELECT cofit.enter(0, '')").await.unwrap();
+    assert!(matches!(ledger.confirm(0).await, Err(LedgerError::Unavailable(_))));
+    ledger.confirm(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn hosts_that_refuse_or_hang_are_passed_over() {
+    let server = Server::start();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hosts = format!("@{},127.0.0.1:1,", silent.local_addr().unwrap());
+    open(&server.url().replace('@', &hosts)).await.unwrap().confirm(0).await.unwrap();
+
+    let error = open("postgres://cofit:secret@127.0.0.1:1/x").await.err().unwrap().to_string();
+    assert!(error.contains("127.0.0.1:1") && !error.contains("secret"), "{error}");
+}
+
+#[tokio::test]
+async fn tls_is_used_and_checked_as_the_url_asks() {
+    let server = Server::start();
+    assert!(open(&format!("{}?sslmode=require", server.url())).await.is_err());
+    server.restart(
+        r#"new="owned openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+        for ca in right wrong; do $new -subj /CN=ca -keyout $ca.key -out $ca.pem; done
+        $new -subj /CN=server -CA right.pem -CAkey right.key -addext subjectAltName=DNS:localhost \
+            -addext basicConstraints=CA:false -keyout data/server.key -out data/server.crt
+        echo "ssl = on" >>data/postgresql.conf
+        echo "hostssl all all all trust" >data/pg_hba.conf"#,
+    );
+    let roots = format!("sslrootcert={}", server.path().display());
+    for (host, options, opens) in [
+        ("127.0.0.1", "disable".into(), false),
+        ("127.0.0.1", "require".into(), true),
+        ("localhost", format!("verify-full&{roots}/right.pem"), true),
+        ("127.0.0.1", format!("verify-full&{roots}/right.pem"), false),
+        ("127.0.0.1", format!("verify-ca&{roots}/right.pem"), true),
+        ("localhost", format!("verify-ca&{roots}/wrong.pem"), false),
+        ("localhost", "verify-full".into(), false),
+    ] {
+        let url = format!("{}?sslmode={options}", server.url().replace("127.0.0.1", host));
+        let error = open(&url).await.err();
+        assert_eq!(error.is_none(), opens, "{url}: {error:?}");
+    }
+}
