@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use cofit_study::{SecureSum, VariantIndex};
+use cofit_study::{Digest, SecureSum, VariantIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::tally::tally;
@@ -16,10 +16,11 @@ const BLOCK_VARIANTS: usize = 1 << 20;
 /// Room for 150 million variants.
 const MAX_DECODED_BYTES: u64 = 320 << 20;
 
-// A variant's code is `REDUCIBLE` or not, plus `CLOSED`, `UNLISTED` or its pattern's number + 1.
+// A variant's code is `REDUCIBLE` or not, plus one of: `CLOSED`; its pattern's number + 1; or,
+// once the numbers have run out, `UNLISTED` + how many sites lack it.
 const REDUCIBLE: u16 = 1 << 15;
 const CLOSED: u16 = 0;
-const UNLISTED: u16 = REDUCIBLE - 1;
+const UNLISTED: u16 = REDUCIBLE - 1024;
 
 /// The same at every site, and cheap to clone. It holds verdicts, not the counts behind them.
 #[derive(Clone)]
@@ -27,6 +28,15 @@ pub struct Census {
     tables: Arc<Tables>,
     /// Kept as received, so that signatures over it do not depend on the compressor's version.
     packed: Arc<[u8]>,
+}
+
+/// The sites whose files hold a variant.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Holders {
+    /// A numbered set of sites. There are numbers enough for every set of up to 14.
+    Pattern(usize),
+    /// All but this many.
+    AllBut(usize),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,19 +66,30 @@ impl Census {
     }
 
     /// How many different sets of sites hold some variant.
-    pub fn patterns(&self) -> usize {
-        self.tables.patterns.len().checked_div(self.pattern_bytes()).unwrap_or(0)
+    pub(crate) fn patterns(&self) -> usize {
+        self.tables
+            .patterns
+            .len()
+            .checked_div(self.pattern_bytes())
+            .unwrap_or(0)
+            .min(UNLISTED.into())
     }
 
-    /// The number of the set of sites that hold a widely carried variant. Only the first 32,766
-    /// sets are numbered, which is all of them for up to 14 sites.
-    pub fn pattern_of(&self, variant: VariantIndex) -> Option<usize> {
-        let pattern = usize::from(self.code(variant) & !REDUCIBLE).checked_sub(1)?;
-        (pattern < self.patterns().min(usize::from(UNLISTED) - 1)).then_some(pattern)
+    /// Which sites hold a widely carried variant.
+    pub(crate) fn holders(&self, variant: VariantIndex) -> Option<Holders> {
+        match self.code(variant) & !REDUCIBLE {
+            CLOSED => None,
+            code @ UNLISTED.. => Some(Holders::AllBut(usize::from(code - UNLISTED))),
+            code => Some(Holders::Pattern(usize::from(code) - 1)),
+        }
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        Digest::of_bytes("cofit census", &self.packed)
     }
 
     /// Whether a pattern includes the site with this seat in the freeze.
-    pub fn holds(&self, pattern: usize, seat: usize) -> bool {
+    pub(crate) fn holds(&self, pattern: usize, seat: usize) -> bool {
         let byte = self.tables.patterns.get(pattern * self.pattern_bytes() + seat / 8);
         seat < self.tables.sites as usize && byte.is_some_and(|byte| byte >> (seat % 8) & 1 == 1)
     }
@@ -139,8 +160,10 @@ pub async fn take_census(
         let open = find_carried_widely(consortium, present, carriers, sum).await;
         let holders = find_holders(&open, present, sum).await;
         for (&variant, holders) in open.iter().zip(holders.chunks(sum.seats().div_ceil(8))) {
-            codes[variant] = numbers.get(holders).copied().unwrap_or(UNLISTED);
-            if codes[variant] == UNLISTED && numbers.len() + 1 < usize::from(UNLISTED) {
+            let held_at: usize = holders.iter().map(|byte| byte.count_ones() as usize).sum();
+            let unlisted = UNLISTED + sum.seats().saturating_sub(held_at).min(1023) as u16;
+            codes[variant] = numbers.get(holders).copied().unwrap_or(unlisted);
+            if codes[variant] >= UNLISTED && numbers.len() + 1 < usize::from(UNLISTED) {
                 codes[variant] = numbers.len() as u16 + 1;
                 numbers.insert(holders.to_vec(), codes[variant]);
                 tables.patterns.extend(holders);
@@ -245,7 +268,8 @@ mod tests {
             |verdict: fn(&Census, u32) -> bool| [0, 1, 2, 3, 4, 5].map(|v| verdict(&census, v));
         assert_eq!(all(Census::carried_widely), [false, true, true, true, false, false]);
         assert_eq!(all(Census::reducible), [false, false, true, false, false, false]);
-        assert_eq!([0, 1, 2, 3].map(|v| census.pattern_of(v)), [None, Some(0), Some(1), Some(0)]);
+        let [all_nine, eight] = [0, 1].map(|pattern| Some(Holders::Pattern(pattern)));
+        assert_eq!([0, 1, 2, 3].map(|v| census.holders(v)), [None, all_nine, eight, all_nine]);
         assert!(census.holds(0, 8) && census.holds(1, 7) && !census.holds(1, 8));
     }
 
@@ -263,8 +287,8 @@ mod tests {
             let mut damaged = packed.clone();
             damaged[at] ^= 1 << bit;
             if let Some(census) = Census::unpack(damaged) {
-                let mut patterns = (0..9).filter_map(|variant| census.pattern_of(variant));
-                assert!(!patterns.any(|pattern| census.holds(pattern, usize::MAX >> 1)));
+                assert!(census.holders(VariantIndex::MAX).is_none());
+                assert!(!(0..census.patterns()).any(|pattern| census.holds(pattern, 1 << 40)));
             }
         }
         assert!(Census::unpack(packed[..packed.len() - 1].to_vec()).is_none());

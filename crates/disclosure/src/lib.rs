@@ -1,14 +1,30 @@
 //! The rules that keep sums from singling out a site or a person.
 //!
 //! A secure sum hides the parts of one total, but not what two totals reveal together. Each site
-//! enforces these rules itself, from its own charter.
+//! enforces these rules itself, from its own charter:
+//!
+//! - groups decide which site sets may be summed ([`form_groups`]);
+//! - the [`Census`] decides which variants may be opened at all;
+//! - [`admit`] decides which scans may run, given the [`History`] of those before.
+//!
+//! `docs/disclosure.md` gives the attack that each rule stops.
 
+mod admission;
+mod bits;
 mod census;
+mod geometry;
 mod groups;
+mod history;
+mod refusal;
 mod tally;
+mod withdrawal;
 
+pub use admission::{Admission, Request, admit, admit_freeze};
 pub use census::{Census, take_census};
 pub use groups::{GroupError, check_group_sizes, check_groups, form_groups, is_union_of_groups};
+pub use history::{History, Rebuild};
+pub use refusal::{Against, Refusal};
+pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};
 
 use cofit_study::{Rules, SiteName, SiteSet};
 
@@ -29,5 +45,10 @@ impl Consortium<'_> {
     /// Whether some of the charter's groups are missing from this sum.
     pub fn is_reduced(&self) -> bool {
         self.groups.iter().any(|group| !group.is_subset(self.sites))
+    }
+
+    /// Every site in the charter, whether in this sum or not.
+    fn all_sites(&self) -> SiteSet {
+        self.groups.iter().flat_map(|group| group.iter().cloned()).collect()
     }
 }

@@ -1,0 +1,158 @@
+//! Measures how much ordinary work admission refuses, and how long it takes.
+//!
+//! `cargo run --release -p cofit-disclosure --example admission -- PEOPLE EARLIER JUDGED [SEED]`
+//!
+//! The earlier scans are recorded without being judged, which is quicker and if anything harsher:
+//! the history then holds scans that would have been refused. Archives go under `$TMPDIR`.
+
+#![allow(dead_code)]
+
+#[path = "../tests/admission/cohort.rs"]
+mod cohort;
+#[path = "../tests/admission/sites.rs"]
+mod sites;
+#[path = "../tests/admission/watch.rs"]
+mod watch;
+
+use std::time::Instant;
+
+use cofit_study::Rules;
+use futures::executor::block_on;
+
+use self::cohort::{Cohort, Random, Scan};
+use self::sites::Sites;
+use self::watch::Watched;
+
+/// Each site's part of the people, in thousandths.
+const SHARES: [usize; 14] = [333, 160, 110, 90, 70, 55, 45, 37, 30, 23, 17, 13, 10, 7];
+const OFF: Rules =
+    Rules { min_carriers: 1000, min_difference: 0, max_site_share: 1.0, max_leverage: 1.0 };
+
+fn main() {
+    let numbers: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
+    let [people, earlier, judged, ..] = numbers[..] else {
+        return eprintln!("usage: admission PEOPLE EARLIER JUDGED [SEED]");
+    };
+    let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
+    let mut sites = Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), OFF);
+    let mut analyst = Analyst { random: Random(!seed), scans: Vec::new() };
+    let variants = analyst.variants();
+    sites.freeze(&variants).unwrap();
+    for _ in 0..earlier {
+        let (scan, _) = analyst.next_scan(&mut sites.cohort);
+        sites.admit(&scan).unwrap();
+    }
+    sites.rules = Rules::default();
+
+    let (mut refused, mut withheld, mut seconds, mut cpu) = (0, 0, Vec::new(), Vec::new());
+    let (mut most_rounds, mut most_bytes) = (0, 0);
+    for _ in 0..judged {
+        let (scan, kind) = analyst.next_scan(&mut sites.cohort);
+        let (start, cpu_before) = (Instant::now(), cpu_seconds());
+        let (verdict, rounds, bytes) = sites.run(|seat, sum| {
+            let mut sum = Watched::new(sum);
+            (block_on(seat.admit(&scan, false, &mut sum)), sum.rounds, sum.bytes)
+        });
+        seconds.push(start.elapsed().as_secs_f64());
+        cpu.push(cpu_seconds() - cpu_before);
+        (most_rounds, most_bytes) = (most_rounds.max(rounds), most_bytes.max(bytes));
+        match verdict {
+            Ok(admission) => {
+                let census = sites.census.as_ref().unwrap();
+                withheld +=
+                    (0..census.variants()).filter(|&v| !admission.allows(census, v)).count();
+            }
+            Err(refusal) => {
+                refused += 1;
+                println!("{} ({kind}): {refusal:?}", scan.outcome);
+            }
+        }
+    }
+    let withheld = 100.0 * withheld as f64 / ((judged - refused) * variants.len()) as f64;
+    println!("{people} people, {earlier} earlier scans: refused {refused} of {judged}");
+    println!("withheld {withheld:.2}% of the variants that one to four sites lack");
+    println!("wall seconds {}; CPU seconds at all sites {}", spread(seconds), spread(cpu));
+    println!("at most {most_rounds} rounds and {:.1} MB from a site", most_bytes as f64 / 1e6);
+}
+
+struct Analyst {
+    random: Random,
+    /// Each with the seed of its trait.
+    scans: Vec<(Scan, u64)>,
+}
+
+impl Analyst {
+    fn below(&mut self, limit: usize) -> usize {
+        (self.random.uniform() * limit as f64) as usize
+    }
+
+    fn variants(&mut self) -> Vec<Vec<usize>> {
+        (0..1000).map(|_| (0..=self.below(4)).map(|_| self.below(SHARES.len())).collect()).collect()
+    }
+
+    /// A new trait (60%), or an earlier scan again (10%), with other covariates or in one sex.
+    fn next_scan(&mut self, cohort: &mut Cohort) -> (Scan, String) {
+        let fresh = (Scan::of(&format!("trait{}", self.scans.len())), self.random.0);
+        let earlier = self.below(self.scans.len());
+        let (earlier, old_seed) = self.scans.get(earlier).unwrap_or(&fresh).clone();
+        let usual = Scan::of(&earlier.outcome);
+        let (scan, seed, kind) = match self.below(20) {
+            0..12 => (fresh.0, fresh.1, "new"),
+            12..14 => (earlier, old_seed, "repeat"),
+            14 => (usual.and("bmi"), old_seed, "with bmi"),
+            15 => (usual.and("smoker"), old_seed, "with smoker"),
+            16 => (
+                Scan { covariates: usual.covariates[..6].to_vec(), ..usual },
+                old_seed,
+                "fewer components",
+            ),
+            _ => (usual.of_sex(self.below(2) as f64), old_seed, "one sex"),
+        };
+        cohort
+            .sites
+            .iter_mut()
+            .for_each(|site| site.columns.retain(|name, _| !name.starts_with("trait")));
+        let description = add_trait(cohort, &scan.outcome, seed);
+        self.scans.push((scan.clone(), seed));
+        (scan, format!("{kind}; {description}"))
+    }
+}
+
+/// 60% common, 20% rare and 20% quantitative. A quarter are complete, and the rest miss 0.5-30%,
+/// unevenly by site. One in seven is lacked by one to four sites.
+fn add_trait(cohort: &mut Cohort, name: &str, seed: u64) -> String {
+    cohort.random = Random(seed.wrapping_mul(0x2545_f491_4f6c_dd1d));
+    let random = &mut cohort.random;
+    let cases = match random.uniform() {
+        ..0.6 => 0.05 + 0.45 * random.uniform(),
+        ..0.8 => 0.002 + 0.008 * random.uniform(),
+        _ => 0.0,
+    };
+    let skewed = random.chance(0.3);
+    let missing = if random.chance(0.25) { 0.0 } else { 0.005 * 60f64.powf(random.uniform()) };
+    let mut missing_at = SHARES.map(|_| missing * (0.5 + random.uniform()));
+    let cases_at = SHARES.map(|_| cases * (0.7 + 0.6 * random.uniform()));
+    let lacking = if random.chance(1.0 / 7.0) { 1 + (4.0 * random.uniform()) as usize } else { 0 };
+    (0..lacking).for_each(|_| missing_at[(14.0 * random.uniform()) as usize] = 1.0);
+    cohort.add(name, |r, site, _| match cases {
+        _ if r.chance(missing_at[site]) => f64::NAN,
+        0.0 if skewed => (0.6 * r.normal()).exp(),
+        0.0 => r.normal(),
+        _ => r.chance(cases_at[site]).into(),
+    });
+    let lacking = missing_at.iter().filter(|&&missing| missing == 1.0).count();
+    format!("cases {cases:.3}, missing {missing:.3}, lacked by {lacking}")
+}
+
+fn spread(mut values: Vec<f64>) -> String {
+    let first = values[0];
+    values.sort_by(f64::total_cmp);
+    let [least, median, most] = [0, values.len() / 2, values.len() - 1].map(|at| values[at]);
+    format!("first {first:.2}, least {least:.2}, median {median:.2}, most {most:.2}")
+}
+
+/// User and system time of this process, from Linux's ticks of 10 ms.
+fn cpu_seconds() -> f64 {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>() / 100.0
+}

@@ -1,0 +1,188 @@
+//! One site's state while a scan is being examined.
+
+use std::io;
+use std::sync::Arc;
+
+use cofit_study::{Digest, SecureSum, SiteSet};
+
+use super::columns::{self, Scan};
+use super::limits::Limits;
+use crate::bits::Bits;
+use crate::geometry::Span;
+use crate::history::{History, Part, Rebuild, Record, fingerprint};
+use crate::tally::tally;
+use crate::{Against, Consortium, Refusal};
+
+/// A set of columns to examine. Every site makes the same list of these.
+#[derive(Clone)]
+pub(super) enum Case {
+    Alone,
+    AloneWithoutOutcome,
+    Everyone,
+    With(Arc<Record>),
+    /// Everyone, these scans and the new one: who is analysed, and their outcomes.
+    Combined(Vec<Arc<Record>>),
+}
+
+impl Case {
+    pub fn against(&self) -> Against {
+        match self {
+            Self::Alone | Self::AloneWithoutOutcome => Against::Nothing,
+            Self::Everyone => Against::Everyone,
+            Self::With(record) => record.name.clone().map_or(Against::EarlierFreeze, Against::Scan),
+            Self::Combined(all) => {
+                Against::Scans(all.iter().flat_map(|r| r.name.clone()).collect())
+            }
+        }
+    }
+
+    fn id(&self) -> (u8, Vec<Digest>) {
+        match self {
+            Self::Alone => (0, Vec::new()),
+            Self::AloneWithoutOutcome => (1, Vec::new()),
+            Self::Everyone => (2, Vec::new()),
+            Self::With(record) => (3, vec![record.id]),
+            Self::Combined(records) => (4, records.iter().map(|record| record.id).collect()),
+        }
+    }
+}
+
+pub(super) struct Inquiry<'a> {
+    pub consortium: &'a Consortium<'a>,
+    pub limits: Limits,
+    pub history: &'a mut History,
+    pub people: &'a [String],
+    pub places: Vec<u32>,
+    pub rebuild: Rebuild<'a>,
+    /// The new scan's record, filled in as the rounds go.
+    pub record: Record,
+    pub part: Part,
+    pub everyone: Part,
+    /// A site whose disk fails must still keep step, until the next verdict tells the others.
+    pub fault: Option<io::Error>,
+}
+
+impl Inquiry<'_> {
+    pub fn note_fault<T>(&mut self, result: io::Result<T>) -> Option<T> {
+        result.map_err(|error| self.fault = Some(error)).ok()
+    }
+
+    /// The records that share a site with this sum, oldest first.
+    pub fn earlier(&self) -> Vec<Arc<Record>> {
+        let mut records = self.history.records();
+        records.retain(|record| !record.sites.is_disjoint(self.consortium.sites));
+        records
+    }
+
+    /// Adds counts of up to `most` each, unless some site has had a fault.
+    pub async fn count(
+        &mut self,
+        mut mine: Vec<u64>,
+        most: u64,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<u64>, Refusal> {
+        mine.push(self.fault.is_some().into());
+        let mut totals = tally(&mine, most.max(1) * sum.seats() as u64, sum).await;
+        if totals.pop() != Some(0) {
+            agree(self.consortium, self.fault.take(), sum).await?;
+        }
+        Ok(totals)
+    }
+
+    /// How many people here are in one of the case's two scans, and not in the other.
+    pub fn difference(&mut self, case: &Case) -> u64 {
+        let other = match case {
+            Case::Everyone => self.everyone.analysed.clone(),
+            Case::With(record) if record.sites.contains(self.consortium.me) => {
+                self.history.analysed(record).unwrap_or_else(|_| self.load(record).analysed)
+            }
+            _ => Bits::default(),
+        };
+        self.part.analysed.xor(&other).count()
+    }
+
+    /// How many columns the case has.
+    pub fn width(&self, case: &Case) -> usize {
+        let width = |record: &Record| 1 + record.columns.iter().filter(|c| c.used).count();
+        match case {
+            _ if !self.limits.weighs_columns() => 0,
+            Case::With(record) => width(&self.record) + width(record),
+            Case::Combined(records) => 3 + 2 * records.len(),
+            _ => width(&self.record) + 1,
+        }
+    }
+
+    pub fn span(&mut self, case: &Case) -> Span {
+        if !self.limits.weighs_columns() {
+            return Span { partners: Vec::new(), cells: Vec::new() };
+        }
+        let records = match case {
+            Case::With(record) => std::slice::from_ref(record),
+            Case::Combined(records) => records,
+            _ => &[],
+        };
+        let parts: Vec<Part> = records.iter().map(|record| self.load(record)).collect();
+        let earlier: Vec<_> =
+            records.iter().zip(&parts).map(|(record, part)| Scan { record, part }).collect();
+        let new = Scan { record: &self.record, part: &self.part };
+        let everyone = Scan { record: &Record::default(), part: &self.everyone };
+        let used = self.record.columns.iter().filter(|column| column.used).count();
+        match case {
+            Case::Alone => columns::alone(new, used),
+            Case::AloneWithoutOutcome => columns::alone(new, used - 1),
+            Case::Everyone => columns::pair(new, everyone),
+            Case::With(_) => columns::pair(new, earlier[0]),
+            Case::Combined(_) => {
+                columns::combination(&[&[everyone], &earlier[..], &[new]].concat())
+            }
+        }
+    }
+
+    /// This site's rows of an earlier scan.
+    pub fn load(&mut self, record: &Record) -> Part {
+        let Some(seat) = record.sites.seat_of(self.consortium.me) else {
+            return Part::empty(record.columns.len());
+        };
+        let part = self.history.load(record).or_else(|error| {
+            let part = self.make_again(record, seat).ok_or(error)?;
+            self.history.store(record, &part).map(|()| part)
+        });
+        self.note_fault(part).unwrap_or_else(|| Part::empty(record.columns.len()))
+    }
+
+    fn make_again(&mut self, record: &Record, seat: usize) -> Option<Part> {
+        let secret = self.history.secret();
+        if record.name.is_none() {
+            let same = super::freeze_fingerprint(secret, self.people) == record.fingerprints[seat];
+            return same.then(|| self.everyone.clone());
+        }
+        let columns = (self.rebuild)(&record.recipe)?;
+        let same = fingerprint(secret, self.people, &columns) == record.fingerprints[seat]
+            && columns.covariates.len() + 1 == record.columns.len()
+            && columns.analysed.len() == self.places.len();
+        same.then(|| self.history.part(record, &columns, &self.places))
+    }
+
+    /// The seed of the noise for one question about one case.
+    pub fn seed(&self, case: &Case, question: &str, about: usize) -> Digest {
+        let secret = self.history.secret();
+        Digest::of("cofit blur", &(secret, self.record.id, case.id(), question, about))
+    }
+}
+
+/// Returns once no site has a fault, which also shows that all have come this far.
+pub(crate) async fn agree(
+    consortium: &Consortium<'_>,
+    fault: Option<io::Error>,
+    sum: &mut impl SecureSum,
+) -> Result<(), Refusal> {
+    let mut mine = vec![0; sum.seats()];
+    if let Some(error) = fault {
+        tracing::error!("cannot use the history of scans: {error}");
+        mine[sum.seat()] = 1;
+    }
+    let faults = sum.words(mine).await;
+    let sites = consortium.sites.iter().zip(faults).filter(|(_, fault)| *fault != 0);
+    let sites: SiteSet = sites.map(|(site, _)| site.clone()).collect();
+    if sites.is_empty() { Ok(()) } else { Err(Refusal::Archive { sites }) }
+}

@@ -1,0 +1,110 @@
+use std::ops::{Index, IndexMut};
+
+/// A small dense matrix, stored by column.
+#[derive(Clone)]
+pub(crate) struct Matrix {
+    rows: usize,
+    columns: usize,
+    values: Vec<f64>,
+}
+
+impl Matrix {
+    pub fn from_fn(rows: usize, columns: usize, mut at: impl FnMut(usize, usize) -> f64) -> Self {
+        let places = (0..columns).flat_map(|j| (0..rows).map(move |i| (i, j)));
+        Self { rows, columns, values: places.map(|(i, j)| at(i, j)).collect() }
+    }
+
+    pub fn zeros(rows: usize, columns: usize) -> Self {
+        Self { rows, columns, values: vec![0.0; rows * columns] }
+    }
+
+    pub fn identity(size: usize) -> Self {
+        Self::from_fn(size, size, |i, j| f64::from(i == j))
+    }
+
+    /// A symmetric matrix, from the next values in the order of [`Self::triangle`].
+    pub fn from_triangle(size: usize, values: &mut impl Iterator<Item = f64>) -> Self {
+        let mut matrix = Self::zeros(size, size);
+        for (i, j) in (0..size).flat_map(|j| (0..=j).map(move |i| (i, j))) {
+            matrix[(i, j)] = values.next().expect("a value for each place");
+            matrix[(j, i)] = matrix[(i, j)];
+        }
+        matrix
+    }
+
+    /// The upper triangle, by column.
+    pub fn triangle(&self) -> impl Iterator<Item = f64> {
+        (0..self.columns).flat_map(|j| self.column(j)[..=j].iter().copied())
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn columns(&self) -> usize {
+        self.columns
+    }
+
+    pub fn column(&self, j: usize) -> &[f64] {
+        &self.values[j * self.rows..][..self.rows]
+    }
+
+    pub fn push_column(&mut self, column: &[f64]) {
+        assert_eq!(column.len(), self.rows);
+        self.values.extend(column);
+        self.columns += 1;
+    }
+
+    pub fn add_to_column(&mut self, j: usize, times: f64, other: &[f64]) {
+        let column = &mut self.values[j * self.rows..][..self.rows];
+        column.iter_mut().zip(other).for_each(|(value, other)| *value += times * other);
+    }
+
+    pub fn diagonal(&self) -> Vec<f64> {
+        (0..self.rows).map(|i| self[(i, i)]).collect()
+    }
+
+    pub fn transposed(&self) -> Self {
+        Self::from_fn(self.columns, self.rows, |i, j| self[(j, i)])
+    }
+
+    pub fn times(&self, other: &Self) -> Self {
+        assert_eq!(self.columns, other.rows);
+        let mut product = Self::zeros(self.rows, other.columns);
+        for j in 0..other.columns {
+            for (k, &factor) in other.column(j).iter().enumerate().filter(|(_, f)| **f != 0.0) {
+                product.add_to_column(j, factor, self.column(k));
+            }
+        }
+        product
+    }
+
+    /// `self + times * other`.
+    pub fn plus(&self, times: f64, other: &Self) -> Self {
+        Self::from_fn(self.rows, self.columns, |i, j| self[(i, j)] + times * other[(i, j)])
+    }
+
+    /// The Gram matrix of the combinations of columns in `basis`: `basis' self basis`.
+    pub fn in_basis(&self, basis: &Self) -> Self {
+        basis.transposed().times(&self.times(basis))
+    }
+
+    /// At least the most by which `self` can stretch a vector's squared length.
+    pub fn stretch(&self) -> f64 {
+        self.times(&self.transposed()).values.iter().map(|x| x * x).sum::<f64>().sqrt()
+    }
+}
+
+impl Index<(usize, usize)> for Matrix {
+    type Output = f64;
+
+    fn index(&self, (i, j): (usize, usize)) -> &f64 {
+        &self.values[j * self.rows + i]
+    }
+}
+
+impl IndexMut<(usize, usize)> for Matrix {
+    fn index_mut(&mut self, (i, j): (usize, usize)) -> &mut f64 {
+        &mut self.values[j * self.rows + i]
+    }
+}
