@@ -65,6 +65,11 @@ impl Census {
         self.code(variant) & REDUCIBLE != 0
     }
 
+    /// Whether a scan that has lost a group must leave the variant until the group is back.
+    pub fn needs_every_group(&self, variant: VariantIndex) -> bool {
+        self.carried_widely(variant) && !self.reducible(variant)
+    }
+
     /// How many different sets of sites hold some variant.
     pub(crate) fn patterns(&self) -> usize {
         self.tables

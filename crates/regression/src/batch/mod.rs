@@ -15,7 +15,7 @@ use self::climb::Climb;
 use self::rounds::Rounds;
 use crate::{SiteModel, Workers};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Patience {
     /// Hard variants get no row, so that they do not hold up the others.
     FewRounds,

@@ -1,0 +1,156 @@
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use cofit_masking::PublicKey;
+use cofit_study::{Digest, Rules, SiteName, SiteSet};
+use serde::{Deserialize, Serialize};
+
+/// The one file that every member pins: who takes part, and on what terms.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    pub name: String,
+    /// Only unions of whole groups are ever summed.
+    pub groups: Vec<SiteSet>,
+    pub rules: Rules,
+    pub sites: Vec<Member>,
+    pub analysts: Vec<Member>,
+    pub coordinators: Vec<Coordinator>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub key: PublicKey,
+    /// Rotated keys: they open no connection, but what they signed still counts.
+    /// A stolen key is revoked by leaving it out altogether.
+    #[serde(default)]
+    pub former_keys: Vec<PublicKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coordinator {
+    pub name: String,
+    /// Where sites and analysts dial it, as `host:port`.
+    pub address: String,
+    pub key: PublicKey,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CharterError {
+    #[error("cannot read the charter {path}: {problem}")]
+    Unreadable { path: String, problem: String },
+    #[error("the charter is not valid: {0}")]
+    Invalid(String),
+}
+
+impl Member {
+    pub fn new(name: &str, key: PublicKey) -> Self {
+        Self { name: name.to_owned(), key, former_keys: Vec::new() }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        std::iter::once(&self.key).chain(&self.former_keys)
+    }
+}
+
+impl Charter {
+    pub fn read(path: &Path) -> Result<Self, CharterError> {
+        let unreadable = |problem: String| CharterError::Unreadable {
+            path: path.display().to_string(),
+            problem,
+        };
+        let text = std::fs::read_to_string(path).map_err(|e| unreadable(e.to_string()))?;
+        let charter: Self = toml::from_str(&text).map_err(|e| unreadable(e.to_string()))?;
+        charter.check().map_err(|e| unreadable(e.to_string()))?;
+        Ok(charter)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a charter is plain data")
+    }
+
+    pub fn check(&self) -> Result<(), CharterError> {
+        self.check_members().and_then(|()| self.check_terms()).map_err(CharterError::Invalid)
+    }
+
+    fn check_members(&self) -> Result<(), String> {
+        if self.coordinators.is_empty() || self.analysts.is_empty() {
+            return Err("it needs at least one coordinator and one analyst".into());
+        }
+        let sites = self.sites.iter().map(|m| ("site", &m.name, m.key));
+        let analysts = self.analysts.iter().map(|m| ("analyst", &m.name, m.key));
+        let coordinators = self.coordinators.iter().map(|c| ("coordinator", &c.name, c.key));
+        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for (role, name, key) in sites.chain(analysts).chain(coordinators) {
+            if name.is_empty() || name.contains([',', '/']) || name.contains(char::is_control) {
+                return Err(format!("{role} {name:?} needs a name without commas or slashes"));
+            }
+            if !names.insert((role, name)) {
+                return Err(format!("{role} {name} is listed twice; remove one"));
+            }
+            if !keys.insert(key) {
+                return Err(format!("{role} {name} shares its key; give it one of its own"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_terms(&self) -> Result<(), String> {
+        let Rules { max_site_share, max_leverage, .. } = self.rules;
+        if ![max_site_share, max_leverage].iter().all(|&limit| limit > 0.0 && limit <= 1.0) {
+            return Err("max_site_share and max_leverage must be above 0 and at most 1".into());
+        }
+        cofit_disclosure::check_groups(&self.groups, &self.site_set(), &self.rules)
+            .map_err(|e| e.to_string())
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of("cofit charter", self)
+    }
+
+    /// What a freeze depends on. Keys and analysts can change without a new one.
+    pub fn terms(&self) -> Digest {
+        Digest::of("cofit terms", &(&self.name, &self.groups, &self.rules))
+    }
+
+    pub fn site_set(&self) -> SiteSet {
+        self.sites.iter().map(|site| site.name.as_str().into()).collect()
+    }
+
+    pub fn site(&self, name: &SiteName) -> Option<&Member> {
+        self.sites.iter().find(|site| site.name == name.as_str())
+    }
+
+    pub fn site_with_key(&self, key: &PublicKey) -> Option<SiteName> {
+        self.sites.iter().find(|site| site.key == *key).map(|site| site.name.as_str().into())
+    }
+
+    pub fn analyst_with_key(&self, key: &PublicKey) -> Option<&Member> {
+        self.analysts.iter().find(|analyst| analyst.key == *key)
+    }
+
+    pub fn coordinator_with_key(&self, key: &PublicKey) -> Option<&Coordinator> {
+        self.coordinators.iter().find(|coordinator| coordinator.key == *key)
+    }
+
+    /// The whole groups within `sites` that hold none of the sites that `is_lost` picks.
+    pub fn whole_groups(&self, sites: &SiteSet, is_lost: impl Fn(&SiteName) -> bool) -> SiteSet {
+        let whole = |group: &&SiteSet| group.is_subset(sites) && !group.iter().any(&is_lost);
+        self.groups.iter().filter(whole).flat_map(|group| group.iter().cloned()).collect()
+    }
+
+    /// A sum over any other set could be subtracted from an earlier one to expose a site.
+    pub fn check_site_set(&self, sites: &SiteSet) -> Result<(), String> {
+        if cofit_disclosure::is_union_of_groups(&self.groups, sites) {
+            return Ok(());
+        }
+        let groups: Vec<_> = self.groups.iter().map(|group| format!("[{group}]")).collect();
+        Err(format!(
+            "the sites [{sites}] are not a union of whole privacy groups; choose from {}",
+            groups.join(" ")
+        ))
+    }
+}

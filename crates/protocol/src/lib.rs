@@ -1,0 +1,18 @@
+//! What the nodes of a consortium agree on: the charter, the signed records and the messages.
+
+pub mod analyst;
+mod charter;
+mod greeting;
+mod records;
+mod request;
+mod signed;
+pub mod site;
+
+pub use charter::{Charter, CharterError, Coordinator, Member};
+pub use greeting::{GreetingError, PROTOCOL_VERSION, greet};
+pub use records::{Admitted, Batch, Freeze, Plan, Verdict, keys};
+pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
+pub use signed::{Certified, Forgery, Record, Signed, Statement};
+
+/// A batch is this many consecutive variants: four chunks of the store.
+pub const BATCH_VARIANTS: u32 = 4 * cofit_study::CHUNK_VARIANTS;

@@ -1,0 +1,111 @@
+//! What sites sign: a freeze, a plan for each scan and site set, and each batch of rows.
+
+use cofit_cohort::Recipe;
+use cofit_disclosure::Census;
+use cofit_regression::NullModel;
+use cofit_study::{Digest, Row, SiteSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{FreezeRequest, Record, Statement};
+
+/// Fixes the variant list and every site's genotypes.
+#[derive(Serialize, Deserialize)]
+pub struct Freeze {
+    pub request: FreezeRequest,
+    /// The charter's groups and rules, under which the census was taken.
+    pub terms: Digest,
+    pub sites: SiteSet,
+    /// By seat, each keyed by its site, so that it tells the others nothing.
+    pub genotypes: Vec<Digest>,
+    pub census: Census,
+}
+
+/// The sites' answer to one scan on one site set.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    /// The digest of the scan's request.
+    pub scan: Digest,
+    pub sites: SiteSet,
+    pub verdict: Verdict,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Verdict {
+    Admitted(Box<Admitted>),
+    /// The disclosure rules, or a site's own, forbid the scan.
+    Refused(String),
+    /// The columns cannot be fitted.
+    Failed(String),
+}
+
+/// All that a site needs to fit batches, so that a restart costs no new rounds.
+#[derive(Serialize, Deserialize)]
+pub struct Admitted {
+    pub recipe: Recipe,
+    /// By seat, a keyed digest of the columns that each site uses.
+    pub columns: Vec<Digest>,
+    /// The sites that analyse anybody.
+    pub contributing: SiteSet,
+    pub null_model: NullModel,
+}
+
+impl Admitted {
+    /// What the analyst should know about the fit.
+    pub fn notices(&self) -> Vec<String> {
+        [self.recipe.notices(), &self.null_model.notices()].concat()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// The digest of the plan, which names the scan.
+    pub plan: Digest,
+    pub sites: SiteSet,
+    /// In genome order. A hard variant is missing here, and comes in a later batch.
+    pub rows: Vec<Row>,
+}
+
+macro_rules! record {
+    ($record:ty, $domain:literal) => {
+        impl Statement for $record {
+            const DOMAIN: &'static str = $domain;
+        }
+
+        impl Record for $record {
+            fn sites(&self) -> &SiteSet {
+                &self.sites
+            }
+        }
+    };
+}
+
+record!(Freeze, "cofit freeze");
+record!(Plan, "cofit plan");
+record!(Batch, "cofit batch");
+
+impl Statement for cofit_ledger::Position {
+    const DOMAIN: &'static str = "cofit ledger position";
+}
+
+/// Where the ledger keeps each document.
+pub mod keys {
+    use cofit_study::{Digest, SiteSet};
+
+    use crate::ScanId;
+
+    pub fn freeze(digest: &Digest) -> String {
+        format!("freeze/{digest}")
+    }
+
+    pub fn plan(scan: &ScanId, sites: &SiteSet) -> String {
+        format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
+    }
+
+    pub fn piece(digest: &Digest) -> String {
+        format!("piece/{digest}")
+    }
+
+    pub fn piece_digest(bytes: &[u8]) -> Digest {
+        Digest::of_bytes("cofit piece", bytes)
+    }
+}

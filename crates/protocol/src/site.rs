@@ -1,0 +1,95 @@
+//! Messages between a coordinator and a site's gateway.
+//!
+//! The coordinator numbers everything that it asks a gateway to hold (a brief, an epoch or a job)
+//! with a rising [`Ticket`]. All of it lives and dies with the link.
+
+pub use cofit_ledger::Position as LedgerPosition;
+use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
+pub use cofit_regression::Patience;
+use cofit_study::{Digest, SiteSet, VariantIndex};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{
+    Certified, Charter, Freeze, FreezeRequest, PROTOCOL_VERSION, Plan, ScanRequest, Signed,
+};
+
+pub type Ticket = u64;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ToSite {
+    /// Remember how far the ledger has come.
+    Witness(Signed<LedgerPosition>),
+    /// What several jobs have in common, sent once.
+    Brief(Ticket, Box<Brief>),
+    /// An epoch takes three steps: this, `Offers` and `GroupKey`.
+    Propose(Ticket, SiteSet),
+    Offers(Ticket, Vec<Offer>),
+    GroupKey(Ticket, SealedGroupKey),
+    Start {
+        ticket: Ticket,
+        epoch: Ticket,
+        job: Job,
+    },
+    Total {
+        ticket: Ticket,
+        round: u32,
+        total: Masked,
+    },
+    /// Forget a brief, an epoch or a job.
+    End(Ticket),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Brief {
+    Freeze(Certified<Freeze>),
+    Scan { freeze: Ticket, request: Box<Signed<ScanRequest>> },
+    Plan { scan: Ticket, plan: Certified<Plan> },
+}
+
+/// Some rounds of secure sums that end in a record.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Job {
+    Freeze(Box<Signed<FreezeRequest>>),
+    Plan { scan: Ticket },
+    Batch { plan: Ticket, variants: Vec<VariantIndex>, patience: Patience },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum FromSite {
+    /// The newest ledger position on the site's disk. Always the first message.
+    Witnessed(Option<Signed<LedgerPosition>>),
+    /// The site's worker threads, or zero until they can read all of its genotypes.
+    Capacity(u32),
+    Reply(Ticket, Reply),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Reply {
+    Offer(Offer),
+    /// From seat 0, the group key for each seat.
+    Dealt(Vec<SealedGroupKey>),
+    Upload {
+        round: u32,
+        masked: Masked,
+    },
+    /// Every site signs the job's record, and one of them sends it along.
+    Finished {
+        signature: Signature,
+        record: Option<ByteBuf>,
+    },
+    /// The site stays out of this scan, and asking again will not help.
+    Declined(String),
+    /// Something failed a check. A new epoch may go better.
+    Broken(String),
+}
+
+/// The seat that sends a job's record. Taking turns spreads the bytes over the sites' links.
+pub fn scribe(ticket: Ticket, seats: usize) -> usize {
+    (ticket % seats as u64) as usize
+}
+
+/// What a site's signature on its epoch key is tied to.
+pub fn epoch_context(charter: &Charter, sites: &SiteSet) -> Digest {
+    Digest::of("cofit epoch context", &(PROTOCOL_VERSION, charter.digest(), sites))
+}
