@@ -1,0 +1,73 @@
+use std::collections::BTreeMap;
+
+use tokio::time::Instant;
+
+use crate::orders::PinnedChunk;
+
+pub type ErrandId = u64;
+
+/// Errands that one reading of a chunk can serve.
+#[derive(Clone)]
+pub struct Lot {
+    age: u64,
+    pub chunk: PinnedChunk,
+    pub is_summary: bool,
+    pub errands: Vec<ErrandId>,
+}
+
+impl Lot {
+    pub fn new(age: u64, chunk: PinnedChunk, is_summary: bool, errand: ErrandId) -> Self {
+        Self { age, chunk, is_summary, errands: vec![errand] }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.chunk == other.chunk && self.errands.iter().any(|id| other.errands.contains(id))
+    }
+}
+
+/// Lots by the age of their oldest batch, so that batches under way finish before new ones begin.
+#[derive(Default)]
+pub struct Queue {
+    /// With the time from which each may be handed out.
+    lots: BTreeMap<(u64, PinnedChunk), (Lot, Instant)>,
+    /// The age under which a chunk's tasks are queued.
+    fits: BTreeMap<PinnedChunk, u64>,
+}
+
+impl Queue {
+    pub fn push(&mut self, mut lot: Lot, mut ripe: Instant) {
+        if !lot.is_summary {
+            let queued =
+                self.fits.get(&lot.chunk).and_then(|&age| self.lots.remove(&(age, lot.chunk)));
+            if let Some((queued, queued_ripe)) = queued {
+                lot.errands.extend(queued.errands);
+                lot.errands.sort_unstable();
+                lot.errands.dedup();
+                (lot.age, ripe) = (lot.age.min(queued.age), ripe.min(queued_ripe));
+            }
+            self.fits.insert(lot.chunk, lot.age);
+        }
+        self.lots.insert((lot.age, lot.chunk), (lot, ripe));
+    }
+
+    pub fn pop(&mut self, now: Instant, suits: impl Fn(&Lot) -> bool) -> Option<Lot> {
+        let (&key, _) = self.lots.iter().find(|(_, (lot, ripe))| *ripe <= now && suits(lot))?;
+        let (lot, _) = self.lots.remove(&key)?;
+        if !lot.is_summary {
+            self.fits.remove(&lot.chunk);
+        }
+        Some(lot)
+    }
+
+    pub fn next_ripe(&self, now: Instant) -> Option<Instant> {
+        self.lots.values().map(|&(_, ripe)| ripe).filter(|&ripe| ripe > now).min()
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(&ErrandId) -> bool) {
+        self.lots.retain(|_, (lot, _)| {
+            lot.errands.retain(&is_wanted);
+            !lot.errands.is_empty()
+        });
+        self.fits.retain(|&chunk, &mut age| self.lots.contains_key(&(age, chunk)));
+    }
+}

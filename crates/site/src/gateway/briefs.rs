@@ -1,0 +1,136 @@
+//! Freezes, scans and plans that a coordinator has shown, each checked before any job uses it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cofit_protocol::site::{Brief, Ticket};
+use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
+use cofit_study::{Digest, SiteSet};
+use tokio::sync::OnceCell;
+
+use super::Site;
+use super::jobs::Stop;
+use super::outlet::Outlet;
+use crate::crew::SharedModel;
+
+const MAX_BRIEFS: usize = 256;
+
+#[derive(Default)]
+pub struct Briefs(BTreeMap<Ticket, Result<Known, String>>);
+
+#[derive(Clone)]
+enum Known {
+    Freeze(Arc<KnownFreeze>),
+    Scan(Arc<KnownScan>),
+    Plan(Arc<KnownPlan>),
+}
+
+pub struct KnownFreeze {
+    digest: Digest,
+    pub record: Freeze,
+}
+
+pub struct KnownScan {
+    pub digest: Digest,
+    pub request: ScanRequest,
+    pub freeze: Arc<KnownFreeze>,
+}
+
+pub struct KnownPlan {
+    pub digest: Digest,
+    pub scan: Arc<KnownScan>,
+    pub sites: SiteSet,
+    pub admitted: Admitted,
+    /// Built by the first batch that needs it.
+    pub model: OnceCell<Result<Arc<SharedModel>, Stop>>,
+}
+
+impl Briefs {
+    /// A brief that fails its checks is remembered as such, and its jobs are told why.
+    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: Brief) {
+        if self.0.len() >= MAX_BRIEFS {
+            return;
+        }
+        let site = &outlet.site;
+        let known = match brief {
+            Brief::Freeze(freeze) => check_freeze(site, &freeze),
+            Brief::Scan { freeze, request } => self.check_scan(outlet, freeze, *request),
+            Brief::Plan { scan, plan } => self.check_plan(site, scan, &plan),
+        };
+        self.0.insert(ticket, known);
+    }
+
+    pub fn forget(&mut self, ticket: Ticket) {
+        self.0.remove(&ticket);
+    }
+
+    pub fn scan(&self, ticket: Ticket) -> Result<Arc<KnownScan>, String> {
+        match self.get(ticket)? {
+            Known::Scan(scan) => Ok(scan),
+            _ => Err("a brief is not the scan that was expected".into()),
+        }
+    }
+
+    pub fn plan(&self, ticket: Ticket) -> Result<Arc<KnownPlan>, String> {
+        match self.get(ticket)? {
+            Known::Plan(plan) => Ok(plan),
+            _ => Err("a brief is not the plan that was expected".into()),
+        }
+    }
+
+    fn get(&self, ticket: Ticket) -> Result<Known, String> {
+        self.0.get(&ticket).ok_or("no such brief")?.clone()
+    }
+
+    fn check_scan(
+        &self,
+        outlet: &Outlet,
+        freeze: Ticket,
+        signed: Signed<ScanRequest>,
+    ) -> Result<Known, String> {
+        let charter = outlet.site.charter();
+        let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
+        let request = signed.body;
+        let freeze = match self.get(freeze)? {
+            Known::Freeze(freeze) if freeze.digest == request.freeze => freeze,
+            _ => return Err("the scan pins another freeze".into()),
+        };
+        charter.check_site_set(&request.sites)?;
+        if !request.variants.is_within(freeze.record.census.variants()) {
+            return Err("the scan's variants are not in its freeze".into());
+        }
+        let kind = if request.dry_run { "dry run" } else { "scan" };
+        let ScanRequest { analysis, sites, .. } = &request;
+        outlet.note(&format!("{kind} {} by {analyst} on {sites}: {analysis:?}", request.id()));
+        Ok(Known::Scan(Arc::new(KnownScan { digest: request.digest(), request, freeze })))
+    }
+
+    fn check_plan(
+        &self,
+        site: &Site,
+        scan: Ticket,
+        certified: &Certified<Plan>,
+    ) -> Result<Known, String> {
+        let scan = self.scan(scan)?;
+        let plan = certified.open(site.charter()).map_err(|e| e.to_string())?;
+        match plan.verdict {
+            Verdict::Admitted(admitted) if plan.scan == scan.digest && !scan.request.dry_run => {
+                let (digest, model) = (certified.digest(), OnceCell::new());
+                let known =
+                    KnownPlan { digest, scan, sites: plan.sites, admitted: *admitted, model };
+                Ok(Known::Plan(Arc::new(known)))
+            }
+            _ => Err("the plan does not admit this scan".into()),
+        }
+    }
+}
+
+fn check_freeze(site: &Site, certified: &Certified<Freeze>) -> Result<Known, String> {
+    let record = certified.open(site.charter()).map_err(|e| e.to_string())?;
+    if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
+        return Err(
+            "the charter's groups or rules changed since the freeze; run `cofit freeze`".into()
+        );
+    }
+    Ok(Known::Freeze(Arc::new(KnownFreeze { digest: certified.digest(), record })))
+}

@@ -1,0 +1,62 @@
+use std::sync::Arc;
+
+use cofit_cohort::Table;
+use cofit_protocol::{BATCH_VARIANTS, Batch};
+use cofit_regression::{Patience, SiteModel, fit_batch};
+use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
+
+use super::plan::columns_digest;
+use super::{KnownPlan, Site, Stop, frozen_genotypes};
+use crate::blocking::heavy;
+use crate::crew::SharedModel;
+
+pub async fn fit(
+    site: &Site,
+    plan: &KnownPlan,
+    variants: &[VariantIndex],
+    patience: Patience,
+    sites: SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<Batch, Stop> {
+    let request = &plan.scan.request;
+    let is_asked_for = variants.len() <= BATCH_VARIANTS as usize
+        && variants.is_sorted_by(|a, b| a < b)
+        && variants.iter().all(|&variant| request.variants.contains(variant));
+    if !is_asked_for || sites != plan.sites {
+        return Err("a batch does not belong to its plan".into());
+    }
+    let census = &plan.scan.freeze.record.census;
+    if sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v)) {
+        return Err("a batch holds variants that must wait for the full site set".into());
+    }
+    let is_reduced = site.consortium(&sites).is_reduced();
+    let may_open =
+        |&v: &VariantIndex| census.carried_widely(v) && (!is_reduced || census.reducible(v));
+    let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
+
+    let shared = plan.model.get_or_init(|| heavy(rebuild(site, plan))).await.clone()?;
+    let mut shift = site.crew.shift(shared.clone());
+    let rules = &site.charter().rules;
+    let mut rows = fit_batch(&shared.model, rules, &open, patience, sum, &mut shift).await;
+    shift.finish();
+
+    rows.extend(closed.into_iter().map(|variant| Row { variant, outcome: Outcome::Withheld }));
+    rows.sort_by_key(|row| row.variant);
+    Ok(Batch { plan: plan.digest, sites, rows })
+}
+
+/// The site's model, from the signed plan and the site's own files alone.
+async fn rebuild(site: &Site, plan: &KnownPlan) -> Result<Arc<SharedModel>, Stop> {
+    let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
+    let columns = Table::read(&site.settings.phenotypes)
+        .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
+        .map_err(|e| e.to_string())?;
+    let pinned = plan.sites.seat_of(&site.name).and_then(|seat| plan.admitted.columns.get(seat));
+    if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
+        return Err("its phenotype file changed since the scan was admitted; \
+                    put the old one back, or submit the scan again"
+            .into());
+    }
+    let model = SiteModel::new(&plan.admitted.null_model, &columns);
+    Ok(site.crew.share(plan.digest, catalog, model))
+}

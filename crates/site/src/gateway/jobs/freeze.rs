@@ -1,0 +1,33 @@
+use cofit_disclosure::take_census;
+use cofit_protocol::{Freeze, FreezeRequest, Signed};
+use cofit_study::{SecureSum, SiteSet};
+
+use super::{Site, Stop, gather_digests, genotypes_digest};
+
+pub async fn take(
+    site: &Site,
+    request: Signed<FreezeRequest>,
+    sites: SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<Freeze, Stop> {
+    request.analyst(site.charter()).map_err(|e| e.to_string())?;
+    if sites != site.charter().site_set() {
+        return Err("a freeze takes every site of the charter".into());
+    }
+    let catalog = site.crew.catalog().await;
+    if catalog.list != request.body.list {
+        return Err("its store was imported against another variant list; \
+                    give it the consortium's list, and run `cofit import` there"
+            .into());
+    }
+    let summaries = site.crew.summaries(&catalog).await;
+    if summaries.len() != catalog.variants as usize {
+        return Err("its workers described too few or too many variants".into());
+    }
+    let (present, carriers): (Vec<_>, Vec<_>) =
+        summaries.into_iter().map(|variant| (variant.present, variant.carriers)).unzip();
+
+    let genotypes = gather_digests(genotypes_digest(site, &catalog), sum).await;
+    let census = take_census(&site.consortium(&sites), &present, &carriers, sum).await;
+    Ok(Freeze { request: request.body, terms: site.charter().terms(), sites, genotypes, census })
+}

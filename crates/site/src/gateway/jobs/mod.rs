@@ -1,0 +1,129 @@
+//! The three jobs. Every site runs the same code over its own data, and signs the same record.
+
+mod batch;
+mod freeze;
+mod plan;
+
+use std::fmt;
+use std::sync::Arc;
+
+use cofit_protocol::site::{Job, Reply, scribe};
+use cofit_protocol::{FreezeRequest, Record, Signed, Statement};
+use cofit_regression::Patience;
+use cofit_study::{Digest, SecureSum, SiteSet, VariantIndex};
+
+use super::Site;
+use super::briefs::{Briefs, KnownFreeze, KnownPlan, KnownScan};
+use super::rounds::LinkedSum;
+use crate::blocking::heavy;
+use crate::crew::Catalog;
+
+/// A job, with the briefs that it names looked up.
+pub enum Assignment {
+    Freeze(Box<Signed<FreezeRequest>>),
+    Plan(Arc<KnownScan>),
+    Batch(Arc<KnownPlan>, Vec<VariantIndex>, Patience),
+}
+
+/// Why this site will not finish a job. The text leaves the site.
+#[derive(Clone)]
+pub struct Stop(String);
+
+impl<T: Into<String>> From<T> for Stop {
+    fn from(reason: T) -> Self {
+        Self(reason.into())
+    }
+}
+
+impl Assignment {
+    pub fn new(briefs: &Briefs, job: Job) -> Result<Self, String> {
+        Ok(match job {
+            Job::Freeze(request) => Self::Freeze(request),
+            Job::Plan { scan } => Self::Plan(briefs.scan(scan)?),
+            Job::Batch { plan, variants, patience } => {
+                Self::Batch(briefs.plan(plan)?, variants, patience)
+            }
+        })
+    }
+
+    /// Goes into every header, so masks cancel only among sites that were told the same job.
+    pub fn subject(&self) -> Digest {
+        match self {
+            Self::Freeze(request) => request.body.digest(),
+            Self::Plan(scan) => scan.digest,
+            Self::Batch(plan, variants, patience) => {
+                Digest::of("cofit batch job", &(plan.digest, variants, patience))
+            }
+        }
+    }
+
+    pub async fn carry_out(self, sites: SiteSet, mut sum: LinkedSum) {
+        let site = sum.outlet.site.clone();
+        match self {
+            Self::Freeze(request) => {
+                let record = heavy(freeze::take(&site, *request, sites, &mut sum)).await;
+                finish(&sum, record);
+            }
+            Self::Plan(scan) => {
+                let record = heavy(plan::make(&site, &scan, sites, &mut sum)).await;
+                finish(&sum, record);
+            }
+            Self::Batch(plan, variants, patience) => {
+                let record = batch::fit(&site, &plan, &variants, patience, sites, &mut sum).await;
+                finish(&sum, record);
+            }
+        }
+    }
+}
+
+impl fmt::Display for Assignment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Freeze(_) => write!(f, "a freeze"),
+            Self::Plan(scan) => write!(f, "the admission and null fit of scan {:.12}", scan.digest),
+            Self::Batch(plan, variants, _) => {
+                let (count, first) = (variants.len(), variants.first().unwrap_or(&0));
+                write!(f, "{count} variants of scan {:.12}, from number {first}", plan.scan.digest)
+            }
+        }
+    }
+}
+
+fn finish<R: Record>(sum: &LinkedSum, record: Result<R, Stop>) {
+    let reply = match record {
+        Ok(record) => {
+            let bytes = postcard::to_stdvec(&record).expect("our own records serialise");
+            let signature = sum.outlet.site.identity().sign(&Digest::of_bytes(R::DOMAIN, &bytes));
+            let is_scribe = sum.seat == scribe(sum.ticket, sum.seats);
+            Reply::Finished { signature, record: is_scribe.then(|| bytes.into()) }
+        }
+        Err(Stop(reason)) => {
+            tracing::warn!("staying out: {reason}");
+            Reply::Declined(reason)
+        }
+    };
+    sum.outlet.reply(sum.ticket, reply);
+}
+
+/// Keyed, so that nobody can test a guess at the site's genotypes against it.
+fn genotypes_digest(site: &Site, catalog: &Catalog) -> Digest {
+    site.identity().keyed_digest("cofit genotypes", &catalog.digest.0)
+}
+
+/// The site's genotypes, if they are still those of the freeze.
+async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catalog>, Stop> {
+    let catalog = site.crew.catalog().await;
+    let pinned =
+        freeze.record.sites.seat_of(&site.name).and_then(|seat| freeze.record.genotypes.get(seat));
+    if pinned != Some(&genotypes_digest(site, &catalog)) {
+        return Err("its genotypes or its key are no longer those of the freeze; \
+                    put them back, or run `cofit freeze` and submit the scan again"
+            .into());
+    }
+    Ok(catalog)
+}
+
+async fn gather_digests(mine: Digest, sum: &mut impl SecureSum) -> Vec<Digest> {
+    let digest = |bytes: Vec<u8>| Digest(bytes.try_into().unwrap_or_default());
+    sum.gather(mine.0.to_vec()).await.into_iter().map(digest).collect()
+}

@@ -1,0 +1,115 @@
+//! The gateway holds the site's key, applies the disclosure rules, and masks.
+//! It dials every coordinator of the charter, and takes none of them at its word.
+
+mod briefs;
+mod jobs;
+mod outlet;
+mod rounds;
+mod session;
+mod witness;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cofit_disclosure::Consortium;
+use cofit_masking::Identity;
+use cofit_protocol::Charter;
+use cofit_study::{SiteName, SiteSet};
+use cofit_transport::{Dial, Link};
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+
+use self::outlet::AuditLog;
+use self::witness::Witness;
+use crate::blocking::offload;
+use crate::crew::Crew;
+use crate::redial::Redial;
+use crate::{Keeper, KeeperError};
+
+pub struct Gateway {
+    pub charter: Arc<Charter>,
+    pub identity: Identity,
+    /// All that the gateway writes. It may be emptied, or put back from an old copy.
+    pub state_dir: PathBuf,
+    pub phenotypes: PathBuf,
+    /// The phenotype file's columns that scans may use. `None` allows all.
+    pub allowed_columns: Option<Vec<String>>,
+    /// For a store that the workers share.
+    pub keeper: Option<Arc<Keeper>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(
+        "this gateway's key {0} is no site's key in the charter; \
+         check the `key` setting, or have the charter list this key"
+    )]
+    NotInCharter(cofit_masking::PublicKey),
+    #[error(transparent)]
+    Store(#[from] KeeperError),
+}
+
+/// What all of a gateway's sessions share.
+struct Site {
+    name: SiteName,
+    settings: Gateway,
+    crew: Crew,
+    witness: Witness,
+    audit: AuditLog,
+    /// Scans are admitted one at a time, so that each is checked against all before it.
+    admission: Mutex<()>,
+}
+
+impl Gateway {
+    /// `workers` brings the links that the site's workers open.
+    pub async fn run(
+        self,
+        dialer: Arc<dyn Dial>,
+        workers: mpsc::Receiver<Link>,
+    ) -> Result<Infallible, GatewayError> {
+        let key = self.identity.public();
+        let name = self.charter.site_with_key(&key).ok_or(GatewayError::NotInCharter(key))?;
+        if let Some(keeper) = self.keeper.clone() {
+            offload(move || keeper.ensure()).await?;
+        }
+        let (crew, foreman) = Crew::new(workers, self.keeper.clone());
+        let site = Arc::new(Site {
+            name,
+            crew,
+            witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
+            audit: AuditLog::new(self.state_dir.join("audit")),
+            admission: Mutex::new(()),
+            settings: self,
+        });
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(foreman);
+        for coordinator in site.charter().coordinators.clone() {
+            let (site, dialer) = (site.clone(), dialer.clone());
+            tasks.spawn(async move {
+                let mut redial = Redial::new(&coordinator.name);
+                loop {
+                    let Err(trouble) = session::serve(&site, &coordinator, &*dialer).await;
+                    redial.after(trouble.to_string()).await;
+                }
+            });
+        }
+        std::future::pending().await
+    }
+}
+
+impl Site {
+    fn charter(&self) -> &Charter {
+        &self.settings.charter
+    }
+
+    fn identity(&self) -> &Identity {
+        &self.settings.identity
+    }
+
+    fn consortium<'a>(&'a self, sites: &'a SiteSet) -> Consortium<'a> {
+        let Charter { rules, groups, .. } = self.charter();
+        Consortium { rules, groups, sites, me: &self.name }
+    }
+}

@@ -1,0 +1,97 @@
+//! The one way out of the site. Whatever passes is written to the audit log first.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use cofit_protocol::site::{FromSite, Reply, Ticket};
+use cofit_transport::Sender;
+use jiff::Timestamp;
+
+use super::Site;
+
+#[derive(Clone)]
+pub struct Outlet {
+    pub site: Arc<Site>,
+    pub coordinator: Arc<str>,
+    pub sender: Sender,
+}
+
+impl Outlet {
+    pub fn send(&self, message: &FromSite) {
+        if self.note(&describe(message)) {
+            self.sender.send(message);
+        }
+    }
+
+    pub fn reply(&self, ticket: Ticket, reply: Reply) {
+        self.send(&FromSite::Reply(ticket, reply));
+    }
+
+    /// Nothing leaves unrecorded, so a full disk takes the site away until there is room.
+    pub fn note(&self, line: &str) -> bool {
+        let written = self.site.audit.write(&self.coordinator, line);
+        if let Err(error) = &written {
+            let directory = self.site.audit.directory.display();
+            tracing::error!("cannot write the audit log in {directory}: {error}; make room there");
+            self.sender.close();
+        }
+        written.is_ok()
+    }
+}
+
+fn describe(message: &FromSite) -> String {
+    let (ticket, reply) = match message {
+        FromSite::Witnessed(position) => {
+            let sequence = position.as_ref().map_or(0, |position| position.body.sequence);
+            return format!("sent the ledger position it remembers: {sequence}");
+        }
+        FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
+        FromSite::Reply(ticket, reply) => (ticket, reply),
+    };
+    let what = match reply {
+        Reply::Offer(_) => "a fresh public key".into(),
+        Reply::Dealt(_) => "a group key, sealed for each site".into(),
+        Reply::Upload { round, masked } => {
+            format!("round {round}: {} masked words", masked.words())
+        }
+        Reply::Finished { record: None, .. } => "its signature".into(),
+        Reply::Finished { record: Some(record), .. } => {
+            format!("its signature and the pooled result, {} bytes", record.len())
+        }
+        Reply::Declined(reason) => format!("a refusal: {reason}"),
+        Reply::Broken(reason) => format!("an error: {reason}"),
+    };
+    format!("#{ticket} sent {what}")
+}
+
+/// One text file a day: time, coordinator, event.
+pub struct AuditLog {
+    directory: PathBuf,
+    today: Mutex<Option<(String, File)>>,
+}
+
+impl AuditLog {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, today: Mutex::new(None) }
+    }
+
+    fn write(&self, coordinator: &str, event: &str) -> io::Result<()> {
+        let line = format!("{:.3}\t{coordinator}\t{}\n", Timestamp::now(), event.escape_debug());
+        let date = &line[.."2000-01-01".len()];
+        let mut today = self.today.lock().expect("no writer panicked");
+        let (_, file) = match &mut *today {
+            Some(open) if open.0 == date => open,
+            today => {
+                fs::create_dir_all(&self.directory)?;
+                let path = self.directory.join(format!("{date}.log"));
+                today.insert((
+                    date.to_owned(),
+                    File::options().create(true).append(true).open(path)?,
+                ))
+            }
+        };
+        file.write_all(line.as_bytes())
+    }
+}

@@ -1,0 +1,191 @@
+//! One link to one coordinator. When it ends, so do its epochs, and their keys are gone.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::error::Error;
+use std::sync::Arc;
+
+use cofit_masking::{Epoch, Handshake, Masked, Offer, Paired, SealedGroupKey};
+use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
+use cofit_protocol::{Coordinator, Signed, greet};
+use cofit_study::SiteSet;
+use cofit_transport::{Dial, Task, spawn};
+use tokio::sync::{mpsc, watch};
+
+use super::Site;
+use super::briefs::Briefs;
+use super::jobs::Assignment;
+use super::outlet::Outlet;
+use super::rounds::LinkedSum;
+
+/// Far above what an honest coordinator asks for. They only bound a dishonest one.
+const MAX_EPOCHS: usize = 256;
+const MAX_JOBS: usize = 8192;
+
+pub async fn serve(
+    site: &Arc<Site>,
+    coordinator: &Coordinator,
+    dialer: &dyn Dial,
+) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
+    let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
+    greet(&mut link, Some(site.charter().digest())).await?;
+    tracing::info!(coordinator = %coordinator.name, "connected");
+    let outlet = Outlet {
+        site: site.clone(),
+        coordinator: coordinator.name.as_str().into(),
+        sender: link.sender,
+    };
+    outlet.send(&FromSite::Witnessed(site.witness.newest().await));
+
+    let (to_witness, positions) = watch::channel(None);
+    let _witnessing = spawn(witness(outlet.clone(), positions));
+    let _reporting = spawn(report_capacity(outlet.clone()));
+    let mut session = Session {
+        outlet,
+        to_witness,
+        briefs: Briefs::default(),
+        epochs: BTreeMap::new(),
+        jobs: BTreeMap::new(),
+    };
+    loop {
+        session.handle(link.receiver.recv().await?);
+    }
+}
+
+async fn witness(outlet: Outlet, mut positions: watch::Receiver<Option<Signed<LedgerPosition>>>) {
+    let Site { witness, .. } = &*outlet.site;
+    while positions.changed().await.is_ok() {
+        let position = positions.borrow_and_update().clone();
+        let Some(position) = position.filter(|p| p.is_from_coordinator(outlet.site.charter()))
+        else {
+            continue;
+        };
+        if let Err(error) = witness.remember(position).await {
+            tracing::error!("cannot write to the state directory: {error}; make room there");
+            return outlet.sender.close();
+        }
+        outlet.send(&FromSite::Witnessed(witness.newest().await));
+    }
+}
+
+async fn report_capacity(outlet: Outlet) {
+    let mut capacity = outlet.site.crew.capacity();
+    capacity.mark_changed();
+    while capacity.changed().await.is_ok() {
+        let threads = *capacity.borrow_and_update();
+        outlet.send(&FromSite::Capacity(threads));
+    }
+}
+
+struct Session {
+    outlet: Outlet,
+    to_witness: watch::Sender<Option<Signed<LedgerPosition>>>,
+    briefs: Briefs,
+    epochs: BTreeMap<Ticket, Seated>,
+    jobs: BTreeMap<Ticket, RunningJob>,
+}
+
+/// This site's place in an epoch.
+struct Seated {
+    sites: SiteSet,
+    seat: usize,
+    keys: Keys,
+}
+
+enum Keys {
+    Offered(Handshake),
+    Paired(Paired),
+    Agreed(Epoch),
+}
+
+struct RunningJob {
+    totals: mpsc::Sender<(u32, Masked)>,
+    _task: Task<()>,
+}
+
+impl Session {
+    fn handle(&mut self, message: ToSite) {
+        let (ticket, handled) = match message {
+            ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
+            ToSite::Brief(ticket, brief) => return self.briefs.learn(&self.outlet, ticket, *brief),
+            ToSite::Propose(ticket, sites) => (ticket, self.offer(ticket, sites)),
+            ToSite::Offers(ticket, offers) => (ticket, self.pair(ticket, &offers)),
+            ToSite::GroupKey(ticket, sealed) => (ticket, self.agree(ticket, &sealed)),
+            ToSite::Start { ticket, epoch, job } => (ticket, self.start(ticket, epoch, job)),
+            ToSite::Total { ticket, round, total } => {
+                return drop(self.jobs.get(&ticket).map(|job| job.totals.try_send((round, total))));
+            }
+            ToSite::End(ticket) => {
+                self.briefs.forget(ticket);
+                self.epochs.remove(&ticket);
+                return drop(self.jobs.remove(&ticket));
+            }
+        };
+        if let Err(trouble) = handled {
+            tracing::warn!(coordinator = %self.outlet.coordinator, "turned down: {trouble}");
+            self.outlet.reply(ticket, Reply::Broken(trouble));
+        }
+    }
+
+    fn offer(&mut self, ticket: Ticket, sites: SiteSet) -> Result<(), String> {
+        let site = &self.outlet.site;
+        site.charter().check_site_set(&sites)?;
+        let seat = sites.seat_of(&site.name).ok_or("this site is not in the site set")?;
+        if self.epochs.len() >= MAX_EPOCHS {
+            return Err("too many epochs".into());
+        }
+        let (handshake, offer) =
+            Handshake::begin(site.identity(), epoch_context(site.charter(), &sites));
+        self.outlet.note(&format!("#{ticket} is an epoch of {sites}"));
+        self.outlet.reply(ticket, Reply::Offer(offer));
+        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Offered(handshake) });
+        Ok(())
+    }
+
+    fn pair(&mut self, ticket: Ticket, offers: &[Offer]) -> Result<(), String> {
+        let Some(Seated { sites, seat, keys: Keys::Offered(handshake) }) =
+            self.epochs.remove(&ticket)
+        else {
+            return Err("offers came out of turn".into());
+        };
+        let charter = self.outlet.site.charter();
+        let members: Vec<_> =
+            sites.iter().filter_map(|name| Some(charter.site(name)?.key)).collect();
+        let mut paired = handshake.pair(seat, &members, offers).map_err(|e| e.to_string())?;
+        if seat == 0 {
+            self.outlet.reply(ticket, Reply::Dealt(paired.deal()));
+        }
+        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Paired(paired) });
+        Ok(())
+    }
+
+    fn agree(&mut self, ticket: Ticket, sealed: &SealedGroupKey) -> Result<(), String> {
+        let Some(Seated { sites, seat, keys: Keys::Paired(paired) }) = self.epochs.remove(&ticket)
+        else {
+            return Err("a group key came out of turn".into());
+        };
+        let epoch = paired.finish(sealed).map_err(|e| e.to_string())?;
+        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Agreed(epoch) });
+        Ok(())
+    }
+
+    fn start(&mut self, ticket: Ticket, epoch: Ticket, job: Job) -> Result<(), String> {
+        let Some(Seated { sites, seat, keys: Keys::Agreed(keys) }) = self.epochs.get_mut(&epoch)
+        else {
+            return Err("a job names no agreed epoch".into());
+        };
+        if self.jobs.len() >= MAX_JOBS {
+            return Err("too many jobs".into());
+        }
+        let assignment = Assignment::new(&self.briefs, job)?;
+        let rounds = keys.open_job(ticket, assignment.subject()).map_err(|e| e.to_string())?;
+        self.outlet.note(&format!("#{ticket} in epoch #{epoch} is {assignment}"));
+        let (to_job, totals) = mpsc::channel(2);
+        let outlet = self.outlet.clone();
+        let sum =
+            LinkedSum { outlet, ticket, seat: *seat, seats: sites.len(), rounds, round: 0, totals };
+        let task = spawn(assignment.carry_out(sites.clone(), sum));
+        self.jobs.insert(ticket, RunningJob { totals: to_job, _task: task });
+        Ok(())
+    }
+}

@@ -1,0 +1,11 @@
+//! What runs inside a site: the gateway, which is the only way out, and the workers behind it.
+
+mod blocking;
+mod crew;
+pub mod gateway;
+mod keeper;
+mod orders;
+mod redial;
+pub mod worker;
+
+pub use keeper::{Keeper, KeeperError};

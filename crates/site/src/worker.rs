@@ -1,0 +1,153 @@
+//! A worker reads chunks and returns plain partial sums to its gateway. It keeps nothing that
+//! matters, so it may join, leave or die at any time.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::error::Error;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use cofit_genotypes::Store;
+use cofit_kernels::{Prepared, Scratch};
+use cofit_masking::PublicKey;
+use cofit_protocol::greet;
+use cofit_regression::Task;
+use cofit_transport::{Dial, Link};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::Keeper;
+use crate::blocking::offload;
+use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Report, ToWorker};
+use crate::redial::Redial;
+
+type Trouble = Box<dyn Error + Send + Sync>;
+
+pub struct Worker {
+    pub gateway_address: String,
+    pub gateway_key: PublicKey,
+    pub store: PathBuf,
+    /// For a worker with a shard on its own disk. A shared store is the gateway's to keep.
+    pub keeper: Option<Arc<Keeper>>,
+    pub threads: u32,
+}
+
+impl Worker {
+    pub async fn run(self, dialer: Arc<dyn Dial>) -> Infallible {
+        let mut redial = Redial::new("gateway");
+        loop {
+            let Err(trouble) = self.serve(&*dialer).await;
+            redial.after(trouble.to_string()).await;
+        }
+    }
+
+    async fn serve(&self, dialer: &dyn Dial) -> Result<Infallible, Trouble> {
+        let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
+        greet(&mut link, None).await?;
+        let bench = Arc::new(self.set_up().await?);
+        let Link { sender, mut receiver, .. } = link;
+        receiver.set_frame_limit(FRAME_LIMIT);
+        sender.send(&Joining { threads: self.threads, inventory: bench.store.inventory().clone() });
+        tracing::info!(chunks = bench.store.inventory().chunks.len(), "joined the gateway");
+
+        let mut designs = BTreeMap::new();
+        let mut orders = JoinSet::new();
+        loop {
+            let (order, chunk, work) = match receiver.recv::<ToWorker>().await? {
+                ToWorker::Design(id, design) => {
+                    designs.insert(id, Arc::new(offload(|| Prepared::new(*design)).await));
+                    continue;
+                }
+                ToWorker::Forget(id) => {
+                    designs.remove(&id);
+                    continue;
+                }
+                ToWorker::Summarise(order, chunk) => (order, chunk, None),
+                ToWorker::Fit(order, chunk, tasks) => {
+                    let work =
+                        tasks.into_iter().map(|(id, task)| Some((designs.get(&id)?.clone(), task)));
+                    let work =
+                        work.collect::<Option<_>>().ok_or("an order names no known design")?;
+                    (order, chunk, Some(work))
+                }
+            };
+            while orders.try_join_next().is_some() {}
+            let (bench, sender) = (bench.clone(), sender.clone());
+            orders.spawn(async move {
+                let outputs = bench.carry_out(chunk, work).await;
+                sender.send(&Report { order, outputs });
+            });
+        }
+    }
+
+    async fn set_up(&self) -> Result<Bench, Trouble> {
+        let (keeper, path) = (self.keeper.clone(), self.store.clone());
+        let store = offload(move || -> Result<Store, Trouble> {
+            keeper.map(|keeper| keeper.ensure()).transpose()?;
+            Ok(Store::open(&path)?)
+        });
+        Ok(Bench {
+            store: store.await?,
+            keeper: self.keeper.clone(),
+            threads: Semaphore::new(self.threads as usize),
+            scratches: Mutex::default(),
+        })
+    }
+}
+
+/// What a worker's orders share.
+struct Bench {
+    store: Store,
+    keeper: Option<Arc<Keeper>>,
+    threads: Semaphore,
+    scratches: Mutex<Vec<Scratch>>,
+}
+
+type Work = Vec<(Arc<Prepared>, Task)>;
+
+impl Bench {
+    async fn carry_out(
+        self: Arc<Self>,
+        chunk: PinnedChunk,
+        work: Option<Work>,
+    ) -> Result<Vec<Output>, String> {
+        let outputs = match work {
+            _ if !chunk.is_in(self.store.inventory()) => {
+                Err("this worker holds other genotypes".into())
+            }
+            Some(work) => self.fit(chunk.number, work).await,
+            None => self.summarise(chunk.number).await,
+        };
+        if let (Err(_), Some(keeper)) = (&outputs, self.keeper.clone()) {
+            offload(move || keeper.repair(chunk.number)).await.map_err(|e| e.to_string())?;
+        }
+        outputs.map_err(|trouble| trouble.to_string())
+    }
+
+    async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<Output>, Trouble> {
+        let bench = self.clone();
+        Ok(vec![Output::Summary(offload(move || bench.store.summary(chunk)).await?)])
+    }
+
+    async fn fit(self: &Arc<Self>, chunk: u32, work: Work) -> Result<Vec<Output>, Trouble> {
+        let mut wanted: Vec<_> =
+            work.iter().flat_map(|(_, task)| task.variants()).copied().collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        // Reading takes no turn on a thread, so the disk works while the cores do.
+        let bench = self.clone();
+        let chunk = offload(move || bench.store.read(chunk, &wanted)).await?;
+
+        let _turn = self.threads.acquire().await?;
+        let bench = self.clone();
+        offload(move || {
+            let scratches = || bench.scratches.lock().expect("no kernel panicked");
+            let mut scratch = scratches().pop().unwrap_or_default();
+            let work: Vec<_> = work.iter().map(|(design, task)| (&**design, task)).collect();
+            let partials = cofit_kernels::run(&chunk, &work, &mut scratch);
+            scratches().push(scratch);
+            Ok(partials?.into_iter().map(Output::Partials).collect())
+        })
+        .await
+    }
+}
