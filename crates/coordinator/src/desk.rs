@@ -1,0 +1,239 @@
+//! Answers analysts. Any coordinator can answer for any scan, since it answers from the ledger.
+
+use std::collections::BTreeMap;
+
+use cofit_ledger::{Entry, LedgerError};
+use cofit_masking::PublicKey;
+use cofit_protocol::analyst::{
+    Answer, Denial, FreezeSummary, Overview, Reply, Request, ScanState, ScanStatus, Snapshot, Steer,
+};
+use cofit_protocol::site::Job;
+use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signed, Statement, keys};
+use cofit_study::{SiteName, SiteSet};
+
+use crate::Coordinator;
+use crate::book::{Event, Scan, Trust};
+use crate::sites::{Attempts, Finished, Meter};
+
+const PAGE_BYTES: usize = 8 << 20;
+
+pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Answer {
+    let analyst =
+        coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
+    let desk = Desk { coordinator, analyst: &analyst.name };
+    let answer = async {
+        desk.check_trust()?;
+        tolerate_full_disk(coordinator.book.catch_up().await)?;
+        desk.serve(request).await
+    };
+    let answer = answer.await;
+    // The request itself may have been what showed the ledger to be old.
+    desk.check_trust().and(answer)
+}
+
+struct Desk<'a> {
+    coordinator: &'a Coordinator,
+    analyst: &'a str,
+}
+
+fn rejected(reason: impl ToString) -> Denial {
+    Denial::Rejected(reason.to_string())
+}
+
+/// What is already published can be read from a full disk.
+fn tolerate_full_disk(written: Result<(), LedgerError>) -> Result<(), LedgerError> {
+    written.or_else(
+        |error| if matches!(error, LedgerError::DiskFull(_)) { Ok(()) } else { Err(error) },
+    )
+}
+
+impl Desk<'_> {
+    fn check_trust(&self) -> Result<(), Denial> {
+        match &*self.coordinator.book.trust.borrow() {
+            Trust::Sound => Ok(()),
+            Trust::Lost(reason) => Err(rejected(reason)),
+            Trust::Unchecked => Err(Denial::Unavailable(format!(
+                "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}",
+                self.not_ready(&self.coordinator.charter.site_set())
+            ))),
+        }
+    }
+
+    async fn serve(&self, request: Request) -> Answer {
+        let Coordinator { book, charter, switchboard, .. } = self.coordinator;
+        Ok(match request {
+            Request::Overview => Reply::Overview(Overview {
+                freeze: book.contents.borrow().freeze,
+                sites: charter.site_set().iter().map(|site| switchboard.health(site)).collect(),
+            }),
+            Request::PutPiece(piece) => {
+                let key = keys::piece(&keys::piece_digest(&piece));
+                book.append(None, vec![Entry::Document { key, body: piece.into_vec() }]).await?;
+                Reply::Done
+            }
+            Request::Freeze(request) => self.freeze(request).await?,
+            Request::Submit(request) => self.submit(request).await?,
+            Request::Steer(id, steer) => self.steer(id, steer).await?,
+            Request::Status(id) => {
+                let scan = self.scan(&id).await?;
+                Reply::Status(Box::new(self.status(scan, book.ledger.witnessed().await?).await?))
+            }
+            Request::List => Reply::List(self.list().await?),
+            Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
+            Request::Batches { scan, after, upto } => {
+                if upto > book.ledger.witnessed().await? {
+                    return Err(Denial::Unavailable("those batches are not witnessed yet".into()));
+                }
+                let batches = book.ledger.batches(&scan.0, after, upto, PAGE_BYTES).await?;
+                Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
+            }
+            Request::Document(key) => {
+                Reply::Document(self.coordinator.document(&key).await?.into())
+            }
+        })
+    }
+
+    async fn scan(&self, id: &ScanId) -> Result<Scan, Denial> {
+        let book = &self.coordinator.book;
+        if book.scan(id).is_none() {
+            // Only a real write shows that we are not reading from a deposed primary.
+            tolerate_full_disk(book.confirm(0).await)?;
+        }
+        book.scan(id)
+            .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
+    }
+
+    async fn record(&self, entries: Vec<Entry>) -> Answer {
+        let book = &self.coordinator.book;
+        let position = book.append(None, entries).await?;
+        book.settle(position.sequence).await?;
+        Ok(Reply::Done)
+    }
+
+    fn check_signature<T: Statement>(&self, request: &Signed<T>) -> Result<(), Denial> {
+        match request.analyst(&self.coordinator.charter) {
+            Ok(signer) if signer == self.analyst => Ok(()),
+            _ => Err(rejected("the request is not signed with your key")),
+        }
+    }
+
+    fn not_ready(&self, sites: &SiteSet) -> SiteSet {
+        sites
+            .iter()
+            .filter(|site| !self.coordinator.switchboard.health(site).is_ready())
+            .cloned()
+            .collect()
+    }
+
+    async fn freeze(&self, request: Signed<FreezeRequest>) -> Answer {
+        self.check_signature(&request)?;
+        let sites = self.coordinator.charter.site_set();
+        let not_ready = self.not_ready(&sites);
+        if !not_ready.is_empty() {
+            let reason =
+                format!("a freeze needs every site with its workers; not ready: {not_ready}");
+            return Err(Denial::Unavailable(reason));
+        }
+        let (once, meter) = (format!("frozen/{}", request.body.digest()), Meter::default());
+        let mut attempts = Attempts::new(&sites, Job::Freeze(Box::new(request)), None, &meter);
+        let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
+        let Finished::<Freeze> { certified, record } = finished
+            .ok_or_else(|| Denial::Unavailable("a site was lost during the freeze".into()))?;
+        let digest = certified.digest();
+        self.record(vec![
+            Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
+            Event::Frozen(FreezeSummary { digest, variants: record.census.variants() })
+                .entry(Some(once)),
+        ])
+        .await
+    }
+
+    async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Answer {
+        self.check_signature(&signed)?;
+        let Coordinator { book, charter, .. } = self.coordinator;
+        let (request, id) = (&signed.body, signed.body.id());
+        charter.check_site_set(&request.sites).map_err(rejected)?;
+        if book.scan(&id).is_none() {
+            let freeze =
+                book.contents.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
+            let freeze =
+                freeze.ok_or_else(|| rejected("there is a newer freeze; submit the scan again"))?;
+            if request.variants.count() == 0 || !request.variants.is_within(freeze.variants) {
+                return Err(rejected("the scan selects no variants of the freeze"));
+            }
+        }
+        self.record(vec![Event::Submitted(signed).entry(Some(format!("scan/{id}")))]).await
+    }
+
+    async fn steer(&self, id: ScanId, steer: Steer) -> Answer {
+        let scan = self.scan(&id).await?;
+        match (steer, scan.state()) {
+            (Steer::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
+                Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
+            }
+            (Steer::Cancel | Steer::Prioritise(_), _) if scan.analyst != self.analyst => {
+                Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
+            }
+            _ => self.record(vec![Event::Steered(id, steer).entry(None)]).await,
+        }
+    }
+
+    async fn list(&self) -> Result<Vec<ScanStatus>, LedgerError> {
+        let book = &self.coordinator.book;
+        let mut scans: Vec<_> = book.contents.borrow().scans.values().cloned().collect();
+        scans.sort_by_key(|scan| scan.submitted);
+        let upto = book.ledger.witnessed().await?;
+        let mut statuses = Vec::new();
+        for scan in scans {
+            statuses.push(self.status(scan, upto).await?);
+        }
+        Ok(statuses)
+    }
+
+    async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, Denial> {
+        let book = &self.coordinator.book;
+        tolerate_full_disk(book.confirm(0).await)?;
+        // The watermark first: then the scan names the plan of every batch below it.
+        let upto = *book.witnessed.borrow();
+        let scan = self.scan(id).await?;
+        let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
+        Ok(Snapshot { request, site_sets, status: self.status(scan, upto).await?, upto })
+    }
+
+    async fn status(&self, scan: Scan, upto: u64) -> Result<ScanStatus, LedgerError> {
+        let (book, request) = (&self.coordinator.book, &scan.request.body);
+        let progress = book.ledger.progress(&scan.id.0, upto).await?;
+        let variants = if request.dry_run { 0 } else { request.variants.count() };
+        let state = match scan.state() {
+            ScanState::Complete if progress.published < variants => ScanState::Running,
+            state => state,
+        };
+        let mut bytes_up: BTreeMap<SiteName, u64> =
+            request.sites.iter().map(|site| (site.clone(), 0)).collect();
+        bytes_up.append(&mut postcard::from_bytes(&progress.note).unwrap_or_default());
+        Ok(ScanStatus {
+            state,
+            reason: scan.ending.map_or_else(|| book.trouble(), |ending| ending.reason),
+            variants,
+            published: progress.published,
+            refused: if state == ScanState::Incomplete {
+                variants.saturating_sub(progress.published)
+            } else {
+                0
+            },
+            bytes_up,
+            waiting_for: (!state.has_ended()).then(|| self.slowest(&request.sites)).flatten(),
+            phenotype: request.analysis.phenotype.clone(),
+            id: scan.id,
+            analyst: scan.analyst,
+            priority: scan.priority,
+            notices: scan.notices,
+        })
+    }
+
+    fn slowest(&self, sites: &SiteSet) -> Option<SiteName> {
+        let healths = sites.iter().map(|site| self.coordinator.switchboard.health(site));
+        let behind = healths.filter(|site| !site.is_ready() || site.owed_rounds > 0);
+        behind.max_by_key(|site| (!site.is_ready(), site.owed_rounds)).map(|site| site.name)
+    }
+}

@@ -1,0 +1,109 @@
+//! A coordinator schedules jobs, adds masked vectors, and publishes what the sites sign.
+//! It sees no total and knows no statistics. All that it must remember is in the ledger.
+
+mod book;
+mod desk;
+mod lease;
+mod notary;
+mod scan;
+mod sites;
+mod supervisor;
+
+use std::sync::Arc;
+
+use cofit_ledger::Ledger;
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::analyst::{Answer, Request};
+use cofit_protocol::{Charter, greet};
+use cofit_transport::Link;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use book::Book;
+use notary::Notary;
+use scan::{Freezes, Passes};
+use sites::{Epochs, Switchboard};
+
+pub struct Coordinator {
+    name: String,
+    charter: Arc<Charter>,
+    identity: Identity,
+    book: Book,
+    notary: Notary,
+    switchboard: Arc<Switchboard>,
+    epochs: Epochs,
+    freezes: Freezes,
+    passes: Passes,
+    /// Sites admit one scan at a time, so scans queue here for their turn.
+    admission: tokio::sync::Mutex<()>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this coordinator's key {0} is no coordinator's key in the charter; \
+     check the `key` setting, or have the charter list this key"
+)]
+pub struct NotInCharter(PublicKey);
+
+impl Coordinator {
+    pub fn new(
+        charter: Arc<Charter>,
+        identity: Identity,
+        ledger: Arc<dyn Ledger>,
+    ) -> Result<Arc<Self>, NotInCharter> {
+        let key = identity.public();
+        let name = charter.coordinator_with_key(&key).ok_or(NotInCharter(key))?.name.clone();
+        let switchboard = Arc::new(Switchboard::new(&charter.site_set()));
+        Ok(Arc::new(Self {
+            name,
+            identity,
+            book: Book::new(ledger, charter.clone()),
+            notary: Notary::default(),
+            epochs: Epochs::new(switchboard.clone(), charter.clone()),
+            switchboard,
+            charter,
+            freezes: Freezes::default(),
+            passes: Passes::default(),
+            admission: tokio::sync::Mutex::default(),
+        }))
+    }
+
+    /// Serves the links that sites and analysts open, until `arrivals` closes.
+    pub async fn run(self: Arc<Self>, mut arrivals: mpsc::Receiver<Link>) {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(notary::run(self.clone()));
+        tasks.spawn(supervisor::run(self.clone()));
+        while let Some(link) = arrivals.recv().await {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(self.clone().welcome(link));
+        }
+    }
+
+    /// Answers for the analyst with this key, who must be in the charter.
+    pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Answer {
+        desk::answer(self, analyst, request).await
+    }
+
+    async fn welcome(self: Arc<Self>, mut link: Link) {
+        let site = self.charter.site_with_key(&link.peer);
+        if site.is_none() && self.charter.analyst_with_key(&link.peer).is_none() {
+            return;
+        }
+        if let Err(error) = greet(&mut link, Some(self.charter.digest())).await {
+            return tracing::warn!(peer = %link.peer, "turned a peer away: {error}");
+        }
+        match site {
+            Some(site) => self.switchboard.attend(site, link, &self.notary).await,
+            None => {
+                while let Ok(request) = link.receiver.recv().await {
+                    link.sender.send(&self.answer(&link.peer, request).await);
+                }
+            }
+        }
+    }
+}
+
+/// No lock here is held across code that can panic on a peer's account.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panicked")
+}

@@ -1,0 +1,178 @@
+//! Drives one scan: chooses its site set, gets a plan for that, and sweeps the genome.
+
+mod absence;
+mod freezes;
+mod pass;
+mod plan;
+mod sweep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_ledger::{Lease, LedgerError};
+use cofit_protocol::analyst::ScanState;
+use cofit_protocol::site::Brief;
+use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
+use cofit_study::SiteSet;
+
+use absence::Absence;
+pub use freezes::Freezes;
+use freezes::KnownFreeze;
+pub use pass::Passes;
+
+use crate::Coordinator;
+use crate::book::{Ending, Event, Scan};
+use crate::sites::{Failure, Meter, SharedBrief};
+
+const LEDGER_PAUSE: Duration = Duration::from_millis(500);
+
+struct Driver {
+    coordinator: Arc<Coordinator>,
+    scan: Scan,
+    lease: Lease,
+    freeze: Arc<KnownFreeze>,
+    brief: Arc<SharedBrief>,
+    meter: Meter,
+}
+
+/// Why a scan stopped running on one site set.
+#[derive(Debug, thiserror::Error)]
+enum Stop {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Job(#[from] Failure),
+}
+
+pub async fn drive(coordinator: Arc<Coordinator>, id: ScanId, lease: Lease) {
+    let work = async {
+        // After a failed write nobody knows what the ledger holds, so start from what it says.
+        loop {
+            match drive_from_ledger(&coordinator, &id, &lease).await {
+                Ok(()) => return,
+                Err(LedgerError::Fenced) => {
+                    return tracing::warn!(scan = %id, "another coordinator took over");
+                }
+                Err(error) => tracing::warn!(scan = %id, "will try again: {error}"),
+            }
+            tokio::time::sleep(LEDGER_PAUSE).await;
+        }
+    };
+    if coordinator.holding(&lease, work).await.is_err() {
+        tracing::warn!(scan = %id, "lost its lease");
+    }
+}
+
+async fn drive_from_ledger(
+    coordinator: &Arc<Coordinator>,
+    id: &ScanId,
+    lease: &Lease,
+) -> Result<(), LedgerError> {
+    let book = &coordinator.book;
+    book.confirm(0).await?;
+    let Some(scan) = book.scan(id).filter(|scan| scan.ending.is_none()) else { return Ok(()) };
+    let ending = match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {
+        Err(forgery) => {
+            ended(ScanState::Incomplete, format!("its freeze no longer counts: {forgery}"))
+        }
+        Ok(freeze) => {
+            let brief = Brief::Scan {
+                freeze: freeze.brief.ticket,
+                request: Box::new((*scan.request).clone()),
+            };
+            let brief =
+                SharedBrief::new(&coordinator.switchboard, brief, Some(freeze.brief.clone()));
+            let note = book.ledger.progress(&id.0, u64::MAX).await?.note;
+            let meter = Meter::new(postcard::from_bytes(&note).unwrap_or_default());
+            let (coordinator, lease) = (coordinator.clone(), lease.clone());
+            Arc::new(Driver { coordinator, scan, lease, freeze, brief, meter }).run().await?
+        }
+    };
+    // Whoever learns that the scan has ended should find all of its rows served.
+    book.settle(book.ledger.head().await?.sequence).await?;
+    tracing::info!(scan = %id, state = %ending.state, reason = ending.reason, "ended");
+    book.append(Some(lease), vec![Event::Ended(id.clone(), ending).entry(None)]).await?;
+    book.catch_up().await
+}
+
+fn ended(state: ScanState, reason: String) -> Ending {
+    Ending { state, reason: Some(reason) }
+}
+
+impl Driver {
+    fn request(&self) -> &ScanRequest {
+        &self.scan.request.body
+    }
+
+    async fn run(self: Arc<Self>) -> Result<Ending, LedgerError> {
+        let mut absence = Absence::new(&self.request().sites, self.request().site_timeout);
+        loop {
+            let Some(sites) = self.site_set(&absence) else {
+                return self.conclude(absence.describe()).await;
+            };
+            tracing::info!(scan = %self.scan.id, %sites, "running");
+            let site_set_changes = async {
+                while self.site_set(&absence).as_ref() == Some(&sites) {
+                    absence.watch(&self.coordinator.switchboard).await;
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.run_on(&sites) => outcome,
+                () = site_set_changes => continue,
+            };
+            match outcome {
+                Ok(None) => return self.conclude(absence.describe()).await,
+                Ok(Some(ending)) if sites == self.request().sites => return Ok(ending),
+                Ok(Some(Ending { reason, .. })) => {
+                    let (lost, reason) = (absence.describe(), reason.unwrap_or_default());
+                    return self
+                        .conclude(format!("{lost}, and the others cannot go on alone: {reason}"))
+                        .await;
+                }
+                Err(Stop::Job(Failure::Declined(site, reason))) => absence.decline(&site, reason),
+                Err(Stop::Job(failure)) => return self.conclude(failure.to_string()).await,
+                Err(Stop::Ledger(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// The sites to run on now, if there are any.
+    fn site_set(&self, absence: &Absence) -> Option<SiteSet> {
+        let request = self.request();
+        let left =
+            self.coordinator.charter.whole_groups(&request.sites, |site| absence.is_lost(site));
+        let may_reduce = request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run;
+        (left == request.sites || (may_reduce && !left.is_empty())).then_some(left)
+    }
+
+    /// Publishes all that these sites may, unless their verdict ends the scan.
+    async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<Ending>, Stop> {
+        let pass = self.coordinator.passes.over(sites);
+        let place = (!self.request().dry_run).then(|| pass.reserve(&self.scan.analyst));
+        let plan = self.plan(sites).await?;
+        match (plan.record.verdict, place) {
+            (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),
+            (Verdict::Failed(reason), _) => Ok(Some(ended(ScanState::Failed, reason))),
+            (Verdict::Admitted(_), None) => {
+                Ok(Some(Ending { state: ScanState::Complete, reason: None }))
+            }
+            (Verdict::Admitted(_), Some(place)) => {
+                self.sweep(sites, plan.certified, place).await.map(|()| None)
+            }
+        }
+    }
+
+    /// Only the ledger says whether a scan is complete.
+    async fn conclude(&self, otherwise: String) -> Result<Ending, LedgerError> {
+        let ledger = &self.coordinator.book.ledger;
+        if ledger.progress(&self.scan.id.0, u64::MAX).await?.published
+            == self.request().variants.count()
+        {
+            return Ok(Ending { state: ScanState::Complete, reason: None });
+        }
+        let (id, refused) = (&self.scan.id, self.name_unpublished().await?);
+        let remedy = format!("run `cofit scan resume {id}` when that is mended");
+        Ok(ended(ScanState::Incomplete, format!("{otherwise}. Refused: {refused}; {remedy}")))
+    }
+}

@@ -1,0 +1,238 @@
+//! The pass over the genome that a site set's scans share.
+//!
+//! An analyst's scans go round together, so that each chunk is read once for all of them. A scan
+//! that comes later joins wherever they are, and wraps round. Analysts get equal shares.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use cofit_study::SiteSet;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::lock;
+
+/// By Little's law, keeping in flight what finishes in this long makes a batch take this long:
+/// enough to hide a few round trips, and little to lose in a crash.
+const HORIZON: Duration = Duration::from_secs(2);
+const MIN_POSITIONS: usize = 16;
+const MAX_JOBS: usize = 1024;
+
+/// One pass for each site set, so that one that waits for a site holds up no other.
+#[derive(Default)]
+pub struct Passes(Mutex<BTreeMap<SiteSet, Weak<Pass>>>);
+
+#[derive(Default)]
+pub struct Pass(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    lanes: BTreeMap<String, Lane>,
+    serial: u64,
+    /// Of the site with the most. A position's four chunks keep two of them fed.
+    worker_threads: usize,
+    finished: VecDeque<Instant>,
+}
+
+/// One analyst's scans.
+#[derive(Default)]
+struct Lane {
+    /// `None` while the scan is being admitted.
+    members: BTreeMap<u64, Option<Member>>,
+    cursor: u32,
+    positions: usize,
+    jobs: usize,
+}
+
+struct Member {
+    priority: i32,
+    batches: BTreeSet<u32>,
+    turns: mpsc::UnboundedSender<Turn>,
+}
+
+/// A scan's place in a pass.
+pub struct Place {
+    pass: Arc<Pass>,
+    analyst: String,
+    id: u64,
+}
+
+/// Leave to run one batch. Its room in the window is free when every scan has dropped its turn.
+pub struct Turn {
+    pub batch: u32,
+    _position: Arc<Position>,
+}
+
+struct Position {
+    pass: Arc<Pass>,
+    analyst: String,
+    jobs: usize,
+}
+
+impl Passes {
+    pub fn over(&self, sites: &SiteSet) -> Arc<Pass> {
+        let mut passes = lock(&self.0);
+        passes.retain(|_, pass| pass.strong_count() > 0);
+        let pass = passes.get(sites).and_then(Weak::upgrade).unwrap_or_default();
+        passes.insert(sites.clone(), Arc::downgrade(&pass));
+        pass
+    }
+}
+
+impl Pass {
+    /// An analyst's pass does not set out while a place in it is only reserved, so that scans that
+    /// were submitted together stay together.
+    pub fn reserve(self: &Arc<Self>, analyst: &str) -> Place {
+        let mut state = lock(&self.0);
+        state.serial += 1;
+        let id = state.serial;
+        state.lanes.entry(analyst.to_owned()).or_default().members.insert(id, None);
+        Place { pass: self.clone(), analyst: analyst.to_owned(), id }
+    }
+
+    /// Changes an analyst's lane, and then hands out the turns that there is room for.
+    fn update(self: &Arc<Self>, analyst: &str, change: impl FnOnce(&mut State, &str)) {
+        let mut grants = Vec::new();
+        {
+            let mut state = lock(&self.0);
+            change(&mut state, analyst);
+            while let Some(grant) = state.next_position() {
+                grants.push(grant);
+            }
+        }
+        // Outside the lock, since a turn that cannot be delivered is dropped, and comes back here.
+        for (analyst, batch, takers) in grants {
+            let position = Arc::new(Position { pass: self.clone(), analyst, jobs: takers.len() });
+            takers
+                .iter()
+                .for_each(|taker| drop(taker.send(Turn { batch, _position: position.clone() })));
+        }
+    }
+}
+
+impl State {
+    fn lane(&mut self, analyst: &str) -> &mut Lane {
+        self.lanes.get_mut(analyst).expect("lanes are never removed")
+    }
+
+    fn next_position(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<Turn>>)> {
+        while self.finished.front().is_some_and(|at| at.elapsed() > HORIZON) {
+            self.finished.pop_front();
+        }
+        let window = self.finished.len().max(MIN_POSITIONS + self.worker_threads / 2);
+        let (positions, jobs) =
+            self.lanes.values().fold((0, 0), |(p, j), l| (p + l.positions, j + l.jobs));
+        if positions >= window || jobs >= MAX_JOBS {
+            return None;
+        }
+        let lanes = self.lanes.iter_mut().filter(|(_, lane)| lane.wants_a_turn());
+        let (analyst, lane) = lanes.min_by_key(|(_, lane)| lane.jobs)?;
+        let (batch, takers) = lane.advance()?;
+        Some((analyst.clone(), batch, takers))
+    }
+}
+
+impl Lane {
+    fn wants_a_turn(&self) -> bool {
+        let is_gathering = self.positions == 0 && self.members.values().any(Option::is_none);
+        !is_gathering && self.members.values().flatten().any(|member| !member.batches.is_empty())
+    }
+
+    fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<Turn>>)> {
+        let mut members: Vec<_> =
+            self.members.values_mut().flatten().filter(|m| !m.batches.is_empty()).collect();
+        let priority = members.iter().map(|member| member.priority).max()?;
+        members.retain(|member| member.priority == priority);
+        let next_from = |from: u32| {
+            members.iter().filter_map(|m| m.batches.range(from..).next()).min().copied()
+        };
+        let batch = next_from(self.cursor).or_else(|| next_from(0))?;
+        let takes =
+            |member: &mut Member| member.batches.remove(&batch).then(|| member.turns.clone());
+        let takers: Vec<_> = members.into_iter().filter_map(takes).collect();
+        self.cursor = batch + 1;
+        self.positions += 1;
+        self.jobs += takers.len();
+        Some((batch, takers))
+    }
+}
+
+impl Place {
+    /// Each of `batches` comes up once.
+    pub fn join(&self, batches: BTreeSet<u32>, priority: i32) -> mpsc::UnboundedReceiver<Turn> {
+        let (turns, receiver) = mpsc::unbounded_channel();
+        self.pass.update(&self.analyst, |state, analyst| {
+            state.lane(analyst).members.insert(self.id, Some(Member { priority, batches, turns }));
+        });
+        receiver
+    }
+
+    pub fn adjust(&self, priority: i32, worker_threads: u32) {
+        self.pass.update(&self.analyst, |state, analyst| {
+            state.worker_threads = worker_threads as usize;
+            if let Some(Some(member)) = state.lane(analyst).members.get_mut(&self.id) {
+                member.priority = priority;
+            }
+        });
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut member = None;
+        self.pass.update(&self.analyst, |state, analyst| {
+            member = state.lane(analyst).members.remove(&self.id)
+        });
+    }
+}
+
+impl Drop for Position {
+    fn drop(&mut self) {
+        self.pass.update(&self.analyst, |state, analyst| {
+            state.finished.push_back(Instant::now());
+            let lane = state.lane(analyst);
+            lane.positions -= 1;
+            lane.jobs -= self.jobs;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take(turns: &mut mpsc::UnboundedReceiver<Turn>) -> Vec<Turn> {
+        std::iter::from_fn(|| turns.try_recv().ok()).collect()
+    }
+
+    fn batches(turns: &[Turn]) -> Vec<u32> {
+        turns.iter().map(|turn| turn.batch).collect()
+    }
+
+    #[tokio::test]
+    async fn a_late_scan_joins_the_pass_and_wraps_round() {
+        let pass = Arc::new(Pass::default());
+        let (early, all) = (pass.reserve("ana"), (0..20).collect::<BTreeSet<u32>>());
+        let mut early_turns = early.join(all.clone(), 0);
+        let under_way = take(&mut early_turns);
+        let late = pass.reserve("ana");
+        let mut late_turns = late.join(all, 0);
+        drop(under_way);
+        assert_eq!(batches(&take(&mut early_turns)), [16, 17, 18, 19]);
+        assert_eq!(batches(&take(&mut late_turns))[..6], [16, 17, 18, 19, 0, 1]);
+    }
+
+    #[tokio::test]
+    async fn many_scans_of_one_analyst_do_not_starve_anothers() {
+        let pass = Arc::new(Pass::default());
+        let crowd: Vec<_> = (0..16).map(|_| pass.reserve("ana")).collect();
+        let mut crowd_turns: Vec<_> =
+            crowd.iter().map(|place| place.join((0..999).collect(), 0)).collect();
+        let under_way: Vec<_> = crowd_turns.iter_mut().map(take).collect();
+        let lone = pass.reserve("ben");
+        let mut lone_turns = lone.join((0..999).collect(), 0);
+        drop(under_way);
+        assert!(take(&mut lone_turns).len() >= 14);
+    }
+}

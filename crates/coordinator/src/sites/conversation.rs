@@ -1,0 +1,104 @@
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cofit_protocol::site::{Reply, Ticket, ToSite};
+use cofit_study::SiteName;
+use cofit_transport::Frame;
+use tokio::sync::mpsc;
+
+use super::switchboard::{Line, Mail, Switchboard};
+
+/// Everything said under one ticket with one set of lines. Dropping it ends the ticket.
+pub struct Conversation {
+    pub ticket: Ticket,
+    pub lines: Arc<[Arc<Line>]>,
+    switchboard: Arc<Switchboard>,
+    mail: mpsc::UnboundedReceiver<Mail>,
+    /// By seat.
+    awaited: Vec<bool>,
+}
+
+pub enum Halt {
+    LineClosed,
+    Declined(SiteName, String),
+    Broken(String),
+}
+
+impl Conversation {
+    pub fn open(switchboard: &Arc<Switchboard>, lines: Arc<[Arc<Line>]>) -> Self {
+        let ticket = switchboard.next_ticket();
+        let (mail, awaited) = (switchboard.open_mailbox(ticket), vec![false; lines.len()]);
+        Self { ticket, lines, switchboard: switchboard.clone(), mail, awaited }
+    }
+
+    pub fn tell_all(&self, message: &ToSite) {
+        let frame = Frame::of(message);
+        self.lines.iter().for_each(|line| line.sender.send_frame(&frame));
+    }
+
+    /// Waits for one reply from each of the first `seats` seats. `accept` gets the seat, the reply
+    /// and its size, and says whether that was the one awaited: a stale or repeated one is not.
+    pub async fn collect(
+        &mut self,
+        seats: usize,
+        mut accept: impl FnMut(usize, Reply, usize) -> Result<bool, Halt>,
+    ) -> Result<(), Halt> {
+        self.check_lines()?;
+        (0..seats).for_each(|seat| self.set_awaited(seat, true));
+        let mut missing = seats;
+        while missing > 0 {
+            let Some(Mail::Reply { line, reply, bytes }) = self.mail.recv().await else {
+                self.check_lines()?;
+                continue;
+            };
+            let Some(seat) = self.lines.iter().position(|member| member.id == line) else {
+                continue;
+            };
+            let site = &self.lines[seat].site;
+            match reply {
+                Reply::Declined(reason) => return Err(Halt::Declined(site.clone(), clip(reason))),
+                Reply::Broken(reason) => {
+                    return Err(Halt::Broken(format!("site {site}: {}", clip(reason))));
+                }
+                reply => {
+                    if self.awaited[seat] && accept(seat, reply, bytes)? {
+                        self.set_awaited(seat, false);
+                        missing -= 1;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the ticket alive at the sites, and takes no more replies.
+    pub fn stop_listening(&self) {
+        self.switchboard.close_mailbox(self.ticket);
+    }
+
+    pub fn check_lines(&self) -> Result<(), Halt> {
+        if self.lines.iter().all(|line| line.is_open()) { Ok(()) } else { Err(Halt::LineClosed) }
+    }
+
+    fn set_awaited(&mut self, seat: usize, awaited: bool) {
+        let owed = &self.lines[seat].owed_rounds;
+        match (std::mem::replace(&mut self.awaited[seat], awaited), awaited) {
+            (false, true) => drop(owed.fetch_add(1, Relaxed)),
+            (true, false) => drop(owed.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Conversation {
+    fn drop(&mut self) {
+        (0..self.lines.len()).for_each(|seat| self.set_awaited(seat, false));
+        self.stop_listening();
+        self.tell_all(&ToSite::End(self.ticket));
+    }
+}
+
+/// A site's text ends up in the ledger, which every coordinator reads.
+fn clip(text: String) -> String {
+    text.chars().filter(|c| !c.is_control()).take(1000).collect()
+}

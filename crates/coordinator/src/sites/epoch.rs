@@ -1,0 +1,258 @@
+//! An epoch is a site set with fresh keys. It lasts as long as all of its links do; then its jobs
+//! start again from their first round in the next one, and its uploads stay sealed for ever.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use cofit_masking::Masked;
+use cofit_protocol::site::{Job, Reply, ToSite, scribe};
+use cofit_protocol::{Certified, Charter, Record};
+use cofit_study::{SiteName, SiteSet};
+
+use super::conversation::{Conversation, Halt};
+use super::{SharedBrief, Switchboard};
+use crate::lock;
+
+/// A failed check can be bad luck with a link or a disk, but not this often for one job.
+const MAX_BREAKS: u32 = 5;
+const BREAK_PAUSE: Duration = Duration::from_millis(200);
+const MAX_IDLE_EPOCHS: usize = 32;
+
+type Slot = tokio::sync::Mutex<Option<Arc<Epoch>>>;
+
+pub struct Epochs {
+    switchboard: Arc<Switchboard>,
+    charter: Arc<Charter>,
+    current: Mutex<BTreeMap<SiteSet, Arc<Slot>>>,
+}
+
+struct Epoch {
+    handshake: Conversation,
+    is_spoiled: AtomicBool,
+    /// Sites take a job only if its ticket is higher than the last, so they must leave in order.
+    starting: Mutex<()>,
+}
+
+/// Bytes that each site has sent for one scan.
+pub type Meter = Mutex<BTreeMap<SiteName, u64>>;
+
+/// One job, across however many epochs it takes.
+pub struct Attempts<'a> {
+    sites: &'a SiteSet,
+    job: Job,
+    brief: Option<&'a SharedBrief>,
+    meter: &'a Meter,
+    /// By seat, the rounds that a site has ever got through. Repeating them is no progress.
+    furthest: Vec<u32>,
+    breaks: u32,
+}
+
+pub struct Finished<R> {
+    pub certified: Certified<R>,
+    pub record: R,
+}
+
+/// Why trying a job again would not help.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("site {0} stays out: {1}")]
+    Declined(SiteName, String),
+    #[error("a job keeps failing its checks ({0})")]
+    Broken(String),
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(
+        sites: &'a SiteSet,
+        job: Job,
+        brief: Option<&'a SharedBrief>,
+        meter: &'a Meter,
+    ) -> Self {
+        Self { sites, job, brief, meter, furthest: vec![0; sites.len()], breaks: 0 }
+    }
+}
+
+impl Epochs {
+    pub fn new(switchboard: Arc<Switchboard>, charter: Arc<Charter>) -> Self {
+        Self { switchboard, charter, current: Mutex::default() }
+    }
+
+    /// Runs a job to its end, waiting for absent sites for as long as the caller does.
+    pub async fn complete<R: Record>(
+        &self,
+        mut attempts: Attempts<'_>,
+    ) -> Result<Finished<R>, Failure> {
+        loop {
+            if let Some(finished) = self.attempt(&mut attempts).await? {
+                return Ok(finished);
+            }
+        }
+    }
+
+    /// Runs a job in one epoch. `None` means that it is worth another attempt.
+    pub async fn attempt<R: Record>(
+        &self,
+        attempts: &mut Attempts<'_>,
+    ) -> Result<Option<Finished<R>>, Failure> {
+        let halt = match self.epoch(attempts.sites).await {
+            Err(halt) => halt,
+            Ok(epoch) => match self.run(&epoch, attempts).await {
+                Ok(finished) => return Ok(Some(finished)),
+                Err(halt) => {
+                    epoch.is_spoiled.fetch_or(matches!(halt, Halt::Broken(_)), Relaxed);
+                    halt
+                }
+            },
+        };
+        match halt {
+            Halt::LineClosed => Ok(None),
+            Halt::Declined(site, reason) => Err(Failure::Declined(site, reason)),
+            Halt::Broken(reason) if attempts.breaks == MAX_BREAKS => Err(Failure::Broken(reason)),
+            Halt::Broken(reason) => {
+                tracing::warn!("a job failed a check, and runs again: {reason}");
+                attempts.breaks += 1;
+                tokio::time::sleep(BREAK_PAUSE * attempts.breaks).await;
+                Ok(None)
+            }
+        }
+    }
+
+    async fn epoch(&self, sites: &SiteSet) -> Result<Arc<Epoch>, Halt> {
+        let slot = {
+            let mut current = lock(&self.current);
+            if current.len() > MAX_IDLE_EPOCHS {
+                current.retain(|_, slot| Arc::strong_count(slot) > 1);
+            }
+            current.entry(sites.clone()).or_default().clone()
+        };
+        let mut slot = slot.lock().await;
+        slot.take_if(|epoch| {
+            epoch.is_spoiled.load(Relaxed) || epoch.handshake.check_lines().is_err()
+        });
+        if let Some(epoch) = &*slot {
+            return Ok(epoch.clone());
+        }
+        Ok(slot.insert(Arc::new(self.shake_hands(sites).await?)).clone())
+    }
+
+    async fn shake_hands(&self, sites: &SiteSet) -> Result<Epoch, Halt> {
+        let lines = self.switchboard.ready_lines(sites).await;
+        let mut handshake = Conversation::open(&self.switchboard, lines.into());
+        let ticket = handshake.ticket;
+
+        handshake.tell_all(&ToSite::Propose(ticket, sites.clone()));
+        let mut offers = BTreeMap::new();
+        let offered = |seat, reply, _| match reply {
+            Reply::Offer(offer) => Ok(offers.insert(seat, offer).is_none()),
+            _ => Ok(false),
+        };
+        handshake.collect(sites.len(), offered).await?;
+
+        handshake.tell_all(&ToSite::Offers(ticket, offers.into_values().collect()));
+        let mut sealed_keys = Vec::new();
+        let dealt = |_, reply, _| match reply {
+            Reply::Dealt(keys) => {
+                sealed_keys = keys;
+                Ok(true)
+            }
+            _ => Ok(false),
+        };
+        handshake.collect(1, dealt).await?;
+
+        for (line, sealed) in handshake.lines.iter().zip(sealed_keys) {
+            line.sender.send(&ToSite::GroupKey(ticket, sealed));
+        }
+        handshake.stop_listening();
+        tracing::info!(ticket, sites = sites.len(), "a new epoch");
+        Ok(Epoch { handshake, is_spoiled: AtomicBool::new(false), starting: Mutex::default() })
+    }
+
+    async fn run<R: Record>(
+        &self,
+        epoch: &Epoch,
+        attempts: &mut Attempts<'_>,
+    ) -> Result<Finished<R>, Halt> {
+        let mut talk = self.start(epoch, attempts);
+        let (ticket, seats) = (talk.ticket, talk.lines.len());
+        let mut round = 0;
+        loop {
+            let Round { total, signatures, record } =
+                Round::collect(&mut talk, round, attempts).await?;
+            match (total, record) {
+                (Some(total), _) if signatures.is_empty() && total.masks_cancel() => {
+                    talk.tell_all(&ToSite::Total { ticket, round, total });
+                }
+                (None, Some(record)) if signatures.len() == seats => {
+                    let certified = Certified::<R>::new(record, signatures.into_values().collect());
+                    let record =
+                        certified.open(&self.charter).map_err(|e| Halt::Broken(e.to_string()))?;
+                    if record.sites() != attempts.sites {
+                        return Err(Halt::Broken("the sites signed for another site set".into()));
+                    }
+                    return Ok(Finished { certified, record });
+                }
+                _ => return Err(Halt::Broken(format!("the masks of round {round} do not cancel"))),
+            }
+            round += 1;
+        }
+    }
+
+    fn start(&self, epoch: &Epoch, attempts: &Attempts) -> Conversation {
+        let lines = &epoch.handshake.lines;
+        if let Some(brief) = attempts.brief {
+            lines.iter().for_each(|line| brief.send_down(line));
+        }
+        let _in_order = lock(&epoch.starting);
+        let talk = Conversation::open(&self.switchboard, lines.clone());
+        let (ticket, job) = (talk.ticket, attempts.job.clone());
+        talk.tell_all(&ToSite::Start { ticket, epoch: epoch.handshake.ticket, job });
+        talk
+    }
+}
+
+/// One reply from every site: all uploads, or all signatures.
+#[derive(Default)]
+struct Round {
+    total: Option<Masked>,
+    signatures: BTreeMap<usize, cofit_masking::Signature>,
+    record: Option<Vec<u8>>,
+}
+
+impl Round {
+    async fn collect(
+        talk: &mut Conversation,
+        number: u32,
+        attempts: &mut Attempts<'_>,
+    ) -> Result<Self, Halt> {
+        let mut round = Self::default();
+        let (lines, scribe) = (talk.lines.clone(), scribe(talk.ticket, talk.lines.len()));
+        let accept = |seat: usize, reply, bytes| {
+            match (reply, &mut round.total) {
+                (Reply::Upload { round, masked }, Some(total)) if round == number => {
+                    total.add(&masked).map_err(|e| Halt::Broken(e.to_string()))?;
+                }
+                (Reply::Upload { round, masked }, total) if round == number => {
+                    *total = Some(masked)
+                }
+                (Reply::Finished { signature, record }, _) => {
+                    round.signatures.insert(seat, signature);
+                    if seat == scribe {
+                        round.record = record.map(|record| record.into_vec());
+                    }
+                }
+                _ => return Ok(false),
+            }
+            let line = &lines[seat];
+            *lock(attempts.meter).entry(line.site.clone()).or_default() += bytes as u64;
+            if attempts.furthest[seat] <= number {
+                attempts.furthest[seat] = number + 1;
+                line.tally.useful_uploads.fetch_add(1, Relaxed);
+            }
+            Ok(true)
+        };
+        talk.collect(lines.len(), accept).await?;
+        Ok(round)
+    }
+}

@@ -1,0 +1,10 @@
+//! Talking to the sites: links, epochs, and the rounds of a job.
+
+mod brief;
+mod conversation;
+mod epoch;
+mod switchboard;
+
+pub use brief::SharedBrief;
+pub use epoch::{Attempts, Epochs, Failure, Finished, Meter};
+pub use switchboard::Switchboard;

@@ -1,0 +1,169 @@
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use cofit_protocol::analyst::SiteHealth;
+use cofit_protocol::site::{FromSite, Reply, Ticket, ToSite};
+use cofit_study::{SiteName, SiteSet};
+use cofit_transport::{Frame, Link, Sender};
+use tokio::sync::{mpsc, watch};
+
+use crate::lock;
+use crate::notary::Notary;
+
+/// Links beat once a second, so a site that is silent for longer is paused or cut off.
+const QUIET: Duration = Duration::from_millis(2500);
+
+/// Holds each site's current link, and routes its replies by ticket.
+pub struct Switchboard {
+    tallies: BTreeMap<SiteName, Arc<Tally>>,
+    lines: watch::Sender<BTreeMap<SiteName, Arc<Line>>>,
+    mailboxes: Mutex<BTreeMap<Ticket, mpsc::UnboundedSender<Mail>>>,
+    tickets: AtomicU64,
+}
+
+/// One link to one site. A site that dials again gets a new line.
+pub struct Line {
+    pub id: u64,
+    pub site: SiteName,
+    pub sender: Sender,
+    pub tally: Arc<Tally>,
+    pub owed_rounds: AtomicU32,
+    worker_threads: AtomicU32,
+    is_open: AtomicBool,
+}
+
+/// What outlasts a site's links.
+#[derive(Default)]
+pub struct Tally {
+    pub useful_uploads: AtomicU64,
+    bytes_up: AtomicU64,
+}
+
+pub enum Mail {
+    Reply { line: u64, reply: Reply, bytes: usize },
+    SomeLineClosed,
+}
+
+impl Line {
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+}
+
+impl Switchboard {
+    pub fn new(sites: &SiteSet) -> Self {
+        Self {
+            tallies: sites.iter().map(|site| (site.clone(), Arc::default())).collect(),
+            lines: watch::Sender::default(),
+            mailboxes: Mutex::default(),
+            tickets: AtomicU64::new(1),
+        }
+    }
+
+    pub fn next_ticket(&self) -> Ticket {
+        self.tickets.fetch_add(1, Relaxed)
+    }
+
+    /// Reads a site's link until it closes.
+    pub async fn attend(&self, site: SiteName, link: Link, notary: &Notary) {
+        let Link { sender, mut receiver, .. } = link;
+        let line = Arc::new(Line {
+            id: self.next_ticket(),
+            tally: self.tallies[&site].clone(),
+            site,
+            sender,
+            owed_rounds: AtomicU32::new(0),
+            worker_threads: AtomicU32::new(0),
+            is_open: AtomicBool::new(true),
+        });
+        tracing::info!(site = %line.site, "connected");
+        let mut replaced = None;
+        self.lines.send_modify(|lines| replaced = lines.insert(line.site.clone(), line.clone()));
+        replaced.inspect(|old| self.close(old));
+        notary.announce_to(&line.sender);
+
+        let trouble = loop {
+            let message = match receiver.recv().await {
+                Ok(message) => message,
+                Err(trouble) => break trouble,
+            };
+            let bytes = receiver.last_frame_bytes();
+            line.tally.bytes_up.fetch_add(bytes as u64, Relaxed);
+            match message {
+                FromSite::Witnessed(position) => notary.hear(&line.site, position),
+                FromSite::Capacity(threads) => {
+                    self.lines.send_modify(|_| line.worker_threads.store(threads, Relaxed));
+                }
+                FromSite::Reply(ticket, reply) => {
+                    if let Some(mailbox) = lock(&self.mailboxes).get(&ticket) {
+                        drop(mailbox.send(Mail::Reply { line: line.id, reply, bytes }));
+                    }
+                }
+            }
+        };
+        tracing::warn!(site = %line.site, "lost its link: {trouble}");
+        self.close(&line);
+    }
+
+    fn close(&self, line: &Line) {
+        line.sender.close();
+        if line.is_open.swap(false, Relaxed) {
+            self.lines.send_modify(|lines| lines.retain(|_, current| current.id != line.id));
+            lock(&self.mailboxes)
+                .values()
+                .for_each(|mailbox| drop(mailbox.send(Mail::SomeLineClosed)));
+        }
+    }
+
+    pub fn open_mailbox(&self, ticket: Ticket) -> mpsc::UnboundedReceiver<Mail> {
+        let (mailbox, mail) = mpsc::unbounded_channel();
+        lock(&self.mailboxes).insert(ticket, mailbox);
+        mail
+    }
+
+    pub fn close_mailbox(&self, ticket: Ticket) {
+        lock(&self.mailboxes).remove(&ticket);
+    }
+
+    /// Waits until each of these sites is connected and has workers, and gives their lines by seat.
+    pub async fn ready_lines(&self, sites: &SiteSet) -> Vec<Arc<Line>> {
+        let mut lines = self.lines.subscribe();
+        loop {
+            let ready: Option<Vec<_>> = {
+                let lines = lines.borrow_and_update();
+                let ready =
+                    |site| lines.get(site).filter(|line| line.worker_threads.load(Relaxed) > 0);
+                sites.iter().map(|site| ready(site).cloned()).collect()
+            };
+            if let Some(ready) = ready {
+                return ready;
+            }
+            lines.changed().await.expect("the switchboard outlives this borrow");
+        }
+    }
+
+    pub fn broadcast(&self, message: &ToSite) {
+        let frame = Frame::of(message);
+        self.lines.borrow().values().for_each(|line| line.sender.send_frame(&frame));
+    }
+
+    pub fn connected_sites(&self) -> usize {
+        self.lines.borrow().len()
+    }
+
+    pub fn health(&self, site: &SiteName) -> SiteHealth {
+        let line = self.lines.borrow().get(site).cloned();
+        let tally = self.tallies.get(site).cloned().unwrap_or_default();
+        SiteHealth {
+            name: site.clone(),
+            reachable: line.as_ref().is_some_and(|line| line.sender.silent_for() < QUIET),
+            worker_threads: line.as_ref().map_or(0, |line| line.worker_threads.load(Relaxed)),
+            owed_rounds: line.as_ref().map_or(0, |line| line.owed_rounds.load(Relaxed)),
+            useful_uploads: tally.useful_uploads.load(Relaxed),
+            bytes_up: tally.bytes_up.load(Relaxed),
+        }
+    }
+}
