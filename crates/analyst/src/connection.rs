@@ -1,0 +1,90 @@
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use cofit_protocol::analyst::{Answer, Denial, Reply, Request};
+use cofit_protocol::{Coordinator, GreetingError, greet};
+use cofit_transport::Link;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use crate::{Analyst, Error};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A paused coordinator accepts and then says nothing, so the next is tried meanwhile.
+const HEAD_START: Duration = Duration::from_millis(300);
+
+impl Analyst {
+    pub(crate) async fn ask(&mut self, request: &Request) -> Result<Reply, Error> {
+        let began = Instant::now();
+        loop {
+            match self.ask_once(request).await {
+                Err(Error::Unavailable(_)) if began.elapsed() < self.patience => {
+                    sleep(RETRY_PAUSE).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
+        // Taken out meanwhile, so that a cancelled request's answer is never read as the next one's.
+        let mut link = match self.link.take() {
+            Some(link) => link,
+            None => self.connect().await?,
+        };
+        link.sender.send(request);
+        let reason = match link.receiver.recv::<Answer>().await {
+            Ok(Ok(reply)) => {
+                self.link = Some(link);
+                return Ok(reply);
+            }
+            Ok(Err(Denial::Rejected(reason))) => return Err(Error::Rejected(reason)),
+            Ok(Err(Denial::Unavailable(reason))) => reason,
+            Err(error) => error.to_string(),
+        };
+        self.preferred += 1;
+        Err(Error::Unavailable(reason))
+    }
+
+    async fn connect(&mut self) -> Result<Link, Error> {
+        let (this, count) = (&*self, self.charter.coordinators.len());
+        let attempt = |turn: usize| async move {
+            let index = (this.preferred + turn) % count;
+            sleep(HEAD_START * turn as u32).await;
+            Ok((index, this.dial(&this.charter.coordinators[index]).await?))
+        };
+        let mut attempts: FuturesUnordered<_> = (0..count).map(attempt).collect();
+        let mut error = None;
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok((index, link)) => {
+                    drop(attempts);
+                    self.preferred = index;
+                    return Ok(link);
+                }
+                // Give up only if every coordinator turns us away.
+                Err(rejection @ Error::Rejected(_)) => error = error.or(Some(rejection)),
+                Err(unavailable) => error = Some(unavailable),
+            }
+        }
+        Err(error.expect("a charter has a coordinator"))
+    }
+
+    async fn dial(&self, coordinator: &Coordinator) -> Result<Link, Error> {
+        let Coordinator { name, address, key } = coordinator;
+        let describe = |error: &dyn std::error::Error| format!("{name} at {address}: {error}");
+        let mut link =
+            self.dialer.dial(address, *key).await.map_err(|error| match error.kind() {
+                ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
+                _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
+            })?;
+        greet(&mut link, Some(self.charter.digest())).await.map_err(|error| match error {
+            GreetingError::Version(_) | GreetingError::Charter { .. } => {
+                Error::Rejected(describe(&error))
+            }
+            _ => Error::Unavailable(describe(&error)),
+        })?;
+        Ok(link)
+    }
+}

@@ -1,0 +1,140 @@
+//! An analyst's client. It rides out restarts, and believes only what the sites have signed.
+
+mod connection;
+mod results;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_genotypes::VariantList;
+use cofit_masking::Identity;
+use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanStatus, Steer};
+use cofit_protocol::{Charter, Forgery, FreezeRequest, ScanId, ScanRequest, Signed, keys};
+use cofit_transport::{Dial, Link};
+
+/// Well under a frame's limit, and a few seconds on a slow link.
+const PIECE_BYTES: usize = 16 << 20;
+
+pub struct Analyst {
+    pub charter: Arc<Charter>,
+    /// How long a request keeps trying while no coordinator can answer.
+    pub patience: Duration,
+    identity: Identity,
+    dialer: Arc<dyn Dial>,
+    link: Option<Link>,
+    /// The coordinator to try first.
+    preferred: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no coordinator could answer: {0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Rejected(String),
+    #[error("the consortium has no freeze yet; run `cofit freeze`")]
+    NoFreeze,
+    #[error("the coordinator's answer cannot be trusted: {0}")]
+    Untrusted(String),
+}
+
+impl From<Forgery> for Error {
+    fn from(forgery: Forgery) -> Self {
+        Self::Untrusted(forgery.to_string())
+    }
+}
+
+/// Asks, and takes the one kind of reply that answers the request.
+macro_rules! ask {
+    ($analyst:expr, $request:expr, $kind:ident) => {
+        match $analyst.ask(&$request).await? {
+            cofit_protocol::analyst::Reply::$kind(reply) => reply,
+            _ => return Err($crate::Error::Untrusted("it answers another question".into())),
+        }
+    };
+}
+use ask;
+
+pub fn fresh_nonce() -> [u8; 16] {
+    let mut nonce = [0; 16];
+    getrandom::fill(&mut nonce).expect("the system has randomness");
+    nonce
+}
+
+impl Analyst {
+    pub fn new(charter: Arc<Charter>, identity: Identity, dialer: Arc<dyn Dial>) -> Self {
+        Self {
+            charter,
+            identity,
+            dialer,
+            link: None,
+            preferred: 0,
+            patience: Duration::from_secs(60),
+        }
+    }
+
+    pub async fn overview(&mut self) -> Result<Overview, Error> {
+        Ok(ask!(self, Request::Overview, Overview))
+    }
+
+    pub async fn current_freeze(&mut self) -> Result<FreezeSummary, Error> {
+        self.overview().await?.freeze.ok_or(Error::NoFreeze)
+    }
+
+    /// Has every site pin its genotypes against this list.
+    pub async fn freeze(&mut self, list: &VariantList) -> Result<FreezeSummary, Error> {
+        let mut pieces = Vec::new();
+        for piece in list.to_bytes().chunks(PIECE_BYTES) {
+            self.tell(Request::PutPiece(piece.to_vec().into())).await?;
+            pieces.push(keys::piece_digest(piece));
+        }
+        let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), pieces };
+        self.tell(Request::Freeze(Signed::new(request, &self.identity))).await?;
+        self.current_freeze().await
+    }
+
+    /// Returns once the scan is durable.
+    pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
+        let id = request.id();
+        self.tell(Request::Submit(Box::new(Signed::new(request, &self.identity)))).await?;
+        Ok(id)
+    }
+
+    pub async fn status(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {
+        Ok(*ask!(self, Request::Status(id.clone()), Status))
+    }
+
+    pub async fn list(&mut self) -> Result<Vec<ScanStatus>, Error> {
+        Ok(ask!(self, Request::List, List))
+    }
+
+    pub async fn steer(&mut self, id: &ScanId, steer: Steer) -> Result<(), Error> {
+        self.tell(Request::Steer(id.clone(), steer)).await
+    }
+
+    /// Waits for a scan to end, for as long as that takes, and tells `follow` how it goes.
+    pub async fn wait(
+        &mut self,
+        id: &ScanId,
+        mut follow: impl FnMut(Result<&ScanStatus, &Error>),
+    ) -> Result<ScanStatus, Error> {
+        let mut pause = Duration::from_millis(20);
+        loop {
+            let status = self.status(id).await;
+            follow(status.as_ref());
+            match status {
+                Ok(status) if status.state.has_ended() => return Ok(status),
+                Ok(_) | Err(Error::Unavailable(_)) => tokio::time::sleep(pause).await,
+                Err(error) => return Err(error),
+            }
+            pause = (pause + Duration::from_millis(10)).min(Duration::from_millis(250));
+        }
+    }
+
+    async fn tell(&mut self, request: Request) -> Result<(), Error> {
+        match self.ask(&request).await? {
+            Reply::Done => Ok(()),
+            _ => Err(Error::Untrusted("it answers another question".into())),
+        }
+    }
+}

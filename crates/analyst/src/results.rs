@@ -1,0 +1,138 @@
+//! Fetches a scan's rows along the chain of signatures: request, freeze, plans, batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cofit_genotypes::VariantList;
+use cofit_protocol::analyst::{Request, ScanState, Snapshot};
+use cofit_protocol::{Batch, Certified, Freeze, Plan, ScanId, Statement, Verdict, keys};
+use cofit_report::{CohortId, Provenance, Results};
+use cofit_study::{Digest, SiteSet};
+use rayon::prelude::*;
+
+use crate::{Analyst, Error, ask};
+
+/// By the plan's digest: who signs its batches, and whose people are in them.
+type Plans = BTreeMap<Digest, (SiteSet, CohortId)>;
+
+fn untrusted(what: impl ToString) -> Error {
+    Error::Untrusted(what.to_string())
+}
+
+impl Analyst {
+    pub async fn variant_list(&mut self, freeze: Digest) -> Result<VariantList, Error> {
+        let certified =
+            Certified::<Freeze>::from_bytes(&self.document(keys::freeze(&freeze)).await?)?;
+        let request = certified.open(&self.charter)?.request;
+        let mut bytes = Vec::new();
+        for piece in &request.pieces {
+            bytes.extend(self.document(keys::piece(piece)).await?);
+        }
+        let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
+        if certified.digest() != freeze || list.digest() != request.list {
+            return Err(untrusted("the variant list is not the freeze's"));
+        }
+        Ok(list)
+    }
+
+    /// What is published so far, and what a stopped scan refused.
+    pub async fn results(&mut self, id: &ScanId) -> Result<Results, Error> {
+        let snapshot = ask!(self, Request::Snapshot(id.clone()), Snapshot);
+        let analyst = snapshot.request.analyst(&self.charter).unwrap_or("(revoked)").to_owned();
+        let request = &snapshot.request.body;
+        let list = Arc::new(self.variant_list(request.freeze).await?);
+        if request.id() != *id || !request.variants.is_within(list.len()) {
+            return Err(untrusted("it describes another scan"));
+        }
+        let mut results = Results::new(list, self.provenance(&snapshot, analyst));
+        let plans = self.plans(&snapshot, &mut results).await?;
+
+        let mut after = 0;
+        while results.published() < snapshot.status.published {
+            let page = ask!(
+                self,
+                Request::Batches { scan: id.clone(), after, upto: snapshot.upto },
+                Batches
+            );
+            let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
+            after = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
+            let open = |(_, bytes): &(u64, _)| {
+                Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.open(&self.charter)
+            };
+            for batch in page.par_iter().map(open).collect::<Result<Vec<_>, _>>()? {
+                let plan = plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
+                let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch is of another scan"))?;
+                for row in batch.rows {
+                    if !request.variants.contains(row.variant) {
+                        return Err(untrusted("a row is of a variant that was not asked for"));
+                    }
+                    results.insert(cohort, row).map_err(untrusted)?;
+                }
+            }
+        }
+        match snapshot.status.state {
+            ScanState::Incomplete if !request.dry_run => {
+                request.variants.iter().for_each(|variant| results.mark_refused(variant));
+            }
+            ScanState::Complete
+                if !request.dry_run && results.published() != request.variants.count() =>
+            {
+                return Err(untrusted("it calls a scan complete that lacks rows"));
+            }
+            _ => {}
+        }
+        Ok(results)
+    }
+
+    async fn plans(&mut self, snapshot: &Snapshot, results: &mut Results) -> Result<Plans, Error> {
+        let request = &snapshot.request.body;
+        let mut plans = Plans::new();
+        for sites in &snapshot.site_sets {
+            let certified = Certified::<Plan>::from_bytes(
+                &self.document(keys::plan(&request.id(), sites)).await?,
+            )?;
+            let plan = certified.open(&self.charter)?;
+            if plan.scan != request.digest() || !request.may_run_on(&plan.sites) {
+                return Err(untrusted("a plan is of another scan"));
+            }
+            self.charter.check_site_set(&plan.sites).map_err(untrusted)?;
+            if let Verdict::Admitted(admitted) = plan.verdict {
+                let fields = &mut results.provenance.fields;
+                if plans.is_empty() {
+                    fields.push((
+                        "model".into(),
+                        format!("{:?}", admitted.recipe.family()).to_lowercase(),
+                    ));
+                }
+                fields
+                    .extend(admitted.notices().into_iter().map(|notice| ("notice".into(), notice)));
+                let cohort =
+                    results.add_cohort(admitted.contributing, admitted.null_model.people());
+                plans.insert(certified.digest(), (plan.sites, cohort));
+            }
+        }
+        Ok(plans)
+    }
+
+    fn provenance(&self, snapshot: &Snapshot, analyst: String) -> Provenance {
+        let request = &snapshot.request.body;
+        let fields = [
+            ("consortium", self.charter.name.clone()),
+            ("analyst", analyst),
+            ("state", snapshot.status.state.to_string()),
+            ("phenotype", request.analysis.phenotype.clone()),
+            ("covariates", request.analysis.covariates.join(",")),
+            ("site_intercepts", request.analysis.site_intercepts.to_string()),
+            ("freeze", request.freeze.to_string()),
+            ("version", env!("CARGO_PKG_VERSION").to_owned()),
+        ];
+        Provenance {
+            scan: request.id().0,
+            fields: fields.map(|(name, value)| (name.into(), value)).into(),
+        }
+    }
+
+    async fn document(&mut self, key: String) -> Result<Vec<u8>, Error> {
+        Ok(ask!(self, Request::Document(key), Document).into_vec())
+    }
+}

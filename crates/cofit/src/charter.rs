@@ -1,0 +1,139 @@
+//! Keys and the charter.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Subcommand;
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::{Charter, Coordinator, Member};
+use cofit_study::{Rules, SiteName};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Write a new secret key, and print its public key
+    New { file: PathBuf },
+    /// Print the public key of a secret one
+    Show { file: PathBuf },
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a charter, with as many privacy groups as the rules allow
+    Init(InitArgs),
+    /// Check a charter, and print the fingerprint that members compare
+    Check { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct InitArgs {
+    #[arg(long, value_name = "FILE", default_value = "charter.toml")]
+    out: PathBuf,
+    /// The consortium's name
+    #[arg(long)]
+    name: String,
+    /// A site, its public key and roughly how many people it has
+    #[arg(long, required = true, value_name = "NAME,KEY,PEOPLE")]
+    site: Vec<String>,
+    #[arg(long, required = true, value_name = "NAME,KEY")]
+    analyst: Vec<String>,
+    #[arg(long, required = true, value_name = "NAME,KEY,HOST:PORT")]
+    coordinator: Vec<String>,
+    /// min_carriers, min_difference, max_site_share or max_leverage
+    #[arg(long, value_name = "NAME=VALUE")]
+    rule: Vec<String>,
+}
+
+pub fn run_key(command: KeyCommand, output: &Output) -> Result<()> {
+    let identity = match command {
+        KeyCommand::Show { file } => Identity::load(&file)?,
+        KeyCommand::New { file } => {
+            let identity = Identity::generate();
+            identity.save(&file)?;
+            identity
+        }
+    };
+    output.either(&identity.public(), &json!({ "key": identity.public() }))
+}
+
+pub fn run(command: Command, output: &Output) -> Result<()> {
+    let charter = match command {
+        Command::Check { file } => Charter::read(&file)?,
+        Command::Init(args) => init(&args)?,
+    };
+    let groups: String =
+        charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
+    let fingerprint = charter.digest().to_string();
+    output.either(
+        &format!("consortium   {}\n{groups}fingerprint  {fingerprint}", charter.name),
+        &json!({ "name": charter.name, "groups": charter.groups, "fingerprint": fingerprint }),
+    )
+}
+
+fn init(args: &InitArgs) -> Result<Charter> {
+    ensure!(!args.out.exists(), "{} exists; edit it, or choose another --out", args.out.display());
+    let (mut sites, mut sizes, mut analysts, mut coordinators) = (vec![], vec![], vec![], vec![]);
+    for site in &args.site {
+        let [name, key, people] = fields(site, "--site NAME,KEY,PEOPLE")?;
+        sites.push(Member::new(name, public_key(key)?));
+        sizes.push((
+            SiteName::from(name),
+            people.parse().with_context(|| format!("the people of {name}"))?,
+        ));
+    }
+    for analyst in &args.analyst {
+        let [name, key] = fields(analyst, "--analyst NAME,KEY")?;
+        analysts.push(Member::new(name, public_key(key)?));
+    }
+    for coordinator in &args.coordinator {
+        let [name, key, address] = fields(coordinator, "--coordinator NAME,KEY,HOST:PORT")?;
+        coordinators.push(Coordinator {
+            name: name.into(),
+            key: public_key(key)?,
+            address: address.into(),
+        });
+    }
+    let (groups, rules) =
+        (cofit_disclosure::form_groups(&sizes), with_rules(Rules::default(), &args.rule)?);
+    let charter = Charter { name: args.name.clone(), groups, rules, sites, analysts, coordinators };
+    charter.check()?;
+    crate::config::write(&args.out, &charter)?;
+    Ok(charter)
+}
+
+fn fields<'a, const N: usize>(value: &'a str, form: &str) -> Result<[&'a str; N]> {
+    let fields: Vec<_> = value.split(',').collect();
+    fields.try_into().ok().with_context(|| format!("{value:?} is not of the form {form}"))
+}
+
+fn public_key(text: &str) -> Result<PublicKey> {
+    text.parse().with_context(|| format!("{text:?} is not what `cofit key show` prints"))
+}
+
+/// Applies `--rule NAME=VALUE` options.
+pub fn with_rules(mut rules: Rules, settings: &[String]) -> Result<Rules> {
+    for setting in settings {
+        let context = || format!("--rule {setting} does not have a usable value");
+        match setting.split_once('=') {
+            Some(("min_carriers", value)) => {
+                rules.min_carriers = value.parse().with_context(context)?
+            }
+            Some(("min_difference", value)) => {
+                rules.min_difference = value.parse().with_context(context)?
+            }
+            Some(("max_site_share", value)) => {
+                rules.max_site_share = value.parse().with_context(context)?
+            }
+            Some(("max_leverage", value)) => {
+                rules.max_leverage = value.parse().with_context(context)?
+            }
+            _ => bail!(
+                "--rule {setting}: use NAME=VALUE with min_carriers, min_difference, \
+                 max_site_share or max_leverage"
+            ),
+        }
+    }
+    Ok(rules)
+}

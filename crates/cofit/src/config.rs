@@ -1,0 +1,160 @@
+//! Each role's settings, as a small TOML file. Relative paths start from the file's directory.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cofit_analyst::Analyst;
+use cofit_genotypes::Shard;
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::Charter;
+use cofit_site::Keeper;
+use cofit_transport::TlsDialer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnalystConfig {
+    pub charter: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    pub charter: PathBuf,
+    pub key: PathBuf,
+    pub listen: String,
+    /// A directory for the embedded ledger, or a `postgres://` URL.
+    pub ledger: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub charter: PathBuf,
+    pub key: PathBuf,
+    pub state_dir: PathBuf,
+    /// Where the site's own workers dial in.
+    pub listen: String,
+    pub worker_keys: Vec<PublicKey>,
+    pub phenotypes: PathBuf,
+    pub allowed_columns: Option<Vec<String>>,
+    /// With this the gateway keeps `state_dir/store`, for workers that share its file system.
+    pub genotypes: Option<Genotypes>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    pub key: PathBuf,
+    pub gateway: String,
+    pub gateway_key: PublicKey,
+    pub store: PathBuf,
+    /// By default, all the cores that the process may use.
+    pub threads: Option<u32>,
+    /// With this the worker keeps its store itself, on its own disk.
+    pub genotypes: Option<Genotypes>,
+}
+
+/// What a store is imported from.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genotypes {
+    pub files: Vec<PathBuf>,
+    /// The consortium's variant list.
+    pub variants: PathBuf,
+    /// `[i, n]` keeps every nth chunk, from the ith, counting from 0.
+    pub shard: Option<(u32, u32)>,
+}
+
+/// A configuration, and where it was found.
+pub struct Loaded<T> {
+    pub settings: T,
+    directory: PathBuf,
+}
+
+impl<T: DeserializeOwned> Loaded<T> {
+    pub fn read(path: &Path) -> Result<Self> {
+        let context = || format!("cannot read {}", path.display());
+        let settings = toml::from_str(&std::fs::read_to_string(path).with_context(context)?)
+            .with_context(context)?;
+        Ok(Self { settings, directory: path.parent().unwrap_or(Path::new("")).to_owned() })
+    }
+
+    pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.directory.join(path)
+    }
+
+    pub fn identity(&self, key: &Path) -> Result<Identity> {
+        Ok(Identity::load(&self.path(key))?)
+    }
+
+    pub fn charter(&self, charter: &Path) -> Result<Arc<Charter>> {
+        Ok(Arc::new(Charter::read(&self.path(charter))?))
+    }
+
+    fn keeper(&self, genotypes: Option<&Genotypes>, store: PathBuf) -> Result<Option<Arc<Keeper>>> {
+        let Some(Genotypes { files, variants, shard }) = genotypes else { return Ok(None) };
+        let (index, count) = shard.unwrap_or((0, 1));
+        ensure!(
+            index < count,
+            "shard = [{index}, {count}] must count from 0 and stay below {count}"
+        );
+        let files = files.iter().map(|file| self.path(file)).collect();
+        Ok(Some(Arc::new(Keeper::new(files, self.path(variants), store, Shard { index, count }))))
+    }
+}
+
+impl Loaded<GatewayConfig> {
+    pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
+        self.keeper(
+            self.settings.genotypes.as_ref(),
+            self.path(&self.settings.state_dir).join("store"),
+        )
+    }
+}
+
+impl Loaded<WorkerConfig> {
+    pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
+        self.keeper(self.settings.genotypes.as_ref(), self.path(&self.settings.store))
+    }
+}
+
+impl Loaded<CoordinatorConfig> {
+    pub fn ledger_url(&self) -> String {
+        let ledger = &self.settings.ledger;
+        if ledger.contains("://") {
+            ledger.clone()
+        } else {
+            self.path(ledger).display().to_string()
+        }
+    }
+}
+
+pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
+    cofit_study::durable::write(path, toml::to_string(settings)?.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The `--profile` option.
+pub struct Profile(pub Option<PathBuf>);
+
+impl Profile {
+    pub fn analyst(&self) -> Result<Analyst> {
+        let path = self.0.as_deref().context(
+            "no profile: pass --profile FILE or set COFIT_PROFILE (`cofit local up` writes analyst.toml)",
+        )?;
+        let profile = Loaded::<AnalystConfig>::read(path)?;
+        let charter = profile.charter(&profile.settings.charter)?;
+        let identity = profile.identity(&profile.settings.key)?;
+        ensure!(
+            charter.analyst_with_key(&identity.public()).is_some(),
+            "the key in {} ({}) is no analyst's key in the charter; have the charter list it",
+            profile.path(&profile.settings.key).display(),
+            identity.public()
+        );
+        Ok(Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity))))
+    }
+}

@@ -1,0 +1,88 @@
+use std::ffi::OsStr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::Parser;
+use cofit_protocol::analyst::ScanState;
+use cofit_report::Results;
+use serde_json::json;
+
+use crate::local::{self, Cluster, UpArgs};
+use crate::output::{Output, table};
+use crate::scan::{SubmitArgs, follow, submit};
+
+const TOP_HITS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the results
+    #[arg(long, value_name = "FILE", default_value = "cofit-demo.tsv")]
+    out: PathBuf,
+}
+
+pub async fn run(args: Args, output: &Output) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (data, state) = (scratch.path().join("data"), scratch.path().join("cluster"));
+    eprintln!("1. Making up a consortium");
+    eprintln!("{}", cofit_synth::run(cofit_synth::Args::new(data.clone()))?);
+
+    eprintln!("2. Starting a coordinator, and a gateway and a worker for each site");
+    // Listening from before the first node starts, so that an interrupt leaves none behind.
+    let mut interrupt = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
+    let up = [OsStr::new("up"), data.as_os_str(), "--state".as_ref(), state.as_os_str()];
+    let cluster = local::up(&UpArgs::parse_from(up)).await?;
+    let results = tokio::select! {
+        results = scan(&cluster) => results,
+        _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
+    };
+    cluster.stop()?;
+
+    let results = results?;
+    cofit_report::write_tsv(&results, &args.out)
+        .with_context(|| format!("cannot write {}", args.out.display()))?;
+    let (rows, out) = (results.published(), args.out.display());
+    output.either(
+        &format!(
+            "\nTop hits:\n{}\nAll {rows} rows, each signed by every site, are in {out}",
+            top_hits(&results)
+        ),
+        &json!({ "out": args.out, "published": rows }),
+    )
+}
+
+async fn scan(cluster: &Cluster) -> Result<Results> {
+    let covariates = cofit_synth::COVARIATES.join(",");
+    let options = ["--pheno", cofit_synth::DISEASE, "--covar", &covariates, "--site-intercepts"];
+    eprintln!("3. cofit scan submit {}", options.join(" "));
+    let mut analyst = cluster.analyst()?;
+    let id =
+        submit(&mut analyst, &SubmitArgs::parse_from(["submit"].iter().chain(&options))).await?;
+    let status = follow(&mut analyst, &id).await?;
+    if status.state != ScanState::Complete {
+        bail!("the scan is {}: {}", status.state, status.reason.unwrap_or_default());
+    }
+    Ok(analyst.results(&id).await?)
+}
+
+fn top_hits(results: &Results) -> String {
+    let mut hits: Vec<_> =
+        (0..results.list.len()).filter_map(|v| Some((v, results.estimate(v)?))).collect();
+    hits.sort_by(|(_, a), (_, b)| b.log10p.total_cmp(&a.log10p));
+    let rows = hits.into_iter().take(TOP_HITS).map(|(variant, estimate)| {
+        let variant = results.list.get(variant);
+        [
+            variant.chromosome.to_owned(),
+            variant.position.to_string(),
+            variant.id.to_owned(),
+            variant.alternate.to_owned(),
+            format!("{:+.4}", estimate.beta),
+            format!("{:.4}", estimate.se),
+            format!("{:.1}", estimate.log10p),
+        ]
+    });
+    table(
+        [["CHROM", "POS", "ID", "ALT", "BETA", "SE", "LOG10P"].map(String::from)]
+            .into_iter()
+            .chain(rows),
+    )
+}

@@ -1,0 +1,230 @@
+//! Does for a local cluster what a consortium's operators would: lists, imports, keys, settings.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cofit_analyst::fresh_nonce;
+use cofit_cohort::Table;
+use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::{Charter, Coordinator, Member};
+use cofit_site::Keeper;
+use cofit_study::{Rules, SiteName};
+use rayon::prelude::*;
+
+use super::{Cluster, Node, Role, Roster, UpArgs};
+use crate::charter::with_rules;
+use crate::config::{
+    self, AnalystConfig, CoordinatorConfig, GatewayConfig, Genotypes, WorkerConfig,
+};
+
+/// One machine holds all the data anyway, and small trial cohorts have few carriers.
+const LOCAL_MIN_CARRIERS: u32 = 20;
+
+struct Site {
+    name: String,
+    genotypes: Vec<PathBuf>,
+    phenotypes: PathBuf,
+}
+
+impl Site {
+    fn gateway(&self) -> Node {
+        Node {
+            name: format!("{}-gateway", self.name),
+            role: Role::Gateway,
+            site: Some(self.name.clone()),
+        }
+    }
+}
+
+pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster> {
+    let rules =
+        with_rules(Rules { min_carriers: LOCAL_MIN_CARRIERS, ..Rules::default() }, &args.rule)?;
+    let sites = find_sites(&data)?;
+    std::fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot make {}", directory.display()))?;
+    variant_list(&data, &sites)?.write_tsv(&directory.join("variants.tsv"))?;
+    let mut cluster = Cluster { directory, roster: Roster { data, nodes: Vec::new() } };
+    let people: Vec<u64> =
+        sites.par_iter().map(|site| cluster.import(site)).collect::<Result<_>>()?;
+
+    let sizes: Vec<_> =
+        sites.iter().map(|site| SiteName::from(&*site.name)).zip(people.clone()).collect();
+    let mut ports = Ports::default();
+    let mut charter = Charter {
+        name: "local".into(),
+        groups: cofit_disclosure::form_groups(&sizes),
+        rules,
+        sites: Vec::new(),
+        analysts: vec![Member::new("analyst", cluster.new_key("analyst")?)],
+        coordinators: Vec::new(),
+    };
+    for number in 1..=args.coordinators {
+        charter.coordinators.push(cluster.add_coordinator(number, ports.address()?, args)?);
+    }
+    for (site, its_people) in sites.iter().zip(&people) {
+        let share = crate::cores() as u64 * its_people;
+        let threads = share.div_ceil(people.iter().sum::<u64>().max(1) * u64::from(args.workers));
+        let threads = args.threads.unwrap_or(threads.max(1) as u32);
+        charter.sites.push(cluster.add_site(site, ports.address()?, args.workers, threads)?);
+    }
+    charter.check()?;
+
+    config::write(&cluster.charter_path(), &charter)?;
+    let profile =
+        AnalystConfig { charter: cluster.charter_path(), key: cluster.key_path("analyst") };
+    config::write(&cluster.profile_path(), &profile)?;
+    // Last, since this file is what says that there is a cluster.
+    config::write(&cluster.directory.join("nodes.toml"), &cluster.roster)?;
+    Ok(cluster)
+}
+
+fn find_sites(data: &Path) -> Result<Vec<Site>> {
+    let folder = data.join("sites");
+    let remedy = || format!("{} must hold a folder for each site", folder.display());
+    let entries = std::fs::read_dir(&folder).with_context(remedy)?.flatten();
+    let visible = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with('.'));
+    let folders: BTreeSet<_> =
+        visible.map(|entry| entry.path()).filter(|path| path.is_dir()).collect();
+    ensure!(!folders.is_empty(), remedy());
+    let site = |folder: PathBuf| {
+        let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let phenotypes = folder.join("phenotypes.tsv");
+        Table::read(&phenotypes)?;
+        Ok(Site { name, genotypes: find_genotype_files(&folder)?, phenotypes })
+    };
+    folders.into_par_iter().map(site).collect()
+}
+
+fn variant_list(data: &Path, sites: &[Site]) -> Result<VariantList> {
+    let given = data.join("variants.tsv");
+    if given.exists() {
+        return Ok(VariantList::read_tsv(&given)?);
+    }
+    let lists: Result<Vec<_>, _> =
+        sites.par_iter().map(|site| VariantList::of_files(&site.genotypes)).collect();
+    Ok(VariantList::union(&lists?))
+}
+
+impl Cluster {
+    pub(super) fn config_path(&self, name: &str) -> PathBuf {
+        self.directory.join("config").join(format!("{name}.toml"))
+    }
+
+    fn key_path(&self, name: &str) -> PathBuf {
+        self.directory.join("keys").join(format!("{name}.key"))
+    }
+
+    fn charter_path(&self) -> PathBuf {
+        self.directory.join("charter.toml")
+    }
+
+    fn store(&self, site: &Site) -> PathBuf {
+        self.state_dir(&site.gateway()).join("store")
+    }
+
+    /// An attempt that failed may have left its keys behind.
+    fn new_key(&self, name: &str) -> Result<PublicKey> {
+        let path = self.key_path(name);
+        if !path.exists() {
+            std::fs::create_dir_all(self.directory.join("keys"))?;
+            Identity::generate().save(&path)?;
+        }
+        Ok(Identity::load(&path)?.public())
+    }
+
+    /// Returns how many people the site has.
+    fn import(&self, site: &Site) -> Result<u64> {
+        let list = self.directory.join("variants.tsv");
+        let keeper = Keeper::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
+        if let Some(report) = keeper.ensure().with_context(|| format!("site {}", site.name))? {
+            eprintln!("{}: {}", site.name, report.to_string().trim_end());
+        }
+        Ok(Store::open(&self.store(site))?.inventory().people.len() as u64)
+    }
+
+    fn add_coordinator(
+        &mut self,
+        number: u32,
+        address: String,
+        args: &UpArgs,
+    ) -> Result<Coordinator> {
+        let name = format!("coordinator-{number}");
+        let embedded = || self.directory.join("ledger").display().to_string();
+        let settings = CoordinatorConfig {
+            charter: self.charter_path(),
+            key: self.key_path(&name),
+            listen: address.clone(),
+            ledger: args.ledger.clone().unwrap_or_else(embedded),
+        };
+        config::write(&self.config_path(&name), &settings)?;
+        self.roster.nodes.push(Node { name: name.clone(), role: Role::Coordinator, site: None });
+        Ok(Coordinator { key: self.new_key(&name)?, name, address })
+    }
+
+    fn add_site(
+        &mut self,
+        site: &Site,
+        address: String,
+        workers: u32,
+        threads: u32,
+    ) -> Result<Member> {
+        let (gateway, worker_key) = (site.gateway(), format!("{}-workers", site.name));
+        let gateway_key = self.new_key(&gateway.name)?;
+        let settings = GatewayConfig {
+            charter: self.charter_path(),
+            key: self.key_path(&gateway.name),
+            state_dir: self.state_dir(&gateway),
+            listen: address.clone(),
+            worker_keys: vec![self.new_key(&worker_key)?],
+            phenotypes: site.phenotypes.clone(),
+            allowed_columns: None,
+            genotypes: Some(Genotypes {
+                files: site.genotypes.clone(),
+                variants: self.directory.join("variants.tsv"),
+                shard: None,
+            }),
+        };
+        config::write(&self.config_path(&gateway.name), &settings)?;
+        self.roster.nodes.push(gateway);
+
+        let settings = WorkerConfig {
+            key: self.key_path(&worker_key),
+            gateway: address,
+            gateway_key,
+            store: self.store(site),
+            threads: Some(threads),
+            genotypes: None,
+        };
+        for number in 1..=workers {
+            let name = format!("{}-worker-{number}", site.name);
+            config::write(&self.config_path(&name), &settings)?;
+            self.roster.nodes.push(Node {
+                name,
+                role: Role::Worker,
+                site: Some(site.name.clone()),
+            });
+        }
+        Ok(Member::new(&site.name, gateway_key))
+    }
+}
+
+/// Free loopback ports, held until the nodes start. They lie below the range that outgoing
+/// connections use, so that a node finds its port still free when it restarts.
+#[derive(Default)]
+struct Ports(Vec<TcpListener>);
+
+impl Ports {
+    fn address(&mut self) -> Result<String> {
+        let random_port =
+            |[low, high, ..]: [u8; 16]| 12_000 + u16::from_le_bytes([low, high]) % 20_000;
+        let listener = (0..1000)
+            .find_map(|_| TcpListener::bind(("127.0.0.1", random_port(fresh_nonce()))).ok());
+        let listener = listener.context("no loopback port is free")?;
+        let address = listener.local_addr()?.to_string();
+        self.0.push(listener);
+        Ok(address)
+    }
+}

@@ -1,0 +1,115 @@
+//! The one program: every role of a consortium, and every command of its people.
+
+mod charter;
+mod config;
+mod demo;
+mod genotypes;
+mod local;
+mod node;
+mod output;
+mod scan;
+mod verify;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use config::Profile;
+use output::Output;
+
+/// Exact, private genome-wide association studies across a consortium's sites.
+#[derive(Parser)]
+#[command(version, after_help = "New here? Run `cofit demo`.")]
+struct Cli {
+    /// Print one JSON object on standard output
+    #[arg(long, global = true)]
+    json: bool,
+    /// The analyst's profile, which names the charter and the key
+    #[arg(long, global = true, env = "COFIT_PROFILE", value_name = "FILE")]
+    profile: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make up a consortium, start it, run a scan and show the results
+    Demo(demo::Args),
+    /// Submit scans, follow them and export their results
+    #[command(subcommand)]
+    Scan(scan::Command),
+    /// Check exported rows against the sites' signatures
+    Verify(verify::Args),
+    /// Run a whole consortium on this machine, one process for each node
+    #[command(subcommand)]
+    Local(local::Command),
+    /// Write synthetic cohorts
+    Synth(cofit_synth::Args),
+    /// Make a key, or show the public half of one
+    #[command(subcommand)]
+    Key(charter::KeyCommand),
+    /// Write or check the consortium's charter
+    #[command(subcommand)]
+    Charter(charter::Command),
+    /// Make the consortium's variant list
+    #[command(subcommand)]
+    Variants(genotypes::VariantsCommand),
+    /// Import a site's genotype files into its store
+    Import(genotypes::ImportArgs),
+    /// Fix the variant list and every site's genotypes for the scans to come
+    Freeze(genotypes::FreezeArgs),
+    /// Run a coordinator
+    Coordinator(node::Args),
+    /// Run a site's gateway
+    Gateway(node::Args),
+    /// Run one of a site's workers
+    Worker(node::Args),
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    cofit_ledger::run_keeper_if_asked();
+    let cli = Cli::parse();
+    let output = Output::new(cli.json);
+    match run(cli.command, &Profile(cli.profile), &output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output.fail(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
+    match command {
+        Command::Demo(args) => block_on(demo::run(args, output)),
+        Command::Scan(command) => block_on(scan::run(command, profile, output)),
+        Command::Verify(args) => block_on(verify::run(args, profile, output)),
+        Command::Local(command) => block_on(local::run(command, output)),
+        Command::Synth(args) => output.show(&cofit_synth::run(args)?),
+        Command::Key(command) => charter::run_key(command, output),
+        Command::Charter(command) => charter::run(command, output),
+        Command::Variants(command) => genotypes::variants(command, output),
+        Command::Import(args) => genotypes::import(args, output),
+        Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
+        Command::Coordinator(args) => node::coordinator(&args),
+        Command::Gateway(args) => node::gateway(&args),
+        Command::Worker(args) => node::worker(&args),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "cofit", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}
+
+/// The spare thread keeps links alive while a command computes.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    node::runtime(1)?.block_on(command)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,115 @@
+//! The long-lived roles. They are crash-only: to stop one, kill it.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use cofit_coordinator::Coordinator;
+use cofit_masking::{Identity, PublicKey};
+use cofit_site::gateway::Gateway;
+use cofit_site::worker::Worker;
+use cofit_transport::{Link, TlsDialer};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+
+use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig};
+use crate::cores;
+use crate::local::PidFile;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's settings
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Hold a lock on this file while running, and write the process id into it
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+    /// Log JSON lines instead of text
+    #[arg(long)]
+    log_json: bool,
+}
+
+pub fn runtime(threads: usize) -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
+}
+
+pub fn coordinator(args: &Args) -> Result<()> {
+    let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
+    let (charter, identity) =
+        (config.charter(&config.settings.charter)?, config.identity(&config.settings.key)?);
+    serve(args, cores().clamp(2, 8), async {
+        let ledger = cofit_ledger::open(&config.ledger_url()).await?;
+        let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
+        let members =
+            charter.sites.iter().chain(&charter.analysts).map(|member| member.key).collect();
+        coordinator.run(listen(&config.settings.listen, identity, members).await?).await;
+        Ok(())
+    })
+}
+
+pub fn gateway(args: &Args) -> Result<()> {
+    let config = Loaded::<GatewayConfig>::read(&args.config)?;
+    let settings = &config.settings;
+    let identity = config.identity(&settings.key)?;
+    let gateway = Gateway {
+        charter: config.charter(&settings.charter)?,
+        identity: identity.clone(),
+        state_dir: config.path(&settings.state_dir),
+        phenotypes: config.path(&settings.phenotypes),
+        allowed_columns: settings.allowed_columns.clone(),
+        keeper: config.store_keeper()?,
+    };
+    serve(args, cores().clamp(2, 4), async {
+        let workers =
+            listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
+        let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
+        Err(error.into())
+    })
+}
+
+pub fn worker(args: &Args) -> Result<()> {
+    let config = Loaded::<WorkerConfig>::read(&args.config)?;
+    let settings = &config.settings;
+    let dialer = Arc::new(TlsDialer::new(config.identity(&settings.key)?));
+    let worker = Worker {
+        gateway_address: settings.gateway.clone(),
+        gateway_key: settings.gateway_key,
+        store: config.path(&settings.store),
+        keeper: config.store_keeper()?,
+        threads: settings.threads.unwrap_or(cores() as u32).max(1),
+    };
+    serve(args, 1, async { match tokio::spawn(worker.run(dialer)).await? {} })
+}
+
+fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
+    let _pid_file = args.pid_file.clone().map(|path| PidFile(path).claim()).transpose()?;
+    let logs = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false);
+    if args.log_json {
+        logs.json().init()
+    } else {
+        logs.with_ansi(std::io::stderr().is_terminal()).init()
+    }
+
+    // With one task dead a node would hang. The others know what to do about one that is gone.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::exit(101);
+    }));
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting");
+    runtime(threads)?.block_on(node)
+}
+
+async fn listen(
+    address: &str,
+    identity: Identity,
+    allowed: Vec<PublicKey>,
+) -> Result<mpsc::Receiver<Link>> {
+    let links =
+        cofit_transport::listen(address, identity, Arc::new(move |key| allowed.contains(key)));
+    links.await.with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
+}
