@@ -13,6 +13,8 @@ mod rounds;
 mod secret;
 mod stream;
 mod tag;
+#[cfg(test)]
+mod vectors;
 
 pub use epoch::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
 pub use error::MaskError;

@@ -69,3 +69,170 @@ fn totals_are_exact_for_any_length_and_number_of_sites() {
         }
     }
 }
+
+#[test]
+fn words_keep_their_whole_range_and_never_wrap_silently() {
+    let mut job = job(&mut epochs(3), 0);
+    let extremes = |seat: usize| Words(vec![[i64::MAX, i64::MAX, i64::MIN][seat], -1]);
+    assert_eq!(sum(&mut job, extremes), Words(vec![i64::MAX - 1, -3]));
+    let total = add(&mask(&mut job, |_| Words(vec![i64::MAX / 2])));
+    assert_eq!(job[0].open(&total), Err(MaskError::Tag));
+}
+
+#[test]
+fn reals_are_rounded_only_once() {
+    let mut job = job(&mut epochs(3), 0);
+    let half_ulp = f64::EPSILON / 2.0;
+    for (terms, total) in [
+        ([1e70, 1e-60, -1e70], 1e-60),
+        ([1.0, half_ulp, 0.0], 1.0),
+        ([1.0, half_ulp, 1e-70], 1.0 + f64::EPSILON),
+        ([-1.0, -half_ulp, -1e-70], -1.0 - f64::EPSILON),
+        ([1.0, half_ulp, -1e-70], 1.0),
+        ([1e-300, f64::MIN_POSITIVE / 2.0, -0.0], 0.0),
+    ] {
+        assert_eq!(sum(&mut job, |seat| Reals(vec![terms[seat]])), Reals(vec![total]), "{terms:?}");
+    }
+}
+
+proptest::proptest! {
+    /// IEEE addition of two numbers is itself exact and rounded once, so it is an oracle.
+    #[test]
+    fn two_reals_add_as_ieee_does(
+        significands in [-2.0..2.0f64, -2.0..2.0f64],
+        exponent in -100..170i32,
+        gap in -68..68i32,
+    ) {
+        let terms = [significands[0] * 2f64.powi(exponent), significands[1] * 2f64.powi(exponent + gap)];
+        let total = sum(&mut job(&mut epochs(2), 0), |seat| Reals(vec![terms[seat]]));
+        assert_eq!(total, Reals(vec![terms[0] + terms[1]]));
+    }
+}
+
+#[test]
+fn one_real_out_of_range_spoils_the_total_for_all() {
+    let mut job = job(&mut epochs(3), 0);
+    for bad in [f64::NAN, f64::INFINITY, f64::MIN, 2f64.powi(240)] {
+        let total = sum(&mut job, |seat| Reals(vec![1.0, if seat == 1 { bad } else { 2.0 }]));
+        assert!(
+            matches!(total, Reals(total) if total.len() == 2 && total.iter().all(|t| t.is_nan()))
+        );
+    }
+    let largest = 2f64.powi(240).next_down();
+    assert_eq!(sum(&mut job, |_| Reals(vec![largest])), Reals(vec![3.0 * largest]));
+}
+
+#[test]
+fn neither_an_upload_nor_a_total_shows_a_word_or_repeats_one() {
+    let mut seen = std::collections::BTreeSet::from([0]);
+    for _restart in 0..2 {
+        let mut epochs = epochs(3);
+        for ticket in 0..2 {
+            let mut job = job(&mut epochs, ticket);
+            for _unopened_round in 0..2 {
+                let mut vectors = mask(&mut job, |_| Words(vec![0; 1200]));
+                vectors.push(add(&vectors));
+                for vector in vectors {
+                    let (_check, limbs) = vector.bytes().as_chunks().0.split_last().unwrap();
+                    assert!(limbs.iter().all(|&limb| seen.insert(u64::from_le_bytes(limb))));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn masks_cancel_only_over_one_upload_from_each_site_for_one_header() {
+    let mut epochs = epochs(3);
+    let ones = |_| Words(vec![1; 4]);
+    let now = mask(&mut job(&mut epochs, 1), ones);
+    let other_ticket = mask(&mut job(&mut epochs, 2), ones);
+    let other_epoch = mask(&mut job(&mut self::epochs(3), 1), ones);
+    assert!(!add(&now[..2]).masks_cancel());
+    for third in [&now[1], &other_ticket[2], &other_epoch[2]] {
+        assert!(!add(&[now[0].clone(), now[1].clone(), third.clone()]).masks_cancel());
+    }
+    let mut split = job(&mut epochs[..2], 3);
+    split.push(epochs[2].open_job(3, Digest([9; 32])).unwrap());
+    let total = add(&mask(&mut split, ones));
+    assert_eq!(split[0].open(&total), Err(MaskError::MasksRemain));
+}
+
+#[test]
+fn a_site_that_has_missed_a_total_cannot_join_the_next_round() {
+    let mut job = job(&mut epochs(3), 0);
+    let total = add(&mask(&mut job, |_| Words(vec![1])));
+    job[..2].iter_mut().for_each(|rounds| drop(rounds.open(&total).unwrap()));
+    assert!(!add(&mask(&mut job, |_| Words(vec![1]))).masks_cancel());
+}
+
+#[test]
+fn every_flipped_bit_of_a_total_is_caught() {
+    let mut epochs = epochs(2);
+    let mut tickets = 0..;
+    for (mine, bytes) in [(Words(vec![5, -5]), 40), (Reals(vec![-0.5]), 208)] {
+        for bit in 0..8 * bytes {
+            let mut job = job(&mut epochs, tickets.next().unwrap());
+            let total = add(&mask(&mut job, |_| mine.clone()));
+            assert_eq!(total.size_bytes(), bytes);
+            let mut wire = postcard::to_stdvec(&total).unwrap();
+            *wire.iter_mut().nth_back(bit / 8).unwrap() ^= 1 << (bit % 8);
+            assert!(job[0].open(&postcard::from_bytes(&wire).unwrap()).is_err(), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn replayed_doubled_and_misshapen_totals_are_refused() {
+    let mut job = job(&mut epochs(4), 0);
+    let first = add(&mask(&mut job, |_| Words(vec![1; 8])));
+    job.iter_mut().for_each(|rounds| drop(rounds.open(&first).unwrap()));
+    assert_eq!(job[0].open(&first), Err(MaskError::NothingToOpen));
+
+    let mut second = add(&mask(&mut job, |_| Words(vec![1; 8])));
+    assert_eq!(job[0].open(&first), Err(MaskError::Tag));
+    assert_eq!(job[0].open(&second), Err(MaskError::NothingToOpen));
+    assert_eq!(job[1].open(&add(&[second.clone(), second.clone()])), Err(MaskError::Tag));
+    for (seat, other) in [(2, Words(vec![1; 7])), (3, Reals(vec![1.0; 7]))] {
+        let other = self::job(&mut epochs(1), 0)[0].mask(other);
+        assert_eq!(job[seat].open(&other), Err(MaskError::Shape));
+        assert_eq!(second.add(&other), Err(MaskError::Shape));
+    }
+}
+
+#[test]
+fn tickets_must_rise() {
+    let epoch = &mut epochs(1)[0];
+    epoch.open_job(5, SUBJECT).unwrap();
+    for ticket in [5, 4] {
+        let refusal = epoch.open_job(ticket, SUBJECT).err();
+        assert_eq!(refusal, Some(MaskError::StaleTicket { ticket, last: 5 }));
+    }
+}
+
+#[test]
+fn a_handshake_refuses_offers_that_were_tampered_with() {
+    let refusal = |tamper: &dyn Fn(&mut Vec<PublicKey>, &mut Vec<Offer>)| {
+        let ((mut handshakes, mut offers), mut members) = (begin(3), members(3));
+        tamper(&mut members, &mut offers);
+        handshakes.remove(0).pair(0, &members, &offers).err().unwrap()
+    };
+    let offer = |seed, context| Handshake::begin(&Identity::from_seed([seed; 32]), context).1;
+    let forged = MaskError::ForgedOffer { seat: 2 };
+    assert_eq!(refusal(&|_, offers| offers[2] = offer(77, CONTEXT)), forged);
+    assert_eq!(refusal(&|_, offers| offers[2] = offer(2, SUBJECT)), forged);
+    assert_eq!(refusal(&|_, offers| offers[0] = offer(0, CONTEXT)), MaskError::OwnOfferMissing);
+    assert_eq!(refusal(&|members, _| members[2] = members[1]), MaskError::RepeatedMember);
+    let short = MaskError::OfferCount { offers: 2, members: 3 };
+    assert_eq!(refusal(&|_, offers| offers.truncate(2)), short);
+}
+
+#[test]
+fn a_group_key_opens_only_at_its_own_seat_in_its_own_epoch() {
+    let (mut paired, mut earlier) = (pair(3), pair(3));
+    assert!(paired[1].deal().is_empty());
+    let sealed = paired[0].deal();
+    for key in [&earlier[0].deal()[2], &sealed[2]] {
+        assert_eq!(paired.pop().unwrap().finish(key).err(), Some(MaskError::ForgedGroupKey));
+    }
+}

@@ -16,7 +16,7 @@ use crate::{Link, Task, spawn};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this the oldest is dropped, so that idle connections cannot keep real peers out.
-pub(crate) const MAX_PENDING_HANDSHAKES: usize = 256;
+const MAX_PENDING_HANDSHAKES: usize = 256;
 /// `accept` fails at once, again and again, while we are out of file descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 

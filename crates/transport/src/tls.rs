@@ -35,17 +35,10 @@ pub(crate) async fn connect(
     peer: PublicKey,
 ) -> io::Result<Link> {
     let pin = KeyPin::new(Arc::new(move |key| *key == peer));
-    let mut config = ClientConfig::builder_with_provider(pin.provider.clone())
-        .with_protocol_versions(&[&TLS13])
-        .map_err(io::Error::other)?
-        .dangerous()
-        .with_custom_certificate_verifier(pin.clone())
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own(identity))));
-    config.resumption = Resumption::disabled();
-    config.enable_sni = false;
+    let config = client_config(pin.clone(), own(identity))?;
     let name = ServerName::try_from("cofit").expect("a valid name");
     let handshake = async {
-        let mut stream = TlsConnector::from(Arc::new(config)).connect(name, stream).await?;
+        let mut stream = TlsConnector::from(config).connect(name, stream).await?;
         match stream.read_u8().await? {
             WELCOME => Ok(Link::over(stream, peer)),
             _ => Err(io::Error::other("it runs another version of cofit")),
@@ -63,16 +56,9 @@ pub(crate) async fn accept(
     allowed: Allowed,
 ) -> io::Result<Link> {
     let pin = KeyPin::new(allowed);
-    let mut config = ServerConfig::builder_with_provider(pin.provider.clone())
-        .with_protocol_versions(&[&TLS13])
-        .map_err(io::Error::other)?
-        .with_client_cert_verifier(pin.clone())
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own(identity))));
-    // A resumed session would skip the check of a key that has since been revoked.
-    config.send_tls13_tickets = 0;
-    config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+    let config = server_config(pin.clone(), own(identity))?;
     let handshake = async {
-        let mut stream = TlsAcceptor::from(Arc::new(config)).accept(stream).await?;
+        let mut stream = TlsAcceptor::from(config).accept(stream).await?;
         let peer = pin.accepted().ok_or_else(|| io::Error::other("it showed no key"))?;
         stream.write_u8(WELCOME).await?;
         stream.flush().await?;
@@ -82,6 +68,30 @@ pub(crate) async fn accept(
         Some(key) => wrong_key(format!("its key {key} is not allowed here")),
         None => explain(error, identity),
     })
+}
+
+fn client_config(pin: Arc<KeyPin>, own: Arc<CertifiedKey>) -> io::Result<Arc<ClientConfig>> {
+    let mut config = ClientConfig::builder_with_provider(pin.provider.clone())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(io::Error::other)?
+        .dangerous()
+        .with_custom_certificate_verifier(pin)
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own)));
+    config.resumption = Resumption::disabled();
+    config.enable_sni = false;
+    Ok(Arc::new(config))
+}
+
+fn server_config(pin: Arc<KeyPin>, own: Arc<CertifiedKey>) -> io::Result<Arc<ServerConfig>> {
+    let mut config = ServerConfig::builder_with_provider(pin.provider.clone())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(io::Error::other)?
+        .with_client_cert_verifier(pin)
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
+    // A resumed session would skip the check of a key that has since been revoked.
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+    Ok(Arc::new(config))
 }
 
 fn explain(error: io::Error, identity: &Identity) -> io::Error {
@@ -229,4 +239,46 @@ impl ClientCertVerifier for KeyPin {
     }
 
     proof_of_possession!();
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::duplex;
+
+    use super::*;
+
+    fn only(identity: &Identity) -> Allowed {
+        let allowed = identity.public();
+        Arc::new(move |key| *key == allowed)
+    }
+
+    #[tokio::test]
+    async fn both_ends_say_whose_key_is_wrong() {
+        let [server, client, other] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+        for (allowed, expected, culprit) in [(&other, &server, &client), (&client, &other, &server)]
+        {
+            let (near, far) = duplex(4096);
+            let (dialled, accepted) = tokio::join!(
+                connect(near, &client, expected.public()),
+                accept(far, &server, only(allowed))
+            );
+            for error in [dialled, accepted].map(|link| link.err().unwrap().to_string()) {
+                assert!(error.starts_with("wrong key"), "{error}");
+                assert!(error.contains(&culprit.public().to_string()), "{error}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn showing_an_allowed_key_without_holding_it_is_refused() {
+        let [server, client, thief] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+        for (signer, admitted) in [(&client, true), (&thief, false)] {
+            let shown = CertifiedKey::new(own(&client).cert.clone(), own(signer).key.clone());
+            let config = client_config(KeyPin::new(only(&server)), Arc::new(shown)).unwrap();
+            let (near, far) = duplex(4096);
+            let dialling = TlsConnector::from(config).connect("cofit".try_into().unwrap(), near);
+            let (_stream, accepted) = tokio::join!(dialling, accept(far, &server, only(&client)));
+            assert_eq!(accepted.is_ok(), admitted);
+        }
+    }
 }

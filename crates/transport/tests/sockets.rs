@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use cofit_masking::Identity;
 use cofit_transport::{Dial, Link, LinkError, Listener, TlsDialer};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 const SERVER: u8 = 1;
@@ -51,4 +53,35 @@ async fn the_dialler_is_told_whose_key_is_wrong() {
         assert!(error.to_string().contains(words), "{error}");
     }
     assert!(links.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn idle_and_babbling_strangers_do_not_keep_a_peer_out() {
+    let (address, mut links) = serve("127.0.0.1:0").await;
+    let mut strangers = Vec::new();
+    for _ in 0..300 {
+        strangers.push(TcpStream::connect(&address).await.unwrap());
+    }
+    strangers[299].write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    let _client = dial(&address, CLIENT, SERVER).await.unwrap();
+    assert_eq!(links.recv().await.unwrap().peer, identity(CLIENT).public());
+    let oldest = strangers[0].try_read(&mut [0]);
+    assert!(matches!(oldest, Ok(0)), "the oldest stranger is still connected: {oldest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mute_server_times_out() {
+    let mute = Listener::bind("127.0.0.1:0").await.unwrap();
+    let error = dial(&mute.address().unwrap().to_string(), CLIENT, SERVER).await.err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::TimedOut);
+}
+
+#[tokio::test]
+async fn a_restarted_server_gets_its_port_back() {
+    let (address, mut links) = serve("127.0.0.1:0").await;
+    let mut client = dial(&address, CLIENT, SERVER).await.unwrap();
+    drop((links.recv().await, links));
+    assert!(client.receiver.recv::<u8>().await.is_err());
+    let _links = serve(&address).await;
+    dial(&address, CLIENT, SERVER).await.unwrap();
 }

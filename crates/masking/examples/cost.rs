@@ -1,0 +1,79 @@
+//! What one site pays for the secure sum, against the number of sites. Every total is checked.
+//!
+//! `cargo run --release -p cofit-masking --example cost`
+
+use std::time::{Duration, Instant};
+
+use cofit_masking::{Contribution, Epoch, Handshake, Identity};
+use cofit_study::Digest;
+
+const SITES: [usize; 5] = [3, 14, 30, 50, 100];
+/// An empty round, then 512 variants at 14 words each, and at 104.
+const ROUND_WORDS: [usize; 3] = [1, 512 * 14, 512 * 104];
+const REPEATS: usize = 9;
+
+fn main() {
+    let identity = Identity::generate();
+    let (key, digest) = (identity.public(), Digest::default());
+    let signature = identity.sign(&digest);
+    let (_, signing) = timed(|| (0..1000).map(|_| identity.sign(&digest)).collect::<Vec<_>>());
+    let (_, verifying) = timed(|| assert!((0..1000).all(|_| key.verify(&digest, &signature))));
+    println!("sign {:.1?}, verify {:.1?}\n", signing / 1000, verifying / 1000);
+
+    println!("| sites | handshake | words | mask: median (worst) | masks, GB/s | open | add all |");
+    println!("|---|---|---|---|---|---|---|");
+    for sites in SITES {
+        let (mut epochs, handshake) = timed(|| epochs(sites));
+        let handshake = handshake / sites as u32;
+        for (ticket, words) in (0..).step_by(REPEATS).zip(ROUND_WORDS) {
+            let runs = (ticket..).take(REPEATS).map(|ticket| round(&mut epochs, ticket, words));
+            let mut runs: Vec<_> = runs.collect();
+            runs.sort();
+            let ([mask, open, add], [worst, ..]) = (runs[REPEATS / 2], runs[REPEATS - 1]);
+            let rate = (8 * words * (sites - 1)) as f64 / mask.as_nanos() as f64;
+            println!(
+                "| {sites} | {handshake:.1?} | {words} | {mask:.1?} ({worst:.1?}) | {rate:.1} | {open:.1?} | {add:.1?} |"
+            );
+        }
+    }
+}
+
+fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (work(), start.elapsed())
+}
+
+fn epochs(sites: usize) -> Vec<Epoch> {
+    let identities: Vec<_> = (0..sites).map(|_| Identity::generate()).collect();
+    let members: Vec<_> = identities.iter().map(Identity::public).collect();
+    let (handshakes, offers): (Vec<_>, Vec<_>) =
+        identities.iter().map(|identity| Handshake::begin(identity, Digest::default())).unzip();
+    let seats = handshakes.into_iter().enumerate();
+    let mut paired: Vec<_> =
+        seats.map(|(seat, site)| site.pair(seat, &members, &offers).unwrap()).collect();
+    let sealed = paired[0].deal();
+    paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
+}
+
+/// One site's time to mask and to open, and the coordinator's to add.
+fn round(epochs: &mut [Epoch], ticket: u64, words: usize) -> [Duration; 3] {
+    let sites = epochs.len() as u32;
+    let times = |factor: i64| Contribution::Words((0..words as i64).map(|w| w * factor).collect());
+    let (mut masking, mut opening) = (Duration::ZERO, Duration::ZERO);
+    let (mut jobs, mut uploads) = (Vec::new(), Vec::new());
+    for epoch in epochs {
+        let (mut job, mine) = (epoch.open_job(ticket, Digest::default()).unwrap(), times(1));
+        let (upload, time) = timed(|| job.mask(mine));
+        masking += time;
+        jobs.push(job);
+        uploads.push(upload);
+    }
+    let mut total = uploads.pop().unwrap();
+    let ((), adding) = timed(|| uploads.iter().for_each(|upload| total.add(upload).unwrap()));
+    for job in &mut jobs {
+        let (opened, time) = timed(|| job.open(&total));
+        opening += time;
+        assert_eq!(opened, Ok(times(sites.into())));
+    }
+    [masking / sites, opening / sites, adding]
+}

@@ -1,0 +1,108 @@
+//! Replays the frozen vectors of `docs/protocol.md`. If this fails, the protocol has changed.
+//!
+//! They were written by `tests/protocol_vectors.py`, which follows the document and shares no code with us.
+
+use cofit_study::Digest;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::secret::Secret;
+use crate::*;
+
+const VECTORS: &str = include_str!("../../../docs/protocol-vectors.json");
+
+fn vectors() -> Value {
+    serde_json::from_str(VECTORS).unwrap()
+}
+
+fn parse<T: DeserializeOwned>(wire: &Value) -> T {
+    postcard::from_bytes(&hex::decode(wire.as_str().unwrap()).unwrap()).unwrap()
+}
+
+fn wire(value: &impl Serialize) -> Value {
+    hex::encode(postcard::to_stdvec(value).unwrap()).into()
+}
+
+fn list(value: &Value) -> impl Iterator<Item = &Value> {
+    value.as_array().unwrap().iter()
+}
+
+fn contribution(kind: &Value, values: &Value) -> Contribution {
+    let numbers = list(values).map(|number| number.as_str().unwrap());
+    match kind.as_str().unwrap() {
+        "words" => Contribution::Words(numbers.map(|word| word.parse().unwrap()).collect()),
+        _ => Contribution::Reals(numbers.map(|real| real.parse().unwrap()).collect()),
+    }
+}
+
+/// Pairs one seat with the frozen offers, or with `offers` in their place.
+fn pair(vectors: &Value, seat: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
+    let site = &vectors["sites"][seat];
+    let (handshake, offer) = Handshake::begin_with(
+        &Identity::from_seed(parse(&site["identity_seed"])),
+        parse(&vectors["context"]),
+        &Secret::new(parse(&site["x25519_secret"])),
+        Secret::new(parse(&vectors["group_key"])),
+    );
+    assert_eq!(wire(&offer), site["offer"]);
+    let members: Vec<_> = list(&vectors["sites"]).map(|site| parse(&site["identity"])).collect();
+    let offers: Vec<_> = match offers {
+        Some(offers) => list(offers).map(parse).collect(),
+        None => list(&vectors["sites"]).map(|site| parse(&site["offer"])).collect(),
+    };
+    handshake.pair(seat, &members, &offers)
+}
+
+/// One site's job, run up to its upload in round `last`.
+fn run_to(vectors: &Value, seat: usize, last: usize) -> Rounds {
+    let sealed = parse(&vectors["sites"][seat]["sealed_group_key"]);
+    let mut epoch = pair(vectors, seat, None).unwrap().finish(&sealed).unwrap();
+    assert_eq!(epoch.id(), parse::<Digest>(&vectors["epoch"]));
+    let ticket = vectors["ticket"].as_u64().unwrap();
+    let mut rounds = epoch.open_job(ticket, parse(&vectors["subject"])).unwrap();
+    for (number, round) in list(&vectors["rounds"]).enumerate().take(last + 1) {
+        let upload = rounds.mask(contribution(&round["kind"], &round["contributions"][seat]));
+        assert_eq!(wire(&rounds.transcript()), round["header"]);
+        assert_eq!(wire(&upload), round["uploads"][seat]);
+        if number < last {
+            let opened = rounds.open(&parse(&round["total"])).unwrap();
+            assert_eq!(opened, contribution(&round["kind"], &round["opened"]));
+        }
+    }
+    rounds
+}
+
+#[test]
+fn honest_sites_send_the_frozen_bytes() {
+    let vectors = vectors();
+    let sealed = pair(&vectors, 0, None).unwrap().deal();
+    for (seat, site) in list(&vectors["sites"]).enumerate() {
+        assert_eq!(wire(&sealed[seat]), site["sealed_group_key"]);
+        let rounds = run_to(&vectors, seat, list(&vectors["rounds"]).count());
+        assert_eq!(wire(&rounds.transcript()), vectors["transcript"]);
+    }
+    for round in list(&vectors["rounds"]) {
+        let mut total: Masked = parse(&round["uploads"][0]);
+        list(&round["uploads"]).skip(1).for_each(|upload| total.add(&parse(upload)).unwrap());
+        assert_eq!(wire(&total), round["total"]);
+    }
+}
+
+#[test]
+fn corrupt_messages_give_the_frozen_errors() {
+    let vectors = vectors();
+    for case in list(&vectors["corrupt"]) {
+        let error = if let Some(offers) = case.get("offers") {
+            pair(&vectors, 0, Some(offers)).err()
+        } else if let Some(sealed) = case.get("sealed_group_key") {
+            pair(&vectors, 0, None).unwrap().finish(&parse(sealed)).err()
+        } else {
+            let round = case["round"].as_u64().unwrap() as usize;
+            run_to(&vectors, 0, round).open(&parse(&case["total"])).err()
+        };
+        let error = format!("{error:?}");
+        let expected = format!("Some({}", case["error"].as_str().unwrap());
+        assert!(error.starts_with(&expected), "{}: {error}", case["what"]);
+    }
+}

@@ -1,0 +1,195 @@
+"""The secure sum of docs/protocol.md in plain integers, sharing no code with cofit.
+
+Prints docs/protocol-vectors.json, which crates/masking replays.
+"""
+
+import json
+from fractions import Fraction
+
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+SEATS = range(3)
+CONTEXT, SUBJECT, GROUP_KEY, TICKET = b"\xc0" * 32, b"\x5b" * 32, b"\x6b" * 32, 300
+IDENTITIES = [Ed25519PrivateKey.from_private_bytes(bytes([0x10 + s]) * 32) for s in SEATS]
+SECRETS = [bytes([0x20 + s]) * 32 for s in SEATS]
+MASK, PAD, COEFFICIENTS = range(3)
+WORD_BYTES = {"words": 8, "reals": 64}
+ROUNDS = [
+    ("words", [[1, -2, 2**62], [10, -20, 2**62 - 1], [100, 5, -7]]),
+    ("reals", [[1e70, 0.1], [1e-60, 0.2], [-1e70, -0.6]]),
+    ("words", [[1, -2, 2**62], [10, -20, 2**62 - 1], [100, 5, -7]]),
+    ("words", [[], [], []]),
+]
+
+
+def digest(domain, *parts):
+    return blake3(b"".join(parts), derive_key_context=f"cofit 1 {domain}").digest()
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def little(number, size):
+    return (number % 256**size).to_bytes(size, "little")
+
+
+def integers(data, size):
+    return [int.from_bytes(data[at : at + size], "little") for at in range(0, len(data), size)]
+
+
+def public(key):
+    return key.public_key().public_bytes_raw()
+
+
+def offer(seat, key, signer=None, context=CONTEXT):
+    statement = digest("offer", context, public(IDENTITIES[seat]), key)
+    return key + varint(64) + (signer or IDENTITIES[seat]).sign(statement)
+
+
+FRESH = [X25519PrivateKey.from_private_bytes(secret) for secret in SECRETS]
+OFFERS = [offer(s, public(FRESH[s])) for s in SEATS]
+EPOCH = digest("epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *map(public, FRESH))
+
+
+def shared_key(purpose, a, b):
+    info = f"cofit 1 {purpose} key".encode() + little(min(a, b), 4) + little(max(a, b), 4)
+    return HKDF(SHA256(), 32, EPOCH, info).derive(FRESH[a].exchange(FRESH[b].public_key()))
+
+
+def sealed_group_key(seat):
+    return ChaCha20Poly1305(shared_key("sealing", 0, seat)).encrypt(bytes(12), GROUP_KEY, EPOCH)
+
+
+def stream(secret, purpose, header, size, first_block=0):
+    key = blake3(bytes([purpose]) + header, key=secret).digest(16)
+    blocks = (little(first_block + block, 8) + header[:8] for block in range(size // 16 + 1))
+    return Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(b"".join(blocks))[:size]
+
+
+def noise(secret, purpose, header, words, size):
+    """A stream as a vector: the words, the tag and the check word."""
+    trailer = stream(secret, purpose, header, size + 16, first_block=2**63)
+    body = integers(stream(secret, purpose, header, words * size), size)
+    return body + integers(trailer[:-8], size + 8) + integers(trailer[-8:], 8)
+
+
+def add(*vectors):
+    return [sum(column) for column in zip(*vectors, strict=True)]
+
+
+def upload(seat, header, words, size):
+    coefficients = integers(stream(GROUP_KEY, COEFFICIENTS, header, 8 * len(words)), 8)
+    vector = words + [sum(c * word for c, word in zip(coefficients, words)), 0]
+    if seat == 0:
+        vector = add(vector, noise(GROUP_KEY, PAD, header, len(words), size)[:-1] + [0])
+    for peer in set(SEATS) - {seat}:
+        mask = noise(shared_key("pair", seat, peer), MASK, header, len(words), size)
+        vector = add(vector, [word if seat < peer else -word for word in mask])
+    return vector
+
+
+def limbs(kind, vector):
+    *words, tag, check = vector
+    size = WORD_BYTES[kind]
+    return b"".join(little(word, size) for word in words) + little(tag, size + 8) + little(check, 8)
+
+
+def wire(kind, vector):
+    data = limbs(kind, vector)
+    return (varint(kind == "reals") + varint(len(data)) + data).hex()
+
+
+def encode(kind, values):
+    return values if kind == "words" else [int(Fraction(value) * 2**256) for value in values] + [0]
+
+
+def decode(kind, words):
+    return words if kind == "words" else [float(Fraction(word, 2**256)) for word in words[:-1]]
+
+
+def run():
+    transcript, rounds, all_uploads = digest("job", EPOCH, varint(TICKET), SUBJECT), [], []
+    for number, (kind, contributions) in enumerate(ROUNDS):
+        plain = [encode(kind, values) for values in contributions]
+        shape = varint(kind == "reals") + varint(len(plain[0]))
+        header = digest("header", transcript, varint(number), shape)
+        uploads = [upload(s, header, plain[s], WORD_BYTES[kind]) for s in SEATS]
+        transcript = digest("transcript", header, digest("total", limbs(kind, add(*uploads))))
+        all_uploads.append(uploads)
+        rounds.append(
+            {
+                "kind": kind,
+                "contributions": [list(map(repr, values)) for values in contributions],
+                "header": header.hex(),
+                "uploads": [wire(kind, vector) for vector in uploads],
+                "total": wire(kind, add(*uploads)),
+                "opened": list(map(repr, decode(kind, add(*plain)))),
+            }
+        )
+    return rounds, all_uploads, transcript
+
+
+def corrupt(uploads):
+    """What seat 0 must refuse."""
+
+    def offers(what, error, seat, replacement):
+        tampered = [(replacement if s == seat else OFFERS[s]).hex() for s in SEATS]
+        return {"what": what, "offers": tampered, "error": error}
+
+    def total(what, error, number, *vectors):
+        vector = wire(ROUNDS[number][0], add(*vectors))
+        return {"what": what, "round": number, "total": vector, "error": error}
+
+    key, first = public(FRESH[2]), uploads[0]
+    misdealt = {"what": "another seat's group key", "sealed_group_key": sealed_group_key(1).hex()}
+    return [
+        offers("another signer", "ForgedOffer", 2, offer(2, key, signer=IDENTITIES[1])),
+        offers("another context", "ForgedOffer", 2, offer(2, key, context=SUBJECT)),
+        offers("a key of low order", "WeakOffer", 2, offer(2, bytes(32))),
+        offers("our own offer from another epoch", "OwnOfferMissing", 0, offer(0, key)),
+        misdealt | {"error": "ForgedGroupKey"},
+        total("an upload missing", "MasksRemain", 0, *first[:2]),
+        total("an upload twice", "MasksRemain", 0, *first, first[1]),
+        total("every upload twice", "Tag", 0, *first, *first),
+        total("one added to a word", "Tag", 0, *first, [1, 0, 0, 0, 0]),
+        total("a word's top bit flipped", "Tag", 0, *first, [0, 2**63, 0, 0, 0]),
+        total("a word cut off", "Shape", 0, add(*first)[1:]),
+        total("a real's top bit flipped", "Tag", 1, *uploads[1], [2**511, 0, 0, 0, 0]),
+        total("an equal total replayed from round 0", "Tag", 2, *first),
+    ]
+
+
+def vectors():
+    rounds, uploads, transcript = run()
+    sites = [
+        {
+            "identity_seed": IDENTITIES[s].private_bytes_raw().hex(),
+            "identity": public(IDENTITIES[s]).hex(),
+            "x25519_secret": SECRETS[s].hex(),
+            "offer": OFFERS[s].hex(),
+            "sealed_group_key": sealed_group_key(s).hex(),
+        }
+        for s in SEATS
+    ]
+    return {
+        "context": CONTEXT.hex(),
+        "group_key": GROUP_KEY.hex(),
+        "sites": sites,
+        "epoch": EPOCH.hex(),
+        "ticket": TICKET,
+        "subject": SUBJECT.hex(),
+        "rounds": rounds,
+        "transcript": transcript.hex(),
+        "corrupt": corrupt(uploads),
+    }
+
+
+if __name__ == "__main__":
+    print(json.dumps(vectors(), indent=1))
