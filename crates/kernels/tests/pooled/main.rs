@@ -1,0 +1,238 @@
+//! Sites that fit together in one process get the pooled fit, on data chosen to hurt.
+
+mod cohort;
+mod oracle;
+mod sites;
+
+use cofit_regression::NullFitError;
+use cofit_study::{Method, Outcome, Row};
+use fastrand::Rng;
+use rayon::prelude::*;
+
+use crate::cohort::{Cohort, Shape, normal};
+use crate::oracle::{Expected, Oracle};
+use crate::sites::{Scan, scan};
+
+const TOLERANCE: f64 = 1e-7;
+const UNEVEN: &[usize] = &[500, 250, 120, 20, 6, 1];
+const ORDINARY: Shape =
+    Shape { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
+
+/// `COFIT_SEED` tries other cohorts.
+fn rng() -> Rng {
+    Rng::with_seed(std::env::var("COFIT_SEED").map_or(1, |seed| seed.parse().unwrap()))
+}
+
+/// The larger of a row's errors in BETA and SE, or infinity if anything else is wrong.
+fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
+    let (calls, error) = match (row.outcome, expected) {
+        (Outcome::Withheld, Expected::Withheld) => return 0.0,
+        (Outcome::Collinear(calls), Expected::Collinear) => (calls, 0.0),
+        (Outcome::Fitted(calls, got), Expected::Fit { beta, se, method })
+            if got.method == method =>
+        {
+            (calls, (got.beta - beta).abs().max((got.se - se).abs()))
+        }
+        _ => return f64::INFINITY,
+    };
+    let (called, mean) = oracle.calls(row.variant as usize);
+    let right = calls.people as usize == called && (2.0 * calls.alt_frequency - mean).abs() < 1e-11;
+    if right && !error.is_nan() { error } else { f64::INFINITY }
+}
+
+fn check(cohort: &Cohort, min_carriers: u32) -> Scan {
+    let (scan, oracle) = (scan(cohort, min_carriers).unwrap(), Oracle::new(cohort));
+    assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
+    let judge = |row: &Row| {
+        let expected = oracle.fit(row.variant as usize, min_carriers as usize);
+        let error = error(row, &oracle, expected);
+        if error > TOLERANCE {
+            println!("WRONG by {error:.1e}: {row:?}, not {expected:?}");
+        }
+        error
+    };
+    let worst = scan.rows.par_iter().map(judge).reduce(|| 0.0, f64::max);
+    let firth = count(&scan, Method::Firth);
+    println!(
+        "{} rows, {} hard, {firth} Firth, worst error {worst:.1e}",
+        scan.rows.len(),
+        scan.hard
+    );
+    assert!(worst <= TOLERANCE);
+    scan
+}
+
+fn count(scan: &Scan, method: Method) -> usize {
+    let by = |row: &&Row| matches!(row.outcome, Outcome::Fitted(_, fit) if fit.method == method);
+    scan.rows.iter().filter(by).count()
+}
+
+/// With and without site intercepts, after `distort` has had its way with the cohort.
+fn check_hostile(
+    shape: Shape,
+    variants: usize,
+    distort: impl Fn(&mut Cohort, &mut Rng),
+) -> [Scan; 2] {
+    let rng = &mut rng();
+    [false, true].map(|site_intercepts| {
+        let mut cohort = Cohort::new(Shape { site_intercepts, ..shape }, rng);
+        cohort.add_hostile_variants(variants, rng);
+        distort(&mut cohort, rng);
+        check(&cohort, 0)
+    })
+}
+
+#[test]
+fn a_common_trait() {
+    for scan in check_hostile(ORDINARY, 600, |_, _| ()) {
+        assert!(count(&scan, Method::Firth) > 100 && count(&scan, Method::MaximumLikelihood) > 100);
+        assert!(scan.hard < 450, "the easy variants should not have to wait");
+    }
+}
+
+#[test]
+fn one_case_in_five_hundred() {
+    let shape = Shape { sizes: &[5000, 2500, 1200, 300], case_rate: Some(0.002), ..ORDINARY };
+    check_hostile(Shape { covariates: 3, ..shape }, 90, |_, _| ());
+}
+
+#[test]
+fn tiny_sites() {
+    let shape = Shape { sizes: &[12, 9, 9, 7, 5, 4, 4, 3, 2, 1], case_rate: Some(0.5), ..ORDINARY };
+    check_hostile(Shape { covariates: 1, ..shape }, 400, |_, _| ());
+}
+
+#[test]
+fn from_no_covariates_to_forty() {
+    for case_rate in [Some(0.3), None] {
+        check_hostile(Shape { covariates: 0, case_rate, ..ORDINARY }, 200, |_, _| ());
+        check_hostile(Shape { covariates: 40, case_rate, ..ORDINARY }, 27, |_, _| ());
+    }
+}
+
+#[test]
+fn covariates_on_raw_scales_and_with_outliers() {
+    for case_rate in [Some(0.2), None] {
+        check_hostile(Shape { covariates: 6, case_rate, ..ORDINARY }, 90, |cohort, _| {
+            cohort.covariates[3].iter_mut().for_each(|x| *x += 1e9);
+            cohort.covariates[4].iter_mut().for_each(|x| *x *= 1e-25);
+            cohort.covariates[5].iter_mut().for_each(|x| *x *= 1e25);
+            let control = (0..).find(|&i| cohort.analysed[i] && cohort.outcome[i] <= 0.0).unwrap();
+            cohort.covariates[0][control] = -9999.0;
+            cohort.covariates[2][700] = 60.0;
+        });
+    }
+}
+
+#[test]
+fn a_quantitative_trait_in_any_units() {
+    for (unit, origin) in [(1.0, 0.0), (1e-9, 0.0), (1e5, 1e9)] {
+        check_hostile(Shape { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
+            cohort.outcome.iter_mut().for_each(|y| *y = origin + unit * *y);
+        });
+    }
+}
+
+#[test]
+fn variants_on_both_sides_of_collinear() {
+    for case_rate in [Some(0.3), None] {
+        let scans = check_hostile(Shape { case_rate, ..ORDINARY }, 0, |cohort, rng| {
+            for noise in [0.0, 1e-7, 4e-6, 6e-6, 2e-5, 1e-4, 1e-3, 0.01, 0.03] {
+                let near = |x: &f64| 0.5 + x + noise * normal(rng);
+                cohort.variants.push(cohort.covariates[1].iter().map(near).collect());
+            }
+            cohort.variants.push(cohort.site.iter().map(|&site| 0.3 * site as f64).collect());
+            cohort.variants.extend([0.0, 0.7, 2.0, f64::NAN].map(|d| vec![d; cohort.site.len()]));
+        });
+        let collinear = |row: &&Row| matches!(row.outcome, Outcome::Collinear(_));
+        assert_eq!(scans.map(|scan| scan.rows.iter().filter(collinear).count()), [7, 8]);
+    }
+}
+
+#[test]
+fn collinear_covariates_are_dropped_in_order() {
+    for case_rate in [Some(0.3), None] {
+        let scans = check_hostile(Shape { case_rate, ..ORDINARY }, 45, |cohort, rng| {
+            let x = cohort.covariates.clone();
+            let people = 0..cohort.site.len();
+            let noise: Vec<f64> = people.clone().map(|_| normal(rng)).collect();
+            let extra: [&dyn Fn(usize) -> f64; 7] = [
+                &|_| 0.1,
+                &|i| 1.0 - x[1][i],
+                &|i| x[0][i] + 3e-5 * noise[i],
+                &|i| noise[i],
+                &|i| x[3][i] + 1e-6 * noise[i].powi(2),
+                &|i| f64::from(cohort.site[i] == 1),
+                &|i| x[0][i] * x[1][i],
+            ];
+            let extra = extra.map(|value| people.clone().map(value).collect());
+            cohort.covariates.extend(extra);
+        });
+        let dropped = scans.map(|scan| {
+            let names =
+                scan.null.notices().into_iter().map(|n| n.split(' ').nth(1).unwrap().to_owned());
+            names.collect::<Vec<_>>().join(" ")
+        });
+        assert_eq!(dropped, ["x4 x5 x7 x8", "x4 x5 x7 x8 x9"]);
+    }
+}
+
+#[test]
+fn the_gate_needs_analysed_carriers_at_three_sites() {
+    let rng = &mut rng();
+    let mut cohort = Cohort::new(Shape { case_rate: None, ..ORDINARY }, rng);
+    cohort.analysed = cohort.site.iter().map(|&site| site != 3).collect();
+    for carriers in [[7, 7, 6, 0], [99, 99, 5, 0], [7, 7, 5, 9]] {
+        let mut dosages = vec![0.49; cohort.site.len()];
+        for (site, carriers) in carriers.into_iter().enumerate() {
+            cohort.people_at(site)[..carriers].iter().for_each(|&i| dosages[i] = 0.5);
+        }
+        cohort.variants.push(dosages.iter().map(|dosage| 2.0 - dosage).collect());
+        cohort.variants.push(dosages);
+    }
+    cohort.add_hostile_variants(200, rng);
+    let rows = check(&cohort, 20).rows;
+    let withheld: Vec<bool> =
+        rows[..6].iter().map(|row| row.outcome == Outcome::Withheld).collect();
+    assert_eq!(withheld, [false, false, true, true, true, true]);
+}
+
+#[test]
+fn a_model_without_a_fit_is_explained() {
+    for site_intercepts in [false, true] {
+        let cohort = Cohort::new(Shape { site_intercepts, ..ORDINARY }, &mut rng());
+        let failure = |spoil: &dyn Fn(&mut Cohort)| {
+            let mut cohort = cohort.clone();
+            spoil(&mut cohort);
+            scan(&cohort, 0).unwrap_err()
+        };
+        assert_eq!(failure(&|c| c.analysed.fill(false)), NullFitError::NoPeople);
+        assert_eq!(failure(&|c| c.outcome.fill(1.0)), NullFitError::ConstantTrait);
+        let separation = NullFitError::Separation { covariates: vec!["x2".into()] };
+        assert_eq!(failure(&|c| c.covariates[2] = c.outcome.clone()), separation);
+        for level in [3, 300] {
+            let only_controls = |c: &mut Cohort| {
+                let in_level = |(i, y): (usize, &f64)| f64::from(i % level == 0 && *y == 0.0);
+                c.covariates[2] = c.outcome.iter().enumerate().map(in_level).collect();
+            };
+            assert_eq!(failure(&only_controls), separation);
+        }
+        let explained = |c: &mut Cohort| {
+            (c.family, c.outcome) = (cofit_study::Family::Linear, c.covariates[3].clone());
+        };
+        assert_eq!(failure(&explained), NullFitError::TraitExplained);
+    }
+}
+
+#[test]
+fn the_comparison_notices_a_planted_error() {
+    let rng = &mut rng();
+    let mut cohort = Cohort::new(ORDINARY, rng);
+    cohort.add_hostile_variants(1, rng);
+    let (mut row, oracle) = (check(&cohort, 0).rows[0], Oracle::new(&cohort));
+    let Outcome::Fitted(_, estimate) = &mut row.outcome else {
+        panic!("a common variant is fitted")
+    };
+    estimate.se += 2.0 * TOLERANCE;
+    assert!(error(&row, &oracle, oracle.fit(0, 0)) > TOLERANCE);
+}

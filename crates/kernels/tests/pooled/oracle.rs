@@ -1,0 +1,200 @@
+//! The pooled fit by other means: one matrix with a dummy per site, Gram-Schmidt instead of normal
+//! equations, and plain Fisher scoring in short steps.
+
+use cofit_study::{Family, Method};
+
+use crate::cohort::Cohort;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Expected {
+    Withheld,
+    Collinear,
+    Fit { beta: f64, se: f64, method: Method },
+}
+
+pub struct Oracle<'a> {
+    cohort: &'a Cohort,
+    people: Vec<usize>,
+    outcome: Vec<f64>,
+    /// An orthonormal basis of the intercepts and the kept covariates.
+    basis: Vec<Vec<f64>>,
+    null_predictor: Vec<f64>,
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
+
+fn centred(mut values: Vec<f64>) -> Vec<f64> {
+    for _ in 0..2 {
+        let mean = values.iter().sum::<f64>() / values.len() as f64;
+        values.iter_mut().for_each(|value| *value -= mean);
+    }
+    values
+}
+
+/// Returns the residual and the coefficients.
+fn project(basis: &[Vec<f64>], mut column: Vec<f64>) -> (Vec<f64>, Vec<f64>) {
+    let mut coefficients = vec![0.0; basis.len()];
+    for (place, unit) in basis.iter().enumerate().chain(basis.iter().enumerate()) {
+        let part = dot(unit, &column);
+        coefficients[place] += part;
+        column.iter_mut().zip(unit).for_each(|(value, unit)| *value -= part * unit);
+    }
+    (column, coefficients)
+}
+
+fn normalised(column: Vec<f64>) -> (Vec<f64>, f64) {
+    let length = dot(&column, &column).sqrt();
+    (column.iter().map(|value| value / length).collect(), length)
+}
+
+/// The residual, unless the column is collinear.
+fn unexplained(basis: &[Vec<f64>], column: Vec<f64>) -> Option<Vec<f64>> {
+    let varies = column.iter().any(|&value| value != column[0]);
+    let column = centred(column);
+    let variation = dot(&column, &column);
+    let residual = project(basis, column).0;
+    (varies && dot(&residual, &residual) >= 1e-10 * variation).then_some(residual)
+}
+
+impl<'a> Oracle<'a> {
+    pub fn new(cohort: &'a Cohort) -> Self {
+        let people: Vec<usize> = (0..cohort.site.len()).filter(|&i| cohort.analysed[i]).collect();
+        let pick = |all: &[f64]| people.iter().map(|&i| all[i]).collect::<Vec<f64>>();
+        let dummy = |site| people.iter().map(|&i| f64::from(cohort.site[i] == site)).collect();
+        let dummies = (0..cohort.sites).filter(|_| cohort.site_intercepts).map(dummy);
+        let mut basis = vec![normalised(vec![1.0; people.len()]).0];
+        for column in dummies.chain(cohort.covariates.iter().map(|all| pick(all))) {
+            basis.extend(unexplained(&basis, column).map(|residual| normalised(residual).0));
+        }
+        let (outcome, mut null_predictor) = (pick(&cohort.outcome), vec![0.0; people.len()]);
+        if cohort.family == Family::Logistic {
+            null_predictor = climb(&basis, &outcome, null_predictor, false).expect("a null fit").0;
+        }
+        Self { cohort, people, outcome, basis, null_predictor }
+    }
+
+    /// The people with a dosage, and their mean.
+    pub fn calls(&self, variant: usize) -> (usize, f64) {
+        let dosages = self.people.iter().map(|&i| self.cohort.variants[variant][i]);
+        let called: Vec<f64> = dosages.filter(|dosage| !dosage.is_nan()).collect();
+        (called.len(), called.iter().sum::<f64>() / called.len().max(1) as f64)
+    }
+
+    pub fn fit(&self, variant: usize, min_carriers: usize) -> Expected {
+        let dosages = &self.cohort.variants[variant];
+        let counted = |site| self.carriers(dosages, site).min(min_carriers.div_ceil(3));
+        if (0..self.cohort.sites).map(counted).sum::<usize>() < min_carriers {
+            return Expected::Withheld;
+        }
+        let mean = self.calls(variant).1;
+        let filled =
+            self.people.iter().map(|&i| if dosages[i].is_nan() { mean } else { dosages[i] });
+        let Some(genotype) = unexplained(&self.basis, filled.collect()) else {
+            return Expected::Collinear;
+        };
+        if self.cohort.family == Family::Linear {
+            let (unit, length) = normalised(genotype);
+            let (residual, parts) =
+                project(&[&self.basis[..], &[unit]].concat(), centred(self.outcome.clone()));
+            let freedom = (self.people.len() - parts.len()) as f64;
+            let se = (dot(&residual, &residual) / freedom).sqrt() / length;
+            return Expected::Fit {
+                beta: parts[parts.len() - 1] / length,
+                se,
+                method: Method::LeastSquares,
+            };
+        }
+        let columns = [&self.basis[..], &[genotype]].concat();
+        let fit = |firth| climb(&columns, &self.outcome, self.null_predictor.clone(), firth);
+        match fit(false) {
+            Some((_, beta, se)) if beta.abs() <= 5.0 && se <= 5.0 => {
+                Expected::Fit { beta, se, method: Method::MaximumLikelihood }
+            }
+            _ => {
+                let (_, beta, se) = fit(true).expect("Firth's fit converges");
+                Expected::Fit { beta, se, method: Method::Firth }
+            }
+        }
+    }
+
+    fn carriers(&self, dosages: &[f64], site: usize) -> usize {
+        let here = self.people.iter().filter(|&&i| self.cohort.site[i] == site);
+        let called: Vec<f64> = here.map(|&i| dosages[i]).filter(|d| !d.is_nan()).collect();
+        let commoner = if called.iter().sum::<f64>() <= called.len() as f64 { 0.0 } else { 2.0 };
+        called.iter().filter(|&dosage| (dosage - commoner).abs() >= 0.5).count()
+    }
+}
+
+struct Scoring {
+    objective: f64,
+    step: Vec<f64>,
+    se: f64,
+    decrement: f64,
+}
+
+fn score(columns: &[Vec<f64>], outcome: &[f64], predictor: &[f64], firth: bool) -> Scoring {
+    let chance = |eta: f64| 1.0 / (1.0 + (-eta).exp());
+    let roots: Vec<f64> =
+        predictor.iter().map(|&eta| (chance(eta) * chance(-eta)).sqrt()).collect();
+    let (mut q, mut r) = (Vec::new(), Vec::new());
+    for column in columns {
+        let (residual, mut above) =
+            project(&q, column.iter().zip(&roots).map(|(x, w)| x * w).collect());
+        let (unit, length) = normalised(residual);
+        above.push(length);
+        q.push(unit);
+        r.push(above);
+    }
+    let (mut objective, mut residuals) = (0.0, Vec::new());
+    for (i, (&eta, &y)) in predictor.iter().zip(outcome).enumerate() {
+        let hat: f64 = if firth { q.iter().map(|unit| unit[i] * unit[i]).sum() } else { 0.0 };
+        residuals
+            .push(if y == 1.0 { chance(-eta) } else { -chance(eta) } + hat * (0.5 - chance(eta)));
+        objective += chance(if y == 1.0 { eta } else { -eta }).ln();
+    }
+    let k = columns.len();
+    objective += f64::from(firth) * (0..k).map(|j| r[j][j].ln()).sum::<f64>();
+    let mut step = vec![0.0; k];
+    for j in 0..k {
+        step[j] = (dot(&columns[j], &residuals) - dot(&r[j][..j], &step)) / r[j][j];
+    }
+    let decrement = dot(&step, &step).sqrt();
+    for j in (0..k).rev() {
+        step[j] = (step[j] - (j + 1..k).map(|i| r[i][j] * step[i]).sum::<f64>()) / r[j][j];
+    }
+    Scoring { objective, step, se: 1.0 / r[k - 1][k - 1], decrement }
+}
+
+/// Returns the predictor, and the last column's coefficient and standard error.
+fn climb(
+    columns: &[Vec<f64>],
+    outcome: &[f64],
+    mut predictor: Vec<f64>,
+    firth: bool,
+) -> Option<(Vec<f64>, f64, f64)> {
+    let (mut beta, mut here) = (0.0, score(columns, outcome, &predictor, firth));
+    // Fisher scoring of Firth's objective can bounce for ever, but not in half steps.
+    let mut stride: f64 = if firth { 0.5 } else { 1.0 };
+    for _ in 0..if firth { 20_000 } else { 200 } {
+        if here.decrement < 1e-11 {
+            return Some((predictor, beta, here.se));
+        }
+        let change = |i: usize| columns.iter().zip(&here.step).map(|(x, s)| x[i] * s).sum::<f64>();
+        let changes: Vec<f64> = (0..outcome.len()).map(change).collect();
+        let relative =
+            changes.iter().zip(&predictor).map(|(c, eta)| c.abs() / (1.0 + 0.2 * eta.abs()));
+        let length = stride.min(stride / relative.fold(0.0, f64::max));
+        let trial: Vec<f64> =
+            predictor.iter().zip(changes).map(|(eta, c)| eta + length * c).collect();
+        let there = score(columns, outcome, &trial, firth);
+        if there.objective >= here.objective - 1e-9 {
+            beta += length * here.step[columns.len() - 1];
+            (predictor, here) = (trial, there);
+        } else {
+            stride *= 0.5;
+        }
+    }
+    None
+}

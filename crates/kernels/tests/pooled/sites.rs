@@ -1,0 +1,120 @@
+//! A cohort split into sites that fit it together, each from a real store.
+
+use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
+use cofit_kernels::{Prepared, Scratch};
+use cofit_regression::{
+    NullFitError, NullModel, Partials, Patience, SiteModel, Task, Workers, fit_batch, fit_null,
+};
+use cofit_study::sum::{LocalSum, local_sums};
+use cofit_study::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules};
+use futures::executor::block_on;
+use tempfile::TempDir;
+
+use crate::cohort::Cohort;
+
+#[derive(Debug, PartialEq)]
+pub struct Scan {
+    pub null: NullModel,
+    pub rows: Vec<Row>,
+    /// How many variants were left for a second, patient batch.
+    pub hard: usize,
+}
+
+pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<Scan, NullFitError> {
+    let rules = &Rules { min_carriers, ..Rules::default() };
+    let mut scans: Vec<_> = std::thread::scope(|threads| {
+        let sums = local_sums(cohort.sites).into_iter().enumerate();
+        let sites: Vec<_> = sums
+            .map(|(site, sum)| threads.spawn(move || block_on(scan_at(cohort, site, rules, sum))))
+            .collect();
+        sites.into_iter().map(|site| site.join().unwrap()).collect()
+    });
+    assert!(scans.iter().all(|scan| *scan == scans[0]), "the sites disagree");
+    scans.remove(0)
+}
+
+async fn scan_at(
+    cohort: &Cohort,
+    site: usize,
+    rules: &Rules,
+    mut sum: LocalSum,
+) -> Result<Scan, NullFitError> {
+    let people = cohort.people_at(site);
+    let columns = columns_of(cohort, &people);
+    let null = fit_null(&columns, &mut sum).await?;
+    let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
+    let (_folder, store) = store_of(cohort, &people);
+    let prepared = Prepared::new(postcard::from_bytes(&wire(model.design())).unwrap());
+    let mut worker = Worker { store, prepared, scratch: Scratch::default() };
+
+    let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
+    let mut rows =
+        fit_batch(&model, rules, &variants, Patience::FewRounds, &mut sum, &mut worker).await;
+    variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
+    rows.extend(
+        fit_batch(&model, rules, &variants, Patience::ToTheEnd, &mut sum, &mut worker).await,
+    );
+    rows.sort_by_key(|row| row.variant);
+    Ok(Scan { null, rows, hard: variants.len() })
+}
+
+fn wire(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap()
+}
+
+fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
+    let mine =
+        |all: &[f64]| people.iter().map(|&i| all[i] * f64::from(cohort.analysed[i])).collect();
+    let covariate = |(place, all): (usize, &Vec<f64>)| Covariate {
+        name: format!("x{place}"),
+        values: mine(all),
+    };
+    Columns {
+        family: cohort.family,
+        site_intercepts: cohort.site_intercepts,
+        analysed: people.iter().map(|&i| cohort.analysed[i]).collect(),
+        outcome: mine(&cohort.outcome),
+        covariates: cohort.covariates.iter().enumerate().map(covariate).collect(),
+    }
+}
+
+fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
+    let folder = tempfile::tempdir().unwrap();
+    let (ids, count) =
+        (people.iter().map(usize::to_string).collect(), cohort.variants.len() as u32);
+    let writer =
+        StoreWriter::create(folder.path(), Digest::default(), count, ids, Shard::WHOLE).unwrap();
+    let dosages = |all: &Vec<f64>| {
+        let values: Vec<f64> = people.iter().map(|&i| all[i]).collect();
+        let code = |value: &f64| if value.is_nan() { MISSING } else { (value * 16384.0) as u16 };
+        if values.iter().all(|value| value.is_nan()) {
+            None
+        } else if values.iter().any(|value| (value * 16384.0).fract() > 0.0) {
+            Some(Dosages::Real(values))
+        } else {
+            Some(Dosages::Dense { codes: values.iter().map(code).collect(), denominator: 16384 })
+        }
+    };
+    for (chunk, variants) in (0..).zip(cohort.variants.chunks(CHUNK_VARIANTS as usize)) {
+        writer.put_chunk(chunk, variants.iter().map(dosages)).unwrap();
+    }
+    writer.finish().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    (folder, store)
+}
+
+struct Worker {
+    store: Store,
+    prepared: Prepared,
+    scratch: Scratch,
+}
+
+impl Workers for Worker {
+    async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
+        let answer = |task: &Task| {
+            let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
+            cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch).unwrap()
+        };
+        tasks.iter().flat_map(answer).collect()
+    }
+}
