@@ -62,3 +62,46 @@ fn beta_fraction(a: f64, b: f64, x: f64) -> f64 {
     }
     value
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // The expected values are from R's pnorm and pt, with log.p = TRUE.
+
+    #[test]
+    fn the_normal_tail_is_right_far_beyond_underflow() {
+        for (z, expected) in [
+            (0.3, 0.11680594929031836),
+            (-1.96, 1.30106656222387),
+            (28.0, 171.7892070675774),
+            (29.0, 184.18180245305135),
+            (-40.0, 349.13597646368186),
+            (1e4, 21714728.19322253),
+        ] {
+            assert!((normal_log10p(z) / expected - 1.0).abs() < 1e-13, "at {z}");
+        }
+        assert_eq!(normal_log10p(0.0).to_bits(), 0);
+    }
+
+    #[test]
+    fn so_is_students() {
+        for (t, freedom, expected) in [
+            (0.01, 1.0, 0.00277354997359697),
+            (300.0, 1.0, 2.67324274024015),
+            (-1.7, 7.0, 0.876380599576092),
+            (6.0, 999.0, 8.55967838856538),
+            (1.7, 1001.0, 1.04846055537414),
+            (300.0, 1001.0, 981.881338115304),
+            (1.7, 619_986.0, 1.04996913985946),
+            (1.8, 619_986.0, 1.14350599317503),
+            (-300.0, 619_986.0, 18251.1834034235),
+            (0.01, 5e6, 0.00347900822715629),
+            (6.0, 5e6, 8.7048046439488),
+        ] {
+            let log10p = student_log10p(t, freedom);
+            assert!((log10p / expected - 1.0).abs() < 1e-10, "{log10p} at {t} with {freedom}");
+        }
+        assert_eq!(student_log10p(0.0, 9.0).to_bits(), 0);
+    }
+}

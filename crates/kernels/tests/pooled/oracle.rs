@@ -88,10 +88,7 @@ impl<'a> Oracle<'a> {
         if (0..self.cohort.sites).map(counted).sum::<usize>() < min_carriers {
             return Expected::Withheld;
         }
-        let mean = self.calls(variant).1;
-        let filled =
-            self.people.iter().map(|&i| if dosages[i].is_nan() { mean } else { dosages[i] });
-        let Some(genotype) = unexplained(&self.basis, filled.collect()) else {
+        let Some(genotype) = self.genotype(variant) else {
             return Expected::Collinear;
         };
         if self.cohort.family == Family::Linear {
@@ -117,6 +114,21 @@ impl<'a> Oracle<'a> {
                 Expected::Fit { beta, se, method: Method::Firth }
             }
         }
+    }
+
+    /// Firth's fit by climbing from `predictor` instead of from the null fit.
+    pub fn firth_from(&self, variant: usize, predictor: &[f64]) -> Expected {
+        let genotype = self.genotype(variant).unwrap();
+        let start = dot(&genotype, predictor) / dot(&genotype, &genotype);
+        let columns = [&self.basis[..], &[genotype]].concat();
+        let (_, change, se) = climb(&columns, &self.outcome, predictor.to_vec(), true).unwrap();
+        Expected::Fit { beta: start + change, se, method: Method::Firth }
+    }
+
+    fn genotype(&self, variant: usize) -> Option<Vec<f64>> {
+        let mean = self.calls(variant).1;
+        let dosages = self.people.iter().map(|&i| self.cohort.variants[variant][i]);
+        unexplained(&self.basis, dosages.map(|d| if d.is_nan() { mean } else { d }).collect())
     }
 
     fn carriers(&self, dosages: &[f64], site: usize) -> usize {

@@ -1,9 +1,12 @@
 //! A cohort split into sites that fit it together, each from a real store.
 
+use std::collections::BTreeMap;
+
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Prepared, Scratch};
 use cofit_regression::{
-    NullFitError, NullModel, Partials, Patience, SiteModel, Task, Workers, fit_batch, fit_null,
+    Design, NullFitError, NullModel, Partials, Patience, Point, SiteModel, Task, Work, Workers,
+    fit_batch, fit_null,
 };
 use cofit_study::sum::{LocalSum, local_sums};
 use cofit_study::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules};
@@ -20,7 +23,10 @@ pub struct Scan {
     pub hard: usize,
 }
 
-pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<Scan, NullFitError> {
+/// For each variant, every analysed person's linear predictor where its climb ended.
+pub type Summits = BTreeMap<u32, Vec<f64>>;
+
+pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<(Scan, Summits), NullFitError> {
     let rules = &Rules { min_carriers, ..Rules::default() };
     let mut scans: Vec<_> = std::thread::scope(|threads| {
         let sums = local_sums(cohort.sites).into_iter().enumerate();
@@ -29,8 +35,13 @@ pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<Scan, NullFitError> {
             .collect();
         sites.into_iter().map(|site| site.join().unwrap()).collect()
     });
-    assert!(scans.iter().all(|scan| *scan == scans[0]), "the sites disagree");
-    scans.remove(0)
+    let shared: Vec<_> = scans.iter().map(|one| one.as_ref().map(|(scan, _)| scan)).collect();
+    assert!(shared.iter().all(|scan| *scan == shared[0]), "the sites disagree");
+    let (scan, mut summits) = scans.remove(0)?;
+    for (variant, predictor) in scans.into_iter().flat_map(|other| other.unwrap().1) {
+        summits.entry(variant).or_default().extend(predictor);
+    }
+    Ok((scan, summits))
 }
 
 async fn scan_at(
@@ -38,14 +49,15 @@ async fn scan_at(
     site: usize,
     rules: &Rules,
     mut sum: LocalSum,
-) -> Result<Scan, NullFitError> {
+) -> Result<(Scan, Summits), NullFitError> {
     let people = cohort.people_at(site);
     let columns = columns_of(cohort, &people);
     let null = fit_null(&columns, &mut sum).await?;
     let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
     let (_folder, store) = store_of(cohort, &people);
     let prepared = Prepared::new(postcard::from_bytes(&wire(model.design())).unwrap());
-    let mut worker = Worker { store, prepared, scratch: Scratch::default() };
+    let mut worker =
+        Worker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
 
     let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
     let mut rows =
@@ -55,7 +67,26 @@ async fn scan_at(
         fit_batch(&model, rules, &variants, Patience::ToTheEnd, &mut sum, &mut worker).await,
     );
     rows.sort_by_key(|row| row.variant);
-    Ok(Scan { null, rows, hard: variants.len() })
+    let summit = |(variant, point): (u32, Point)| {
+        let analysed = people.iter().filter(|&&i| cohort.analysed[i]);
+        let dosages = analysed.map(|&i| cohort.variants[variant as usize][i]);
+        (variant, predictor_at(model.design(), &point, dosages))
+    };
+    Ok((Scan { null, rows, hard: variants.len() }, worker.points.into_iter().map(summit).collect()))
+}
+
+fn predictor_at(design: &Design, point: &Point, dosages: impl Iterator<Item = f64>) -> Vec<f64> {
+    let person = |(i, dosage): (usize, f64)| {
+        let along = |weights: &[f64]| {
+            design.columns.iter().zip(weights).map(|(x, b)| x[i] * b).sum::<f64>()
+        };
+        let centred = if dosage.is_nan() { 0.0 } else { dosage - point.genotype.mean };
+        let beta = point.coefficients[design.columns.len()];
+        design.predictor[i]
+            + along(&point.coefficients)
+            + beta * (centred - along(&point.genotype.explained))
+    };
+    dosages.enumerate().map(person).collect()
 }
 
 fn wire(value: &impl serde::Serialize) -> Vec<u8> {
@@ -107,11 +138,16 @@ struct Worker {
     store: Store,
     prepared: Prepared,
     scratch: Scratch,
+    /// The last point asked about, by variant.
+    points: BTreeMap<u32, Point>,
 }
 
 impl Workers for Worker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
         let answer = |task: &Task| {
+            if let Work::Evaluate(points) = task.work() {
+                self.points.extend(task.variants().iter().copied().zip(points.clone()));
+            }
             let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
             cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch).unwrap()
         };

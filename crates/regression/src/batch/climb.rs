@@ -18,11 +18,14 @@ const ML_LIMIT: f64 = 5.0;
 const ML_TOLERANCE: f64 = 1e-8;
 const FIRTH_TOLERANCE: f64 = 2e-9;
 /// What is still published when rounding keeps the steps from getting any smaller.
-const LAST_RESORT_TOLERANCE: f64 = 2e-7;
+const STALLED_TOLERANCE: f64 = 1e-7;
+const STALLED_ROUNDS: u32 = 40;
 /// Steps shorter than this, in standard errors, are lost in the rounding of the sums.
 const NOISE_FLOOR: f64 = 1e-12;
+/// How far each of Firth's steps is pushed aside, relative to its length.
+const NUDGE: f64 = 1e-4;
 const MAX_ML_ROUNDS: u32 = 100;
-const MAX_FIRTH_ROUNDS: u32 = 1000;
+const MAX_FIRTH_ROUNDS: u32 = 6000;
 
 pub(crate) struct Climb {
     pub column: Column,
@@ -35,6 +38,9 @@ pub(crate) struct Climb {
     /// From `base` to the point being tried.
     step: Vec<f64>,
     secants: Secants,
+    /// The shortest of Firth's steps so far, and its round.
+    least_decrement: f64,
+    last_progress: u32,
 }
 
 enum Phase {
@@ -57,6 +63,8 @@ impl Climb {
             height: f64::NEG_INFINITY,
             step: start,
             secants: Secants::default(),
+            least_decrement: f64::INFINITY,
+            last_progress: 0,
         }
     }
 
@@ -149,13 +157,20 @@ impl Climb {
         let shared = &self.base[self.base.len() - penalised.score.len()..];
         let step = self.secants.step(shared, penalised);
         let decrement = penalised.length_of(&step) + penalised.own_decrement;
-        let patience_spent = self.rounds >= MAX_FIRTH_ROUNDS / 5;
-        let converged = decrement <= self.tolerated_decrement(fisher)
-            || (patience_spent && decrement * fisher.se() <= LAST_RESORT_TOLERANCE);
+        if decrement < self.least_decrement {
+            (self.least_decrement, self.last_progress) = (decrement, self.rounds);
+        }
+        // A climb that has taken long is converging slowly, and has many such steps still to go.
+        let remaining = decrement * (f64::from(self.rounds) / 20.0).max(1.0);
+        let stalled = self.rounds > self.last_progress + STALLED_ROUNDS;
+        let converged = remaining <= self.tolerated_decrement(fisher)
+            || (stalled && decrement * fisher.se() <= STALLED_TOLERANCE);
         if converged {
             return Some(wald(last(&self.base) + last(&step), fisher.se(), Method::Firth));
         }
         self.set_step(penalised, &step);
+        // Exact symmetry, as at a site of one case and one control, can hold the climb on a saddle.
+        add_scaled(&mut self.step, NUDGE * decrement.min(1.0), &penalised.askew());
         None
     }
 

@@ -156,6 +156,19 @@ impl System {
         }
     }
 
+    /// A step of one standard error along every axis, for all of this site's coefficients.
+    pub fn askew(&self) -> Vec<f64> {
+        let shared = self.root.transposed_times(&vec![1.0; self.score.len()]);
+        let own = match &self.own {
+            Own::Nothing => None,
+            Own::Idle => Some(0.0),
+            Own::Intercept { information, weighted_means, .. } => {
+                Some(1.0 / information.sqrt() - dot(weighted_means, &shared))
+            }
+        };
+        own.into_iter().chain(shared).collect()
+    }
+
     /// The matrix A with |Ax|² = x' I⁻¹ x for this site's people, I being the whole information.
     pub fn hat_root(&self) -> Lower {
         let order = self.root.order() + 1;

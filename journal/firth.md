@@ -1,0 +1,47 @@
+# Firth's fit over secure sums
+
+## When to give up on maximum likelihood
+
+Under separation Newton's method walks off at one unit a round. The profile likelihood is concave, so
+once an iterate is beyond |BETA| = 5 with the profile still rising, no usable maximum exists, and
+the climb restarts with the penalty. That takes five or six rounds, not a limit of a hundred.
+
+## The step
+
+Hat values need the inverse information at the same point, so a step takes two rounds: one for the
+penalised likelihood, which also guards the step, and one for its gradient.
+
+The exact Hessian needs a third-order tensor. Fisher scoring can bounce for ever, since for a lone
+carrier it understates the curvature by half. The information with weights w (1 + h) bounds the
+curvature from above, is exact for a saturated model and comes free with the hat values, so we step
+with that. It converges linearly; limited-memory BFGS on the shared coordinates speeds it up.
+
+Rounds per Firth fit on the hostile test cohorts, four seeds:
+
+| variants | plain: mean, 99%, most | with BFGS |
+|---|---|---|
+| most | 36.9, 250, 834 | 30.2, 175, 822 |
+| nearly deciding the trait | 119.6, 834, 2,056 | 76.7, 353, 902 |
+
+The gain is smaller than we had guessed. BFGS does not see the sites' own intercepts, and the slow
+cases that we looked at had site intercepts and sites of a few people. Including them would mean
+opening inner products of per-site steps; we did not think the tail worth that.
+
+## What the tests found
+
+- Accepting a looser tolerance after 200 rounds left errors of 3.6e-7, because a slow climb has many
+  small steps to go. The tolerance now tightens with the rounds spent, and loosens only when the steps
+  have stopped shrinking.
+- **Saddles.** With site intercepts and tiny sites, 29 rows of 90,040 had converged to a point from which
+  the pooled fit climbed on, by up to 2.9 in BETA. At a site with one case and one control,
+  symmetry keeps the intercept's gradient at exactly zero while that point turns from a maximum into a
+  minimum. Each step is now pushed aside by 1e-4 of its length, and none is left.
+- **Several maxima.** Where a variant all but decides the trait, the penalised likelihood has several
+  local maxima, and "the one reached by climbing from the null fit" depends on the stride. On one such
+  variant plain Fisher scoring ends at 9.0007 with steps of up to 5, and at 8.5771 with steps of up
+  to 1. Our first guess was that BFGS jumped over maxima, but turning it off changed no mismatch.
+  Strides of 0.2 halved the mismatches with a short-stepping oracle (57 to 29), at 1.8 times the
+  rounds, and would disagree with a long-stepping one instead. We kept strides of 1, or half of BETA.
+  On the hostile cohorts 246 of 19,221 Firth rows ended at another maximum than the test's oracle;
+  the test checks that each is a true maximum. In the run where we tallied them by kind, all were
+  variants built to have a huge effect.
