@@ -155,6 +155,6 @@ mod tests {
         let site = consortium.site(1);
         let codes = (0..1_000).flat_map(|index| dosages(&site, index));
         let bytes: Vec<u8> = codes.flat_map(u16::to_le_bytes).collect();
-        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "11493078dec176de");
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "ebb3370c887001d1");
     }
 }

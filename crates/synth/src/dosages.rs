@@ -1,25 +1,29 @@
 //! One site's dosages at one variant. Nearly all of the generator's time is spent here.
 //!
-//! A person's dosage is a branch-free function of four hashes of their number, so the loop
+//! A person's dosage is a branch-free function of seven random 16-bit words, so the loop
 //! vectorises, and being integer arithmetic it gives the same answer at every vector width.
 
 use crate::genome::{ANCESTRIES, Variant};
 use crate::people::People;
-use crate::random::{PerPerson, Purpose, Random};
+use crate::random::{Counter, Purpose, Random};
 
 /// The code of one copy of the allele: dosages lie on PGEN's grid.
 pub const ONE: u16 = 16_384;
 pub const TWO: u16 = 2 * ONE;
 pub const MISSING: u16 = u16::MAX;
 
+const STREAMS: usize = 7;
+const TILE: usize = 512;
+
 /// How one variant is drawn at one site. Chances are out of 65,536, unless they say otherwise.
 #[derive(Clone, Copy)]
 pub struct Draw {
-    haplotypes: PerPerson,
-    fresh_haplotypes: PerPerson,
-    events: PerPerson,
-    errors: PerPerson,
+    /// The first two are the block's haplotypes, and the others the variant's own.
+    streams: [Counter; STREAMS],
+    /// Twelve bits, so that a sum over sixteen forebears fits a word. Rare alleles keep four more
+    /// bits of precision, which the shift takes off that sum.
     frequency: [u16; ANCESTRIES],
+    frequency_shift: u16,
     arc_start: u16,
     /// Out of 256.
     recombined: u16,
@@ -37,13 +41,14 @@ impl Draw {
         let (blurred, missing) = if variant.typed { (0.0, missing) } else { (blurred, 0.0) };
         // Imputation is seldom in doubt about the many who lack a rare allele.
         let others = (3.0 * variant.frequency[0]).min(0.3);
+        let frequency_shift = if variant.frequency.iter().all(|&f| f < 0.06) { 4 } else { 0 };
+        let mut block = Random::new(seed, Purpose::BlockAtSite, &[site, variant.block]);
         Self {
-            haplotypes: Random::new(seed, Purpose::BlockAtSite, &[site, variant.block])
-                .per_person(),
-            fresh_haplotypes: random.per_person(),
-            events: random.per_person(),
-            errors: random.per_person(),
-            frequency: variant.frequency.map(chance),
+            streams: std::array::from_fn(
+                |k| if k < 2 { block.counter() } else { random.counter() },
+            ),
+            frequency: variant.frequency.map(|f| chance(f) >> (4 - frequency_shift)),
+            frequency_shift,
             arc_start: variant.arc_start,
             recombined: chance(variant.recombined) >> 8,
             blurred_carrier: chance(blurred),
@@ -64,37 +69,26 @@ impl Draw {
     }
 
     #[inline(always)]
-    fn code(&self, person: u32, ancestry: [u16; ANCESTRIES]) -> u16 {
-        let halves = |hash: PerPerson| {
-            let bits = hash.draw(person);
-            (bits as u16, (bits >> 16) as u16)
-        };
-        let part = |k: usize| u32::from(ancestry[k]) * u32::from(self.frequency[k]);
-        let arc = ((part(0) + part(1) + part(2) + part(3) + 0x8000) >> 16) as u16;
-        let (linked, fresh) = (halves(self.haplotypes), halves(self.fresh_haplotypes));
-        let (crossover, fate) = halves(self.events);
-        let (size, side) = halves(self.errors);
-
+    fn code(&self, luck: [u16; STREAMS], ancestry: [u16; ANCESTRIES]) -> u16 {
+        let [linked, other_linked, fresh, other_fresh, crossovers, fate, size] = luck;
+        let part = |k: usize| ancestry[k] * self.frequency[k];
+        let arc = (part(0) + part(1) + part(2) + part(3)) >> self.frequency_shift;
         let allele = |linked: u16, fresh: u16, crossover: u16| {
             let point = if crossover < self.recombined { fresh } else { linked };
             u16::from(point.wrapping_sub(self.arc_start) < arc)
         };
-        let copies =
-            allele(linked.0, fresh.0, crossover & 0xff) + allele(linked.1, fresh.1, crossover >> 8);
+        let copies = allele(linked, fresh, crossovers & 0xff)
+            + allele(other_linked, other_fresh, crossovers >> 8);
 
-        // Errors are mostly small, and about one in twenty is beyond half a copy.
-        let error = 16 + scale(scale(scale(size, size), size), 9_600);
+        // Errors are mostly small, and about one in thirty is beyond half a copy.
+        let root = size >> 8;
+        let error = 16 + ((((root * root) >> 8) * root) >> 6) * 9 + ((size >> 3) & 31);
         let blurred = if copies == 0 { self.blurred_other } else { self.blurred_carrier };
         let error = if fate < blurred { error } else { 0 };
-        let upwards = (copies == 0) | ((copies == 1) & (side < 0x6000));
+        let upwards = (copies == 0) | ((copies == 1) & (size & 7 < 3));
         let code = if upwards { copies * ONE + error } else { copies * ONE - error };
         if fate < self.missing { MISSING } else { code }
     }
-}
-
-#[inline(always)]
-fn scale(value: u16, by: u16) -> u16 {
-    ((u32::from(value) * u32::from(by)) >> 16) as u16
 }
 
 struct Fill<'a> {
@@ -106,13 +100,25 @@ struct Fill<'a> {
 impl pulp::WithSimd for Fill<'_> {
     type Output = ();
 
+    /// Hashing is in 32-bit lanes and the rest in 16-bit ones. In one loop the compiler would use
+    /// the narrower vectors for both, so each tile of people takes two.
     #[inline(always)]
     fn with_simd<S: pulp::Simd>(self, _: S) {
-        let count = self.codes.len();
-        let [a, b, c, d] = &self.people.ancestry;
-        let (a, b, c, d) = (&a[..count], &b[..count], &c[..count], &d[..count]);
-        for i in 0..count {
-            self.codes[i] = self.draw.code(i as u32, [a[i], b[i], c[i], d[i]]);
+        let mut words = [[0u32; TILE / 2]; STREAMS];
+        for (tile, codes) in self.codes.chunks_mut(TILE).enumerate() {
+            let first = tile * TILE;
+            for (words, stream) in words.iter_mut().zip(self.draw.streams) {
+                stream.fill((first / 2) as u32, words);
+            }
+            let luck: &[[u16; TILE]; STREAMS] = bytemuck::cast_ref(&words);
+            let [a, b, c, d] = self.people.ancestry.each_ref().map(|all| &all[first..]);
+            // A bounds check in this loop would leave the end of every tile to scalar code.
+            for (((((i, code), &a), &b), &c), &d) in
+                (0..TILE).zip(codes).zip(a).zip(b).zip(c).zip(d)
+            {
+                let luck = std::array::from_fn(|stream| u16::from_le(luck[stream][i]));
+                *code = self.draw.code(luck, [a, b, c, d]);
+            }
         }
     }
 }

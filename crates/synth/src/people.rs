@@ -7,6 +7,8 @@ use crate::random::{Purpose, Random};
 const FOURTEEN_SITES: [f64; 14] =
     [212.0, 96.0, 68.0, 52.0, 41.0, 34.0, 28.0, 23.0, 19.0, 15.0, 12.0, 9.0, 6.5, 4.5];
 
+pub const FOREBEARS: f64 = 16.0;
+
 const COMPONENTS: usize = 10;
 
 /// Where each ancestry lies on the first three principal components.
@@ -22,7 +24,7 @@ pub struct Column {
 }
 
 pub struct People {
-    /// For each ancestry, each person's share of it, out of 65,536.
+    /// For each ancestry, how many of each person's forebears had it.
     pub ancestry: [Vec<u16>; ANCESTRIES],
     /// `age`, `sex`, the principal components, then `bmi`.
     pub covariates: Vec<Column>,
@@ -59,7 +61,7 @@ impl People {
             let mut random = Random::new(seed, Purpose::Person, &[site, person]);
             let shares = admixture(&mut random, local, incomers);
             for (column, share) in ancestry.iter_mut().zip(shares) {
-                column.push((share * 65_535.0) as u16);
+                column.push((share * FOREBEARS) as u16);
             }
             let mut row = [0.0; COMPONENTS + 3];
             row[0] = (mean_age + 9.0 * random.normal()).clamp(18.0, 95.0);
@@ -84,7 +86,8 @@ impl People {
 fn admixture(random: &mut Random, local: usize, incomers: f64) -> [f64; ANCESTRIES] {
     let anywhere = random.below(ANCESTRIES as u32) as usize;
     let main = if random.chance(incomers) { anywhere } else { local };
-    let admixed = if random.chance(0.15) { random.between(0.0, 0.5) } else { 0.0 };
+    let admixed =
+        if random.chance(0.15) { f64::from(1 + random.below(8)) / FOREBEARS } else { 0.0 };
     let mut shares = [0.0; ANCESTRIES];
     shares[main] = 1.0 - admixed;
     shares[random.below(ANCESTRIES as u32) as usize] += admixed;

@@ -60,9 +60,9 @@ impl Random {
         libm::log(u / (1.0 - u))
     }
 
-    pub fn per_person(&mut self) -> PerPerson {
+    pub fn counter(&mut self) -> Counter {
         let bits = self.bits();
-        PerPerson(bits as u32, (bits >> 32) as u32)
+        Counter(bits as u32, (bits >> 32) as u32)
     }
 }
 
@@ -72,19 +72,24 @@ fn scramble(mut x: u64) -> u64 {
     x ^ (x >> 31)
 }
 
-/// A keyed hash of a person's number, in 32-bit operations that vectorise.
+/// A keyed hash of a counter, in 32-bit operations that vectorise.
 ///
-/// The second half of the key enters between the multiplications. With the first half alone, two
-/// variants among millions would often be the same draws in another order.
+/// The second half of the key enters after the first has been spread. With the first half alone,
+/// two variants among millions would often be the same draws in another order.
 #[derive(Clone, Copy)]
-pub struct PerPerson(u32, u32);
+pub struct Counter(u32, u32);
 
-impl PerPerson {
+impl Counter {
+    /// The hashes of `first` and the numbers after it, little-endian.
     #[inline(always)]
-    pub fn draw(self, person: u32) -> u32 {
-        let mut x = (person ^ self.0).wrapping_mul(0x9e37_79b1);
-        x = (x ^ (x >> 16) ^ self.1).wrapping_mul(0x7feb_352d);
-        x = (x ^ (x >> 15)).wrapping_mul(0x846c_a68b);
-        x ^ (x >> 16)
+    pub fn fill(self, first: u32, words: &mut [u32]) {
+        const STEP: u32 = 0x9e37_79b1;
+        let mut count = first.wrapping_mul(STEP).wrapping_add(self.0);
+        for word in words {
+            let x = (count ^ (count >> 16) ^ self.1).wrapping_mul(0x7feb_352d);
+            let x = (x ^ (x >> 15)).wrapping_mul(0x846c_a68b);
+            *word = (x ^ (x >> 16)).to_le();
+            count = count.wrapping_add(STEP);
+        }
     }
 }

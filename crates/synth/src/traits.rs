@@ -2,7 +2,7 @@
 
 use crate::dosages::{Draw, ONE};
 use crate::genome::{Carriers, Genome};
-use crate::people::{Column, People};
+use crate::people::{Column, FOREBEARS, People};
 use crate::random::{Purpose, Random};
 
 /// The trait with 10% cases.
@@ -98,7 +98,7 @@ impl Trait {
         let mut liability: Vec<f64> = (0..people.count())
             .map(|i| {
                 let known = per_year * (age[i] - 55.0) + per_sex * sex[i];
-                known + 0.5 * f64::from(ancestry[i]) / 65_536.0 + random.logistic()
+                known + 0.5 * f64::from(ancestry[i]) / FOREBEARS + random.logistic()
             })
             .collect();
         let mut codes = vec![];

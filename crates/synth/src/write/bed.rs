@@ -7,7 +7,7 @@ use std::io::Write;
 use std::path::Path;
 
 /// A dosage further than this from a whole number is left uncalled.
-const TOLERANCE: u16 = ONE / 5 * 2;
+const TOLERANCE: u16 = 2 * ONE / 5;
 
 pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.fam"), |out| {

@@ -1,0 +1,21 @@
+use cofit_genotypes::{Import, Shard, Store, VariantList, find_genotype_files};
+use cofit_synth::{Args, run};
+
+/// The second site has swapped alleles and lacks some variants.
+#[test]
+fn a_shard_written_directly_is_the_one_that_import_makes() {
+    let dir = tempfile::tempdir().unwrap();
+    let [data, direct, imported] = ["data", "direct", "imported"].map(|name| dir.path().join(name));
+    let args = Args { people: Some(5_000), variants: Some(5_000), ..Args::default() };
+    let args = Args { site: Some("site02".into()), ..args };
+    let shard = Shard { index: 1, count: 2 };
+    run(Args { out: Some(data.clone()), ..args.clone() }).unwrap();
+    run(Args { store: Some(direct.clone()), shard: Some(shard), ..args }).unwrap();
+
+    let files = &find_genotype_files(&data.join("sites/site02")).unwrap();
+    let list = &VariantList::read_tsv(&data.join("variants.tsv")).unwrap();
+    let report = Import { files, list, store: &imported, shard, threads: 2 }.run().unwrap();
+    assert!(report.swapped > 0 && report.absent > 0);
+    let [direct, imported] = [direct, imported].map(|dir| Store::open(&dir).unwrap());
+    assert_eq!(direct.inventory(), imported.inventory());
+}
