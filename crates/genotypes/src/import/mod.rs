@@ -47,9 +47,13 @@ impl Import<'_> {
                 }
             };
             // The bridge hands out chunks in order, so the files are read from front to back.
-            writer.missing_chunks().into_iter().par_bridge().try_for_each(|chunk| {
-                Ok::<_, ImportError>(writer.put_encoded(chunk, &site.encode(chunk)?)?)
-            })?;
+            let chunks = writer.missing_chunks().into_iter().par_bridge();
+            chunks.try_for_each_init(
+                || site.buffer(),
+                |buffer, chunk| {
+                    Ok::<_, ImportError>(writer.put_encoded(chunk, site.encode(chunk, buffer)?)?)
+                },
+            )?;
             if stamp(&site.files)? != site.stamp {
                 return Err(InputError::new(
                     &self.files[0],
@@ -77,7 +81,9 @@ impl Import<'_> {
         self.on_threads(|| {
             let site = SiteFiles::open(self)?;
             let mend = |chunk| {
-                if mender.is_damaged(chunk)? && !mender.restore(chunk, &site.encode(chunk)?)? {
+                if mender.is_damaged(chunk)?
+                    && !mender.restore(chunk, site.encode(chunk, &mut site.buffer())?)?
+                {
                     return Err(ImportError::FilesChanged { store: self.store.into(), chunk });
                 }
                 Ok(())
@@ -133,11 +139,20 @@ impl SiteFiles {
         Ok(Self { files, stamp, roster, origins, report })
     }
 
-    fn encode(&self, chunk: u32) -> Result<EncodedChunk, InputError> {
+    fn buffer(&self) -> EncodedChunk {
+        EncodedChunk::new(self.roster.ids.len())
+    }
+
+    fn encode<'a>(
+        &self,
+        chunk: u32,
+        encoded: &'a mut EncodedChunk,
+    ) -> Result<&'a EncodedChunk, InputError> {
+        encoded.clear();
         let origins =
             self.origins.chunks(CHUNK_VARIANTS as usize).nth(chunk as usize).unwrap_or_default();
         let mut readers: Vec<_> = self.files.iter().map(|_| None).collect();
-        let (mut encoded, mut raw) = (EncodedChunk::new(self.roster.ids.len()), Dosages::default());
+        let mut raw = Dosages::default();
         for origin in origins {
             let Some(Origin { at, file, swapped }) = *origin else {
                 encoded.push_absent();

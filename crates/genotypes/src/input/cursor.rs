@@ -31,7 +31,12 @@ impl<'a> Cursor<'a> {
     }
 
     /// A base-128 integer of at most five bytes.
+    #[inline]
     pub fn varint(&mut self) -> Result<u64, Problem> {
+        if let [byte @ ..0x80, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok(u64::from(*byte));
+        }
         let mut value = 0;
         for shift in [0, 7, 14, 21, 28] {
             let byte = self.u8()?;
@@ -53,10 +58,4 @@ pub(crate) fn packed(bytes: &[u8], width: usize, index: usize) -> u64 {
         None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
     };
     word >> (index * width % 8) & ((1 << width) - 1)
-}
-
-pub(crate) fn count_ones(bits: &[u8]) -> usize {
-    let (words, rest) = bits.as_chunks();
-    let words = words.iter().map(|&word| u64::from_le_bytes(word));
-    words.chain(rest.iter().map(|&byte| byte.into())).map(|word| word.count_ones() as usize).sum()
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-pub(crate) use cursor::{Cursor, count_ones, packed};
+pub(crate) use cursor::{Cursor, packed};
 pub(crate) use stream::{Packing, Stream};
 
 use crate::InputError;

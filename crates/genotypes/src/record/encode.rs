@@ -1,4 +1,5 @@
 use super::layers::{Value, count};
+use super::simd::widely;
 use super::{SPARSE_ONE_IN, Tally, form, gaps, layer_codes, layer_reals, tail};
 use crate::{Dosages, MISSING};
 
@@ -134,15 +135,15 @@ fn check_range(codes: &[u16], denominator: u16) -> Result<(), &'static str> {
     }
     // Adding one takes MISSING to zero.
     let limit = 2 * denominator + 1;
-    let excess =
-        codes.iter().fold(0, |any, &code| any | code.wrapping_add(1).saturating_sub(limit));
+    let excess = |code: u16| code.wrapping_add(1).saturating_sub(limit);
+    let excess = widely(|| codes.iter().fold(0, |any, &code| any | excess(code)));
     if excess == 0 { Ok(()) } else { Err(OUT_OF_RANGE) }
 }
 
 fn commoner_homozygote(codes: &[u16], denominator: u16) -> u8 {
     let block_sum =
         |block: &[u16]| block.iter().fold(0u32, |sum, &code| sum.wrapping_add(code.into()));
-    let sum: u64 = codes.chunks(1 << 15).map(|block| u64::from(block_sum(block))).sum();
+    let sum: u64 = codes.chunks(1 << 15).map(|block| u64::from(widely(|| block_sum(block)))).sum();
     let missing = count(codes, |code| code == MISSING) as u64;
     let called = codes.len() as u64 - missing;
     if sum - missing * u64::from(MISSING) <= called * u64::from(denominator) { 0 } else { 2 }

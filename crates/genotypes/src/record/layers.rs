@@ -69,18 +69,43 @@ pub(super) fn restore_down_to<T: Value>(
     fill: T,
     mask: &[u8],
 ) -> Option<usize> {
-    for index in (start..values.len()).rev() {
+    let whole = values.len() / 8 * 8;
+    for index in (whole..values.len()).rev() {
         let differs = mask[index / 8] >> (index % 8) & 1 == 1;
         kept = kept.checked_sub(usize::from(differs))?;
-        let value = values.get(kept).copied().unwrap_or(fill);
-        values[index] = std::hint::select_unpredictable(differs, value, fill);
+        values[index] = if differs { *values.get(kept)? } else { fill };
+    }
+    for first in (start..whole).step_by(8).rev() {
+        let (count, sources) = &SOURCES[usize::from(mask[first / 8])];
+        kept = kept.checked_sub(usize::from(*count))?;
+        let mut window = [fill; 16];
+        window[..8].copy_from_slice(values.get(kept..kept + 8)?);
+        values[first..first + 8]
+            .copy_from_slice(&sources.map(|source| window[usize::from(source & 15)]));
     }
     Some(kept)
 }
 
+/// For each mask of eight values: how many are set, and each one's rank among those, or else 8.
+static SOURCES: [(u8, [u8; 8]); 256] = {
+    let mut table = [(0, [8; 8]); 256];
+    let mut entry = 0;
+    while entry < 256 * 8 {
+        let (bits, lane) = (entry / 8, entry % 8);
+        if bits >> lane & 1 == 1 {
+            table[bits].1[lane] = table[bits].0;
+            table[bits].0 += 1;
+        }
+        entry += 1;
+    }
+    table
+};
+
 pub(super) fn count<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> usize {
     // Narrow counters let the compiler use narrow lanes.
-    let in_block =
-        |block: &[T]| block.iter().fold(0u16, |sum, &v| sum.wrapping_add(u16::from(test(v))));
-    values.chunks(1 << 15).map(|block| usize::from(in_block(block))).sum()
+    let add = |sum: u16, &value: &T| sum.wrapping_add(u16::from(test(value)));
+    values
+        .chunks(1 << 15)
+        .map(|block| usize::from(simd::widely(|| block.iter().fold(0, add))))
+        .sum()
 }

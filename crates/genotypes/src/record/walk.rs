@@ -1,10 +1,10 @@
 //! Decodes a record's layers from front to back, any number of people at a time.
 
 use super::layers::Value;
-use super::simd::{Level, prefetch_after};
+use super::simd::{Level, prefetch_after, widely};
 use super::tail;
 use crate::MISSING;
-use crate::input::{Cursor, count_ones};
+use crate::input::Cursor;
 
 /// So many people's layers are restored together, within the first-level cache.
 const PIECE: usize = 4096;
@@ -58,44 +58,51 @@ impl<'a, T: Value> Walk<'a, T> {
     pub fn next_in_stages(&mut self, values: &mut [T]) -> Option<()> {
         self.remaining = self.remaining.checked_sub(values.len())?;
         for piece in values.chunks_mut(PIECE) {
-            self.restore_from(0, piece)?;
+            self.restore_from(0, piece.len(), piece)?;
         }
         Some(())
     }
 
-    fn restore_from(&mut self, depth: usize, values: &mut [T]) -> Option<()> {
+    /// Restores the first `count` values, and may overwrite the others.
+    fn restore_from(&mut self, depth: usize, count: usize, values: &mut [T]) -> Option<()> {
         if depth == self.depth {
             match &mut self.tail {
-                Tail::Uniform(fill) => values.fill(*fill),
-                Tail::Listed(form, bytes) => T::read_tail(*form, bytes, values)?,
+                Tail::Uniform(fill) => values[..count].fill(*fill),
+                Tail::Listed(form, bytes) => T::read_tail(*form, bytes, &mut values[..count])?,
             }
             return Some(());
         }
-        let mut buffer = [0; PIECE / 8];
-        let mask = self.layers[depth].take(values.len(), &mut buffer)?;
-        let kept = count_ones(mask);
-        self.restore_from(depth + 1, &mut values[..kept])?;
-        T::restore(values, kept, self.layers[depth].fill, mask)
+        let mut words = [0; PIECE / 64];
+        let kept = self.layers[depth].take(count, &mut words)?;
+        self.restore_from(depth + 1, kept, values)?;
+        // Whole vectors are quicker than a ragged end, and the mask is clear beyond `count`.
+        let rounded = values.len().min(count.next_multiple_of(32));
+        T::restore(
+            &mut values[..rounded],
+            kept,
+            self.layers[depth].fill,
+            bytemuck::cast_slice(&words),
+        )
     }
 }
 
 impl<T> Layer<'_, T> {
-    /// The next `count` bits, moved to the start of `buffer`.
-    fn take<'b>(&mut self, count: usize, buffer: &'b mut [u8]) -> Option<&'b [u8]> {
+    /// Moves the next `count` bits to the start of `words`, and gives how many of them are set.
+    fn take(&mut self, count: usize, words: &mut [u64]) -> Option<usize> {
         let (first, shift) = (self.position / 8, self.position % 8);
         self.position += count;
         let source = self.bits.get(first..self.position.div_ceil(8))?;
         prefetch_after(source);
-        let mask = &mut buffer[..count.div_ceil(8)];
-        let join = |low: u8, high: u8| (u16::from_le_bytes([low, high]) >> shift) as u8;
-        let Some(last) = mask.len().checked_sub(1) else { return Some(mask) };
-        for ((byte, &low), &high) in mask.iter_mut().zip(source).zip(&source[1..]) {
-            *byte = join(low, high);
+        let mut unshifted = [0u64; PIECE / 64 + 1];
+        bytemuck::cast_slice_mut(&mut unshifted)[..source.len()].copy_from_slice(source);
+        let words = &mut words[..count.div_ceil(64)];
+        for (word, pair) in words.iter_mut().zip(unshifted.windows(2)) {
+            *word = pair[0] >> shift | pair[1] << 1 << (63 - shift);
         }
-        let spare_bits = 8 * mask.len() - count;
-        mask[last] =
-            join(source[last], source.get(last + 1).copied().unwrap_or(0)) & 0xff >> spare_bits;
-        Some(mask)
+        if let Some(last) = words.last_mut() {
+            *last &= u64::MAX >> (count.next_multiple_of(64) - count);
+        }
+        Some(widely(|| words.iter().map(|word| word.count_ones() as usize).sum()))
     }
 }
 

@@ -8,14 +8,17 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+use super::locked;
 use crate::record::{self, CodeWalk, Encoder, Tally};
 use crate::{Dosages, StoreError};
+
+const SLACK_BYTES: usize = 64;
 
 /// Over all the site's people.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,12 @@ pub(crate) struct EncodedChunk {
 impl EncodedChunk {
     pub fn new(people: usize) -> Self {
         Self { people, table: Vec::new(), records: Vec::new(), encoder: Encoder::default() }
+    }
+
+    /// Keeps the memory.
+    pub fn clear(&mut self) {
+        self.table.clear();
+        self.records.clear();
     }
 
     pub fn push(&mut self, dosages: &Dosages) -> Result<(), &'static str> {
@@ -130,7 +139,8 @@ pub(super) struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
 impl SpareBuffers {
     /// A buffer of at least this length, with any contents.
     pub fn take(&self, length: usize) -> Vec<u8> {
-        let spare = self.0.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        let length = length + SLACK_BYTES;
+        let spare = locked(&self.0).pop();
         spare
             .filter(|buffer| buffer.len() >= length)
             .unwrap_or_else(|| vec![0; length + length / 4])
@@ -139,8 +149,7 @@ impl SpareBuffers {
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        let mut spare = self.spare_buffers.0.lock().unwrap_or_else(PoisonError::into_inner);
-        spare.push(std::mem::take(&mut self.bytes));
+        locked(&self.spare_buffers.0).push(std::mem::take(&mut self.bytes));
     }
 }
 
@@ -160,9 +169,9 @@ impl Chunk {
 
     /// Reuses the memory of `into`.
     pub fn decode(&self, variant: VariantIndex, into: &mut Dosages) -> Result<(), StoreError> {
-        let span = self.slot(variant).and_then(|slot| self.spans[slot].clone());
-        let span = span.ok_or(StoreError::NotRead { variant, chunk: self.number })?;
-        record::decode(&self.bytes[span], self.people, into).ok_or_else(|| {
+        let bytes =
+            self.record(variant).ok_or(StoreError::NotRead { variant, chunk: self.number })?;
+        record::decode(bytes, self.people, into).ok_or_else(|| {
             let problem = format!("variant {variant} does not decode");
             StoreError::CorruptChunk {
                 store: self.store.to_path_buf(),
@@ -174,12 +183,18 @@ impl Chunk {
 
     /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
     pub fn walk(&self, variant: VariantIndex) -> Option<CodeWalk<'_>> {
-        record::walk(&self.bytes[self.spans[self.slot(variant)?].clone()?], self.people)
+        record::walk(self.record(variant)?, self.people)
     }
 
     /// 0 if the mean over all the site's people is at most 1, else 2.
     pub fn commoner_homozygote(&self, variant: VariantIndex) -> u8 {
         self.slot(variant).map_or(0, |slot| self.entries[slot].commoner_homozygote)
+    }
+
+    /// With some bytes after it that are never used, but let vector loads run over its end.
+    fn record(&self, variant: VariantIndex) -> Option<&[u8]> {
+        let span = self.spans[self.slot(variant)?].clone()?;
+        Some(if span.is_empty() { &[] } else { &self.bytes[span.start..span.end + SLACK_BYTES] })
     }
 
     fn slot(&self, variant: VariantIndex) -> Option<usize> {

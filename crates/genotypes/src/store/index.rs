@@ -58,7 +58,7 @@ impl Inventory {
 }
 
 /// Where the inventory's chunks lie, which differs from one import to the next.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Layout {
     pub generation: u64,
     pub offsets: Vec<u64>,

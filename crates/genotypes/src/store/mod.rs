@@ -7,9 +7,16 @@ mod mender;
 mod reader;
 mod writer;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 pub(crate) use chunk::EncodedChunk;
 pub use chunk::{Chunk, VariantSummary};
 pub use index::{Inventory, Shard};
 pub(crate) use mender::Mender;
 pub use reader::Store;
 pub use writer::StoreWriter;
+
+/// No update under these locks can be left half done, so another thread's panic does not matter.
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

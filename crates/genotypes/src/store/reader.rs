@@ -2,12 +2,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex};
 
 use cofit_study::VariantIndex;
 
 use super::chunk::{Chunk, Entry, SpareBuffers, VariantSummary, table_digest};
 use super::index::{INDEX, Index, Inventory, Layout, data_path};
+use super::locked;
 use crate::StoreError;
 
 /// A finished store. Whatever it returns has been checked against the inventory it opened with.
@@ -16,7 +17,8 @@ use crate::StoreError;
 pub struct Store {
     dir: Arc<Path>,
     inventory: Inventory,
-    layout: RwLock<Layout>,
+    /// With the number of times that it has changed.
+    layout: Mutex<(Layout, u64)>,
     spare_buffers: Arc<SpareBuffers>,
 }
 
@@ -33,7 +35,7 @@ impl Store {
         Ok(Self {
             dir: dir.into(),
             inventory,
-            layout: RwLock::new(layout),
+            layout: Mutex::new((layout, 0)),
             spare_buffers: Arc::default(),
         })
     }
@@ -102,7 +104,7 @@ impl Store {
         let not_held = || StoreError::NotHeld { store: self.dir.to_path_buf(), chunk };
         let place = self.inventory.place_of(chunk).ok_or_else(not_held)?;
         let (path, offset) = {
-            let layout = self.layout.read().unwrap_or_else(PoisonError::into_inner);
+            let (layout, _) = &*locked(&self.layout);
             (data_path(&self.dir, layout.generation), layout.offsets[place])
         };
         let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
@@ -122,16 +124,23 @@ impl Store {
         &self,
         read: impl Fn() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        match read() {
-            Err(error) if error.is_corrupt() => {
+        loop {
+            let moves = locked(&self.layout).1;
+            let error = match read() {
+                Err(error) if error.is_corrupt() => error,
+                result => return result,
+            };
+            // Held while the index is read, so that an older one never replaces a newer.
+            let mut layout = locked(&self.layout);
+            if layout.1 == moves {
                 let Ok(index) = Index::read(&self.dir.join(INDEX)) else { return Err(error) };
                 if index.inventory != self.inventory {
                     return Err(StoreError::Replaced(self.dir.to_path_buf()));
+                } else if index.layout == layout.0 {
+                    return Err(error);
                 }
-                *self.layout.write().unwrap_or_else(PoisonError::into_inner) = index.layout;
-                read()
+                *layout = (index.layout, moves + 1);
             }
-            result => result,
         }
     }
 

@@ -2,13 +2,14 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 
 use cofit_study::Digest;
 
 use super::chunk::EncodedChunk;
 use super::files::{lock, open_for_writing, remove_all_but};
 use super::index::{INDEX, Index, Inventory, Layout, PROGRESS, Shard, data_path};
+use super::locked;
 use crate::{Dosages, StoreError};
 
 /// The most that a power cut can cost a resumable writer.
@@ -27,6 +28,8 @@ pub struct StoreWriter {
     data: File,
     written: Mutex<Written>,
     checkpointing: Mutex<()>,
+    /// Fresh pages for every chunk would cost as much as encoding it.
+    spare_chunks: Mutex<Vec<EncodedChunk>>,
     _lock: File,
 }
 
@@ -102,7 +105,6 @@ impl StoreWriter {
         let path = data_path(dir, generation);
         let data = open_for_writing(&path)?;
         written.end = data.metadata().map_err(StoreError::io(&path))?.len();
-        let (written, checkpointing) = (Mutex::new(written), Mutex::new(()));
         Ok(Self {
             dir: dir.into(),
             inventory,
@@ -110,15 +112,16 @@ impl StoreWriter {
             source,
             generation,
             data,
-            written,
-            checkpointing,
+            written: Mutex::new(written),
+            checkpointing: Mutex::default(),
+            spare_chunks: Mutex::default(),
             _lock: lock,
         })
     }
 
     /// The shard's chunks that are still to be put, ascending.
     pub fn missing_chunks(&self) -> Vec<u32> {
-        let written = self.written();
+        let written = locked(&self.written);
         let chunks = self.shard.chunks(self.inventory.variants);
         chunks.filter(|chunk| !written.chunks.contains_key(chunk)).collect()
     }
@@ -130,7 +133,9 @@ impl StoreWriter {
         chunk: u32,
         variants: impl IntoIterator<Item = V>,
     ) -> Result<(), StoreError> {
-        let mut encoded = EncodedChunk::new(self.inventory.people.len());
+        let spare = locked(&self.spare_chunks).pop();
+        let mut encoded = spare.unwrap_or_else(|| EncodedChunk::new(self.inventory.people.len()));
+        encoded.clear();
         for (slot, dosages) in variants.into_iter().enumerate() {
             let invalid = |why| self.invalid(format!("variant {slot} of chunk {chunk}: {why}"));
             match dosages.borrow() {
@@ -138,7 +143,9 @@ impl StoreWriter {
                 None => encoded.push_absent(),
             }
         }
-        self.put_encoded(chunk, &encoded)
+        self.put_encoded(chunk, &encoded)?;
+        locked(&self.spare_chunks).push(encoded);
+        Ok(())
     }
 
     pub(crate) fn put_encoded(&self, chunk: u32, encoded: &EncodedChunk) -> Result<(), StoreError> {
@@ -150,13 +157,13 @@ impl StoreWriter {
         }
         let length = encoded.size_bytes();
         let offset = {
-            let mut written = self.written();
+            let mut written = locked(&self.written);
             written.end += length;
             written.end - length
         };
         encoded.write_at(&self.data, offset).map_err(StoreError::io(&self.dir))?;
         let digest = encoded.digest(chunk);
-        let mut written = self.written();
+        let mut written = locked(&self.written);
         written.chunks.insert(chunk, (offset, digest));
         written.unsaved_bytes += length;
         if self.source.is_some() && written.unsaved_bytes >= CHECKPOINT_BYTES {
@@ -169,7 +176,7 @@ impl StoreWriter {
 
     /// Saves the chunks put so far for [`resume`](Self::resume). This also happens by itself.
     pub fn checkpoint(&self) -> Result<(), StoreError> {
-        let _alone = self.checkpointing.lock().unwrap_or_else(PoisonError::into_inner);
+        let _alone = locked(&self.checkpointing);
         self.save_index(PROGRESS)
     }
 
@@ -179,13 +186,16 @@ impl StoreWriter {
             return Err(self.invalid(format!("chunk {chunk} was never written")));
         }
         self.save_index(INDEX)?;
+        // The folder itself may be new.
+        File::open(self.dir.join(".."))
+            .and_then(|parent| parent.sync_all())
+            .map_err(StoreError::io(&self.dir))?;
         remove_all_but(&self.dir, Some(self.generation))
     }
 
     fn save_index(&self, name: &str) -> Result<(), StoreError> {
         // Taken before the sync, so that the index names only what the disk has.
-        let (chunks, offsets) = self
-            .written()
+        let (chunks, offsets) = locked(&self.written)
             .chunks
             .iter()
             .map(|(&chunk, &(at, digest))| ((chunk, digest), at))
@@ -194,10 +204,6 @@ impl StoreWriter {
         let inventory = Inventory { chunks, ..self.inventory.clone() };
         let layout = Layout { generation: self.generation, offsets };
         Index { inventory, layout, source: self.source }.write(&self.dir.join(name))
-    }
-
-    fn written(&self) -> MutexGuard<'_, Written> {
-        self.written.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn invalid(&self, problem: String) -> StoreError {

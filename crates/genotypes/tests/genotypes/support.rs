@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use cofit_genotypes::{Dosages, GenotypeFile, Import, Shard, Store, VariantList};
+use cofit_genotypes::{Dosages, GenotypeFile, Import, Shard, Store, Variant, VariantList};
 use tempfile::TempDir;
 
 /// One variant's dosages, `None` where missing.
@@ -190,4 +190,33 @@ impl Cohort {
         self.dosages.push(dosages);
         self.calls.push(genotypes.iter().map(|g| g.map(|[a, b]| (a + b) as f64)).collect());
     }
+}
+
+/// From lines of `CHROM POS ID REF ALT`.
+pub fn list_of(lines: &[&str]) -> VariantList {
+    let variants = lines.iter().map(|line| {
+        let f: Vec<&str> = line.split(' ').collect();
+        Variant {
+            chromosome: f[0],
+            position: f[1].parse().unwrap(),
+            id: f[2],
+            reference: f[3],
+            alternate: f[4],
+        }
+    });
+    variants.collect()
+}
+
+/// From lines of dosages, with `.` for missing.
+pub fn rows(lines: &[&str]) -> Vec<Row> {
+    lines.iter().map(|line| line.split(' ').map(|value| value.parse().ok()).collect()).collect()
+}
+
+#[track_caller]
+pub fn assert_says(error: impl ToString, phrases: &[&str]) {
+    let message = error.to_string();
+    assert!(
+        phrases.iter().all(|phrase| message.contains(phrase)),
+        "expected {phrases:?} in: {message}"
+    );
 }

@@ -4,7 +4,7 @@ use super::header::{DosageTrack, RecordType};
 use super::{ONE, difflist};
 use crate::MISSING;
 use crate::error::Problem;
-use crate::input::{Cursor, count_ones, packed};
+use crate::input::{Cursor, packed};
 
 /// Overwrites the hard calls in `codes` with the dosages that the record has.
 pub(super) fn apply(
@@ -87,4 +87,10 @@ fn take_dosages<'a>(
         return Err(Problem::damaged("a dosage is above 2"));
     }
     Ok(dosages)
+}
+
+fn count_ones(bits: &[u8]) -> usize {
+    let (words, rest) = bits.as_chunks();
+    let words = words.iter().map(|&word| u64::from_le_bytes(word));
+    words.chain(rest.iter().map(|&byte| byte.into())).map(|word| word.count_ones() as usize).sum()
 }

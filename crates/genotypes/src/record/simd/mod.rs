@@ -113,3 +113,14 @@ pub(super) fn prefetch_after(used: &[u8]) {
         unsafe { _mm_prefetch::<_MM_HINT_T1>(used.as_ptr_range().end.wrapping_add(ahead).cast()) };
     }
 }
+
+/// Runs a plain loop as the compiler vectorises it for AVX2, where the CPU has that.
+#[inline]
+pub(super) fn widely<R>(work: impl FnOnce() -> R) -> R {
+    match Level::best().0 {
+        Instructions::Portable => work(),
+        // SAFETY: the other levels include AVX2 and POPCNT.
+        #[cfg(target_arch = "x86_64")]
+        _ => unsafe { x86::with_avx2(work) },
+    }
+}

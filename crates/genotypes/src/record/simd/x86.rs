@@ -107,6 +107,11 @@ fn steps<const DEPTH: usize>(
 }
 
 #[target_feature(enable = "avx2,popcnt")]
+pub fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+    work()
+}
+
+#[target_feature(enable = "avx2,popcnt")]
 pub fn peel_avx2(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
     let (fill, mut kept) = (_mm_set1_epi16(fill as i16), 0);
     for (step, bits) in mask.iter_mut().enumerate() {

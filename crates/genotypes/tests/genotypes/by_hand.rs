@@ -1,0 +1,96 @@
+//! What the specifications allow and the usual tools do not write.
+
+use cofit_genotypes::{Format, GenotypeFile};
+
+use crate::support::*;
+
+/// An uncompressed BGEN of one variant, which names its people itself. Each has a ploidy byte and
+/// their stored probabilities.
+pub fn bgen(alleles: &str, phased: bool, bits: usize, people: &[(u8, &[u64])]) -> Vec<u8> {
+    let (short, long) = (|n: usize| (n as u16).to_le_bytes(), |n: usize| (n as u32).to_le_bytes());
+    let count = people.len();
+    let mut file =
+        [long(28 + 3 * count), long(20), long(1), long(count), *b"bgen", long(1 << 31 | 2 << 2)]
+            .concat();
+    file.extend([long(8 + 3 * count), long(count)].concat());
+    file.extend((b'a'..).take(count).flat_map(|id| [1, 0, id]));
+    file.extend([&b"\0\0\x01\0v\x01\0X"[..], &long(7), &short(alleles.len())].concat());
+    file.extend(alleles.bytes().flat_map(|allele| [1, 0, 0, 0, allele]));
+
+    let mut block = [&long(count)[..], &short(alleles.len()), &[0, 2]].concat();
+    block.extend(people.iter().map(|person| person.0).chain([u8::from(phased), bits as u8]));
+    let values = people.iter().flat_map(|person| person.1);
+    let bits: Vec<u8> =
+        values.flat_map(|value| (0..bits).map(move |bit| (value >> bit & 1) as u8)).collect();
+    block.extend(
+        bits.chunks(8).map(|eight| eight.iter().rev().fold(0, |byte, bit| byte << 1 | bit)),
+    );
+    [file, long(block.len()).into(), block].concat()
+}
+
+fn read(format: Format, genotypes: &[u8], variants: &str, people: &str) -> Vec<Row> {
+    rows_of_file(
+        &GenotypeFile::of_bytes(format, genotypes, variants.as_bytes(), people.as_bytes()).unwrap(),
+    )
+}
+
+#[test]
+fn bgen_probabilities_are_exact_at_every_depth() {
+    for bits in 1..=32 {
+        let one = (1u64 << bits) - 1;
+        let (a, b) = (one / 3, one / 7);
+        let row = |copies: [u64; 3]| {
+            [None].into_iter().chain(copies.map(|c| Some(c as f64 / one as f64))).collect::<Row>()
+        };
+        let people: [(u8, &[u64]); 4] = [(0x82, &[0, 0]), (2, &[a, b]), (1, &[a]), (2, &[0, 0])];
+        let unphased = row([b + 2 * (one - a - b), 2 * (one - a), 2 * one]);
+        let phased = row([2 * one - a - b, 2 * (one - a), 2 * one]);
+        assert_same(
+            &read(Format::Bgen, &bgen("AC", false, bits, &people), "", ""),
+            &[unphased],
+            "unphased",
+        );
+        assert_same(
+            &read(Format::Bgen, &bgen("AC", true, bits, &people), "", ""),
+            &[phased],
+            "phased",
+        );
+    }
+}
+
+#[test]
+fn multiallelic_bgen_is_split() {
+    let fifteenths = |lines| map_rows(&rows(lines), |copies| copies / 15.0);
+    // AA 1, AC 2, CC 3, AG 4, CG 0, which leaves GG 5; and A 2, C 3, which leaves G 10.
+    let unphased = bgen("ACG", false, 4, &[(2, &[1, 2, 3, 4, 0]), (1, &[2, 3])]);
+    assert_same(&read(Format::Bgen, &unphased, "", ""), &fifteenths(&["8 6", "14 20"]), "unphased");
+    let phased = bgen("ACG", true, 4, &[(2, &[1, 2, 3, 4])]);
+    assert_same(&read(Format::Bgen, &phased, "", ""), &fifteenths(&["6", "20"]), "phased");
+}
+
+#[test]
+fn fixed_width_pgen_with_dosages() {
+    let record = [0b11_01_00, 0x00, 0x04, 0x00, 0x48, 0xff, 0xff];
+    for (mode, phases) in [(3, &[][..]), (4, &[0, 0, 0, 1, 0, 0x80])] {
+        // The header ends with a byte of provisional-REF flags.
+        let header = [0x6c, 0x1b, mode, 2, 0, 0, 0, 3, 0, 0, 0, 0xc0, 1];
+        let pgen = [&header[..], &record, phases, &record, phases].concat();
+        let got = read(Format::Pgen, &pgen, "1 a 1 A C\r\n1 b 2 A C\r\n", "# note\n#IID\na\nb\nc");
+        assert_same(&got, &rows(&["0.0625 1.125 ."; 2]), "fixed width");
+    }
+}
+
+#[test]
+fn vcf_fields_in_their_rarer_forms() {
+    let vcf = small_vcf(
+        "a b c d",
+        &[
+            "1 1 A C GT:DP:DS 0/1 ./.:3:1e-3 1/1:.:. .:.:1.5",
+            "1 2 A C DS:GT .5:0/0 -0:|0|1 2. nan:./1",
+            "1 3 A C,G GT:DS 1/2:0.9,1.1 0/2:. 0/0:.,. 2:0,0.75",
+            "1 4 A . GT 0/0 0 ./. 0|0",
+        ],
+    );
+    let expected = rows(&["1 0.001 2 1.5", "0.5 0 2 .", "0.9 0 0 0", "1.1 1 0 1.5", "0 0 . 0"]);
+    assert_same(&read(Format::Vcf, vcf.replace('\n', "\r\n").as_bytes(), "", ""), &expected, "VCF");
+}

@@ -1,0 +1,91 @@
+use cofit_genotypes::{Variant, VariantList};
+use proptest::prelude::*;
+
+use crate::support::{Folder, list_of};
+
+fn lines(list: &VariantList) -> Vec<String> {
+    let line = |v: Variant| {
+        format!("{} {} {} {} {}", v.chromosome, v.position, v.id, v.reference, v.alternate)
+    };
+    list.iter().map(line).collect()
+}
+
+#[test]
+fn lists_are_in_genome_order_whatever_the_spelling() {
+    let list = list_of(&[
+        "chrX 5 a A C",
+        "10 1 b A C",
+        "chr2 9 c A T",
+        "2 3 d A C",
+        "23 1 e A C",
+        "2 9 f A G",
+        "2 9 again a t",
+    ]);
+    let expected = [
+        "chr2 3 d A C",
+        "chr2 9 c A T",
+        "chr2 9 f A G",
+        "10 1 b A C",
+        "chrX 1 e A C",
+        "chrX 5 a A C",
+    ];
+    assert_eq!(lines(&list), expected);
+    assert_eq!(
+        list.chromosomes(),
+        [("chr2".into(), 0..3), ("10".into(), 3..4), ("chrX".into(), 4..6)]
+    );
+}
+
+#[test]
+fn a_union_goes_by_the_majority_and_then_by_the_first() {
+    let union = VariantList::union(&[
+        list_of(&["chr1 1 . C A", "chr1 2 first G T", "chr1 3 deletion AT A"]),
+        list_of(&["1 1 rs1 A C", "1 2 second T G", "1 3 insertion A AT", "1 3 deletion AT A"]),
+        list_of(&["1 1 . A C", "1 1 other A G", "2 1 alone A C"]),
+    ]);
+    let expected = [
+        "1 1 rs1 A C",
+        "1 1 other A G",
+        "1 2 first G T",
+        "1 3 deletion AT A",
+        "1 3 insertion A AT",
+        "2 1 alone A C",
+    ];
+    assert_eq!(lines(&union), expected);
+}
+
+#[test]
+fn lists_survive_the_disk_and_the_wire() {
+    let (folder, list) =
+        (Folder::new(), list_of(&["1 7 a A C", "1 4294967295 b AT A", "X 0 c G <DEL>"]));
+    list.write_tsv(&folder.path("variants.tsv")).unwrap();
+    assert_eq!(VariantList::read_tsv(&folder.path("variants.tsv")).unwrap(), list);
+    assert_eq!(lines(&VariantList::from_bytes(&list.to_bytes()).unwrap()), lines(&list));
+    assert_ne!(list_of(&["1 7 a A C"]).digest(), list_of(&["1 7 a C A"]).digest());
+
+    let error =
+        VariantList::read_tsv(&folder.write("bad.tsv", "#CHROM POS ID REF ALT\n1 x a A C\n"));
+    assert!(error.unwrap_err().to_string().contains("bad.tsv: line 2: POS"));
+}
+
+#[test]
+fn a_list_may_compress_well_but_a_bomb_is_refused() {
+    let id = "x".repeat(20 << 20);
+    let list = list_of(&[&format!("1 1 {id} A C")]);
+    let bytes = list.to_bytes();
+    assert_eq!(VariantList::from_bytes(&bytes).unwrap(), list);
+    let without_padding = zstd::encode_all(&zstd::decode_all(&bytes[..]).unwrap()[..], 3).unwrap();
+    assert!(VariantList::from_bytes(&without_padding).is_err());
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_list_never_panics(index: prop::sample::Index, byte: u8) {
+        let list = list_of(&["1 7 a A C", "1 9 b AT A", "X 0 c G T"]);
+        let mut plain = zstd::decode_all(&list.to_bytes()[..]).unwrap();
+        *index.get_mut(&mut plain) = byte;
+        if let Ok(list) = VariantList::from_bytes(&zstd::encode_all(&plain[..], 1).unwrap()) {
+            lines(&VariantList::union(&[list.clone(), list]));
+        }
+    }
+}
