@@ -1,0 +1,73 @@
+//! A reply or a total of the wrong shape ends a site's part in a batch: no panic, and no row.
+
+use cofit_regression::{
+    Counts, Partials, Patience, Products, SiteModel, Task, Work, Workers, fit_batch, fit_null,
+};
+use cofit_study::sum::local_sums;
+use cofit_study::{Columns, Family, Rules, SecureSum};
+use futures::FutureExt;
+
+struct Replying(fn(&Work) -> Vec<Partials>);
+
+impl Workers for Replying {
+    async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
+        self.0(tasks[0].work())
+    }
+}
+
+/// A lone site whose totals lose this many words.
+struct Lossy(usize);
+
+impl SecureSum for Lossy {
+    fn seats(&self) -> usize {
+        1
+    }
+
+    fn seat(&self) -> usize {
+        0
+    }
+
+    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        mine[self.0..].to_vec()
+    }
+
+    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        mine
+    }
+}
+
+fn finishes(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
+    let columns = Columns {
+        family: Family::Linear,
+        site_intercepts: false,
+        analysed: vec![true; 4],
+        outcome: vec![1.0, 2.0, 4.0, 8.0],
+        covariates: Vec::new(),
+    };
+    let null = fit_null(&columns, &mut local_sums(1).remove(0)).now_or_never().unwrap().unwrap();
+    let (model, rules) =
+        (SiteModel::new(&null, &columns), Rules { min_carriers: 0, ..Rules::default() });
+    let (sum, workers) = (&mut Lossy(lost_words), &mut Replying(reply));
+    fit_batch(&model, &rules, &[0], Patience::ToTheEnd, sum, workers).now_or_never().is_some()
+}
+
+fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
+    let counts = Counts { called: 4, dosage: 4.0, away_from_zero: 3, away_from_two: 3 };
+    let products = Products { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
+    vec![match work {
+        Work::Count => Partials::Counts(vec![counts]),
+        _ => Partials::Products(vec![products]),
+    }]
+}
+
+#[test]
+fn only_sound_replies_and_totals_give_a_row() {
+    assert!(finishes(|work| reply(work, 1, 2.0), 0));
+    assert!(!finishes(|work| reply(work, 1, 2.0), 1));
+    assert!(!finishes(|work| reply(work, 2, 2.0), 0));
+    assert!(!finishes(|work| reply(work, 1, 1e9), 0));
+    assert!(!finishes(|work| reply(work, 1, f64::NAN), 0));
+    assert!(!finishes(|_| reply(&Work::Count, 1, 2.0), 0));
+    assert!(!finishes(|_| vec![Partials::Counts(Vec::new())], 0));
+    assert!(!finishes(|_| Vec::new(), 0));
+}
