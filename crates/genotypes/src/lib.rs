@@ -14,8 +14,8 @@ mod variants;
 
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
-pub use formats::{Format, GenotypeFile, find_genotype_files};
+pub use formats::{Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files};
 pub use import::{Import, ImportReport};
 pub use record::CodeWalk;
 pub use store::{Chunk, Inventory, Shard, Store, StoreWriter, VariantSummary};
-pub use variants::{Variant, VariantList, VariantListBuilder, chromosome_key};
+pub use variants::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};

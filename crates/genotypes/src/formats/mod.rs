@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 pub use paths::{Format, find_genotype_files};
+pub use vcf::{HaplotypeFile, NO_CALL, Phased};
 
 use crate::error::Problem;
 use crate::input::Input;

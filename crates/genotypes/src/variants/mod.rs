@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 
 pub use builder::VariantListBuilder;
-pub use chromosome::chromosome_key;
+pub use chromosome::{ChromosomeKey, chromosome_key};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Variant<'a> {

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 
+use super::haplotypes::{Calls, no_calls};
 use super::header::Header;
 use super::typed::{self, Element, Type};
 use super::{Call, no_genotypes, of_sample, too_few_dosages};
@@ -97,7 +98,10 @@ impl Block<'_> {
         for element in self.of(person).chunks_exact(self.kind.bytes()) {
             match typed::integer(element) {
                 // The lowest bit is the phase, and the others count from 1, with 0 for `.`.
-                Element::Value(value) => call.push((value as u32 >> 1).checked_sub(1), at)?,
+                Element::Value(value) => {
+                    call.is_phased = value & 1 == 1;
+                    call.push((value as u32 >> 1).checked_sub(1), at)?;
+                }
                 Element::Missing => call.push(None, at)?,
                 Element::Padding => break,
             }
@@ -126,19 +130,15 @@ impl Block<'_> {
     }
 }
 
-pub(super) fn read_dosages(
-    bytes: &[u8],
-    header: &Header,
-    at: Locator,
-    values: &mut [f64],
-) -> Result<(), Problem> {
+/// The record's GT and DS.
+fn find_blocks<'a>(bytes: &'a [u8], header: &Header) -> Result<[Option<Block<'a>>; 2], Problem> {
     let Record { keys, mut blocks, .. } = Record::parse(bytes, header)?;
     let (mut gt, mut ds) = (None, None);
     for _ in 0..keys {
         let key = typed::natural(&mut blocks)?;
         let (kind, length) = typed::descriptor(&mut blocks)?;
         let stride = length * kind.bytes();
-        let block = Some(Block { kind, stride, bytes: blocks.bytes(stride * values.len())? });
+        let block = Some(Block { kind, stride, bytes: blocks.bytes(stride * header.people)? });
         let is = |name: &str| header.keys.get(name) == Some(&key);
         match kind {
             Type::Integer(_) if is("GT") => gt = block,
@@ -149,6 +149,28 @@ pub(super) fn read_dosages(
             _ => {}
         }
     }
+    Ok([gt, ds])
+}
+
+pub(super) fn read_calls(
+    bytes: &[u8],
+    header: &Header,
+    at: Locator,
+    calls: &mut Calls,
+) -> Result<(), Problem> {
+    let gt = find_blocks(bytes, header)?[0].ok_or_else(no_calls)?;
+    (0..header.people).try_for_each(|person| {
+        gt.call(person, at).and_then(|call| calls.set(person, &call)).map_err(of_sample(person))
+    })
+}
+
+pub(super) fn read_dosages(
+    bytes: &[u8],
+    header: &Header,
+    at: Locator,
+    values: &mut [f64],
+) -> Result<(), Problem> {
+    let [gt, ds] = find_blocks(bytes, header)?;
     gt.or(ds).ok_or_else(no_genotypes)?;
     for (person, value) in values.iter_mut().enumerate() {
         let dosage = || {

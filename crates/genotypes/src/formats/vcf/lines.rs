@@ -1,5 +1,6 @@
 //! The records of a text VCF.
 
+use super::haplotypes::{Calls, no_calls};
 use super::{Call, no_genotypes, of_sample, too_few_dosages};
 use crate::Variant;
 use crate::error::Problem;
@@ -41,14 +42,59 @@ pub(super) fn read_dosages(line: &[u8], at: Locator, values: &mut [f64]) -> Resu
     let place_of = |key: &[u8]| format.split(|&byte| byte == b':').position(|other| other == key);
     let (gt, ds) = (place_of(b"GT"), place_of(b"DS"));
     let places = Places { gt, ds, last: gt.max(ds).ok_or_else(no_genotypes)? };
-    let (mut scanner, people) = (Scanner { bytes: samples, next: 0 }, values.len());
-    for (person, value) in values.iter_mut().enumerate() {
+    for_each_sample(samples, values.len(), |person, scanner| {
+        let (call, stated) = scanner.sample(&places, at)?;
+        values[person] = call.dosage(stated)?;
+        Ok(())
+    })
+}
+
+pub(super) fn read_calls(line: &[u8], at: Locator, calls: &mut Calls) -> Result<(), Problem> {
+    let [.., format, samples] = columns(line)?;
+    if format == b"GT" && at.allele == 1 && read_plain_calls(samples, calls.alleles) {
+        return Ok(());
+    }
+    let gt =
+        format.split(|&byte| byte == b':').position(|key| key == b"GT").ok_or_else(no_calls)?;
+    let places = Places { gt: Some(gt), ds: None, last: gt };
+    for_each_sample(samples, calls.alleles.len(), |person, scanner| {
+        calls.set(person, &scanner.sample(&places, at)?.0)
+    })
+}
+
+/// The usual line of a panel, on which every call is 0|0, 0|1, 1|0 or 1|1. Gives `false` for any other.
+fn read_plain_calls(samples: &[u8], alleles: &mut [[u8; 2]]) -> bool {
+    let (whole, &[a, bar, b]) = samples.as_chunks::<4>() else { return false };
+    let (last, mut strays) = ([a, bar, b, b'\t'], 0);
+    let mut read = |pair: &mut [u8; 2], call: &[u8; 4]| {
+        let call = u32::from_le_bytes(*call) ^ u32::from_le_bytes(*b"0|0\t");
+        strays |= call & !0x0001_0001;
+        *pair = [call as u8, (call >> 16) as u8];
+    };
+    let Some((last_pair, pairs)) =
+        alleles.split_last_mut().filter(|(_, pairs)| pairs.len() == whole.len())
+    else {
+        return false;
+    };
+    pairs.iter_mut().zip(whole).for_each(|(pair, call)| read(pair, call));
+    read(last_pair, &last);
+    strays == 0
+}
+
+#[inline]
+fn for_each_sample(
+    samples: &[u8],
+    people: usize,
+    mut read: impl FnMut(usize, &mut Scanner) -> Result<(), Problem>,
+) -> Result<(), Problem> {
+    let mut scanner = Scanner { bytes: samples, next: 0 };
+    for person in 0..people {
         if scanner.next > samples.len() {
             return Err(Problem::damaged(format!(
                 "it has {person} samples, and the header {people}"
             )));
         }
-        *value = scanner.sample(&places, at).map_err(of_sample(person))?;
+        read(person, &mut scanner).map_err(of_sample(person))?;
     }
     if scanner.next <= samples.len() {
         return Err(Problem::damaged(format!("it has more samples than the header's {people}")));
@@ -102,7 +148,7 @@ impl Scanner<'_> {
 
     /// Reads one person's column and the tab after it. Trailing fields may be left out.
     #[inline]
-    fn sample(&mut self, places: &Places, at: Locator) -> Result<f64, Problem> {
+    fn sample(&mut self, places: &Places, at: Locator) -> Result<(Call, Option<f64>), Problem> {
         let (mut call, mut stated) = (Call::default(), None);
         for place in 0..=places.last {
             if Some(place) == places.gt {
@@ -118,7 +164,7 @@ impl Scanner<'_> {
         }
         self.skip_to(|_| false);
         self.next += 1;
-        call.dosage(stated)
+        Ok((call, stated))
     }
 
     fn call(&mut self, at: Locator) -> Result<Call, Problem> {
@@ -136,6 +182,7 @@ impl Scanner<'_> {
             if !matches!(self.peek(), b'|' | b'/') {
                 return if self.at_any(b":\t") { Ok(call) } else { Err(malformed()) };
             }
+            call.is_phased = self.peek() == b'|';
             self.next += 1;
         }
     }

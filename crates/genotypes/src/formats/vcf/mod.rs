@@ -3,6 +3,7 @@
 //! A person's dosage is their DS if they have one, else their GT. A haploid person's is doubled.
 
 mod binary;
+mod haplotypes;
 mod header;
 mod lines;
 mod typed;
@@ -10,6 +11,7 @@ mod typed;
 use std::io::BufRead;
 use std::path::Path;
 
+pub use haplotypes::{HaplotypeFile, NO_CALL, Phased};
 use header::Header;
 
 use super::{Locator, Opened, Reader, Source, Visitor, next_number};
@@ -135,6 +137,8 @@ struct Call {
     ploidy: u32,
     copies: u32,
     has_gap: bool,
+    is_phased: bool,
+    ends_in_copy: bool,
 }
 
 impl Call {
@@ -143,7 +147,8 @@ impl Call {
             return Err(Problem("GT names an allele that ALT lacks; mend the record".into()));
         }
         self.ploidy += 1;
-        self.copies += u32::from(allele == Some(at.allele.into()));
+        self.ends_in_copy = allele == Some(at.allele.into());
+        self.copies += u32::from(self.ends_in_copy);
         self.has_gap |= allele.is_none();
         Ok(())
     }
