@@ -58,6 +58,11 @@ enum Command {
     Variants(genotypes::VariantsCommand),
     /// Import a site's genotype files into its store
     Import(genotypes::ImportArgs),
+    /// Pool a reference panel into a model that sites can impute from, or audit one
+    #[command(subcommand)]
+    Panel(cofit_imputation::cli::PanelCommand),
+    /// Impute phased array genotypes from a model, into a VCF
+    Impute(cofit_imputation::cli::ImputeArgs),
     /// Fix the variant list and every site's genotypes for the scans to come
     Freeze(genotypes::FreezeArgs),
     /// Run a coordinator
@@ -94,6 +99,8 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
         Command::Charter(command) => charter::run(command, output),
         Command::Variants(command) => genotypes::variants(command, output),
         Command::Import(args) => genotypes::import(args, output),
+        Command::Panel(command) => output.show(&command.run()?),
+        Command::Impute(args) => output.show(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
         Command::Coordinator(args) => node::coordinator(&args),
         Command::Gateway(args) => node::gateway(&args),

@@ -1,0 +1,174 @@
+//! `cofit panel` and `cofit impute`.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use cofit_masking::Identity;
+use serde::Serialize;
+
+use crate::audit::{Audit, audit};
+use crate::error::folder_of;
+use crate::model::Model;
+use crate::panel::{Build, Custody, DEFAULT_MIN_POOL};
+use crate::site::{Array, Matching, impute_into_vcf};
+use crate::{Error, with_threads};
+
+/// Below this many people a panel imputes little but common variants.
+const SMALL_PANEL: u32 = 250;
+
+#[derive(clap::Subcommand)]
+pub enum PanelCommand {
+    /// Reduce a phased reference panel to a signed model in which every count pools several people
+    Build(BuildArgs),
+    /// Check, from the model file alone, its signature and the people behind every count
+    Audit(AuditArgs),
+}
+
+#[derive(clap::Args)]
+pub struct BuildArgs {
+    /// Phased haplotypes with no missing calls, as VCF or BCF
+    pub panel: PathBuf,
+    /// Genetic map with the columns `pos chr cM`, or in PLINK's form
+    #[arg(long)]
+    pub map: PathBuf,
+    #[arg(long, value_name = "MODEL")]
+    pub out: PathBuf,
+    /// The fewest people behind any state, edge or allele count; 1 turns pooling, and all protection, off
+    #[arg(long, default_value_t = DEFAULT_MIN_POOL, value_parser = clap::value_parser!(u32).range(1..))]
+    pub min_pool: u32,
+    /// Folder for the record of releases [default: .cofit-custody, beside the panel]
+    #[arg(long, env = "COFIT_CUSTODY", value_name = "DIR")]
+    pub custody: Option<PathBuf>,
+    /// The custodian's signing key [default: one kept with the record of releases]
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// Release even though an earlier model has some of the same people, and the two can be differenced
+    #[arg(long, visible_alias = "force")]
+    pub allow_second_release: bool,
+    /// [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<usize>,
+}
+
+#[derive(clap::Args)]
+pub struct AuditArgs {
+    pub model: PathBuf,
+    /// Demand this many people behind every count [default: what the model claims]
+    #[arg(long)]
+    pub min_pool: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct ImputeArgs {
+    /// A model from `cofit panel build`
+    #[arg(long)]
+    pub model: PathBuf,
+    /// Phased array genotypes, as VCF or BCF
+    #[arg(long, value_name = "ARRAY")]
+    pub target: PathBuf,
+    /// Where to write a .vcf.gz with DS for each person and R2 for each variant
+    #[arg(long)]
+    pub out: PathBuf,
+    /// [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// Folder for working files, about 70 kB a person [default: that of --out]
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Option<PathBuf>,
+}
+
+impl PanelCommand {
+    pub fn run(self) -> Result<Audit, Error> {
+        match self {
+            Self::Build(args) => args.run(),
+            Self::Audit(args) => audit(&args.model, args.min_pool),
+        }
+    }
+}
+
+impl BuildArgs {
+    /// Builds the model, and audits what was written.
+    fn run(&self) -> Result<Audit, Error> {
+        std::fs::metadata(&self.panel).map_err(Error::io(&self.panel))?;
+        let custody =
+            self.custody.as_deref().map_or_else(|| default_custody(&self.panel), Custody::open)?;
+        let identity = match &self.key {
+            Some(path) => Identity::load(path)?,
+            None => custody.identity()?,
+        };
+        let build = Build {
+            panel: &self.panel,
+            map: &self.map,
+            out: &self.out,
+            min_pool: self.min_pool,
+            identity: &identity,
+            custody: &custody,
+            allow_second_release: self.allow_second_release,
+        };
+        let built = with_threads(self.threads.unwrap_or(0), || build.run())?;
+        if built.too_rare > 0 {
+            eprintln!(
+                "left out {} variants with fewer than {} carriers",
+                built.too_rare, self.min_pool
+            );
+        }
+        if built.people < SMALL_PANEL {
+            eprintln!(
+                "a panel of {} people is too small to impute any but common variants well",
+                built.people
+            );
+        }
+        audit(&self.out, None)
+    }
+}
+
+/// The record stays with the data, whichever account builds. Only beside a read-only panel does it go home.
+fn default_custody(panel: &Path) -> Result<Custody, Error> {
+    let beside = folder_of(panel).join(".cofit-custody");
+    Custody::open(&beside).or_else(|error| {
+        match std::env::home_dir().filter(|_| !beside.exists()) {
+            Some(home) => Custody::open(&home.join(".local/state/cofit/custody")),
+            None => Err(error),
+        }
+    })
+}
+
+#[derive(Serialize)]
+pub struct Imputation {
+    pub model: String,
+    pub people: usize,
+    pub variants: u64,
+    pub array: Matching,
+}
+
+impl fmt::Display for Imputation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "imputed {} variants in {} people from model {:.12}",
+            self.variants, self.people, self.model
+        )
+    }
+}
+
+impl ImputeArgs {
+    pub fn run(self) -> Result<Imputation, Error> {
+        with_threads(self.threads.unwrap_or(0), || self.impute())
+    }
+
+    fn impute(&self) -> Result<Imputation, Error> {
+        let model = Model::open(&self.model)?;
+        let array = Array::read(
+            &self.target,
+            &model,
+            self.scratch.as_deref().unwrap_or(folder_of(&self.out)),
+        )?;
+        array.matching().notices().iter().for_each(|notice| eprintln!("{notice}"));
+        Ok(Imputation {
+            model: model.manifest().digest().to_string(),
+            people: array.people().len(),
+            variants: impute_into_vcf(&model, &array, &self.out)?,
+            array: array.matching().clone(),
+        })
+    }
+}

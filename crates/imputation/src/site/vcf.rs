@@ -1,0 +1,139 @@
+//! Dosages as a BGZF-compressed VCF.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use rayon::prelude::*;
+
+use super::Array;
+use super::window::{DENOMINATOR, Imputed, windows};
+use crate::Error;
+use crate::model::{Locus, Model};
+
+/// A thread formats and compresses about this many dosages at a time.
+const PIECE_DOSAGES: usize = 1 << 20;
+
+/// Returns the number of variants written. The file appears only once it is whole.
+pub fn impute_into_vcf(model: &Model, array: &Array, out: &Path) -> Result<u64, Error> {
+    let partial = PathBuf::from(format!("{}.partial", out.display()));
+    let written = write(model, array, &partial).and_then(|variants| {
+        fs::rename(&partial, out).map_err(Error::io(out))?;
+        Ok(variants)
+    });
+    if written.is_err() {
+        let _ = fs::remove_file(&partial);
+    }
+    written
+}
+
+fn write(model: &Model, array: &Array, path: &Path) -> Result<u64, Error> {
+    let mut file = File::create(path).map_err(Error::io(path))?;
+    let mut append = |bytes: io::Result<Vec<u8>>| file.write_all(&bytes?);
+    append(compress(header(model, array).as_bytes())).map_err(Error::io(path))?;
+    let (texts, mut written) = (dosage_texts(), 0);
+    for window in windows(model.manifest()) {
+        let chromosome = &model.manifest().chunks[window.core.start].chromosome;
+        if !array.covers(chromosome) {
+            continue;
+        }
+        let imputed = window.impute(model, array)?;
+        let lines = Lines { chromosome, imputed: &imputed, array, texts: &texts };
+        let (variants, step) =
+            (imputed.loci.len(), PIECE_DOSAGES.div_ceil(array.people().len().max(64)));
+        let pieces: Vec<Range<usize>> =
+            (0..variants).step_by(step).map(|at| at..variants.min(at + step)).collect();
+        for batch in pieces.chunks(4 * rayon::current_num_threads()) {
+            let batch = batch.par_iter().map(|piece| Ok(compress(&lines.format(piece.clone())?)));
+            for piece in batch.collect::<Result<Vec<_>, Error>>()? {
+                append(piece).map_err(Error::io(path))?;
+            }
+        }
+        written += variants as u64;
+    }
+    append(noodles_bgzf::io::Writer::new(Vec::new()).finish()).map_err(Error::io(path))?;
+    file.sync_all().map_err(Error::io(path))?;
+    Ok(written)
+}
+
+fn header(model: &Model, array: &Array) -> String {
+    let manifest = model.manifest();
+    let chromosomes = manifest.chunks.chunk_by(|a, b| a.chromosome == b.chromosome);
+    let contigs: String =
+        chromosomes.map(|chunks| format!("##contig=<ID={}>\n", chunks[0].chromosome)).collect();
+    format!(
+        "##fileformat=VCFv4.2\n##source=cofit {}\n##cofit_model={}\n##cofit_min_pool={}\n{contigs}\
+         ##INFO=<ID=AF,Number=A,Type=Float,Description=\"Estimated frequency of ALT\">\n\
+         ##INFO=<ID=R2,Number=1,Type=Float,Description=\"Estimated squared correlation of dosage and truth\">\n\
+         ##INFO=<ID=TYPED,Number=0,Type=Flag,Description=\"On the array; only missing calls are imputed\">\n\
+         ##INFO=<ID=IMPUTED,Number=0,Type=Flag,Description=\"Not on the array\">\n\
+         ##FORMAT=<ID=DS,Number=A,Type=Float,Description=\"Expected count of ALT\">\n\
+         #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n",
+        env!("CARGO_PKG_VERSION"),
+        manifest.digest(),
+        manifest.min_pool,
+        array.people().join("\t"),
+    )
+}
+
+/// By code: a tab and the dosage, with their length in the last byte.
+fn dosage_texts() -> Vec<[u8; 8]> {
+    let text = |code: u16| {
+        let (text, mut padded) =
+            (format!("\t{}", f64::from(code) / f64::from(DENOMINATOR)), [0; 8]);
+        padded[..text.len()].copy_from_slice(text.as_bytes());
+        padded[7] = text.len() as u8;
+        padded
+    };
+    (0..=2 * DENOMINATOR).map(text).collect()
+}
+
+struct Lines<'a> {
+    chromosome: &'a str,
+    imputed: &'a Imputed,
+    array: &'a Array,
+    texts: &'a [[u8; 8]],
+}
+
+impl Lines<'_> {
+    fn format(&self, variants: Range<usize>) -> Result<Vec<u8>, Error> {
+        let Self { chromosome, imputed, array, texts } = self;
+        let mut text = Vec::new();
+        for (variant, codes) in variants.clone().zip(imputed.codes(variants)?) {
+            let Locus { position, id, reference, alternate } = &imputed.loci[variant];
+            let (frequency, r2) = imputed.frequency_and_r2(variant);
+            let number = imputed.variants.start + variant as u32;
+            let origin =
+                if array.typed(number..number + 1).next().is_some() { "TYPED" } else { "IMPUTED" };
+            let info = format!("AF={frequency:.6};R2={r2:.4};{origin}");
+            text.extend(
+                format!(
+                    "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}\t.\tPASS\t{info}\tDS"
+                )
+                .bytes(),
+            );
+            let mut end = text.len();
+            text.resize(end + 6 * codes.len() + 2, 0);
+            for code in codes {
+                let field = &texts[usize::from(code)];
+                text[end..end + 8].copy_from_slice(field);
+                end += usize::from(field[7]);
+            }
+            text.truncate(end);
+            text.push(b'\n');
+        }
+        Ok(text)
+    }
+}
+
+/// Whole BGZF blocks, without the empty one that ends a file.
+fn compress(text: &[u8]) -> io::Result<Vec<u8>> {
+    let level = noodles_bgzf::io::writer::CompressionLevel::new(2).expect("the level is in range");
+    let mut writer = noodles_bgzf::io::writer::Builder::default()
+        .set_compression_level(level)
+        .build_from_writer(Vec::new());
+    writer.write_all(text)?;
+    writer.flush()?;
+    Ok(writer.into_inner())
+}

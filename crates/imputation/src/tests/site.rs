@@ -1,0 +1,145 @@
+use std::io::Read;
+
+use cofit_genotypes::{Variant, VariantList};
+
+use super::*;
+use crate::site::window::windows_of;
+use crate::site::{Array, Imputer, impute_into_vcf};
+
+/// A model of 200 people over 12 cM, and 70 others, with their array.
+fn setting() -> (Folder, Vec<Record>, Vec<Record>) {
+    let (folder, everyone) = (Folder::new(), population(8, 270, 3000, 4000));
+    folder.build(&people(&everyone, 0..200), 5).unwrap();
+    let truth = people(&everyone, 200..270);
+    let array = truth.iter().step_by(4).cloned().collect();
+    (folder, truth, array)
+}
+
+fn read(folder: &Folder, text: &str) -> Result<Array, Error> {
+    Array::read(&folder.write("array.vcf", text), &folder.model(), folder.0.path())
+}
+
+/// Each variant's position, R2 and dosages.
+fn impute(folder: &Folder, array: &[Record]) -> Vec<(u32, f64, Vec<f64>)> {
+    impute_into_vcf(&folder.model(), &read(folder, &vcf_text(array)).unwrap(), &folder.path("out"))
+        .unwrap();
+    let mut text = String::new();
+    flate2::read::MultiGzDecoder::new(std::fs::File::open(folder.path("out")).unwrap())
+        .read_to_string(&mut text)
+        .unwrap();
+    let parse = |line: &str| {
+        let fields: Vec<&str> = line.split('\t').collect();
+        let r2 = fields[7].split(';').find_map(|field| field.strip_prefix("R2=")).unwrap();
+        (
+            fields[1].parse().unwrap(),
+            r2.parse().unwrap(),
+            fields[9..].iter().map(|ds| ds.parse().unwrap()).collect(),
+        )
+    };
+    text.lines().filter(|line| !line.starts_with('#')).map(parse).collect()
+}
+
+fn swapped(record: &Record) -> Record {
+    let calls = record.calls.iter().map(|call| call.map(|allele| 1 - allele)).collect();
+    Record { alleles: [record.alleles[1], record.alleles[0]], calls, ..record.clone() }
+}
+
+#[test]
+fn dosages_follow_the_truth_and_keep_what_was_typed() {
+    let (folder, truth, mut array) = setting();
+    array.iter_mut().step_by(10).for_each(|record| record.calls[5] = [2, 2]);
+    let (mut error, mut count) = (0.0, 0.0);
+    for (position, r2, dosages) in impute(&folder, &array) {
+        let index = (position as usize - 1000) / 4000;
+        assert!((0.0..=1.0).contains(&r2));
+        for (person, (dosage, call)) in dosages.iter().zip(&truth[index].calls).enumerate() {
+            let miss = dosage - f64::from(call[0] + call[1]);
+            assert!(miss == 0.0 || !index.is_multiple_of(4) || (index % 40, person) == (0, 5));
+            (error, count) = (error + miss * miss, count + 1.0);
+        }
+    }
+    // Guessing the frequency would leave 0.35.
+    assert!(error / count < 0.1, "{}", error / count);
+}
+
+#[test]
+fn dosages_do_not_depend_on_allele_order_threads_or_company() {
+    let (folder, _, array) = setting();
+    let expected = impute(&folder, &array);
+    let turned = array
+        .iter()
+        .enumerate()
+        .map(|(index, r)| if index % 3 == 0 { swapped(r) } else { r.clone() });
+    let turned: Vec<Record> =
+        turned.map(|record| Record { chromosome: "chr1", ..record }).collect();
+    assert!(crate::with_threads(1, || impute(&folder, &turned)) == expected);
+    let few = impute(&folder, &people(&array, 63..66));
+    assert!(few.iter().zip(&expected).all(|(few, all)| few.2 == all.2[63..66]));
+}
+
+#[test]
+fn windows_give_a_store_the_dosages_of_the_whole_chromosome() {
+    let (folder, _, array) = setting();
+    let whole = impute(&folder, &array);
+    let listed = |index: usize, position| {
+        let (reference, alternate) = [("A", "G"), ("G", "A"), ("T", "C")][index % 7 % 3];
+        Variant { chromosome: "1", position, id: ".", reference, alternate }
+    };
+    let list: VariantList =
+        whole.iter().enumerate().map(|(index, variant)| listed(index, variant.0)).collect();
+    let windows = windows_of(folder.model().manifest(), 100);
+    assert!(
+        windows.len() > 10 && windows.iter().all(|window| window.flanked.len() < windows.len())
+    );
+    let array = read(&folder, &vcf_text(&array)).unwrap();
+    let mut imputer = Imputer::with_windows(folder.model(), array, &list, windows).unwrap();
+    let chunks = imputer
+        .chunks(&(0..list.chunks()).collect::<Vec<_>>(), |_, variants| Ok(variants))
+        .unwrap();
+    assert!(imputer.chunks(&[7], |_, variants| Ok(variants)).unwrap()[0] == chunks[7]);
+
+    let mut values = Vec::new();
+    assert_eq!(chunks.iter().flatten().count(), whole.len());
+    for ((dosages, variant), (_, _, expected)) in
+        chunks.iter().flatten().zip(list.iter()).zip(&whole)
+    {
+        assert_eq!(dosages.is_none(), variant.reference == "T");
+        let Some(dosages) = dosages else { continue };
+        dosages.to_f64(&mut values);
+        for (value, expected) in values.iter().zip(expected) {
+            assert!(
+                (if variant.reference == "A" { *value } else { 2.0 - value } - expected).abs()
+                    < 0.0021
+            );
+        }
+    }
+}
+
+#[test]
+fn unfit_arrays_are_refused_with_the_reason() {
+    let (folder, _, array) = setting();
+    let edited = |step: usize, edit: fn(&mut Record)| {
+        let mut array = array.clone();
+        array.iter_mut().step_by(step).for_each(edit);
+        read(&folder, &vcf_text(&array))
+    };
+    assert_refused(read(&folder, &vcf_text(&array).replace('|', "/")), "beagle gt=");
+    read(&folder, &vcf_text(&array).replace("0|0", "0/0")).expect("a homozygote needs no phase");
+    assert_refused(edited(10, |record| record.alleles = ["T", "C"]), "strand flip");
+    assert_refused(edited(1, |record| record.position += 58_641), "another genome build");
+    assert_refused(edited(1, |record| record.chromosome = "2"), "too little overlap");
+    assert_refused(read(&folder, &vcf_text(&array[..5])), "too little overlap");
+    let few_flips = edited(300, |record| record.alleles = ["C", "T"]).unwrap();
+    assert!(few_flips.matching().notices().join("\n").contains("strand flip"));
+}
+
+#[test]
+fn a_flip_of_a_palindromic_marker_is_seen_in_its_frequency() {
+    let (folder, mut everyone) = (Folder::new(), population(9, 200, 300, 4000));
+    everyone.iter_mut().for_each(|record| record.alleles = ["A", "T"]);
+    folder.build(&people(&everyone, 0..120), 5).unwrap();
+    let mut array = people(&everyone, 120..200);
+    assert_eq!(read(&folder, &vcf_text(&array)).unwrap().matching().mirrored, 0);
+    array.iter_mut().step_by(3).for_each(|record| record.alleles.reverse());
+    assert_refused(read(&folder, &vcf_text(&array)), "strand flip");
+}
