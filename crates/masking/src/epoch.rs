@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use cofit_study::Digest;
+use cofit_study::defence::Defence;
 use hkdf::Hkdf;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -53,7 +54,11 @@ pub struct Handshake {
 impl Handshake {
     /// The `context` hashes all that the sites must agree on: charter, site set and version.
     pub fn begin(identity: &Identity, context: Digest) -> (Self, Offer) {
-        Self::begin_with(identity, context, &Secret::random(), Secret::random())
+        let fresh = |purpose| match Defence::FreshKeys.stands() {
+            true => Secret::random(),
+            false => Secret::new(identity.keyed_digest(purpose, &[]).0),
+        };
+        Self::begin_with(identity, context, &fresh("pair keys"), fresh("group key"))
     }
 
     pub(crate) fn begin_with(
@@ -76,7 +81,9 @@ impl Handshake {
         members: &[PublicKey],
         offers: &[Offer],
     ) -> Result<Paired, MaskError> {
-        self.check(seat, members, offers)?;
+        if Defence::SignedOffers.stands() {
+            self.check(seat, members, offers)?;
+        }
         let fresh_keys: Vec<_> = offers.iter().map(|offer| offer.key).collect();
         let id = Digest::of("cofit 1 epoch", &(self.context, members, &fresh_keys));
         let mut pair_keys = Vec::with_capacity(members.len());
@@ -183,10 +190,14 @@ impl Epoch {
 
     /// Begins the job that `subject` hashes. Tickets must rise, so no header is ever masked twice.
     pub fn open_job(&mut self, ticket: u64, subject: Digest) -> Result<Rounds, MaskError> {
-        if let Some(last) = self.last_ticket.filter(|&last| ticket <= last) {
+        if let Some(last) = self.last_ticket.filter(|&last| ticket <= last)
+            && Defence::RisingTickets.stands()
+        {
             return Err(MaskError::StaleTicket { ticket, last });
         }
         self.last_ticket = Some(ticket);
+        let ticket = if Defence::TicketInHeader.stands() { ticket } else { 0 };
+        let subject = if Defence::SubjectInHeader.stands() { subject } else { Digest::default() };
         Ok(Rounds::new(self.keys.clone(), Digest::of("cofit 1 job", &(self.id, ticket, subject))))
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_study::Digest;
+use cofit_study::defence::{Defence, Overheard, overhear};
 
 use crate::epoch::{DEALER, EpochKeys};
 use crate::limbs::Sign;
@@ -72,11 +73,14 @@ impl Rounds {
         (self.transcript, self.round, self.waiting) = (header, self.round + 1, Some(shape));
 
         let parts = upload.parts();
+        self.overhear(false, parts.body);
         parts.tag.copy_from_slice(&tag_of(parts.body, shape.kind, &self.keys.group_key, header));
         if self.keys.seat == DEALER {
             self.apply_pad(&mut upload, Sign::Plus, header);
         }
-        stream::apply(&mut upload, header, &self.pair_streams(header));
+        if Defence::PairMasks.stands() {
+            stream::apply(&mut upload, header, &self.pair_streams(header));
+        }
         upload
     }
 
@@ -94,15 +98,23 @@ impl Rounds {
         self.apply_pad(&mut plain, Sign::Minus, header);
         let parts = plain.parts();
         let expected = tag_of(parts.body, shape.kind, &self.keys.group_key, header);
-        if expected.iter().zip(&*parts.tag).fold(0, |differ, (a, b)| differ | (a ^ b)) != 0 {
+        let differences = expected.iter().zip(&*parts.tag).fold(0, |bits, (a, b)| bits | (a ^ b));
+        if differences != 0 && Defence::Tag.stands() {
             return Err(MaskError::Tag);
         }
+        self.overhear(true, parts.body);
         let total = Digest::of_bytes("cofit 1 total", total.bytes());
         self.transcript = Digest::of("cofit 1 transcript", &(header, total));
         Ok(match shape.kind {
             Kind::Words => Contribution::Words(cast_words(plain.into_body())),
             Kind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
         })
+    }
+
+    /// Does nothing outside the attack suite.
+    fn overhear(&self, is_total: bool, limbs: &[u64]) {
+        let (header, seat) = (self.transcript, self.keys.seat);
+        overhear(|| Overheard { header, seat, is_total, limbs: limbs.to_vec() });
     }
 
     /// The lower seat of each pair adds their stream, and the higher one subtracts it.
@@ -121,6 +133,9 @@ impl Rounds {
 
     /// The pad hides the words and the tag from the coordinator, and leaves it the check word.
     fn apply_pad(&self, vector: &mut Masked, sign: Sign, header: Digest) {
+        if !Defence::Pad.stands() {
+            return;
+        }
         let check = *vector.parts().check;
         let pad = Stream::new(&self.keys.group_key, Purpose::Pad, header);
         stream::apply(vector, header, &[(sign, pad)]);

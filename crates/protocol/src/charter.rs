@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_masking::PublicKey;
+use cofit_study::defence::Defence;
 use cofit_study::{Digest, Rules, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 
@@ -144,7 +145,9 @@ impl Charter {
 
     /// A sum over any other set could be subtracted from an earlier one to expose a site.
     pub fn check_site_set(&self, sites: &SiteSet) -> Result<(), String> {
-        if cofit_disclosure::is_union_of_groups(&self.groups, sites) {
+        if cofit_disclosure::is_union_of_groups(&self.groups, sites)
+            || !Defence::WholeGroups.stands()
+        {
             return Ok(());
         }
         let groups: Vec<_> = self.groups.iter().map(|group| format!("[{group}]")).collect();

@@ -1,7 +1,8 @@
 use std::marker::PhantomData;
 
 use cofit_masking::{Identity, PublicKey, Signature};
-use cofit_study::{Digest, SiteName, SiteSet};
+use cofit_study::defence::Defence;
+use cofit_study::{Digest, SiteSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +26,10 @@ pub trait Record: Statement {
 pub enum Forgery {
     #[error("a signed record cannot be decoded")]
     Malformed,
-    #[error("a record lacks a valid signature of site {0}")]
-    Unsigned(SiteName),
+    #[error(
+        "a record was altered, or the signature at its seat {seat} is of no site in the charter"
+    )]
+    Unsigned { seat: usize },
     #[error("a record does not have one signature for each of its sites")]
     SiteSet,
     #[error("a request is not signed by an analyst of the charter")]
@@ -53,7 +56,10 @@ impl<T: Statement> Signed<T> {
     /// The name of the analyst who signed this.
     pub fn analyst<'a>(&self, charter: &'a Charter) -> Result<&'a str, Forgery> {
         let analyst = charter.analysts.iter().find(|a| a.keys().any(|key| *key == self.signer));
-        analyst.filter(|_| self.is_authentic()).map(|a| a.name.as_str()).ok_or(Forgery::Analyst)
+        analyst
+            .filter(|_| self.is_authentic() || !Defence::SignedRequests.stands())
+            .map(|a| a.name.as_str())
+            .ok_or(Forgery::Analyst)
     }
 
     pub fn is_from_coordinator(&self, charter: &Charter) -> bool {
@@ -89,18 +95,28 @@ impl<T: Record> Certified<T> {
     }
 
     pub fn open(&self, charter: &Charter) -> Result<T, Forgery> {
+        // Signatures first: decoding can unpack a few bytes into very many.
+        let signers = Defence::SignedRecords.stands().then(|| self.signers(charter)).transpose()?;
         let record: T = postcard::from_bytes(&self.record).map_err(|_| Forgery::Malformed)?;
-        if record.sites().is_empty() || record.sites().len() != self.signatures.len() {
+        if signers.is_some_and(|signers| signers != *record.sites()) {
             return Err(Forgery::SiteSet);
         }
-        let digest = self.digest();
-        for (name, signature) in record.sites().iter().zip(&self.signatures) {
-            let site = charter.site(name);
-            if !site.is_some_and(|site| site.keys().any(|key| key.verify(&digest, signature))) {
-                return Err(Forgery::Unsigned(name.clone()));
-            }
-        }
         Ok(record)
+    }
+
+    /// Seats are in the order of names, so one pass over the charter finds who signed.
+    fn signers(&self, charter: &Charter) -> Result<SiteSet, Forgery> {
+        if self.signatures.is_empty() {
+            return Err(Forgery::SiteSet);
+        }
+        let mut sites: Vec<_> = charter.sites.iter().collect();
+        sites.sort_by_key(|site| &site.name);
+        let (mut sites, digest) = (sites.into_iter(), self.digest());
+        let signer = |(seat, signature)| {
+            let site = sites.find(|site| site.keys().any(|key| key.verify(&digest, signature)));
+            site.map(|site| site.name.as_str().into()).ok_or(Forgery::Unsigned { seat })
+        };
+        self.signatures.iter().enumerate().map(signer).collect()
     }
 }
 

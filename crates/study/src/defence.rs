@@ -1,0 +1,96 @@
+//! Lets a test take one defence away, to show that its attack then succeeds.
+//!
+//! The switches exist only with the `defenceless` feature *and* debug assertions. Only
+//! dev-dependencies ask for the feature, and a release build has no debug assertions, so there
+//! [`Defence::stands`] is the constant `true`. They act on the calling thread alone.
+
+use crate::Digest;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defence {
+    /// An upload is masked with a stream for each peer.
+    PairMasks,
+    /// A total carries a pad that only sites can remove.
+    Pad,
+    /// A total must match its linear tag.
+    Tag,
+    /// A header names the job's ticket.
+    TicketInHeader,
+    /// A header names the job's subject.
+    SubjectInHeader,
+    /// An epoch's keys are random, and in memory only.
+    FreshKeys,
+    /// An epoch's tickets rise.
+    RisingTickets,
+    /// Each of an epoch's keys is signed by its site.
+    SignedOffers,
+    /// A request is signed by an analyst of the charter.
+    SignedRequests,
+    /// A record is signed by each of its sites.
+    SignedRecords,
+    /// A site set is a union of whole groups.
+    WholeGroups,
+    /// A job keeps to the sites and variants that its request and plan name.
+    AsRequested,
+    /// Variants that the census has closed stay closed.
+    Census,
+}
+
+/// A plain vector at a site, in fixed point: what an attack is after.
+#[derive(Clone, Debug)]
+pub struct Overheard {
+    pub header: Digest,
+    pub seat: usize,
+    /// A total that the site has accepted, rather than its own contribution.
+    pub is_total: bool,
+    pub limbs: Vec<u64>,
+}
+
+pub use switches::*;
+
+#[cfg(not(all(feature = "defenceless", debug_assertions)))]
+mod switches {
+    use super::{Defence, Overheard};
+
+    impl Defence {
+        #[inline(always)]
+        pub fn stands(self) -> bool {
+            true
+        }
+    }
+
+    #[inline(always)]
+    pub fn overhear(_: impl FnOnce() -> Overheard) {}
+}
+
+#[cfg(all(feature = "defenceless", debug_assertions))]
+mod switches {
+    use std::cell::{Cell, RefCell};
+
+    use super::{Defence, Overheard};
+
+    thread_local! {
+        static REMOVED: Cell<Option<Defence>> = const { Cell::new(None) };
+        static OVERHEARD: RefCell<Option<Vec<Overheard>>> = const { RefCell::new(None) };
+    }
+
+    impl Defence {
+        pub fn stands(self) -> bool {
+            REMOVED.get() != Some(self)
+        }
+    }
+
+    /// Takes this defence away, and puts back any other.
+    pub fn remove(defence: Option<Defence>) {
+        REMOVED.set(defence);
+    }
+
+    pub fn overhear(vector: impl FnOnce() -> Overheard) {
+        OVERHEARD.with_borrow_mut(|all| all.as_mut().map(|all| all.push(vector())));
+    }
+
+    /// All that was overheard since the last call. Nothing is kept before the first.
+    pub fn take_overheard() -> Vec<Overheard> {
+        OVERHEARD.replace(Some(Vec::new())).unwrap_or_default()
+    }
+}
