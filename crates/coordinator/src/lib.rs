@@ -24,6 +24,9 @@ use notary::Notary;
 use scan::{Freezes, Passes};
 use sites::{Epochs, Switchboard};
 
+/// Room for a piece of a variant list, which is an analyst's largest request.
+const MAX_REQUEST_BYTES: usize = 17 << 20;
+
 pub struct Coordinator {
     name: String,
     charter: Arc<Charter>,
@@ -95,6 +98,7 @@ impl Coordinator {
         match site {
             Some(site) => self.switchboard.attend(site, link, &self.notary).await,
             None => {
+                link.receiver.set_frame_limit(MAX_REQUEST_BYTES);
                 while let Ok(request) = link.receiver.recv().await {
                     link.sender.send(&self.answer(&link.peer, request).await);
                 }

@@ -150,6 +150,8 @@ impl Charter {
         {
             return Ok(());
         }
+        // A peer can name any number of sites, and this text goes into logs.
+        let sites = format!("{sites:.2000}");
         let groups: Vec<_> = self.groups.iter().map(|group| format!("[{group}]")).collect();
         Err(format!(
             "the sites [{sites}] are not a union of whole privacy groups; choose from {}",

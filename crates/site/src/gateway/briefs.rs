@@ -1,7 +1,7 @@
 //! Freezes, scans and plans that a coordinator has shown, each checked before any job uses it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cofit_protocol::site::{Brief, Ticket};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
@@ -16,7 +16,35 @@ use crate::crew::SharedModel;
 const MAX_BRIEFS: usize = 256;
 
 #[derive(Default)]
-pub struct Briefs(BTreeMap<Ticket, Result<Known, String>>);
+pub struct Briefs {
+    by_ticket: BTreeMap<Ticket, Result<Known, String>>,
+    freezes: Alive<KnownFreeze>,
+    plans: Alive<KnownPlan>,
+}
+
+/// Large records that a brief or a job still holds. Showing one again does not copy it.
+struct Alive<T>(BTreeMap<Digest, Weak<T>>);
+
+impl<T> Default for Alive<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T> Alive<T> {
+    fn share(&mut self, digest: Digest, record: T) -> Result<Arc<T>, String> {
+        self.0.retain(|_, record| record.strong_count() > 0);
+        if let Some(alive) = self.0.get(&digest).and_then(Weak::upgrade) {
+            return Ok(alive);
+        }
+        if self.0.len() >= MAX_BRIEFS {
+            return Err("too many briefs".into());
+        }
+        let record = Arc::new(record);
+        self.0.insert(digest, Arc::downgrade(&record));
+        Ok(record)
+    }
+}
 
 #[derive(Clone)]
 enum Known {
@@ -48,20 +76,20 @@ pub struct KnownPlan {
 impl Briefs {
     /// A brief that fails its checks is remembered as such, and its jobs are told why.
     pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: Brief) {
-        if self.0.len() >= MAX_BRIEFS {
+        if self.by_ticket.len() >= MAX_BRIEFS {
             return;
         }
         let site = &outlet.site;
         let known = match brief {
-            Brief::Freeze(freeze) => check_freeze(site, &freeze),
+            Brief::Freeze(freeze) => self.check_freeze(site, &freeze),
             Brief::Scan { freeze, request } => self.check_scan(outlet, freeze, *request),
             Brief::Plan { scan, plan } => self.check_plan(site, scan, &plan),
         };
-        self.0.insert(ticket, known);
+        self.by_ticket.insert(ticket, known);
     }
 
     pub fn forget(&mut self, ticket: Ticket) {
-        self.0.remove(&ticket);
+        self.by_ticket.remove(&ticket);
     }
 
     pub fn scan(&self, ticket: Ticket) -> Result<Arc<KnownScan>, String> {
@@ -79,7 +107,7 @@ impl Briefs {
     }
 
     fn get(&self, ticket: Ticket) -> Result<Known, String> {
-        self.0.get(&ticket).ok_or("no such brief")?.clone()
+        self.by_ticket.get(&ticket).ok_or("no such brief")?.clone()
     }
 
     fn check_scan(
@@ -106,7 +134,7 @@ impl Briefs {
     }
 
     fn check_plan(
-        &self,
+        &mut self,
         site: &Site,
         scan: Ticket,
         certified: &Certified<Plan>,
@@ -118,19 +146,24 @@ impl Briefs {
                 let (digest, model) = (certified.digest(), OnceCell::new());
                 let known =
                     KnownPlan { digest, scan, sites: plan.sites, admitted: *admitted, model };
-                Ok(Known::Plan(Arc::new(known)))
+                self.plans.share(digest, known).map(Known::Plan)
             }
             _ => Err("the plan does not admit this scan".into()),
         }
     }
-}
 
-fn check_freeze(site: &Site, certified: &Certified<Freeze>) -> Result<Known, String> {
-    let record = certified.open(site.charter()).map_err(|e| e.to_string())?;
-    if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
-        return Err(
-            "the charter's groups or rules changed since the freeze; run `cofit freeze`".into()
-        );
+    fn check_freeze(
+        &mut self,
+        site: &Site,
+        certified: &Certified<Freeze>,
+    ) -> Result<Known, String> {
+        let record = certified.open(site.charter()).map_err(|e| e.to_string())?;
+        if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
+            return Err(
+                "the charter's groups or rules changed since the freeze; run `cofit freeze`".into(),
+            );
+        }
+        let digest = certified.digest();
+        self.freezes.share(digest, KnownFreeze { digest, record }).map(Known::Freeze)
     }
-    Ok(Known::Freeze(Arc::new(KnownFreeze { digest: certified.digest(), record })))
 }

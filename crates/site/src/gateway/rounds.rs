@@ -1,7 +1,9 @@
+use std::sync::{Arc, Mutex};
+
 use cofit_masking::{Contribution, Masked, Rounds};
 use cofit_protocol::site::{Reply, Ticket};
 use cofit_study::SecureSum;
-use tokio::sync::mpsc;
+use tokio::sync::oneshot;
 
 use super::outlet::Outlet;
 
@@ -13,25 +15,43 @@ pub struct LinkedSum {
     pub seats: usize,
     pub rounds: Rounds,
     pub round: u32,
-    pub totals: mpsc::Receiver<(u32, Masked)>,
+    pub awaited: Awaited,
+}
+
+/// The total that a job is waiting for. Any other is dropped, so none can be parked in our memory.
+#[derive(Clone, Default)]
+pub struct Awaited(Arc<Mutex<Option<Expectation>>>);
+
+type Expectation = (u32, oneshot::Sender<Masked>);
+
+impl Awaited {
+    fn expect(&self, round: u32) -> oneshot::Receiver<Masked> {
+        let (to_job, total) = oneshot::channel();
+        *self.0.lock().expect("no holder panicked") = Some((round, to_job));
+        total
+    }
+
+    pub fn deliver(&self, round: u32, total: Masked) {
+        let mut awaited = self.0.lock().expect("no holder panicked");
+        if let Some((_, to_job)) = awaited.take_if(|(awaited, _)| *awaited == round) {
+            drop(to_job.send(total));
+        }
+    }
 }
 
 impl LinkedSum {
     /// Returns only with a total that has passed its check. Otherwise the job just stops here.
     async fn sum(&mut self, mine: Contribution) -> Contribution {
         let masked = self.rounds.mask(mine);
+        let total = self.awaited.expect(self.round);
         self.outlet.reply(self.ticket, Reply::Upload { round: self.round, masked });
-        while let Some((round, total)) = self.totals.recv().await {
-            if round != self.round {
-                continue;
-            }
-            self.round += 1;
+        self.round += 1;
+        if let Ok(total) = total.await {
             match self.rounds.open(&total) {
                 Ok(total) => return total,
                 Err(error) => {
                     tracing::error!(coordinator = %self.outlet.coordinator, "bad total: {error}");
                     self.outlet.reply(self.ticket, Reply::Broken(error.to_string()));
-                    break;
                 }
             }
         }

@@ -5,22 +5,24 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::sync::Arc;
 
-use cofit_masking::{Epoch, Handshake, Masked, Offer, Paired, SealedGroupKey};
+use cofit_masking::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
 use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, greet};
 use cofit_study::SiteSet;
 use cofit_transport::{Dial, Task, spawn};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 use super::Site;
 use super::briefs::Briefs;
 use super::jobs::Assignment;
 use super::outlet::Outlet;
-use super::rounds::LinkedSum;
+use super::rounds::{Awaited, LinkedSum};
 
 /// Far above what an honest coordinator asks for. They only bound a dishonest one.
 const MAX_EPOCHS: usize = 256;
 const MAX_JOBS: usize = 8192;
+/// A freeze or a plan holds a whole table in memory, and its request can be replayed.
+const MAX_LARGE_JOBS: usize = 16;
 
 pub async fn serve(
     site: &Arc<Site>,
@@ -99,8 +101,9 @@ enum Keys {
 }
 
 struct RunningJob {
-    totals: mpsc::Sender<(u32, Masked)>,
-    _task: Task<()>,
+    awaited: Awaited,
+    is_large: bool,
+    task: Task<()>,
 }
 
 impl Session {
@@ -113,7 +116,7 @@ impl Session {
             ToSite::GroupKey(ticket, sealed) => (ticket, self.agree(ticket, &sealed)),
             ToSite::Start { ticket, epoch, job } => (ticket, self.start(ticket, epoch, job)),
             ToSite::Total { ticket, round, total } => {
-                return drop(self.jobs.get(&ticket).map(|job| job.totals.try_send((round, total))));
+                return self.jobs.get(&ticket).map_or((), |job| job.awaited.deliver(round, total));
             }
             ToSite::End(ticket) => {
                 self.briefs.forget(ticket);
@@ -174,18 +177,26 @@ impl Session {
         else {
             return Err("a job names no agreed epoch".into());
         };
-        if self.jobs.len() >= MAX_JOBS {
+        let is_large = !matches!(job, Job::Batch { .. });
+        let large_jobs = self.jobs.values().filter(|job| job.is_large && !job.task.is_finished());
+        if self.jobs.len() >= MAX_JOBS || is_large && large_jobs.count() >= MAX_LARGE_JOBS {
             return Err("too many jobs".into());
         }
         let assignment = Assignment::new(&self.briefs, job)?;
         let rounds = keys.open_job(ticket, assignment.subject()).map_err(|e| e.to_string())?;
         self.outlet.note(&format!("#{ticket} in epoch #{epoch} is {assignment}"));
-        let (to_job, totals) = mpsc::channel(2);
-        let outlet = self.outlet.clone();
-        let sum =
-            LinkedSum { outlet, ticket, seat: *seat, seats: sites.len(), rounds, round: 0, totals };
+        let (outlet, awaited) = (self.outlet.clone(), Awaited::default());
+        let sum = LinkedSum {
+            outlet,
+            ticket,
+            seat: *seat,
+            seats: sites.len(),
+            rounds,
+            round: 0,
+            awaited: awaited.clone(),
+        };
         let task = spawn(assignment.carry_out(sites.clone(), sum));
-        self.jobs.insert(ticket, RunningJob { totals: to_job, _task: task });
+        self.jobs.insert(ticket, RunningJob { awaited, is_large, task });
         Ok(())
     }
 }
