@@ -52,7 +52,8 @@ impl Encoder {
         check_range(codes, denominator)?;
         self.codes.clear();
         // So few others cannot move the mean across 1.
-        if (base == 0 || base == 2 * denominator) && at.len() * SPARSE_ONE_IN <= people {
+        let few = people > 0 && at.len() * SPARSE_ONE_IN <= people;
+        if few && (base == 0 || base == 2 * denominator) {
             self.at.clear();
             for (&person, &code) in at.iter().zip(codes).filter(|&(_, &code)| code != base) {
                 self.at.push(person);
