@@ -34,7 +34,12 @@ class Failed(AssertionError):
 def cofit(*words, check=True, program=None, timeout=PATIENCE_S, **options):
     command = [str(word) for word in (program or COFIT, *words)]
     done = subprocess.run(
-        command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout, **options
+        command,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        timeout=timeout,
+        **options,
     )
     assert "panicked at" not in done.stderr, done.stderr
     if check and done.returncode != 0:
@@ -43,7 +48,8 @@ def cofit(*words, check=True, program=None, timeout=PATIENCE_S, **options):
 
 
 def flags(**options):
-    return [word for name, value in options.items() for word in (f"--{name}", value)]
+    given = {f"--{name}": value for name, value in options.items() if value is not None}
+    return [word for option in given.items() for word in option]
 
 
 def synth(out, program=None, **options):

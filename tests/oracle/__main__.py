@@ -23,6 +23,7 @@ def main():
     add("--site-intercepts", action="store_true")
     add("--sites", type=names)
     add("--min-carriers", type=int, default=20)
+    add("--group", type=names, action="append", default=[], help="each privacy group's sites")
     add("--engine", choices=["fast", "reference"], default="fast", help="numpy, or statsmodels + R")
     add("--any-sites", action="store_true", help="accept rows on reduced site sets")
     add("--partial", action="store_true", help="accept absent and REFUSED rows")
@@ -30,9 +31,11 @@ def main():
     add("--jobs", type=int, help="processes; default: one for each core")
     a = parser.parse_args()
 
-    scan = Scan(a.pheno, a.covar, a.model, a.site_intercepts, a.sites, a.min_carriers)
+    scan = Scan(a.pheno, a.covar, a.model, a.site_intercepts, a.sites, a.min_carriers, a.group)
     options = {"engine": a.engine, "partial": a.partial, "sample": a.sample, "jobs": a.jobs}
-    report = compare(Data(a.data), scan, a.results, site_sets="any" if a.any_sites else (), **options)
+    report = compare(
+        Data(a.data), scan, a.results, site_sets="any" if a.any_sites else (), **options
+    )
     print(report)
     return 1 if report.problems else 0
 

@@ -65,15 +65,21 @@ def compare(
     full = scan.sites or list(data.sites)
     for sites, group in by_sites.items():
         named = sorted(sites.split(","))
-        allowed = [set(named) & set(full)] if site_sets == "any" else [full, *site_sets]
+        allowed = [full, *([set(named) & set(full)] if site_sets == "any" else site_sets)]
         designs = (Design(data, scan, choice) for choice in allowed if set(named) <= set(choice))
         design = next((design for design in designs if list(design.analysed) == named), None)
         if design is None:
-            report.problems.append(f"{_name(group[0])}: SITES {sites} is not who should be analysed")
+            report.problems.append(
+                f"{_name(group[0])}: SITES {sites} is not who should be analysed"
+            )
             continue
         variants = [_variant(row) for row in group]
-        wanted = expected_rows(data, design, variants, scan.min_carriers, engine, jobs)
+        wanted = expected_rows(data, design, variants, scan.min_carriers, engine, jobs, scan.groups)
+        # A variant that is closed to a site set waits for lost sites, but not for uninvited ones.
+        closed = "WITHHELD" if design.sites == sorted(full) else "REFUSED"
         for row, expected in zip(group, wanted):
+            if expected.status == "CLOSED":
+                expected = expected._replace(status=closed)
             _check_row(row, expected, design, report)
     return report
 
@@ -125,7 +131,7 @@ def _sample(rows, count):
 def _check_row(row, expected, design, report):
     wanted = dict.fromkeys(COLUMNS[6:13], "NA")
     wanted.update(N=str(len(design.y)), STATUS=expected.status)
-    if expected.status != "WITHHELD":
+    if expected.called is not None:
         wanted.update(N_CALLED=str(expected.called))
         wanted.update(ALT_FREQ=expected.frequency if expected.called else "NA")
     if fit := expected.fit:

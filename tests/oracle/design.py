@@ -20,6 +20,8 @@ class Scan:
     site_intercepts: bool = False
     sites: Optional[Sequence[str]] = None
     min_carriers: int = 20
+    # The privacy groups, from `local status`. They bear only on fits that leave some sites out.
+    groups: Sequence[Sequence[str]] = ()
 
     def arguments(self):
         """The same scan, as `cofit scan submit` takes it."""
@@ -38,6 +40,7 @@ class Fit(NamedTuple):
 
 class Design:
     """
+    sites      the site set
     analysed   for each site with anyone in the fit, which of its people
     y          their outcomes, site after site
     x          one row for each intercept and each covariate that was kept, standardised
@@ -45,8 +48,9 @@ class Design:
     """
 
     def __init__(self, data, scan: Scan, sites):
+        self.sites = sorted(sites)
         names = list(dict.fromkeys([scan.pheno, *scan.covar]))
-        tables = {site: data.sites[site].phenotypes(names) for site in sorted(sites)}
+        tables = {site: data.sites[site].phenotypes(names) for site in self.sites}
         binary = all(table[scan.pheno].dropna().isin([0, 1]).all() for table in tables.values())
         self.logistic = scan.model == "logistic" or (scan.model is None and binary)
 

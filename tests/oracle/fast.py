@@ -75,8 +75,10 @@ class _Point:
 
 
 def _climb(x, y, point, step, penalised, reach):
-    """Goes along `step` without going down, and moves nobody's log odds by more than `reach`."""
-    step = step / max(1, np.abs(step @ x).max() / reach)
+    """Goes along `step` without going down, and moves nobody's log odds by more than `reach`,
+    unless they are so far out already that a tenth more or less makes no difference."""
+    allowed = np.maximum(reach, np.abs(point.coefficients @ x) / 10)
+    step = step / max(1, (np.abs(step @ x) / allowed).max())
     for _ in range(30):
         try:
             there = _Point(x, y, point.coefficients + step, penalised)

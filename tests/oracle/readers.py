@@ -114,4 +114,6 @@ _READERS = {".pgen": Plink, ".bed": Plink, ".bgen": Bgen, ".vcf.gz": Htslib, ".b
 
 def genotype_files(folder: Path):
     paths = sorted(folder.glob("genotypes*"))
-    return [kind(path) for path in paths for end, kind in _READERS.items() if path.name.endswith(end)]
+    return [
+        kind(path) for path in paths for end, kind in _READERS.items() if path.name.endswith(end)
+    ]

@@ -24,14 +24,14 @@ class Expected(NamedTuple):
     fit: Optional[Fit] = None
 
 
-def expected_rows(data, design, variants, min_carriers, engine="fast", jobs=None):
-    """An `Expected` for each variant."""
+def expected_rows(data, design, variants, min_carriers, engine="fast", jobs=None, groups=()):
+    """An `Expected` for each variant. It is CLOSED if only the full site set may open it."""
     if not variants:
         return []
     jobs = jobs or len(os.sched_getaffinity(0))
     size = max(1, min(-(-len(variants) // jobs), BLOCK_DOSAGES // len(design.y)))
     blocks = [variants[start : start + size] for start in range(0, len(variants), size)]
-    shared = (data, design, min_carriers, ENGINES[engine])
+    shared = (data, design, min_carriers, groups, ENGINES[engine])
     with threadpool_limits(1):
         if jobs == 1:
             return [row for block in blocks for row in _block(*shared, block)]
@@ -48,10 +48,13 @@ def _shared_block(variants):
     return _block(*_shared, variants)
 
 
-def _block(data, design, min_carriers, fit_all, variants):
+def _block(data, design, min_carriers, groups, fit_all, variants):
     rows, genotypes = [], {}
     for variant in variants:
         dosages = data.dosages(variant)
+        if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups, min_carriers):
+            rows.append(Expected("CLOSED"))
+            continue
         if not passes_gate(dosages, design.analysed, min_carriers):
             rows.append(Expected("WITHHELD"))
             continue
@@ -70,16 +73,22 @@ def _block(data, design, min_carriers, fit_all, variants):
 
 def passes_gate(dosages, analysed, min_carriers):
     """`dosages` has every site of the consortium, since the freeze counts over them all."""
-    held = {site: d for site, d in dosages.items() if not np.isnan(d).all()}
     if min_carriers == 0:
-        return bool(held)
-    carriers = {site: _carriers(d) for site, d in held.items()}
-    if sum(who.any() for who in carriers.values()) < 3:
-        return False
-    counts = [carriers[site][analysed[site]].sum() for site in analysed if site in carriers]
-    return sum(min(count, -(-min_carriers // 3)) for count in counts) >= min_carriers
+        return not all(np.isnan(d).all() for d in dosages.values())
+    carriers = {site: _carriers(d) for site, d in dosages.items()}
+    counts = [carriers[site][chosen].sum() for site, chosen in analysed.items()]
+    counted = sum(min(count, -(-min_carriers // 3)) for count in counts)
+    return counted >= min_carriers and sum(who.any() for who in carriers.values()) >= 3
+
+
+def _exposes_a_group(dosages, groups, min_carriers):
+    counts = {site: _carriers(d).sum() for site, d in dosages.items()}
+    if sum(count > 0 for count in counts.values()) < 3:
+        return False  # The gate withholds it from every site set.
+    most = max(min_carriers // 2, 1)
+    return any(sum(min(counts[site], most) for site in group) < min_carriers for group in groups)
 
 
 def _carriers(dosages):
-    commoner_homozygote = 0 if np.nanmean(dosages) <= 1 else 2
+    commoner_homozygote = 0 if np.nansum(dosages) <= np.isfinite(dosages).sum() else 2
     return np.abs(dosages - commoner_homozygote) >= 0.5

@@ -175,6 +175,8 @@ def test_students_tail_against_quadrature(t, df):
         return -(df + 1) / 2 * np.log1p(x * x / df) - np.log(df) / 2 - special.betaln(df / 2, 0.5)
 
     width = (df + t * t) / (t * df)
-    area, _ = integrate.quad(lambda u: np.exp(log_density(t + u * width) - log_density(t)), 0, np.inf)
+    area, _ = integrate.quad(
+        lambda u: np.exp(log_density(t + u * width) - log_density(t)), 0, np.inf
+    )
     expected = -(np.log(2 * area * width) + log_density(t)) / np.log(10)
     assert tails.student(t, df) == pytest.approx(expected, abs=1e-7)
