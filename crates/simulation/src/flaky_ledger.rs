@@ -1,0 +1,122 @@
+//! The way from one coordinator to the ledger's server: slow, cut, or losing the answers.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use cofit_ledger::{
+    Confirmed, Entry, Lease, Ledger, LedgerError, MemoryLedger, Position, Progress, Record, Result,
+    Selection,
+};
+use cofit_protocol::ScanId;
+use fastrand::Rng;
+use tokio::time::{Instant, sleep};
+
+use crate::network::Network;
+use crate::trace::Trace;
+use crate::{Plant, lock};
+
+pub struct FlakyLedger {
+    pub server: MemoryLedger,
+    pub node: String,
+    pub network: Arc<Network>,
+    pub trace: Arc<Mutex<Trace>>,
+    pub rng: Mutex<Rng>,
+    pub plant: Option<Plant>,
+}
+
+impl FlakyLedger {
+    /// Each way of a call. A failure on the way back leaves the caller not knowing the outcome.
+    async fn travel(&self) -> Result<()> {
+        let (pause, is_unlucky) = {
+            let mut rng = lock(&self.rng);
+            (Duration::from_millis(rng.u64(..4)), rng.u8(..8) == 0)
+        };
+        sleep(pause).await;
+        let mut conditions = self.network.conditions.subscribe();
+        let is_garbled = conditions
+            .wait_for(|now| !now.holds(&self.node, "ledger"))
+            .await
+            .is_ok_and(|now| now.garbled.contains("ledger"));
+        if is_garbled && is_unlucky {
+            lock(&self.trace).count("ledger calls of unknown outcome");
+            return Err(LedgerError::Unavailable("a simulated failover".into()));
+        }
+        Ok(())
+    }
+
+    async fn call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        self.travel().await?;
+        let answer = call.await;
+        self.travel().await.and(answer)
+    }
+}
+
+#[async_trait]
+impl Ledger for FlakyLedger {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+        self.call(async {
+            let head = self.server.append(fence, entries.clone()).await;
+            let mut trace = lock(&self.trace);
+            if matches!(head, Err(LedgerError::Fenced)) {
+                trace.count("writes fenced off");
+            }
+            for entry in entries.into_iter().filter(|_| head.is_ok()) {
+                if let Entry::Batch { scan, variants, .. } = entry {
+                    trace.commits.extend(
+                        variants.iter().map(|&v| (Instant::now(), ScanId(scan.clone()), v)),
+                    );
+                }
+            }
+            head
+        })
+        .await
+    }
+
+    async fn head(&self) -> Result<Position> {
+        self.call(self.server.head()).await
+    }
+
+    async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
+        self.call(self.server.confirm(witnessed)).await
+    }
+
+    async fn witnessed(&self) -> Result<u64> {
+        self.call(self.server.witnessed()).await
+    }
+
+    async fn contains(&self, position: Position) -> Result<bool> {
+        self.call(self.server.contains(position)).await
+    }
+
+    async fn records(
+        &self,
+        selection: Selection,
+        after: u64,
+        upto: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Record>> {
+        self.call(self.server.records(selection, after, upto, max_bytes)).await
+    }
+
+    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
+        self.call(self.server.progress(scan, upto)).await
+    }
+
+    async fn published(&self, scan: &str) -> Result<Vec<u64>> {
+        let scan = if self.plant == Some(Plant::ResumeFromScratch) { "no such scan" } else { scan };
+        self.call(self.server.published(scan)).await
+    }
+
+    async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
+        self.call(self.server.lease(name, holder, ttl)).await
+    }
+
+    async fn release(&self, lease: &Lease) -> Result<()> {
+        self.call(self.server.release(lease)).await
+    }
+
+    async fn leases(&self) -> Result<Vec<(String, String)>> {
+        self.call(self.server.leases()).await
+    }
+}

@@ -1,0 +1,55 @@
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use clap::Parser;
+use cofit_simulation::{World, simulate};
+
+/// Runs seeded fault schedules against the real nodes.
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 10_000)]
+    schedules: u64,
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Print the faults and the nodes' logs
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let world = World::new();
+    if args.verbose {
+        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+    }
+    let (next, failed, totals) =
+        (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(BTreeMap::new()));
+    let work = || {
+        while let taken = next.fetch_add(1, Relaxed)
+            && taken < args.schedules
+        {
+            let seed = args.first_seed + taken;
+            let outcome = simulate(&world, seed, None);
+            if let Some(violation) = outcome.violations.first() {
+                println!("seed {seed}: {:?}: {}", violation.promise, violation.what);
+                failed.fetch_add(1, Relaxed);
+            }
+            let mut totals = totals.lock().expect("no schedule panicked");
+            outcome.counts.into_iter().for_each(|(what, n)| *totals.entry(what).or_insert(0) += n);
+        }
+    };
+    let threads =
+        args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+
+    for (what, count) in totals.into_inner().expect("no schedule panicked") {
+        println!("{count:>10}  {what}");
+    }
+    let failed = failed.into_inner();
+    println!("{} passed, {failed} failed", args.schedules - failed);
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
