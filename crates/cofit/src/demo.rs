@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::local::{self, Cluster, UpArgs};
 use crate::output::{Output, table};
-use crate::scan::{SubmitArgs, follow, submit};
+use crate::scan::{SubmitArgs, follow, requests};
 
 const TOP_HITS: usize = 8;
 
@@ -55,8 +55,9 @@ async fn scan(cluster: &Cluster) -> Result<Results> {
     let options = ["--pheno", cofit_synth::DISEASE, "--covar", &covariates, "--site-intercepts"];
     eprintln!("3. cofit scan submit {}", options.join(" "));
     let mut analyst = cluster.analyst()?;
-    let id =
-        submit(&mut analyst, &SubmitArgs::parse_from(["submit"].iter().chain(&options))).await?;
+    let args = SubmitArgs::parse_from(["submit"].iter().chain(&options));
+    let request = requests(&mut analyst, &args).await?.remove(0);
+    let id = analyst.submit(request).await?;
     let status = follow(&mut analyst, &id).await?;
     if status.state != ScanState::Complete {
         bail!("the scan is {}: {}", status.state, status.reason.unwrap_or_default());

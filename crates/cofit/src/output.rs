@@ -24,6 +24,9 @@ impl Output {
     pub fn either(&self, text: &impl Display, object: &impl Serialize) -> Result<()> {
         self.has_printed.set(true);
         let line = if self.is_json { serde_json::to_string(object)? } else { text.to_string() };
+        if line.is_empty() {
+            return Ok(());
+        }
         match writeln!(std::io::stdout(), "{}", line.trim_end()) {
             Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),

@@ -1,6 +1,7 @@
 //! The analyst's commands.
 
 mod follow;
+mod selection;
 mod submit;
 
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use cofit_protocol::analyst::{ScanState, ScanStatus, Steer};
 use serde_json::json;
 
 pub use follow::follow;
-pub use submit::{SubmitArgs, submit};
+pub use submit::{SubmitArgs, requests};
 
 use crate::config::Profile;
 use crate::output::{Output, table};

@@ -1,20 +1,25 @@
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use cofit_analyst::{Analyst, fresh_nonce};
-use cofit_protocol::analyst::ScanState;
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
-use cofit_study::{Analysis, Family};
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
+use cofit_study::{Analysis, Family, SiteSet};
 use serde_json::json;
 
-use super::{conclude, follow};
-use crate::output::Output;
+use super::follow;
+use super::selection::SelectionArgs;
+use crate::output::{Output, table};
 
 #[derive(clap::Parser)]
 pub struct SubmitArgs {
     /// The trait's column in the sites' phenotype files
-    #[arg(long, value_name = "NAME")]
-    pheno: String,
+    #[arg(long, value_name = "NAME", required_unless_present = "traits")]
+    pheno: Option<String>,
+    /// A file of trait names instead: one scan for each, with the same options and one shared pass
+    #[arg(long, value_name = "FILE", conflicts_with = "pheno")]
+    traits: Option<PathBuf>,
     /// Covariate columns
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     covar: Vec<String>,
@@ -36,6 +41,8 @@ pub struct SubmitArgs {
     /// Ask whether the sites would admit the scan, and run nothing
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    selection: SelectionArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -62,30 +69,60 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 }
 
 pub async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Output) -> Result<()> {
-    let id = submit(analyst, args).await?;
-    if !args.dry_run {
-        return output.either(&id, &json!({ "id": id }));
+    let mut scans = Vec::new();
+    for request in requests(analyst, args).await? {
+        scans.push((request.analysis.phenotype.clone(), analyst.submit(request).await?));
     }
-    let status = follow(analyst, &id).await?;
-    if status.state != ScanState::Complete {
-        return conclude(&status, output);
+    match (&scans[..], args.dry_run) {
+        ([(_, id)], false) if args.traits.is_none() => output.either(id, &json!({ "id": id })),
+        (_, false) => {
+            let rows = scans.iter().map(|(phenotype, id)| [id.to_string(), phenotype.clone()]);
+            let ids: Vec<_> = scans.iter().map(|(_, id)| id).collect();
+            output.either(&table(rows), &json!({ "ids": ids }))
+        }
+        (_, true) => give_verdicts(analyst, scans.iter().map(|(_, id)| id), output).await,
     }
-    output.either(&"the sites would admit this scan", &status)
 }
 
-pub async fn submit(analyst: &mut Analyst, args: &SubmitArgs) -> Result<ScanId> {
+async fn give_verdicts(
+    analyst: &mut Analyst,
+    dry_runs: impl Iterator<Item = &ScanId>,
+    output: &Output,
+) -> Result<()> {
+    let mut verdicts = Vec::new();
+    for id in dry_runs {
+        verdicts.push(follow(analyst, id).await?);
+    }
+    let describe = |verdict: &ScanStatus| match &verdict.reason {
+        None => format!("{}: the sites would admit this scan\n", verdict.phenotype),
+        Some(reason) => format!("{}: {}: {reason}\n", verdict.phenotype, verdict.state),
+    };
+    let (admitted, others): (Vec<_>, Vec<_>) =
+        verdicts.iter().partition(|verdict| verdict.state == ScanState::Complete);
+    let object = if let [one] = &verdicts[..] { json!(one) } else { json!({ "scans": verdicts }) };
+    output.either(&admitted.into_iter().map(describe).collect::<String>(), &object)?;
+    ensure!(
+        others.is_empty(),
+        others.into_iter().map(describe).collect::<String>().trim().to_owned()
+    );
+    Ok(())
+}
+
+/// One request for each trait.
+pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<ScanRequest>> {
     let sites = match &args.sites[..] {
         [] => analyst.charter.site_set(),
         sites => sites.iter().map(|site| site.as_str().into()).collect(),
     };
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
     let freeze = analyst.current_freeze().await?;
-    let request = ScanRequest {
+    let variants = args.selection.resolve(analyst, freeze).await?;
+    let request = |phenotype| ScanRequest {
         nonce: fresh_nonce(),
         freeze: freeze.digest,
-        analysis: args.analysis(),
-        sites,
-        variants: Selection::all(freeze.variants),
+        analysis: args.analysis(phenotype),
+        sites: SiteSet::clone(&sites),
+        variants: variants.clone(),
         on_site_loss: match args.on_site_loss {
             Loss::Refuse => OnSiteLoss::Refuse,
             Loss::Reduce => OnSiteLoss::Reduce,
@@ -93,13 +130,24 @@ pub async fn submit(analyst: &mut Analyst, args: &SubmitArgs) -> Result<ScanId> 
         site_timeout: args.site_timeout,
         dry_run: args.dry_run,
     };
-    Ok(analyst.submit(request).await?)
+    Ok(args.phenotypes()?.into_iter().map(request).collect())
 }
 
 impl SubmitArgs {
-    fn analysis(&self) -> Analysis {
+    fn phenotypes(&self) -> Result<Vec<String>> {
+        let Some(path) = &self.traits else { return Ok(self.pheno.iter().cloned().collect()) };
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let names =
+            text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let names: Vec<_> = names.map(String::from).collect();
+        ensure!(!names.is_empty(), "{} names no trait; put one on each line", path.display());
+        Ok(names)
+    }
+
+    fn analysis(&self, phenotype: String) -> Analysis {
         Analysis {
-            phenotype: self.pheno.clone(),
+            phenotype,
             covariates: self.covar.iter().filter(|name| !name.is_empty()).cloned().collect(),
             family: self.model.map(|model| match model {
                 Model::Logistic => Family::Logistic,

@@ -1,0 +1,90 @@
+//! Which variants a scan covers.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use cofit_analyst::Analyst;
+use cofit_genotypes::{VariantList, chromosome_key};
+use cofit_protocol::Selection;
+use cofit_protocol::analyst::FreezeSummary;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Variants (all, by default)")]
+pub struct SelectionArgs {
+    /// Only these chromosomes or stretches, ends included, such as 22,6:25000000-35000000
+    #[arg(long, value_delimiter = ',', value_parser = parse_region, value_name = "CHR[:FROM-TO]")]
+    region: Vec<Region>,
+    /// Only the variants that this file lists, by ID or as CHR:POS:REF:ALT
+    #[arg(long, value_name = "FILE")]
+    extract: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+struct Region {
+    chromosome: String,
+    positions: RangeInclusive<u32>,
+}
+
+fn parse_region(text: &str) -> Result<Region, String> {
+    let Some((chromosome, span)) = text.rsplit_once(':') else {
+        return Ok(Region { chromosome: text.into(), positions: 0..=u32::MAX });
+    };
+    let (from, to) = span.split_once('-').unwrap_or((span, span));
+    match (from.parse(), to.parse()) {
+        (Ok(from), Ok(to)) if from <= to => {
+            Ok(Region { chromosome: chromosome.into(), positions: from..=to })
+        }
+        _ => Err("write a region as 6:25000000-35000000, without commas in the numbers".into()),
+    }
+}
+
+impl SelectionArgs {
+    pub async fn resolve(&self, analyst: &mut Analyst, freeze: FreezeSummary) -> Result<Selection> {
+        if self.region.is_empty() && self.extract.is_none() {
+            return Ok(Selection::all(freeze.variants));
+        }
+        let list = analyst.variant_list(freeze.digest).await?;
+        let mut chosen = self.in_regions(&list);
+        if let Some(path) = &self.extract {
+            let text = std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            let wanted: BTreeSet<&str> = text.split_whitespace().collect();
+            let mut unmatched = wanted.clone();
+            chosen.retain(|&index| {
+                let variant = list.get(index);
+                let place = format!(
+                    "{}:{}:{}:{}",
+                    variant.chromosome, variant.position, variant.reference, variant.alternate
+                );
+                let names = [variant.id, &place].into_iter().filter(|name| wanted.contains(name));
+                names.map(|name| unmatched.remove(name)).count() > 0
+            });
+            if let Some(example) = unmatched.first() {
+                eprintln!(
+                    "notice: {} names in {} match no variant, such as {example}",
+                    unmatched.len(),
+                    path.display()
+                );
+            }
+        }
+        ensure!(!chosen.is_empty(), "--region and --extract leave none of the freeze's variants");
+        Ok(chosen.into_iter().collect())
+    }
+
+    fn in_regions(&self, list: &VariantList) -> Vec<u32> {
+        let mut chosen = Vec::new();
+        for (chromosome, variants) in list.chromosomes() {
+            let is_here = |region: &&Region| {
+                chromosome_key(&region.chromosome) == chromosome_key(&chromosome)
+            };
+            let regions: Vec<_> = self.region.iter().filter(is_here).collect();
+            let is_inside = |&index: &u32| {
+                regions.iter().any(|r| r.positions.contains(&list.get(index).position))
+            };
+            chosen.extend(variants.filter(|index| self.region.is_empty() || is_inside(index)));
+        }
+        chosen
+    }
+}
