@@ -1,0 +1,121 @@
+"""What runs on each machine."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from bundle import COFIT, REPOSITORY, Bundle, cofit
+
+
+def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, state, **cohorts):
+    """Addresses go to the coordinators, the gateways, then the workers, and round again."""
+    options = [f"--{name}={value}" for name, value in cohorts.items() if value != ""]
+    people = site_sizes([option for option in options if not option.startswith("--variants")])
+    nodes = ["coordinator"] * coordinators + [f"gateway {site} {n}" for site, n in people.items()]
+    shares = share_out(workers, people)
+    # Each site's first worker comes first, so that with few addresses it joins its gateway.
+    nodes += [f"worker {site}" for site in people]
+    nodes += [f"worker {site}" for site in people for _ in range(shares[site] - 1)]
+    others = addresses[coordinators:] or addresses
+    places = [addresses[i % len(addresses)] for i in range(coordinators)]
+    places += [others[i % len(others)] for i in range(len(nodes) - coordinators)]
+
+    with tempfile.NamedTemporaryFile("w") as listing:
+        listing.write("".join(f"{place} {node}\n" for place, node in zip(places, nodes)))
+        listing.flush()
+        words = ["--out", bundle, "--data", f"{state}/data", "--state", state, "--cofit", COFIT]
+        words += ["--stores-given", "--rule", f"min_carriers={min_carriers}"]
+        words += ["--ledger", ledger] if ledger else []
+        script = REPOSITORY / "deploy/lay_out.py"
+        subprocess.run([sys.executable, script, listing.name, *words], check=True)
+    Path(bundle, "cohorts.json").write_text(json.dumps(options))
+    print("workers:", shares)
+
+
+def site_sizes(options):
+    with tempfile.TemporaryDirectory() as data:
+        cofit("synth", *options, "--variants=100", "--no-genotypes", "--out", data)
+        tables = sorted(Path(data).glob("sites/*/phenotypes.tsv"))
+        return {table.parent.name: table.read_bytes().count(b"\n") - 1 for table in tables}
+
+
+def share_out(workers, people):
+    """One each, and every further one to the site whose workers have the most people."""
+    shares = dict.fromkeys(people, 1)
+    for _ in range(workers - len(people)):
+        shares[max(people, key=lambda site: people[site] / shares[site])] += 1
+    return shares
+
+
+def prepare(bundle, address):
+    """Writes this machine's phenotype files and shards. Run it again to resume."""
+    bundle, began = Bundle(bundle), time.monotonic()
+    nodes = bundle.nodes_on(address)
+    others = [node for node in nodes if node["role"] != "worker"]
+    if others and not (bundle.data / "variants.tsv").exists():
+        only = ["--site", others[0]["site"]] if len(others) == 1 and others[0]["site"] else []
+        bundle.synth("--no-genotypes", "--out", bundle.data, *only)
+    for node in (node for node in nodes if node["role"] == "worker"):
+        store, shard = bundle.state / node["name"] / "store", "%d/%d" % tuple(node["shard"])
+        bundle.synth("--site", node["site"], "--shard", shard, "--store", store)
+    print(f"prepared {address} in {time.monotonic() - began:.0f} s")
+
+
+def usage(bundle, address):
+    """Prints what each node here has used since it started."""
+    bundle = Bundle(bundle)
+    for node in bundle.nodes_on(address):
+        process = Path("/proc", str(bundle.pid(node)))
+        ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+        facts = (process / "status").read_text() + (process / "io").read_text()
+        facts = dict(line.split()[:2] for line in facts.splitlines() if len(line.split()) > 1)
+        stored = (bundle.state / node["name"]).glob("store/**/*")
+        used = {
+            "node": node["name"],
+            "cpu_s": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"),
+            "peak_mb": int(facts["VmHWM:"]) // 1024,
+            "disk_read_mb": int(facts["read_bytes:"]) // 10**6,
+            "store_mb": sum(file.stat().st_size for file in stored) // 10**6,
+        }
+        print(json.dumps(used))
+
+
+def signal_all(bundle, nodes, number):
+    for node in nodes:
+        with suppress(ProcessLookupError):
+            os.kill(bundle.pid(node), number)
+
+
+def slow(bundle, address, site, factor, seconds):
+    """Lets a site's workers run for only one part in `factor` of the time."""
+    bundle, end = Bundle(bundle), time.monotonic() + seconds
+    nodes = [n for n in bundle.nodes_on(address) if (n["site"], n["role"]) == (site, "worker")]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    while nodes and time.monotonic() < end:
+        try:
+            signal_all(bundle, nodes, signal.SIGSTOP)
+            time.sleep(0.05 * (factor - 1))
+        finally:
+            signal_all(bundle, nodes, signal.SIGCONT)
+        time.sleep(0.05)
+
+
+def churn(bundle, address, every, seconds):
+    """Kills and restarts one site at a time. Machines agree on which by their clocks."""
+    bundle, end = Bundle(bundle), time.monotonic() + seconds
+    sites = sorted({node["site"] for node in bundle.nodes if node["site"]})
+    while time.monotonic() < end:
+        time.sleep(every - time.time() % every)
+        victim = random.Random(round(time.time() / every)).choice(sites)
+        nodes = [node for node in bundle.nodes_on(address) if node["site"] == victim]
+        signal_all(bundle, nodes, signal.SIGKILL)
+        for node in nodes:
+            subprocess.run([bundle.folder / "start", node["name"]], check=True)
+            print(f"{time.time():.0f} restarted {node['name']}", flush=True)
