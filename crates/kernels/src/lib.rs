@@ -1,27 +1,74 @@
 //! A site's plain partial sums over its genotypes: all the work that grows with people × variants.
+//!
+//! `reference` computes each sum as it is defined. `tiled` computes the same with vector
+//! instructions, and is what runs unless `COFIT_SIMD=reference` says otherwise.
 
 mod reference;
+mod simd;
+mod tiled;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
 use cofit_regression::{Design, Partials, Task, Work};
+use cofit_study::Family;
+
+pub use self::simd::Level;
+use self::tiled::Table;
+
+/// Which kernels run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Engine {
+    Reference,
+    /// At most at this level, and at most at the CPU's.
+    Tiled(Level),
+}
+
+impl Engine {
+    /// The fastest, unless `COFIT_SIMD` is `avx2`, `portable` or `reference`.
+    pub fn chosen() -> Self {
+        match std::env::var("COFIT_SIMD").as_deref() {
+            Ok("reference") => Self::Reference,
+            Ok("portable") => Self::Tiled(Level::Portable),
+            Ok("avx2") => Self::Tiled(Level::Avx2.min(Level::best())),
+            _ => Self::Tiled(Level::best()),
+        }
+    }
+}
 
 /// A scan's design, ready to be shared by a worker's threads.
 pub struct Prepared {
-    design: Design,
-    whole: bool,
+    family: Family,
+    people: usize,
+    columns: usize,
+    form: Form,
+}
+
+enum Form {
+    Malformed,
+    Reference(Design),
+    Tiled(Box<Table>, Level),
 }
 
 impl Prepared {
     pub fn new(design: Design) -> Self {
-        Self { whole: design.is_whole(), design }
+        Self::with(Engine::chosen(), design)
+    }
+
+    pub fn with(engine: Engine, design: Design) -> Self {
+        let (family, people, columns) =
+            (design.family, design.analysed.len(), design.columns.len());
+        let form = match engine {
+            _ if !design.is_whole() => Form::Malformed,
+            Engine::Reference => Form::Reference(design),
+            Engine::Tiled(level) => Form::Tiled(Box::new(Table::new(&design)), level),
+        };
+        Self { family, people, columns, form }
     }
 }
 
 /// One thread's buffers.
 #[derive(Default)]
 pub struct Scratch {
-    decoded: Dosages,
-    dosages: Vec<f64>,
+    decoded: Vec<Dosages>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,44 +105,19 @@ fn answer(
     task: &Task,
     scratch: &mut Scratch,
 ) -> Result<Partials, KernelError> {
-    let design = &prepared.design;
-    if !prepared.whole || !task.suits(design.columns.len()) {
+    let is_logistic = matches!(task.work(), Work::Expand(_) | Work::Probe(_) | Work::Evaluate(_));
+    if !task.suits(prepared.columns) || (is_logistic && prepared.family != Family::Logistic) {
         return Err(KernelError::Malformed);
     }
-    let (people, store) = (design.analysed.len(), chunk.people() as usize);
+    let (people, store) = (prepared.people, chunk.people() as usize);
     if people != store {
         return Err(KernelError::OtherPeople { design: people, store });
     }
-    let mut variants = Variants { chunk, design, task, scratch };
-    Ok(match task.work() {
-        Work::Count => Partials::Counts(variants.map(|_, dosages| reference::count(dosages))?),
-        Work::Multiply(genotypes) => Partials::Products(
-            variants.map(|at, dosages| reference::multiply(design, &genotypes[at], dosages))?,
-        ),
-        Work::Evaluate(points) => Partials::Evaluations(
-            variants.map(|at, dosages| reference::evaluate(design, &points[at], dosages))?,
-        ),
-    })
-}
-
-struct Variants<'a> {
-    chunk: &'a Chunk,
-    design: &'a Design,
-    task: &'a Task,
-    scratch: &'a mut Scratch,
-}
-
-impl Variants<'_> {
-    /// Calls `kernel` with each variant's place in the task and its analysed people's dosages.
-    fn map<T>(&mut self, kernel: impl Fn(usize, &mut [f64]) -> T) -> Result<Vec<T>, StoreError> {
-        let Scratch { decoded, dosages } = self.scratch;
-        let one = |(at, &variant)| {
-            self.chunk.decode(variant, decoded)?;
-            decoded.to_f64(dosages);
-            let mut analysed = self.design.analysed.iter();
-            dosages.retain(|_| analysed.next() == Some(&true));
-            Ok(kernel(at, dosages))
-        };
-        self.task.variants().iter().enumerate().map(one).collect()
+    match &prepared.form {
+        Form::Malformed => Err(KernelError::Malformed),
+        Form::Reference(design) => Ok(reference::answer(chunk, design, task)?),
+        Form::Tiled(table, level) => {
+            tiled::answer(chunk, table, *level, task, &mut scratch.decoded)
+        }
     }
 }

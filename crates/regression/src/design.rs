@@ -12,6 +12,7 @@ use crate::null::{Sample, centre};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Design {
     pub family: Family,
+    pub site_intercepts: bool,
     /// One entry per person in the store. The vectors below have one per analysed person.
     pub analysed: Vec<bool>,
     /// Logistic: 0 or 1. Linear: the null fit's residual, scaled to a pooled sum of squares of 1.
@@ -32,7 +33,31 @@ impl Design {
     pub fn is_whole(&self) -> bool {
         let people = self.analysed.iter().filter(|&&analysed| analysed).count();
         let mut vectors = self.columns.iter().chain([&self.outcome, &self.predictor]);
-        !self.columns.is_empty() && vectors.all(|vector| vector.len() == people)
+        let is_constant = |column: &Vec<f64>| column.iter().all(|&value| value == column[0]);
+        self.columns.first().is_some_and(is_constant)
+            && vectors.all(|vector| vector.len() == people)
+    }
+
+    /// The value of the first column.
+    pub fn constant(&self) -> f64 {
+        self.columns[0].first().copied().unwrap_or(1.0)
+    }
+
+    /// The square of the first column once it is whitened, given the total of the null weights.
+    pub fn constant_leverage(&self, weight: f64) -> f64 {
+        match self.site_intercepts {
+            true if weight > 0.0 => 1.0 / weight,
+            _ => self.constant() * self.constant(),
+        }
+    }
+
+    /// All ones for a linear trait.
+    pub fn null_weights(&self) -> Vec<f64> {
+        let weight = |(&predictor, &outcome): (&f64, &f64)| match self.family {
+            Family::Logistic => Terms::at(predictor, outcome).weight,
+            Family::Linear => 1.0,
+        };
+        self.predictor.iter().zip(&self.outcome).map(weight).collect()
     }
 }
 
@@ -42,6 +67,8 @@ pub struct SiteModel {
     design: Design,
     /// The unweighted means of the design's columns at this site.
     pub(crate) column_means: Vec<f64>,
+    /// The total of this site's null weights.
+    pub(crate) weight: f64,
 }
 
 impl SiteModel {
@@ -80,8 +107,15 @@ impl SiteModel {
         }
         let column_means = shared.iter().map(|c| total(c) / people.max(1) as f64).collect();
         let analysed = columns.analysed.clone();
-        let design = Design { family: null.family, analysed, outcome, predictor, columns: shared };
-        Self { null: null.clone(), design, column_means }
+        let (family, site_intercepts) = (null.family, null.site_intercepts);
+        let design =
+            Design { family, site_intercepts, analysed, outcome, predictor, columns: shared };
+        Self { null: null.clone(), weight: total(&design.null_weights()), design, column_means }
+    }
+
+    /// The factor that whitens this site's own intercept, or zero if it has none.
+    pub(crate) fn own_scale(&self) -> f64 {
+        if self.null.site_intercepts && self.weight > 0.0 { 1.0 / self.weight.sqrt() } else { 0.0 }
     }
 
     pub fn design(&self) -> &Design {

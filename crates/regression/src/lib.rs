@@ -16,7 +16,10 @@ mod task;
 pub use batch::{Patience, fit_batch};
 pub use design::{Design, SiteModel};
 pub use null::{NullFitError, NullModel, fit_null};
-pub use task::{Counts, Evaluation, Genotype, Partials, Point, Products, Task, Work, Workers};
+pub use task::{
+    Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
+    Workers,
+};
 
 /// A covariate or a variant is collinear when 1 - R² on the columns before it is below this.
 const COLLINEAR_BELOW: f64 = 1e-10;

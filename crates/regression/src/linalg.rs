@@ -84,6 +84,10 @@ impl Lower {
     }
 
     /// Row `i`, up to and including the diagonal.
+    pub fn packed_mut(&mut self) -> &mut [f64] {
+        &mut self.packed
+    }
+
     pub fn row(&self, i: usize) -> &[f64] {
         &self.packed[i * (i + 1) / 2..][..=i]
     }

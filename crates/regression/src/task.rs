@@ -4,7 +4,7 @@ use cofit_study::VariantIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::Design;
-use crate::linalg::Lower;
+use crate::linalg::{Lower, add_scaled};
 
 /// A site's workers, as the statistics see them.
 pub trait Workers: Send {
@@ -24,14 +24,20 @@ pub struct Task {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Work {
     Count,
+    Survey,
     Multiply(Vec<Genotype>),
+    /// The shape at the null fit, in float32. Logistic only, as are the two below.
+    Expand(Vec<Genotype>),
+    Probe(Vec<Probe>),
     Evaluate(Vec<Point>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Partials {
     Counts(Vec<Counts>),
+    Surveys(Vec<Survey>),
     Products(Vec<Products>),
+    Shapes(Vec<Shape>),
     Evaluations(Vec<Evaluation>),
 }
 
@@ -53,6 +59,72 @@ pub struct Point {
     /// For Firth's fit, the matrix A that gives a person the hat value h = w |Ax|². The score then
     /// gains h (1/2 - p) x, and the information's weights become w (1 + h).
     pub hat_root: Option<Lower>,
+    /// The sums of non-carriers may come from a series, if none departs by more than this.
+    pub reach: f64,
+}
+
+/// Where to take the likelihood's [`Shape`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe {
+    pub genotype: Genotype,
+    /// The departure from the null fit. `others` is for the design's columns, or empty.
+    pub beta: f64,
+    pub others: Vec<f64>,
+    /// Whether float32 is too coarse.
+    pub precise: bool,
+    /// The sums of non-carriers may come from a series, if it leaves out less information.
+    pub slack: f64,
+}
+
+/// The likelihood's derivatives along the genotype column h, with w' and so on for those of the
+/// weights, and x for the design's columns. At the null fit, what is known to be zero is left out.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Shape {
+    /// Σ (y - p) h.
+    pub score: f64,
+    /// Σ w h², Σ w' h³, Σ w'' h⁴, and at the null fit Σ w''' h⁵.
+    pub information: [f64; 4],
+    /// Σ (y - p) x.
+    pub pull: Vec<f64>,
+    /// Σ w h x.
+    pub tilt: Vec<f64>,
+    /// Σ w' h² x.
+    pub bend: Vec<f64>,
+    /// At least Σ w |h|⁵, or at the null fit Σ w h⁶. This and the rest are for the error bound.
+    pub tail: f64,
+    /// At least Σ w |h| leverage. Left out at the null fit.
+    pub spread: f64,
+    /// At least Σ |w - null weight| leverage.
+    pub drift: f64,
+}
+
+impl Shape {
+    /// Adds the shape over other people.
+    pub fn add(&mut self, other: &Self) {
+        self.score += other.score;
+        add_scaled(&mut self.information, 1.0, &other.information);
+        add_scaled(&mut self.pull, 1.0, &other.pull);
+        add_scaled(&mut self.tilt, 1.0, &other.tilt);
+        add_scaled(&mut self.bend, 1.0, &other.bend);
+        self.tail += other.tail;
+        self.spread += other.spread;
+        self.drift += other.drift;
+    }
+}
+
+/// What can be had of a variant before its pooled mean is known. The products are weighted by the
+/// null fit, and take its residual as the outcome. For a logistic trait they are in float32.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey {
+    pub counts: Counts,
+    /// The site's commoner homozygote.
+    pub origin: f64,
+    /// Of `dosage - origin`, zero where the dosage is missing.
+    pub departure: Products,
+    /// Σ w' (dosage - origin)³, for a logistic trait.
+    pub cubes: f64,
+    /// Of one where there is a dosage, and zero elsewhere.
+    pub called: Products,
 }
 
 /// Over the analysed people who have a dosage.
@@ -66,12 +138,18 @@ pub struct Counts {
     pub away_from_two: u32,
 }
 
-/// The unweighted products of a genotype column.
+/// The products of a genotype column, unweighted unless they are a survey's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Products {
     pub with_columns: Vec<f64>,
     pub with_outcome: f64,
     pub with_itself: f64,
+}
+
+impl Products {
+    pub fn zeros(columns: usize) -> Self {
+        Self { with_columns: vec![0.0; columns], with_outcome: 0.0, with_itself: 0.0 }
+    }
 }
 
 /// The logistic likelihood at a point, over the design's columns and then the genotype.
@@ -105,8 +183,13 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.order() == columns + 1)
         };
         match &self.work {
-            Work::Count => true,
-            Work::Multiply(genotypes) => self.has_one_each(genotypes, genotype_suits),
+            Work::Count | Work::Survey => true,
+            Work::Multiply(genotypes) | Work::Expand(genotypes) => {
+                self.has_one_each(genotypes, genotype_suits)
+            }
+            Work::Probe(probes) => self.has_one_each(probes, |probe| {
+                genotype_suits(&probe.genotype) && [0, columns].contains(&probe.others.len())
+            }),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
         }
     }
@@ -121,6 +204,13 @@ impl Partials {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Counts(counts) => size_of_val(&counts[..]),
+            Self::Surveys(all) => {
+                all.iter().map(|one| size_of_val(one) + 16 * one.called.with_columns.len()).sum()
+            }
+            Self::Shapes(all) => {
+                let numbers = |one: &Shape| one.pull.len() + one.tilt.len() + one.bend.len();
+                all.iter().map(|one| size_of_val(one) + 8 * numbers(one)).sum()
+            }
             Self::Products(all) => {
                 all.iter().map(|one| size_of_val(one) + 8 * one.with_columns.len()).sum()
             }
@@ -134,12 +224,24 @@ impl Partials {
     /// Whether this has the shape of an answer to `task`.
     pub fn answers(&self, task: &Task, design: &Design) -> bool {
         let columns = design.columns.len();
+        let possible = |one: &Counts| {
+            one.called as usize <= design.outcome.len()
+                && one.away_from_zero.max(one.away_from_two) <= one.called
+                && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
+        };
+        let lengths = |one: &Shape| [one.pull.len(), one.tilt.len(), one.bend.len()];
         match (self, &task.work) {
-            (Self::Counts(all), Work::Count) => task.has_one_each(all, |one| {
-                one.called as usize <= design.outcome.len()
-                    && one.away_from_zero.max(one.away_from_two) <= one.called
-                    && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
+            (Self::Counts(all), Work::Count) => task.has_one_each(all, possible),
+            (Self::Surveys(all), Work::Survey) => task.has_one_each(all, |one| {
+                let both = [&one.departure, &one.called];
+                possible(&one.counts) && both.iter().all(|each| each.with_columns.len() == columns)
             }),
+            (Self::Shapes(all), Work::Expand(_)) => {
+                task.has_one_each(all, |one| lengths(one) == [0, 0, columns])
+            }
+            (Self::Shapes(all), Work::Probe(_)) => {
+                task.has_one_each(all, |one| lengths(one) == [columns; 3])
+            }
             (Self::Products(all), Work::Multiply(_)) => {
                 task.has_one_each(all, |one| one.with_columns.len() == columns)
             }

@@ -1,7 +1,8 @@
 //! A reply or a total of the wrong shape ends a site's part in a batch: no panic, and no row.
 
 use cofit_regression::{
-    Counts, Partials, Patience, Products, SiteModel, Task, Work, Workers, fit_batch, fit_null,
+    Counts, Partials, Patience, Products, SiteModel, Survey, Task, Work, Workers, fit_batch,
+    fit_null,
 };
 use cofit_study::sum::local_sums;
 use cofit_study::{Columns, Family, Rules, SecureSum};
@@ -36,7 +37,14 @@ impl SecureSum for Lossy {
     }
 }
 
+/// With shortcuts and without, which must agree.
 fn finishes(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
+    let [fast, plain] = [true, false].map(|shortcuts| finishes_with(shortcuts, reply, lost_words));
+    assert_eq!(fast, plain);
+    fast
+}
+
+fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
     let columns = Columns {
         family: Family::Linear,
         site_intercepts: false,
@@ -45,6 +53,7 @@ fn finishes(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
         covariates: Vec::new(),
     };
     let null = fit_null(&columns, &mut local_sums(1).remove(0)).now_or_never().unwrap().unwrap();
+    let null = if shortcuts { null } else { null.without_shortcuts() };
     let (model, rules) =
         (SiteModel::new(&null, &columns), Rules { min_carriers: 0, ..Rules::default() });
     let (sum, workers) = (&mut Lossy(lost_words), &mut Replying(reply));
@@ -56,6 +65,11 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
     let products = Products { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
         Work::Count => Partials::Counts(vec![counts]),
+        Work::Survey => {
+            let called = Products { with_itself: 4.0, ..Products::zeros(columns) };
+            let survey = Survey { counts, origin: 1.0, departure: products, cubes: 0.0, called };
+            Partials::Surveys(vec![survey])
+        }
         _ => Partials::Products(vec![products]),
     }]
 }

@@ -8,6 +8,8 @@ pub struct Analysis {
     /// Left out, the trait's values decide.
     pub family: Option<Family>,
     pub site_intercepts: bool,
+    /// Full Newton rounds for every variant, with none of the shortcuts.
+    pub plain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

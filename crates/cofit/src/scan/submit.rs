@@ -29,6 +29,9 @@ pub struct SubmitArgs {
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
+    /// Fit every variant by full Newton rounds: the slow reference that the shortcuts are held to.
+    #[arg(long)]
+    plain: bool,
     /// Only these sites, which must make up whole privacy groups
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     sites: Vec<String>,
@@ -154,6 +157,7 @@ impl SubmitArgs {
                 Model::Linear => Family::Linear,
             }),
             site_intercepts: self.site_intercepts,
+            plain: self.plain,
         }
     }
 }

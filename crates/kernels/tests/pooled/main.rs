@@ -6,6 +6,7 @@ mod sites;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use cofit_kernels::{Engine, Level};
 use cofit_regression::NullFitError;
 use cofit_study::{Method, Outcome, Row};
 use fastrand::Rng;
@@ -13,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::cohort::{Cohort, Shape, normal};
 use crate::oracle::{Expected, Oracle};
-use crate::sites::{Scan, scan};
+use crate::sites::{Path, Scan, scan, scan_by};
 
 const TOLERANCE: f64 = 1e-7;
 const UNEVEN: &[usize] = &[500, 250, 120, 20, 6, 1];
@@ -44,7 +45,12 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
 }
 
 fn check(cohort: &Cohort, min_carriers: u32) -> Scan {
-    let ((scan, summits), oracle) = (scan(cohort, min_carriers).unwrap(), Oracle::new(cohort));
+    check_by(Path::usual(), cohort, min_carriers)
+}
+
+fn check_by(path: Path, cohort: &Cohort, min_carriers: u32) -> Scan {
+    let (scan, summits) = scan_by(path, cohort, min_carriers).unwrap();
+    let oracle = Oracle::new(cohort);
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
     // length of the steps decides which is reached. Such a row must still be one of them.
@@ -100,6 +106,22 @@ fn a_common_trait() {
     for scan in check_hostile(ORDINARY, 600, |_, _| ()) {
         assert!(count(&scan, Method::Firth) > 100 && count(&scan, Method::MaximumLikelihood) > 100);
         assert!(scan.hard < 450, "the easy variants should not have to wait");
+    }
+}
+
+#[test]
+fn every_instruction_set_and_the_plain_path() {
+    let tiled = [Level::Portable, Level::Avx2, Level::Avx512].map(Engine::Tiled);
+    let rng = &mut rng();
+    for (case_rate, site_intercepts) in [(Some(0.2), false), (Some(0.2), true), (None, true)] {
+        let shape = Shape { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };
+        let mut cohort = Cohort::new(shape, rng);
+        cohort.add_hostile_variants(54, rng);
+        for engine in tiled.into_iter().chain([Engine::Reference]) {
+            for shortcuts in [true, false] {
+                check_by(Path { engine, shortcuts }, &cohort, 0);
+            }
+        }
     }
 }
 

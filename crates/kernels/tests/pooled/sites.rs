@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
-use cofit_kernels::{Prepared, Scratch};
+use cofit_kernels::{Engine, Prepared, Scratch};
 use cofit_regression::{
     Design, NullFitError, NullModel, Partials, Patience, Point, SiteModel, Task, Work, Workers,
     fit_batch, fit_null,
@@ -26,12 +26,35 @@ pub struct Scan {
 /// For each variant, every analysed person's linear predictor where its climb ended.
 pub type Summits = BTreeMap<u32, Vec<f64>>;
 
+/// Which kernels run, and whether the shortcuts are on.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    pub engine: Engine,
+    pub shortcuts: bool,
+}
+
+impl Path {
+    pub fn usual() -> Self {
+        Self { engine: Engine::chosen(), shortcuts: true }
+    }
+}
+
 pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<(Scan, Summits), NullFitError> {
+    scan_by(Path::usual(), cohort, min_carriers)
+}
+
+pub fn scan_by(
+    path: Path,
+    cohort: &Cohort,
+    min_carriers: u32,
+) -> Result<(Scan, Summits), NullFitError> {
     let rules = &Rules { min_carriers, ..Rules::default() };
     let mut scans: Vec<_> = std::thread::scope(|threads| {
         let sums = local_sums(cohort.sites).into_iter().enumerate();
         let sites: Vec<_> = sums
-            .map(|(site, sum)| threads.spawn(move || block_on(scan_at(cohort, site, rules, sum))))
+            .map(|(site, sum)| {
+                threads.spawn(move || block_on(scan_at(path, cohort, site, rules, sum)))
+            })
             .collect();
         sites.into_iter().map(|site| site.join().unwrap()).collect()
     });
@@ -45,6 +68,7 @@ pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<(Scan, Summits), NullF
 }
 
 async fn scan_at(
+    path: Path,
     cohort: &Cohort,
     site: usize,
     rules: &Rules,
@@ -53,9 +77,11 @@ async fn scan_at(
     let people = cohort.people_at(site);
     let columns = columns_of(cohort, &people);
     let null = fit_null(&columns, &mut sum).await?;
+    let null = if path.shortcuts { null } else { null.without_shortcuts() };
     let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
     let (_folder, store) = store_of(cohort, &people);
-    let prepared = Prepared::new(postcard::from_bytes(&wire(model.design())).unwrap());
+    let prepared =
+        Prepared::with(path.engine, postcard::from_bytes(&wire(model.design())).unwrap());
     let mut worker =
         Worker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
 

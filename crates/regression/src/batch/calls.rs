@@ -16,16 +16,30 @@ pub(crate) struct Column {
     pub length: f64,
 }
 
+impl Column {
+    /// The mean dosage of the rarer allele.
+    pub fn minor_mean(&self) -> f64 {
+        self.genotype.mean.min(2.0 - self.genotype.mean)
+    }
+}
+
+pub(crate) async fn count(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    variants: &[VariantIndex],
+) -> Vec<Counts> {
+    let requests = variants.iter().map(|&variant| (variant, ())).collect();
+    let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
+    rounds.ask(requests, |_| Work::Count, unpack).await
+}
+
 /// Opens one capped count of carriers per variant, and withholds those with too few.
 pub(crate) async fn gate(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     rules: &Rules,
     variants: &[VariantIndex],
+    counts: Vec<Counts>,
     rows: &mut Vec<Row>,
 ) -> Vec<(VariantIndex, Counts)> {
-    let requests = variants.iter().map(|&variant| (variant, ())).collect();
-    let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
-    let counts = rounds.ask(requests, |_| Work::Count, unpack).await;
     let counted = |counts: &Counts| {
         let mostly_zero = counts.dosage <= f64::from(counts.called);
         let carriers = if mostly_zero { counts.away_from_zero } else { counts.away_from_two };

@@ -5,12 +5,13 @@
 use cofit_study::{Estimate, Method, Outcome};
 
 use super::calls::Column;
+use super::fidelity::Fidelity;
 use super::secant::Secants;
 use super::system::System;
-use crate::Point;
 use crate::fixed::Width;
 use crate::linalg::{add_scaled, dot};
 use crate::tails::normal_log10p;
+use crate::{NullModel, Point};
 
 /// Maximum likelihood is the method while |BETA| and SE are at most this.
 const ML_LIMIT: f64 = 5.0;
@@ -31,6 +32,7 @@ pub(crate) struct Climb {
     pub column: Column,
     pub width: Width,
     phase: Phase,
+    fidelity: Fidelity,
     rounds: u32,
     /// The best point so far, as a departure from the null fit, and the objective there.
     base: Vec<f64>,
@@ -53,9 +55,14 @@ enum Phase {
 
 impl Climb {
     /// Maximum likelihood may `start` anywhere. Firth's fit always climbs from the null fit.
-    pub fn new(column: Column, start: Vec<f64>) -> Self {
+    pub fn new(null: &NullModel, column: Column, start: Vec<f64>) -> Self {
+        Self::with(Fidelity::at_first(null, &column), column, start)
+    }
+
+    fn with(fidelity: Fidelity, column: Column, start: Vec<f64>) -> Self {
         Self {
             column,
+            fidelity,
             width: Width::Narrow,
             phase: Phase::Likelihood,
             rounds: 0,
@@ -80,7 +87,12 @@ impl Climb {
             Phase::PenalisedScore(fisher) => Some(fisher.hat_root()),
             _ => None,
         };
-        Point { genotype: self.column.genotype.clone(), coefficients, hat_root }
+        Point {
+            genotype: self.column.genotype.clone(),
+            coefficients,
+            hat_root,
+            reach: self.fidelity.reach(),
+        }
     }
 
     /// Takes in the round at [`Self::point`], and returns the outcome once there is one.
@@ -109,15 +121,27 @@ impl Climb {
             }
             Phase::PenalisedScore(fisher) => system.and_then(|system| self.firth(&fisher, &system)),
         };
+        let is_over = estimate.is_some() || self.rounds >= Fidelity::MOST_ROUGH_ROUNDS;
+        if is_over && self.fidelity == Fidelity::Rough {
+            self.turn_exact();
+            return None;
+        }
         let calls = self.column.calls;
         let exhausted = (self.rounds >= MAX_FIRTH_ROUNDS).then_some(Outcome::NoConvergence(calls));
         estimate.map(|estimate| Outcome::Fitted(calls, estimate)).or(exhausted)
     }
 
+    /// Goes on from here, with an objective that differs a little from the rough one.
+    fn turn_exact(&mut self) {
+        (self.fidelity, self.height) = (Fidelity::Exact, f64::NEG_INFINITY);
+        self.phase = if self.is_penalised() { Phase::Penalty } else { Phase::Likelihood };
+        self.secants.skip();
+    }
+
     /// Moves to the tried point if it is no lower, and otherwise halves the step.
     fn accept(&mut self, system: Option<System>, penalty: f64) -> Option<System> {
         let height = |system: &System| penalty * system.log_determinant - system.loss;
-        let rounding = 1e-9 + 1e-12 * self.height.abs();
+        let rounding = 1e-9 + 1e-12 * self.height.abs() + self.fidelity.jump();
         let Some(system) = system.filter(|system| height(system) >= self.height - rounding) else {
             self.step.iter_mut().for_each(|part| *part *= 0.5);
             self.secants.forget();
@@ -135,14 +159,15 @@ impl Climb {
         let (beta, change, se) = (last(&self.base), last(&step), system.se());
         let decrement = dot(&whitened, &whitened).sqrt() + system.own_decrement;
         let converged = decrement <= self.tolerated_decrement(system);
-        if converged && (beta + change).abs() <= ML_LIMIT && se <= ML_LIMIT {
+        let is_within = (beta + change).abs() <= ML_LIMIT && se <= ML_LIMIT;
+        if converged && (is_within || self.fidelity == Fidelity::Rough) {
             return Some(wald(beta + change, se, Method::MaximumLikelihood));
         }
         // The profile likelihood is concave, so if it still rises beyond the limit, no maximum lies
         // within. Its slope is known up to the square of what the other coefficients have left to go.
         let others = &whitened[..whitened.len() - 1];
         let unsettled = dot(others, others).sqrt() + system.own_decrement;
-        let doubt = 10.0 * unsettled * unsettled * se * se;
+        let doubt = 10.0 * unsettled * unsettled * se * se + self.fidelity.jump();
         let escapes = beta.abs() >= ML_LIMIT && unsettled < 0.1 && change * beta.signum() > doubt;
         let too_flat = decrement * se < 0.01 && se > 1.1 * ML_LIMIT;
         if converged || escapes || too_flat {
@@ -191,7 +216,8 @@ impl Climb {
     }
 
     fn restart_penalised(&mut self) {
-        let restarted = Self::new(self.column.clone(), vec![0.0; self.base.len()]);
+        let restarted =
+            Self::with(self.fidelity.afresh(), self.column.clone(), vec![0.0; self.base.len()]);
         *self = Self { phase: Phase::Penalty, width: self.width, ..restarted };
     }
 }
@@ -201,6 +227,6 @@ fn last(coefficients: &[f64]) -> f64 {
     coefficients[coefficients.len() - 1]
 }
 
-fn wald(beta: f64, se: f64, method: Method) -> Estimate {
+pub(super) fn wald(beta: f64, se: f64, method: Method) -> Estimate {
     Estimate { beta, se, log10p: normal_log10p(beta / se), method }
 }

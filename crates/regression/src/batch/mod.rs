@@ -1,18 +1,24 @@
 //! The fits of one batch of variants, in stages. Each stage finishes some variants and hands the
-//! others on: the gate, the calls, the projection on the covariates, and full Newton rounds.
+//! others on: the gate, the calls, light rounds, the projection on the covariates, and full Newton
+//! rounds.
 
 mod calls;
 mod climb;
+mod fidelity;
 mod full_rounds;
+mod light;
 mod projection;
 mod rounds;
 mod secant;
+mod surveys;
 mod system;
 
 use cofit_study::{Family, Outcome, Row, Rules, SecureSum, VariantIndex};
 
 use self::climb::Climb;
+use self::light::Unfinished;
 use self::rounds::Rounds;
+use self::surveys::Surveys;
 use crate::{SiteModel, Workers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -33,20 +39,41 @@ pub async fn fit_batch(
 ) -> Vec<Row> {
     let mut rounds = Rounds { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
-    let passed = calls::gate(&mut rounds, rules, variants, &mut rows).await;
+    let null = &model.null;
+    let surveys =
+        if null.shortcuts { Some(Surveys::take(&mut rounds, variants).await) } else { None };
+    let counts = match &surveys {
+        Some(surveys) => surveys.counts(),
+        None => calls::count(&mut rounds, variants).await,
+    };
+    let passed = calls::gate(&mut rounds, rules, variants, counts, &mut rows).await;
     let called = calls::pool(&mut rounds, passed).await;
-    let projected = projection::project(&mut rounds, called, &mut rows).await;
-    match model.null.family {
-        Family::Linear => rows.extend(projected.iter().map(|one| {
-            let estimate = one.least_squares(&model.null);
-            let failed = Outcome::NoConvergence(one.column.calls);
-            let outcome = estimate.map_or(failed, |e| Outcome::Fitted(one.column.calls, e));
-            Row { variant: one.column.variant, outcome }
-        })),
+    match null.family {
+        Family::Linear => {
+            let projected =
+                projection::project(&mut rounds, called, surveys.as_ref(), &mut rows).await;
+            rows.extend(projected.iter().map(|one| {
+                let failed = Outcome::NoConvergence(one.column.calls);
+                let outcome = one
+                    .least_squares(null)
+                    .map_or(failed, |e| Outcome::Fitted(one.column.calls, e));
+                Row { variant: one.column.variant, outcome }
+            }));
+        }
         Family::Logistic => {
+            let Unfinished { doubtful, mut climbs } = match &surveys {
+                Some(surveys) => {
+                    light::run(&mut rounds, called, surveys, patience, &mut rows).await
+                }
+                None => Unfinished { doubtful: called, climbs: Vec::new() },
+            };
+            let projected = projection::project(&mut rounds, doubtful, None, &mut rows).await;
             let null_fit = vec![0.0; model.design().columns.len() + 1];
-            let climbs = projected.into_iter().map(|one| Climb::new(one.column, null_fit.clone()));
-            full_rounds::run(&mut rounds, climbs.collect(), patience, &mut rows).await;
+            climbs.extend(
+                projected.into_iter().map(|one| Climb::new(null, one.column, null_fit.clone())),
+            );
+            climbs.sort_by_key(|climb| climb.column.variant);
+            full_rounds::run(&mut rounds, climbs, patience, &mut rows).await;
         }
     }
     rows.sort_by_key(|row| row.variant);

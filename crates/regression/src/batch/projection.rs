@@ -5,6 +5,7 @@ use cofit_study::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
 use super::calls::Column;
 use super::rounds::Rounds;
+use super::surveys::Surveys;
 use crate::fixed::{Format, Width};
 use crate::linalg::dot;
 use crate::tails::student_log10p;
@@ -39,6 +40,7 @@ pub(crate) struct Projected {
 pub(crate) async fn project(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
+    surveys: Option<&Surveys<'_>>,
     rows: &mut Vec<Row>,
 ) -> Vec<Projected> {
     let null = &rounds.model.null;
@@ -46,7 +48,7 @@ pub(crate) async fn project(
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
     let (mut clear, mut doubtful, mut variation) = (Vec::new(), Vec::new(), Vec::new());
-    for mut one in round(rounds, columns, Width::Narrow).await {
+    for mut one in round(rounds, columns, surveys, Width::Narrow).await {
         if one.squares <= 1e-20 * f64::from(null.people()) {
             collinear(&one.column);
         } else if one.is_exact_enough(null) {
@@ -59,7 +61,9 @@ pub(crate) async fn project(
             variation.push(one.squares);
         }
     }
-    for (one, variation) in round(rounds, doubtful, Width::Wide).await.into_iter().zip(variation) {
+    for (one, variation) in
+        round(rounds, doubtful, None, Width::Wide).await.into_iter().zip(variation)
+    {
         if one.unexplained < COLLINEAR_BELOW * variation {
             collinear(&one.column);
         } else {
@@ -70,15 +74,30 @@ pub(crate) async fn project(
     clear
 }
 
+/// This site's products, from the surveys where they are exact enough, and else from its workers.
+async fn products(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    columns: &[Column],
+    surveys: Option<&Surveys<'_>>,
+) -> Vec<Products> {
+    let constant = rounds.model.design().constant();
+    let surveyed = |c: &Column| surveys?.of(c.variant).centred_exactly(c.genotype.mean, constant);
+    let known: Vec<Option<Products>> = columns.iter().map(surveyed).collect();
+    let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
+    let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();
+    let unpack = |reply| if let Partials::Products(all) = reply { Some(all) } else { None };
+    let mut asked = rounds.ask(requests, Work::Multiply, unpack).await.into_iter();
+    known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect()
+}
+
 async fn round(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
+    surveys: Option<&Surveys<'_>>,
     width: Width,
 ) -> Vec<Projected> {
     let (model, seats) = (rounds.model, rounds.sum.seats());
-    let requests = columns.iter().map(|c| (c.variant, c.genotype.clone())).collect();
-    let unpack = |reply| if let Partials::Products(all) = reply { Some(all) } else { None };
-    let products = rounds.ask(requests, Work::Multiply, unpack).await;
+    let products = products(rounds, &columns, surveys).await;
     // By Cauchy and Schwarz. Centring a column within its site only shortens it.
     let format = |&Column { length, .. }: &Column| {
         let with_columns = model.null.lengths.iter().map(|other| other * length);

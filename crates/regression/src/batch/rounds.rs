@@ -1,5 +1,7 @@
 //! The two things that a stage can do: ask the site's workers, and add across the sites.
 
+use std::borrow::Borrow;
+
 use cofit_study::{CHUNK_VARIANTS, SecureSum, VariantIndex};
 
 use crate::fixed::Format;
@@ -38,18 +40,23 @@ impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
     }
 
     /// One round, unless there is nothing to add. Returns each variant's totals.
-    pub async fn add(&mut self, formats: &[Format], mine: Vec<Vec<f64>>) -> Vec<Vec<f64>> {
+    pub async fn add(
+        &mut self,
+        formats: &[impl Borrow<Format> + Sync],
+        mine: Vec<Vec<f64>>,
+    ) -> Vec<Vec<f64>> {
+        let formats: Vec<&Format> = formats.iter().map(Borrow::borrow).collect();
         if !formats.iter().zip(&mine).all(|(format, numbers)| format.holds(numbers)) {
             return stall("a worker's sums are outside their proved range").await;
         }
-        let mut words = Vec::with_capacity(formats.iter().map(Format::words).sum());
+        let mut words = Vec::with_capacity(formats.iter().map(|format| format.words()).sum());
         formats.iter().zip(mine).for_each(|(format, mine)| format.encode(&mine, &mut words));
         let totals = self.add_words(words).await;
         let mut rest = &totals[..];
         let decode = |format: &Format| {
             format.decode(rest.split_off(..format.words()).expect("the length was checked"))
         };
-        formats.iter().map(decode).collect()
+        formats.into_iter().map(decode).collect()
     }
 
     pub async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {

@@ -24,6 +24,11 @@ impl Secants {
         self.pairs.clear();
     }
 
+    /// The next score comes from a slightly different objective, so it is not compared with the last.
+    pub fn skip(&mut self) {
+        self.last = None;
+    }
+
     /// Learns from having arrived `at`, and returns the step from there.
     pub fn step(&mut self, at: &[f64], system: &System) -> Vec<f64> {
         if let Some((before, mut fall)) = self.last.replace((at.to_vec(), system.score.clone())) {

@@ -1,12 +1,14 @@
 //! The fit without any variant, once per scan. It fixes the basis and the ranges of all later sums.
 
 mod basis;
+mod leverage;
 mod newton;
 
 use cofit_study::{Columns, Family, SecureSum};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, Scale};
+use self::leverage::Leverage;
 use crate::linalg::{Lower, add_scaled, dot, total};
 use crate::logistic::solve_intercept;
 use crate::{SiteModel, stall};
@@ -31,6 +33,9 @@ pub struct NullModel {
     pub(crate) loss: f64,
     /// The pooled, unweighted length of each shared column.
     pub(crate) lengths: Vec<f64>,
+    pub(crate) leverage: Leverage,
+    /// Whether variants are fitted by light rounds and expansions where their errors allow.
+    pub(crate) shortcuts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -61,6 +66,11 @@ pub enum NullFitError {
 impl NullModel {
     pub fn people(&self) -> u32 {
         self.people
+    }
+
+    /// The reference: every variant takes full Newton rounds from the null fit.
+    pub fn without_shortcuts(self) -> Self {
+        Self { shortcuts: false, ..self }
     }
 
     pub fn notices(&self) -> Vec<String> {
@@ -115,6 +125,8 @@ pub async fn fit_null(
         outcome_scale,
         loss: 0.0,
         lengths: vec![1.0; shared.len()],
+        leverage: Leverage::default(),
+        shortcuts: true,
     };
     if null.people <= null.rank() {
         return Err(NullFitError::TooFewPeople { people: null.people, terms: null.rank() });
@@ -130,6 +142,7 @@ pub async fn fit_null(
             let shared = &model.design().columns[null.own_columns()..];
             let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
             null.lengths = squares.into_iter().map(f64::sqrt).collect();
+            null.leverage = Leverage::pooled(&model, sum).await;
         }
     }
     Ok(null)

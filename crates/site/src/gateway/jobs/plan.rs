@@ -47,6 +47,7 @@ async fn judge(
 
     let _one_at_a_time = site.admission.lock().await;
     let null_model = match fit_null(&columns, sum).await {
+        Ok(null_model) if analysis.plain => null_model.without_shortcuts(),
         Ok(null_model) => null_model,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };

@@ -1,4 +1,4 @@
-//! The sums as they are defined, in float64. Dosages are the analysed people's, NaN where missing.
+//! The sums of full rounds. Dosages are the analysed people's, NaN where missing.
 
 use cofit_regression::linalg::{BLOCK, Lower, add_scaled, dot, total};
 use cofit_regression::logistic::Terms;
@@ -93,7 +93,7 @@ fn combine(coefficients: &[f64], columns: &[&[f64]]) -> [f64; BLOCK] {
     combined
 }
 
-fn into_column<'a>(design: &Design, genotype: &Genotype, dosages: &'a mut [f64]) -> &'a [f64] {
+pub fn into_column<'a>(design: &Design, genotype: &Genotype, dosages: &'a mut [f64]) -> &'a [f64] {
     for dosage in dosages.iter_mut() {
         *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
     }

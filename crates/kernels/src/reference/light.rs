@@ -1,0 +1,99 @@
+//! The sums of light rounds. Dosages are the analysed people's, NaN where missing.
+
+use cofit_regression::linalg::{add_scaled, dot, total};
+use cofit_regression::logistic::Terms;
+use cofit_regression::{Design, Genotype, Probe, Products, Shape, Survey};
+use cofit_study::Family;
+
+use super::sums::{count, into_column};
+
+/// Everyone's residual, and their weight with its first three derivatives.
+struct Fit {
+    residuals: Vec<f64>,
+    weights: [Vec<f64>; 4],
+}
+
+impl Fit {
+    fn at(design: &Design, predictors: &[f64]) -> Self {
+        let mut fit = Self { residuals: Vec::new(), weights: Default::default() };
+        for (&predictor, &outcome) in predictors.iter().zip(&design.outcome) {
+            let Terms { residual, weight: w, .. } = Terms::at(predictor, outcome);
+            let slope = w * (1.0 - 2.0 * (outcome - residual));
+            let (residual, weights) = match design.family {
+                Family::Logistic => {
+                    (residual, [w, slope, w * (1.0 - 6.0 * w), slope * (1.0 - 12.0 * w)])
+                }
+                Family::Linear => (outcome, [1.0, 0.0, 0.0, 0.0]),
+            };
+            fit.residuals.push(residual);
+            fit.weights.iter_mut().zip(weights).for_each(|(all, one)| all.push(one));
+        }
+        fit
+    }
+
+    /// Each person's weight, differentiated so many times, times a power of their entry in `column`.
+    fn weighted(&self, derivative: usize, column: &[f64], power: i32) -> Vec<f64> {
+        self.weights[derivative].iter().zip(column).map(|(w, h)| w * h.powi(power)).collect()
+    }
+
+    fn products(&self, design: &Design, column: &[f64]) -> Products {
+        Products {
+            with_columns: with_columns(design, &self.weighted(0, column, 1)),
+            with_outcome: dot(&self.residuals, column),
+            with_itself: total(&self.weighted(0, column, 2)),
+        }
+    }
+
+    fn shape(&self, design: &Design, column: &[f64]) -> Shape {
+        Shape {
+            score: dot(&self.residuals, column),
+            information: [0, 1, 2, 3].map(|n| total(&self.weighted(n, column, n as i32 + 2))),
+            bend: with_columns(design, &self.weighted(1, column, 2)),
+            ..Shape::default()
+        }
+    }
+}
+
+fn with_columns(design: &Design, column: &[f64]) -> Vec<f64> {
+    design.columns.iter().map(|other| dot(other, column)).collect()
+}
+
+pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> Survey {
+    let fit = Fit::at(design, &design.predictor);
+    let called: Vec<f64> = dosages.iter().map(|dosage| f64::from(!dosage.is_nan())).collect();
+    let counts = count(&mut dosages.to_vec());
+    let column = into_column(design, &Genotype { mean: origin, explained: Vec::new() }, dosages);
+    let (departure, called) = (fit.products(design, column), fit.products(design, &called));
+    Survey { counts, origin, departure, cubes: total(&fit.weighted(1, column, 3)), called }
+}
+
+pub fn expand(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Shape {
+    let (fit, column) =
+        (Fit::at(design, &design.predictor), into_column(design, genotype, dosages));
+    Shape { tail: total(&fit.weighted(0, column, 6)), ..fit.shape(design, column) }
+}
+
+pub fn probe(design: &Design, probe: &Probe, dosages: &mut [f64]) -> Shape {
+    let column = into_column(design, &probe.genotype, dosages);
+    let mut predictors = design.predictor.clone();
+    add_scaled(&mut predictors, probe.beta, column);
+    probe.others.iter().zip(&design.columns).for_each(|(&b, x)| add_scaled(&mut predictors, b, x));
+    let (fit, null_weights) = (Fit::at(design, &predictors), design.null_weights());
+
+    let mut leverages = vec![design.constant_leverage(total(&null_weights)); column.len()];
+    for other in &design.columns[1..] {
+        leverages.iter_mut().zip(other).for_each(|(leverage, value)| *leverage += value * value);
+    }
+    let sizes: Vec<f64> = column.iter().map(|h| h.abs()).collect();
+    let changes = fit.weights[0].iter().zip(null_weights).map(|(now, null)| (now - null).abs());
+    let mut shape = Shape {
+        pull: with_columns(design, &fit.residuals),
+        tilt: with_columns(design, &fit.weighted(0, column, 1)),
+        tail: total(&fit.weighted(0, &sizes, 5)),
+        spread: dot(&fit.weighted(0, &sizes, 1), &leverages),
+        drift: dot(&changes.collect::<Vec<f64>>(), &leverages),
+        ..fit.shape(design, column)
+    };
+    shape.information[3] = 0.0;
+    shape
+}

@@ -1,0 +1,239 @@
+//! Vectors of numbers, so that each kernel is written once for every instruction set.
+//!
+//! All of cofit's unsafe code is here. It rests on one rule: the x86 types are private to this
+//! module, and only [`Level::run`] names them, after it has asked the CPU.
+
+mod portable;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use std::ops::{Add, Div, Mul, Sub};
+
+use bytemuck::Pod;
+
+pub(crate) trait Real: Pod {
+    /// The bits after the binary point.
+    const FRACTION_BITS: u32;
+    fn of(value: f64) -> Self;
+    fn wide(self) -> f64;
+}
+
+impl Real for f32 {
+    const FRACTION_BITS: u32 = 23;
+
+    #[inline(always)]
+    fn of(value: f64) -> Self {
+        value as f32
+    }
+
+    #[inline(always)]
+    fn wide(self) -> f64 {
+        f64::from(self)
+    }
+}
+
+impl Real for f64 {
+    const FRACTION_BITS: u32 = 52;
+
+    #[inline(always)]
+    fn of(value: f64) -> Self {
+        value
+    }
+
+    #[inline(always)]
+    fn wide(self) -> f64 {
+        self
+    }
+}
+
+/// One number for each of `COUNT` people.
+pub(crate) trait Lanes:
+    Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
+{
+    type Real: Real;
+    /// The float64 vectors of the same instruction set.
+    type Wide: Doubles;
+    const COUNT: usize;
+
+    /// Compiles `body`, which must be `#[inline(always)]`, for this instruction set.
+    fn enabled<R>(body: impl FnOnce() -> R) -> R;
+
+    fn splat(value: Self::Real) -> Self;
+    /// From the first `COUNT` of `codes`.
+    fn from_codes(codes: &[u16]) -> Self;
+    /// Writes the first `Wide::COUNT` of `to`.
+    fn narrow(wide: Self::Wide, to: &mut [Self::Real]);
+    fn mul_add(self, factor: Self, addend: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    fn max(self, other: Self) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    /// Moves the lowest bits into the exponent's place.
+    fn shift_to_exponent(self) -> Self;
+    fn abs(self) -> Self;
+
+    #[inline(always)]
+    fn of(value: f64) -> Self {
+        Self::splat(Real::of(value))
+    }
+
+    /// 1 or -1.
+    #[inline(always)]
+    fn sign(self) -> Self {
+        self.and(Self::of(-0.0)).or(Self::of(1.0))
+    }
+
+    #[inline(always)]
+    fn total(&self) -> f64 {
+        reals(std::slice::from_ref(self)).iter().map(|real| real.wide()).sum()
+    }
+
+    /// e^x and e^x - 1, each to its last bit or two. x is held to ±80, or ±300 in float64.
+    #[inline(always)]
+    fn exp(self) -> (Self, Self) {
+        let single = Self::Real::FRACTION_BITS == 23;
+        let (limit, bias, terms) = if single { (80.0, 127.0, 7) } else { (EXP_LIMIT, 1023.0, 13) };
+        let x = self.max(Self::of(-limit)).min(Self::of(limit));
+        // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
+        let rounder = Self::of(1.5 * (1u64 << Self::Real::FRACTION_BITS) as f64 + bias);
+        let rounded = x.mul_add(Self::of(std::f64::consts::LOG2_E), rounder);
+        let halvings = rounder - rounded;
+        let rest = halvings.mul_add(Self::of(LN_2_HEAD), x);
+        let rest = halvings.mul_add(Self::of(LN_2_TAIL), rest);
+        let mut series = Self::of(INVERSE_FACTORIALS[terms]);
+        for term in (2..terms).rev() {
+            series = series.mul_add(rest, Self::of(INVERSE_FACTORIALS[term]));
+        }
+        let (series, power) = (series.mul_add(rest * rest, rest), rounded.shift_to_exponent());
+        (series.mul_add(power, power), series.mul_add(power, power - Self::of(1.0)))
+    }
+}
+
+/// Small enough that no product of two exponentials leaves float64's range.
+pub(crate) const EXP_LIMIT: f64 = 300.0;
+
+/// ln 2 in two parts, the first so short that its multiples are exact.
+const LN_2_HEAD: f64 = 0.693_359_375;
+const LN_2_TAIL: f64 = -2.121_944_400_546_905_8e-4;
+
+const INVERSE_FACTORIALS: [f64; 14] = {
+    let (mut inverses, mut factorial, mut n) = ([1.0; 14], 1.0, 1);
+    while n < 14 {
+        factorial *= n as f64;
+        inverses[n] = 1.0 / factorial;
+        n += 1;
+    }
+    inverses
+};
+
+/// The most lanes of float64 in any instruction set.
+pub(crate) const MOST_DOUBLES: usize = 8;
+
+pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
+    /// Transposes the first `COUNT` vectors.
+    fn transpose(rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES];
+    /// Moves the exponent into the lowest bits.
+    fn shift_from_exponent(self) -> Self;
+
+    #[inline(always)]
+    fn load(from: &[f64]) -> Self {
+        bytemuck::pod_read_unaligned(bytemuck::cast_slice(&from[..Self::COUNT]))
+    }
+
+    /// A positive number as m 2^e with m in [1, 2).
+    #[inline(always)]
+    fn mantissa_and_exponent(self) -> (Self, Self) {
+        let whole = (1u64 << 52) as f64;
+        let mantissa = self.and(Self::of(f64::from_bits((1 << 52) - 1))).or(Self::of(1.0));
+        (mantissa, self.shift_from_exponent().or(Self::of(whole)) - Self::of(whole + 1023.0))
+    }
+}
+
+#[inline(always)]
+pub(crate) fn reals<V: Lanes>(vectors: &[V]) -> &[V::Real] {
+    bytemuck::cast_slice(vectors)
+}
+
+#[inline(always)]
+pub(crate) fn reals_mut<V: Lanes>(vectors: &mut [V]) -> &mut [V::Real] {
+    bytemuck::cast_slice_mut(vectors)
+}
+
+/// Asks for the cache line that holds `item`, without waiting for it.
+#[inline(always)]
+pub(crate) fn prefetch<T>(item: &T) {
+    #[cfg(target_arch = "x86_64")]
+    x86::prefetch(item);
+    let _ = item;
+}
+
+/// Work that can run on any instruction set's float32 vectors.
+pub(crate) trait Vectorised {
+    type Output;
+    fn run<V: Lanes<Real = f32>>(self) -> Self::Output;
+}
+
+/// An instruction set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    Portable,
+    Avx2,
+    Avx512,
+}
+
+impl Level {
+    /// The widest that this CPU has.
+    pub fn best() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if x86::has_avx512() {
+            return Self::Avx512;
+        } else if x86::has_avx2() {
+            return Self::Avx2;
+        }
+        Self::Portable
+    }
+
+    /// Runs at this level, or at the CPU's best if that is lower.
+    pub(crate) fn run<W: Vectorised>(self, work: W) -> W::Output {
+        match self.min(Self::best()) {
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512 => work.run::<x86::F32x16>(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => work.run::<x86::F32x8>(),
+            _ => work.run::<portable::F32x4>(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct WorstExp;
+
+    fn worst_exp<V: Lanes>() -> f64 {
+        let error = |step: i32| {
+            let x = V::Real::of(f64::from(step).powi(3) * 7e-8);
+            let (exp, less_one) = V::splat(x).exp();
+            let off = |got: V, wanted: f64| (got.total() / V::COUNT as f64 / wanted - 1.0).abs();
+            off(exp, x.wide().exp()).max(off(less_one, x.wide().exp_m1()))
+        };
+        (-1000..1000).filter(|&step| step != 0).map(error).fold(0.0, f64::max)
+    }
+
+    impl Vectorised for WorstExp {
+        type Output = [f64; 2];
+
+        fn run<V: Lanes<Real = f32>>(self) -> [f64; 2] {
+            [worst_exp::<V>(), worst_exp::<V::Wide>()]
+        }
+    }
+
+    #[test]
+    fn exponentials_are_right_to_the_last_bits() {
+        for level in [Level::Portable, Level::Avx2, Level::Avx512] {
+            let [single, double] = level.run(WorstExp);
+            assert!(single < 2e-7 && double < 1e-15, "{level:?}: {single:e} {double:e}");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Plain arrays, which the compiler maps to whatever vectors every CPU of the target has.
+
+use std::array::from_fn;
+use std::ops::{Add, Div, Mul, Sub};
+
+use bytemuck::{Pod, Zeroable};
+
+use super::{Doubles, Lanes, MOST_DOUBLES, Real};
+
+macro_rules! lanes {
+    ($name:ident, $real:ident, $count:literal) => {
+        #[derive(Clone, Copy, Pod, Zeroable)]
+        #[repr(C, align(16))]
+        pub(super) struct $name([$real; $count]);
+
+        impl $name {
+            #[inline(always)]
+            fn zip(self, other: Self, each: impl Fn($real, $real) -> $real) -> Self {
+                Self(from_fn(|lane| each(self.0[lane], other.0[lane])))
+            }
+        }
+
+        lanes!(@operator $name, Add, add);
+        lanes!(@operator $name, Sub, sub);
+        lanes!(@operator $name, Mul, mul);
+        lanes!(@operator $name, Div, div);
+
+        impl Lanes for $name {
+            type Real = $real;
+            type Wide = F64x2;
+            const COUNT: usize = $count;
+
+            #[inline(never)]
+            fn enabled<R>(body: impl FnOnce() -> R) -> R {
+                body()
+            }
+            #[inline(always)]
+            fn splat(value: $real) -> Self {
+                Self([value; $count])
+            }
+            #[inline(always)]
+            fn from_codes(codes: &[u16]) -> Self {
+                Self(from_fn(|lane| codes[..$count][lane].into()))
+            }
+            #[inline(always)]
+            fn narrow(wide: F64x2, to: &mut [$real]) {
+                to[..2].copy_from_slice(&wide.0.map(Real::of));
+            }
+            #[inline(always)]
+            fn mul_add(self, factor: Self, addend: Self) -> Self {
+                self * factor + addend
+            }
+            #[inline(always)]
+            fn min(self, other: Self) -> Self {
+                self.zip(other, |a, b| if a < b { a } else { b })
+            }
+            #[inline(always)]
+            fn max(self, other: Self) -> Self {
+                self.zip(other, |a, b| if a > b { a } else { b })
+            }
+            #[inline(always)]
+            fn and(self, other: Self) -> Self {
+                self.zip(other, |a, b| $real::from_bits(a.to_bits() & b.to_bits()))
+            }
+            #[inline(always)]
+            fn or(self, other: Self) -> Self {
+                self.zip(other, |a, b| $real::from_bits(a.to_bits() | b.to_bits()))
+            }
+            #[inline(always)]
+            fn shift_to_exponent(self) -> Self {
+                Self(self.0.map(|a| $real::from_bits(a.to_bits() << <$real>::FRACTION_BITS)))
+            }
+            #[inline(always)]
+            fn abs(self) -> Self {
+                Self(self.0.map($real::abs))
+            }
+        }
+    };
+    (@operator $name:ident, $operator:ident, $method:ident) => {
+        impl $operator for $name {
+            type Output = Self;
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                self.zip(other, $operator::$method)
+            }
+        }
+    };
+}
+
+lanes!(F32x4, f32, 4);
+lanes!(F64x2, f64, 2);
+
+impl Doubles for F64x2 {
+    #[inline(always)]
+    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
+        (rows[0].0[1], rows[1].0[0]) = (rows[1].0[0], rows[0].0[1]);
+        rows
+    }
+
+    #[inline(always)]
+    fn shift_from_exponent(self) -> Self {
+        Self(self.0.map(|a| f64::from_bits(a.to_bits() >> 52)))
+    }
+}

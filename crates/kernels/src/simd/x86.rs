@@ -1,0 +1,189 @@
+//! AVX2 and AVX-512 vectors.
+//!
+//! Every `unsafe` block here only calls instructions of its type's set, on values and never on
+//! pointers. The parent module makes sure that the CPU has them.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::ops::{Add, Div, Mul, Sub};
+
+use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
+
+use super::{Doubles, Lanes, MOST_DOUBLES};
+
+pub(super) fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("fma")
+        && is_x86_feature_detected!("popcnt")
+}
+
+pub(super) fn has_avx512() -> bool {
+    has_avx2()
+        && is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("avx512vl")
+}
+
+#[target_feature(enable = "avx2,fma,popcnt")]
+#[inline(never)]
+fn with_avx2<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+#[target_feature(enable = "avx2,fma,popcnt,avx512f,avx512bw,avx512dq,avx512vl")]
+#[inline(never)]
+fn with_avx512<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+#[inline(always)]
+pub(super) fn prefetch<T>(item: &T) {
+    // SAFETY: every x86-64 has the instruction, and it reads nothing.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(item).cast()) }
+}
+
+#[inline(always)]
+fn read<T: Pod>(codes: &[u16]) -> T {
+    pod_read_unaligned(cast_slice(&codes[..size_of::<T>() / 2]))
+}
+
+macro_rules! lanes {
+    (
+        $name:ident($register:ty): [$real:ident; $count:literal], wide $wide:ty, $enable:ident,
+        $splat:ident $fma:ident $shift:expr,
+        [$($operator:ident $method:ident $instruction:ident)*], [$($binary:ident $of_two:ident)*],
+        from_codes |$codes:ident| $from_codes:expr, narrow |$doubles:ident| $narrow:expr
+    ) => {
+        #[derive(Clone, Copy, Pod, Zeroable)]
+        #[repr(transparent)]
+        pub(super) struct $name($register);
+
+        $(impl $operator for $name {
+            type Output = Self;
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                Self(unsafe { $instruction(self.0, other.0) })
+            }
+        })*
+
+        impl Lanes for $name {
+            type Real = $real;
+            type Wide = $wide;
+            const COUNT: usize = $count;
+
+            #[inline(always)]
+            fn enabled<R>(body: impl FnOnce() -> R) -> R {
+                unsafe { $enable(body) }
+            }
+            #[inline(always)]
+            fn splat(value: $real) -> Self {
+                Self(unsafe { $splat(value) })
+            }
+            #[inline(always)]
+            fn from_codes($codes: &[u16]) -> Self {
+                Self(unsafe { $from_codes })
+            }
+            #[inline(always)]
+            #[allow(unused_unsafe)]
+            fn narrow(wide: $wide, to: &mut [$real]) {
+                let $doubles = wide.0;
+                let narrowed: [$real; <$wide>::COUNT] = cast(unsafe { $narrow });
+                to[..narrowed.len()].copy_from_slice(&narrowed);
+            }
+            #[inline(always)]
+            fn mul_add(self, factor: Self, addend: Self) -> Self {
+                Self(unsafe { $fma(self.0, factor.0, addend.0) })
+            }
+            $(#[inline(always)]
+            fn $binary(self, other: Self) -> Self {
+                Self(unsafe { $of_two(self.0, other.0) })
+            })*
+            #[inline(always)]
+            fn shift_to_exponent(self) -> Self {
+                Self(cast(unsafe { $shift(cast(self.0)) }))
+            }
+            #[inline(always)]
+            fn abs(self) -> Self {
+                self.and(Self::splat($real::from_bits(!0 >> 1)))
+            }
+        }
+    };
+}
+
+lanes!(
+    F32x16(__m512): [f32; 16], wide F64x8, with_avx512,
+    _mm512_set1_ps _mm512_fmadd_ps _mm512_slli_epi32::<23>,
+    [Add add _mm512_add_ps Sub sub _mm512_sub_ps Mul mul _mm512_mul_ps Div div _mm512_div_ps],
+    [min _mm512_min_ps max _mm512_max_ps and _mm512_and_ps or _mm512_or_ps],
+    from_codes |codes| _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32(read(codes))),
+    narrow |doubles| _mm512_cvtpd_ps(doubles)
+);
+lanes!(
+    F64x8(__m512d): [f64; 8], wide F64x8, with_avx512,
+    _mm512_set1_pd _mm512_fmadd_pd _mm512_slli_epi64::<52>,
+    [Add add _mm512_add_pd Sub sub _mm512_sub_pd Mul mul _mm512_mul_pd Div div _mm512_div_pd],
+    [min _mm512_min_pd max _mm512_max_pd and _mm512_and_pd or _mm512_or_pd],
+    from_codes |codes| _mm512_cvtepi64_pd(_mm512_cvtepu16_epi64(read(codes))),
+    narrow |doubles| doubles
+);
+lanes!(
+    F32x8(__m256): [f32; 8], wide F64x4, with_avx2,
+    _mm256_set1_ps _mm256_fmadd_ps _mm256_slli_epi32::<23>,
+    [Add add _mm256_add_ps Sub sub _mm256_sub_ps Mul mul _mm256_mul_ps Div div _mm256_div_ps],
+    [min _mm256_min_ps max _mm256_max_ps and _mm256_and_ps or _mm256_or_ps],
+    from_codes |codes| _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(read(codes))),
+    narrow |doubles| _mm256_cvtpd_ps(doubles)
+);
+lanes!(
+    F64x4(__m256d): [f64; 4], wide F64x4, with_avx2,
+    _mm256_set1_pd _mm256_fmadd_pd _mm256_slli_epi64::<52>,
+    [Add add _mm256_add_pd Sub sub _mm256_sub_pd Mul mul _mm256_mul_pd Div div _mm256_div_pd],
+    [min _mm256_min_pd max _mm256_max_pd and _mm256_and_pd or _mm256_or_pd],
+    from_codes |codes| _mm256_cvtepi32_pd(_mm_cvtepu16_epi32(_mm_cvtsi64_si128(read(codes)))),
+    narrow |doubles| doubles
+);
+
+impl Doubles for F64x8 {
+    #[inline(always)]
+    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
+        // Each pass interleaves the first four rows with the last four. Three make a transpose.
+        let low: __m512i = cast([0i64, 8, 1, 9, 2, 10, 3, 11]);
+        let high: __m512i = cast([4i64, 12, 5, 13, 6, 14, 7, 15]);
+        for _ in 0..3 {
+            let before = rows;
+            for i in 0..4 {
+                let (a, b) = (before[i].0, before[i + 4].0);
+                rows[2 * i] = Self(unsafe { _mm512_permutex2var_pd(a, low, b) });
+                rows[2 * i + 1] = Self(unsafe { _mm512_permutex2var_pd(a, high, b) });
+            }
+        }
+        rows
+    }
+
+    #[inline(always)]
+    fn shift_from_exponent(self) -> Self {
+        Self(cast(unsafe { _mm512_srli_epi64::<52>(cast(self.0)) }))
+    }
+}
+
+impl Doubles for F64x4 {
+    #[inline(always)]
+    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
+        let [Self(a), Self(b), Self(c), Self(d), ..] = rows;
+        unsafe {
+            let even = (_mm256_unpacklo_pd(a, b), _mm256_unpacklo_pd(c, d));
+            let odd = (_mm256_unpackhi_pd(a, b), _mm256_unpackhi_pd(c, d));
+            for (i, (upper, lower)) in [even, odd].into_iter().enumerate() {
+                rows[i] = Self(_mm256_permute2f128_pd::<0x20>(upper, lower));
+                rows[i + 2] = Self(_mm256_permute2f128_pd::<0x31>(upper, lower));
+            }
+        }
+        rows
+    }
+
+    #[inline(always)]
+    fn shift_from_exponent(self) -> Self {
+        Self(cast(unsafe { _mm256_srli_epi64::<52>(cast(self.0)) }))
+    }
+}

@@ -1,0 +1,171 @@
+//! The likelihood's shape along a genotype, at any point.
+
+use cofit_regression::linalg::add_scaled;
+use cofit_regression::{Probe, Shape};
+
+use super::Request;
+use super::background::Background;
+use super::products::{Column, STEPS, add_combination, add_each, add_products, multiply};
+use super::stream::Span;
+use super::table::Table;
+use super::tile::{People, Tile};
+use super::walk::{Kernel, Recipe, Walker, spare};
+use crate::simd::{Lanes, Real};
+
+/// A carrier costs about as much as streaming past this many people, in float32 and in float64.
+const RARITY: [usize; 2] = [12, 6];
+
+// The sums. After them come the three products with each column of the design in turn.
+const NULL_SCORE: usize = 0;
+const SCORE_CHANGE: usize = 1;
+const INFORMATION: usize = 2;
+/// The sums of absolute values, for the error bound, start here.
+const TAIL: usize = 5;
+const SPREAD: usize = 6;
+const DRIFT: usize = 7;
+const SCALARS: usize = 8;
+
+pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Probe>]) -> Option<Vec<Shape>> {
+    let mut double = Walker::new(table, Prober::<V::Wide>::new(table));
+    let (mut singles, mut doubles) = (Vec::new(), Vec::new());
+    let mut shapes: Vec<Option<Shape>> = Vec::with_capacity(requests.len());
+    for request @ (stream, probe) in requests {
+        shapes.push(rare(&mut double, table, request));
+        match shapes[shapes.len() - 1] {
+            Some(_) => {}
+            None if probe.precise => doubles.push((stream.clone(), Point::of(probe))),
+            None => singles.push((stream.clone(), Point::of(probe))),
+        }
+    }
+    let mut single = Walker::new(table, Prober::<V>::new(table));
+    let mut singles = single.walk(People::All, &mut singles)?.into_iter();
+    let mut doubles = double.walk(People::All, &mut doubles)?.into_iter();
+    for (slot, (_, probe)) in shapes.iter_mut().zip(requests).filter(|(slot, _)| slot.is_none()) {
+        *slot =
+            if probe.precise { doubles.next() } else { singles.next() }.map(|sums| shape(&sums));
+    }
+    shapes.into_iter().collect()
+}
+
+/// Everyone as if they had the commoner homozygote, corrected for those who have not.
+fn rare<V: Lanes>(
+    walker: &mut Walker<V, Prober<V>>,
+    table: &Table,
+    (stream, probe): &Request<&Probe>,
+) -> Option<Shape> {
+    let listed = stream.rare(table.people(), RARITY[usize::from(probe.precise)])?;
+    let mut shape = Background::of::<V>(table)?.probe::<V>(listed.base_dosage(), probe)?;
+    let point = Point::of(probe);
+    let mut both = [(listed.own_dosages(), point.clone()), (listed.base_dosages(), point)];
+    let [mut own, mut base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
+    base[TAIL..SCALARS].fill(0.0);
+    add_scaled(&mut own, -1.0, &base);
+    shape.add(&self::shape(&own));
+    Some(shape)
+}
+
+fn shape(sums: &[f64]) -> Shape {
+    let vector = |which: usize| sums[SCALARS + which..].iter().step_by(3).copied().collect();
+    Shape {
+        score: sums[NULL_SCORE] + sums[SCORE_CHANGE],
+        information: [sums[INFORMATION], sums[INFORMATION + 1], sums[INFORMATION + 2], 0.0],
+        tail: sums[TAIL],
+        spread: sums[SPREAD],
+        drift: sums[DRIFT],
+        pull: vector(0),
+        tilt: vector(1),
+        bend: vector(2),
+    }
+}
+
+#[derive(Clone)]
+struct Point<V: Lanes> {
+    recipe: Recipe<V>,
+    beta: f64,
+    others: Vec<V::Real>,
+}
+
+impl<V: Lanes> Point<V> {
+    fn of(probe: &Probe) -> Self {
+        let others = probe.others.iter().copied().map(Real::of).collect();
+        Self { recipe: Recipe::of(&probe.genotype), beta: probe.beta, others }
+    }
+}
+
+struct Prober<V> {
+    sums: usize,
+    constant_leverage: f64,
+    /// Each person's leverage, their departure, and the three columns to multiply the design by.
+    columns: Box<[Column<V>; 5]>,
+}
+
+impl<V: Lanes> Prober<V> {
+    fn new(table: &Table) -> Self {
+        let sums = SCALARS + 3 * table.columns;
+        Self { sums, constant_leverage: table.constant_leverage, columns: spare() }
+    }
+
+    #[inline(always)]
+    fn add_people(&mut self, tile: &Tile<V>, beta: V, sums: &mut [V]) {
+        let [leverage, departure, pull, tilt, bend] = &mut *self.columns;
+        let (steps, one) = (tile.steps.min(STEPS), V::of(1.0));
+        let mut fresh = [V::zeroed(); SCALARS];
+        for step in 0..steps {
+            let (h, residual) = (tile.genotype()[step], tile.residual()[step]);
+            let (sign, null_weight) = (residual.sign(), tile.weight[step]);
+            // The odds against the person's outcome grow by this factor.
+            let (factor, growth) = (V::zeroed() - sign * h.mul_add(beta, departure[step])).exp();
+            let shrink = one / residual.abs().mul_add(factor, one - residual.abs());
+            let shrunk = null_weight * shrink;
+            let (change, weight) = (shrunk * growth * sign, shrunk * factor * shrink);
+            pull[step] = residual + change;
+            tilt[step] = weight * h;
+            let weighted = tilt[step] * h;
+            bend[step] = weighted * (pull[step] + pull[step] - sign);
+            let (square, size) = (h * h, tilt[step].abs());
+            fresh = [
+                residual.mul_add(h, fresh[NULL_SCORE]),
+                change.mul_add(h, fresh[SCORE_CHANGE]),
+                weighted + fresh[INFORMATION],
+                bend[step].mul_add(h, fresh[INFORMATION + 1]),
+                (weighted * square)
+                    .mul_add(weight.mul_add(V::of(-6.0), one), fresh[INFORMATION + 2]),
+                size.mul_add(square * square, fresh[TAIL]),
+                size.mul_add(leverage[step], fresh[SPREAD]),
+                (weight - null_weight).abs().mul_add(leverage[step], fresh[DRIFT]),
+            ];
+        }
+        add_each(sums, fresh);
+    }
+}
+
+impl<V: Lanes> Kernel<V> for Prober<V> {
+    type Variant = Point<V>;
+
+    fn sums(&self) -> usize {
+        self.sums
+    }
+
+    fn begin(&mut self, tile: &Tile<V>) {
+        let [leverage, square, ..] = &mut *self.columns;
+        *leverage = [V::of(self.constant_leverage); STEPS];
+        for column in &tile.design()[1..] {
+            multiply(square, column, column, tile.steps);
+            add_combination(leverage, &[Real::of(1.0)], std::slice::from_ref(square), tile.steps);
+        }
+    }
+
+    fn add(&mut self, tile: &mut Tile<V>, point: &mut Point<V>, span: Span, sums: &mut [V]) {
+        point.recipe.write(&span, tile);
+        self.columns[1][..tile.steps].fill(V::zeroed());
+        if !point.others.is_empty() {
+            add_combination(&mut self.columns[1], &point.others, tile.design(), tile.steps);
+        }
+        V::enabled(
+            #[inline(always)]
+            || self.add_people(tile, V::of(point.beta), sums),
+        );
+        let [_, _, pull, tilt, bend] = &*self.columns;
+        add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);
+    }
+}

@@ -1,0 +1,146 @@
+//! The two matrix products that every kernel is made of, on columns that sit in the L1 cache.
+
+use crate::simd::Lanes;
+
+/// The vectors in a column. Few enough that a tile fits the cache, and that a float32 sum over a
+/// column keeps nearly all its bits.
+pub(super) const STEPS: usize = 32;
+
+pub(super) type Column<V> = [V; STEPS];
+
+/// Columns are used in runs of this many vectors, which keeps as many additions in flight.
+const RUN: usize = 8;
+
+/// `target += Σ coefficients[j] columns[j]`, on the first `steps` vectors.
+pub(super) fn add_combination<V: Lanes>(
+    target: &mut Column<V>,
+    coefficients: &[V::Real],
+    columns: &[Column<V>],
+    steps: usize,
+) {
+    V::enabled(
+        #[inline(always)]
+        move || {
+            for (run, target) in target.as_chunks_mut::<RUN>().0.iter_mut().enumerate() {
+                if run * RUN >= steps {
+                    break;
+                }
+                let mut sums = *target;
+                for (&coefficient, column) in coefficients.iter().zip(columns) {
+                    let (factor, part) = (V::splat(coefficient), &column.as_chunks::<RUN>().0[run]);
+                    for step in 0..RUN {
+                        sums[step] = part[step].mul_add(factor, sums[step]);
+                    }
+                }
+                *target = sums;
+            }
+        },
+    );
+}
+
+/// `sums[j][a] += left[a] · right[j]`, lane by lane.
+pub(super) fn add_products<V: Lanes, const A: usize>(
+    sums: &mut [V],
+    left: [&Column<V>; A],
+    mut right: &[Column<V>],
+    steps: usize,
+) {
+    let mut sums = sums.as_chunks_mut::<A>().0;
+    // The sums and one step of the left columns must fit AVX2's sixteen registers.
+    let widest = if A == 1 { 14 } else { 12 / A };
+    while !right.is_empty() {
+        let width = right.len().div_ceil(right.len().div_ceil(widest));
+        macro_rules! blocks {
+            ($($width:literal)*) => {
+                match width {
+                    $($width if $width <= widest => block::<V, A, $width>(sums, left, right, steps),)*
+                    _ => unreachable!("no block is that wide"),
+                }
+            };
+        }
+        blocks!(1 2 3 4 5 6 7 8 9 10 11 12 13 14);
+        (sums, right) = (&mut sums[width..], &right[width..]);
+    }
+}
+
+#[inline(always)]
+fn block<V: Lanes, const A: usize, const B: usize>(
+    sums: &mut [[V; A]],
+    left: [&Column<V>; A],
+    right: &[Column<V>],
+    steps: usize,
+) {
+    let (sums, right) = (&mut sums[..B], &right[..B]);
+    V::enabled(
+        #[inline(always)]
+        move || {
+            let (sums, right) = (&mut sums[..B], &right[..B]);
+            let mut fresh = [[V::zeroed(); A]; B];
+            for step in 0..steps.min(STEPS) {
+                for b in 0..B {
+                    for a in 0..A {
+                        fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                    }
+                }
+            }
+            for b in 0..B {
+                add_each(&mut sums[b], fresh[b]);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+pub(super) fn add_each<V: Lanes, const N: usize>(sums: &mut [V], fresh: [V; N]) {
+    for (sum, fresh) in sums[..N].iter_mut().zip(fresh) {
+        *sum = *sum + fresh;
+    }
+}
+
+pub(super) fn multiply<V: Lanes>(to: &mut Column<V>, a: &Column<V>, b: &Column<V>, steps: usize) {
+    V::enabled(
+        #[inline(always)]
+        move || {
+            (0..steps.min(STEPS)).for_each(
+                #[inline(always)]
+                |i| to[i] = a[i] * b[i],
+            )
+        },
+    );
+}
+
+/// The weighted products of columns with each other, computed two rows at a time.
+pub(super) struct Gram {
+    pub order: usize,
+}
+
+impl Gram {
+    pub fn sums(&self) -> usize {
+        Self::start_of(self.order.next_multiple_of(2))
+    }
+
+    /// Where the sums of the pair of rows that holds row `i` start.
+    fn start_of(i: usize) -> usize {
+        2 * (i / 2) * (i / 2 + 1)
+    }
+
+    /// Where entry (i, j) is among the sums, for j <= i.
+    pub fn place(i: usize, j: usize) -> usize {
+        Self::start_of(i) + 2 * j + i % 2
+    }
+
+    pub fn add<V: Lanes>(
+        sums: &mut [V],
+        columns: &[Column<V>],
+        weights: &Column<V>,
+        [upper, lower]: &mut [Column<V>; 2],
+        steps: usize,
+    ) {
+        for i in (0..columns.len()).step_by(2) {
+            let next = (i + 1).min(columns.len() - 1);
+            multiply(upper, weights, &columns[i], steps);
+            multiply(lower, weights, &columns[next], steps);
+            add_products(&mut sums[Self::start_of(i)..], [upper, lower], &columns[..=next], steps);
+        }
+    }
+}

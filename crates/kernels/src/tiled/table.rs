@@ -1,0 +1,106 @@
+//! A scan's design with one row per person, so that a rare variant's carriers are cheap to fetch.
+
+use std::sync::OnceLock;
+
+use cofit_regression::linalg::{dot, total};
+use cofit_regression::logistic::Terms;
+use cofit_regression::{Design, Products};
+use cofit_study::Family;
+
+use super::background::Background;
+use crate::simd::MOST_DOUBLES;
+
+/// The least size of a logistic residual, so that it keeps its sign in float32.
+pub(super) const LEAST: f64 = 1e-25;
+
+// A row. The covariates follow.
+/// The null fit's residual. For a logistic trait, its size is the chance of the other outcome.
+pub(super) const RESIDUAL: usize = 0;
+/// Logistic: the null fit's predictor. Linear: 1 for who is analysed.
+pub(super) const PREDICTOR: usize = 1;
+pub(super) const COVARIATES: usize = 2;
+
+pub(super) fn weight_of(residual: f64) -> f64 {
+    residual.abs() * (1.0 - residual.abs())
+}
+
+pub(crate) struct Table {
+    pub(super) family: Family,
+    /// The design's columns, the constant included.
+    pub(super) columns: usize,
+    pub(super) constant: f64,
+    /// The constant's part of a person's leverage (their squared length in whitened columns).
+    pub(super) constant_leverage: f64,
+    /// For everyone in the store, and then for nobody. Who is not analysed has only zeros.
+    rows: Vec<f64>,
+    /// All ones for who is not analysed, in the order of the rows.
+    pub(super) excluded: Vec<u16>,
+    pub(super) analysed: u32,
+    /// The null-weighted products of a column of ones.
+    pub(super) everyone: Products,
+    /// Minus the null fit's log likelihood.
+    pub(super) null_loss: f64,
+    pub(super) background: OnceLock<Background>,
+}
+
+impl Table {
+    /// `design` must be whole.
+    pub fn new(design: &Design) -> Self {
+        let (columns, people) = (design.columns.len(), design.analysed.len());
+        let (width, logistic) = (columns + 1, design.family == Family::Logistic);
+        let constant = design.constant();
+        let mut rows = vec![0.0; (people + 1) * width + MOST_DOUBLES];
+        let mut weights = Vec::with_capacity(design.outcome.len());
+        let (mut residuals, mut losses) = (weights.clone(), weights.clone());
+        let analysed = || design.analysed.iter().chain([&false]);
+        for (row, &is_analysed) in rows.chunks_exact_mut(width).zip(analysed()) {
+            if !is_analysed {
+                continue;
+            }
+            let person = weights.len();
+            (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[person], 1.0);
+            if logistic {
+                let terms = Terms::at(design.predictor[person], design.outcome[person]);
+                row[RESIDUAL] = terms.residual.abs().max(LEAST).copysign(terms.residual);
+                row[PREDICTOR] = design.predictor[person];
+                losses.push(terms.loss());
+            }
+            weights.push(if logistic { weight_of(row[RESIDUAL]) } else { 1.0 });
+            residuals.push(row[RESIDUAL]);
+            let covariates = row[COVARIATES..].iter_mut().zip(&design.columns[1..]);
+            covariates.for_each(|(value, column)| *value = column[person]);
+        }
+        let everyone = Products {
+            with_columns: design.columns.iter().map(|column| dot(column, &weights)).collect(),
+            with_outcome: total(&residuals),
+            with_itself: total(&weights),
+        };
+        Self {
+            family: design.family,
+            columns,
+            constant,
+            constant_leverage: design.constant_leverage(everyone.with_itself),
+            rows,
+            excluded: analysed().map(|&is| if is { 0 } else { u16::MAX }).collect(),
+            analysed: weights.len() as u32,
+            everyone,
+            null_loss: total(&losses),
+            background: OnceLock::new(),
+        }
+    }
+
+    /// Those in the store, analysed or not. It is also the number of nobody's row.
+    pub fn people(&self) -> usize {
+        self.excluded.len() - 1
+    }
+
+    pub(super) fn width(&self) -> usize {
+        self.columns + 1
+    }
+
+    /// The rows from this person's on, with enough after the last for one more vector.
+    #[inline(always)]
+    pub(super) fn rows_from(&self, person: usize) -> &[f64] {
+        &self.rows[person * self.width()..]
+    }
+}

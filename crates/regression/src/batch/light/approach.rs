@@ -1,0 +1,221 @@
+//! One variant's way to its maximum, by light rounds.
+//!
+//! Every decision here reads totals only. A site's own intercept rides along in the vectors.
+
+use cofit_study::{Estimate, Method};
+
+use super::bound::{self, Extent};
+use super::shape::{Pooled, Round};
+use crate::batch::calls::Column;
+use crate::batch::climb::{Climb, wald};
+use crate::linalg::add_scaled;
+use crate::{Genotype, Probe, SiteModel};
+
+/// A fit ends when the bound on its error is below this. True errors are several times smaller.
+const TOLERANCE: f64 = 4e-7;
+/// Beyond this SE a few people decide the fit, and the bound is sharp. It is then held to a quarter.
+const FEW_PEOPLE: f64 = 0.2;
+/// The share of that which the sites may spend on expanding their non-carriers' sums.
+const EXPANSION_ERROR: f64 = 3e-8;
+/// The relative error of float32 sums, and the largest |BETA| + SE at which it is put up with.
+const SINGLE_ERROR: f64 = 3e-7;
+const SINGLE_LIMIT: f64 = 0.4;
+/// Near the limits of maximum likelihood, full rounds decide the method.
+const LIMIT: f64 = 4.5;
+/// Kernels know the null fit's probabilities to 1e-16, which serves for departures up to this.
+const FARTHEST: f64 = 20.0;
+/// The longest step for which the polynomials are trusted, and the longest of any kind.
+const NEAR: f64 = 0.6;
+const STRIDE: f64 = 1.5;
+/// The least mean dosage of the minor allele for which a series is likely to be enough.
+const COMMON: f64 = 0.04;
+
+/// What the first round found.
+pub(super) struct Start {
+    pub explained: Vec<f64>,
+    /// A bound on the direction's size, for anybody.
+    pub largest: f64,
+    pub score: f64,
+    pub information: f64,
+    /// The information's derivative, if the variant is rare.
+    pub cubes: f64,
+    /// The raw sums of squares over the information.
+    pub cancellation: f64,
+}
+
+pub(super) struct Approach {
+    pub column: Column,
+    pub direction: Genotype,
+    /// The information at the null fit. Sums travel as multiples of it.
+    pub scale: f64,
+    /// The point to probe: `beta` times the direction, and `others` times the design's columns.
+    beta: f64,
+    others: Vec<f64>,
+    /// The last guess at SE.
+    se: f64,
+    largest_direction: f64,
+    largest_departure: f64,
+    cancellation: f64,
+}
+
+pub(super) enum Progress {
+    Arrived(Estimate),
+    Nearer,
+    Astray,
+}
+
+impl Approach {
+    pub fn new(column: Column, start: Start) -> Self {
+        let is_rare = column.minor_mean() < COMMON;
+        let slope = if is_rare { start.cubes / start.information } else { 0.0 };
+        let beta = exponential_step(start.score / start.information, slope);
+        Self {
+            direction: Genotype { mean: column.genotype.mean, explained: start.explained },
+            column,
+            scale: start.information,
+            beta,
+            others: Vec::new(),
+            se: 1.0 / start.information.sqrt(),
+            largest_direction: start.largest,
+            largest_departure: beta.abs() * start.largest,
+            cancellation: start.cancellation,
+        }
+    }
+
+    pub fn is_hopeful(&self) -> bool {
+        self.beta.abs() < LIMIT && self.se < LIMIT
+    }
+
+    pub fn suits_series(&self) -> bool {
+        self.column.minor_mean() >= COMMON && self.beta.abs() < NEAR
+    }
+
+    fn single_error(&self) -> f64 {
+        SINGLE_ERROR * (self.cancellation / 4.0).max(1.0).sqrt()
+    }
+
+    fn is_precise(&self) -> bool {
+        self.single_error() * (self.beta.abs() + self.se) > SINGLE_ERROR * SINGLE_LIMIT
+    }
+
+    pub fn probe(&self, seats: usize) -> Probe {
+        let per_information = EXPANSION_ERROR / (self.beta.abs() + self.se) / seats as f64;
+        Probe {
+            genotype: self.direction.clone(),
+            beta: self.beta,
+            others: self.others.clone(),
+            precise: self.is_precise(),
+            slack: per_information / (self.se * self.se),
+        }
+    }
+
+    pub fn advance(&mut self, model: &SiteModel, shape: &Pooled) -> Progress {
+        let is_single = shape.round == Round::Series || !self.is_precise();
+        if shape.round == Round::Series {
+            (self.beta, self.largest_departure) = (0.0, 0.0);
+        }
+        let (slope, information) = shape.profile(0.0);
+        if information.is_nan() || information <= 0.0 {
+            return Progress::Astray;
+        }
+        let (t, information) = match summit(shape) {
+            Some((t, information)) => {
+                if let Some(estimate) = self.arrival(model, shape, t, information, is_single) {
+                    return Progress::Arrived(estimate);
+                }
+                (t, information)
+            }
+            None => {
+                let t = exponential_step(slope / information, shape.information[1] / information);
+                (t.clamp(-STRIDE, STRIDE), information)
+            }
+        };
+        self.se = 1.0 / (self.scale * information).sqrt();
+        self.step(model, shape, t);
+        if self.is_hopeful() { Progress::Nearer } else { Progress::Astray }
+    }
+
+    /// The estimate after a step `t`, if it is exact enough.
+    fn arrival(
+        &self,
+        model: &SiteModel,
+        shape: &Pooled,
+        t: f64,
+        information: f64,
+        is_single: bool,
+    ) -> Option<Estimate> {
+        let rounding = if is_single { self.single_error() } else { 0.0 };
+        let extent = Extent {
+            direction: self.largest_direction,
+            departure: self.largest_departure,
+            noise: 2.0 * rounding,
+        };
+        let [in_slope, in_information] = bound::errors(&model.null, shape, self.scale, extent, t);
+        let (beta, se) = (self.beta + t, 1.0 / (self.scale * information).sqrt());
+        let expansion = if shape.round == Round::Probe {
+            EXPANSION_ERROR * (se * se) / (self.se * self.se)
+        } else {
+            0.0
+        };
+        let in_beta = in_slope / information + rounding * (beta.abs() + se) + expansion;
+        let steepness = shape.information[1].abs() + 1.0;
+        let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
+        let tolerance = if se < FEW_PEOPLE { TOLERANCE } else { 0.25 * TOLERANCE };
+        let is_exact = in_beta < tolerance && in_se < tolerance && extent.departure < FARTHEST;
+        (is_exact && beta.abs() < LIMIT && se < LIMIT)
+            .then(|| wald(beta, se, Method::MaximumLikelihood))
+    }
+
+    /// Moves the point by `t`, and turns the direction to where the new weights point it.
+    fn step(&mut self, model: &SiteModel, shape: &Pooled, t: f64) {
+        let (follow, lean, unit) = (Pooled::follow(t), Pooled::lean(t), self.scale.sqrt());
+        self.beta += t;
+        self.others.resize(self.direction.explained.len(), 0.0);
+        for ((vector, follow), lean) in shape.vectors.iter().zip(follow).zip(lean) {
+            let mut vector = vector.clone();
+            vector[..model.null.own_columns()].iter_mut().for_each(|own| *own *= model.own_scale());
+            add_scaled(&mut self.direction.explained, unit * lean, &vector);
+            add_scaled(&mut self.others, unit * (follow + self.beta * lean), &vector);
+        }
+        let longest = unit * model.null.leverage.longest_row();
+        self.largest_departure += t.abs() * self.largest_direction + shape.length(follow) * longest;
+        self.largest_direction += shape.length(lean) * longest;
+    }
+
+    /// Full rounds start here if the way looked right, and otherwise at the null fit.
+    pub fn into_climb(self, model: &SiteModel) -> Climb {
+        let mut start = vec![0.0; self.direction.explained.len()];
+        let is_warm = self.is_hopeful() && self.largest_departure < 10.0;
+        if is_warm {
+            add_scaled(&mut start, 1.0, &self.others);
+            add_scaled(&mut start, -self.beta, &self.direction.explained);
+        }
+        start.push(if is_warm { self.beta } else { 0.0 });
+        Climb::new(&model.null, self.column, start)
+    }
+}
+
+/// The step to the maximum if the information changes by a constant factor per unit, as it nearly
+/// does for a rare variant. `newton` is Newton's step. Infinite if the outcome looks separated.
+fn exponential_step(newton: f64, slope: f64) -> f64 {
+    match slope * newton {
+        change if change.abs() < 1e-6 => newton,
+        change if change < -0.95 => newton * f64::INFINITY,
+        change => libm::log1p(change) / slope,
+    }
+}
+
+/// The step to the maximum of the profile likelihood, and the information there, if it is near.
+fn summit(shape: &Pooled) -> Option<(f64, f64)> {
+    let mut t: f64 = 0.0;
+    for _ in 0..12 {
+        let (slope, information) = shape.profile(t);
+        if !(information > 0.0 && t.abs() < NEAR) {
+            break;
+        } else if slope.abs() < 1e-11 * information {
+            return Some((t, information));
+        }
+        t += slope / information;
+    }
+    None
+}

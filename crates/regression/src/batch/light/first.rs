@@ -1,0 +1,82 @@
+//! The first round: each variant's null-weighted regression on the design.
+//!
+//! It only sets the direction and the start. No estimate is made from these sums, so float32 and
+//! half words will do.
+
+use cofit_study::SecureSum;
+
+use super::approach::{Approach, Start};
+use crate::batch::calls::Column;
+use crate::batch::rounds::Rounds;
+use crate::batch::surveys::Surveys;
+use crate::fixed::Format;
+use crate::linalg::dot;
+use crate::{Products, SiteModel, Workers};
+
+/// A variant whose information is a smaller share of its raw squares needs exact sums.
+const WORST_CANCELLATION: f64 = 400.0;
+/// With this much information for its squared length, a column is far from collinear.
+const LEAST_INFORMATION: f64 = 1e-6;
+
+// The numbers that a site sends. The products with the shared columns follow.
+const SQUARES: usize = 0;
+const SQUARES_WITHIN_SITES: usize = 1;
+const SCORE: usize = 2;
+const CUBES: usize = 3;
+const WITH_COLUMNS: usize = 4;
+
+/// Returns the variants that are under way, and those that may be collinear.
+pub(super) async fn round(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    columns: Vec<Column>,
+    surveys: &Surveys<'_>,
+) -> (Vec<Approach>, Vec<Column>) {
+    let model = rounds.model;
+    let (own, people) = (model.null.own_columns(), f64::from(model.null.people()));
+    // By Cauchy and Schwarz, since a weight is at most 1/4 and a residual at most 1.
+    let format = |&Column { length, .. }: &Column| {
+        let head = [0.25 * length * length, 0.25 * length * length, length * people.sqrt(), people];
+        let with_columns = model.null.lengths.iter().map(|_| 0.5 * length);
+        Format::with_halves([], head.into_iter().chain(with_columns))
+    };
+    let formats: Vec<Format> = columns.iter().map(format).collect();
+    let (mut site_means, mut mine) = (Vec::new(), Vec::new());
+    for column in &columns {
+        let survey = surveys.of(column.variant);
+        let Products { with_columns, with_outcome, with_itself } =
+            survey.centred(column.genotype.mean, model.design().constant());
+        let mean = with_columns[0] * model.own_scale() * model.own_scale();
+        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, survey.cubes];
+        mine.push([&head, &with_columns[own..]].concat());
+        site_means.push(mean);
+    }
+    let totals = rounds.add(&formats, mine).await;
+
+    let (mut approaches, mut doubtful) = (Vec::new(), Vec::new());
+    for ((column, totals), site_mean) in columns.into_iter().zip(totals).zip(site_means) {
+        match start(model, &column, &totals, site_mean) {
+            Some(start) => approaches.push(Approach::new(column, start)),
+            None => doubtful.push(column),
+        }
+    }
+    (approaches, doubtful)
+}
+
+fn start(model: &SiteModel, column: &Column, totals: &[f64], site_mean: f64) -> Option<Start> {
+    let (null, shared) = (&model.null, &totals[WITH_COLUMNS..]);
+    let information = totals[SQUARES_WITHIN_SITES] - dot(shared, shared);
+    let raw_squares =
+        totals[SQUARES] + null.leverage.weight * column.minor_mean() * column.minor_mean();
+    let is_clear = WORST_CANCELLATION * information > raw_squares
+        && information > LEAST_INFORMATION * column.length * column.length;
+    let covariates = &shared[1 - null.own_columns()..];
+    is_clear.then(|| Start {
+        explained: [&[site_mean][..null.own_columns()], shared].concat(),
+        // A dosage is within 2 of any mean of dosages.
+        largest: 2.0 + dot(covariates, covariates).sqrt() * null.leverage.longest,
+        score: totals[SCORE],
+        information,
+        cubes: totals[CUBES],
+        cancellation: raw_squares / information,
+    })
+}

@@ -1,0 +1,52 @@
+//! One pass over the genotypes, which answers the gate, the calls and the first round.
+
+use cofit_study::{SecureSum, VariantIndex};
+
+use super::rounds::Rounds;
+use crate::linalg::add_scaled;
+use crate::{Counts, Partials, Products, Survey, Work, Workers};
+
+/// Centring may cancel all but this share of a sum of squares before the sum is taken again.
+const LEAST_LEFT: f64 = 0.05;
+
+pub(crate) struct Surveys<'a> {
+    variants: &'a [VariantIndex],
+    all: Vec<Survey>,
+}
+
+impl<'a> Surveys<'a> {
+    pub async fn take(
+        rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+        variants: &'a [VariantIndex],
+    ) -> Self {
+        let requests = variants.iter().map(|&variant| (variant, ())).collect();
+        let unpack = |reply| if let Partials::Surveys(all) = reply { Some(all) } else { None };
+        Self { variants, all: rounds.ask(requests, |_| Work::Survey, unpack).await }
+    }
+
+    pub fn counts(&self) -> Vec<Counts> {
+        self.all.iter().map(|survey| survey.counts).collect()
+    }
+
+    pub fn of(&self, variant: VariantIndex) -> &Survey {
+        &self.all[self.variants.binary_search(&variant).expect("the batch was surveyed")]
+    }
+}
+
+impl Survey {
+    /// The products of `dosage - mean`. `constant` is the value of the design's first column.
+    pub(crate) fn centred(&self, mean: f64, constant: f64) -> Products {
+        let (shift, mut products) = (self.origin - mean, self.departure.clone());
+        let total = products.with_columns[0] / constant;
+        products.with_itself += shift * (2.0 * total + shift * self.called.with_itself);
+        products.with_outcome += shift * self.called.with_outcome;
+        add_scaled(&mut products.with_columns, shift, &self.called.with_columns);
+        products
+    }
+
+    /// The same, unless centring has cancelled digits that a linear trait's fit needs.
+    pub(crate) fn centred_exactly(&self, mean: f64, constant: f64) -> Option<Products> {
+        Some(self.centred(mean, constant))
+            .filter(|centred| centred.with_itself >= LEAST_LEFT * self.departure.with_itself)
+    }
+}
