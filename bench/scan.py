@@ -56,7 +56,8 @@ def prepare_data(options, scratch):
         return folder
     note(f"Drawing {options.people} people at {options.variants} variants, seed {options.seed}")
     dimensions = {name: getattr(options, name) for name in ("people", "variants", "seed")}
-    return synth(folder, options.cofit, preset="borealis", **dimensions)
+    # Always by this checkout's program, so that older ones are timed on the same data.
+    return synth(folder, preset="borealis", **dimensions)
 
 
 def time_cofit(options, folder, scan, rules, scratch):

@@ -30,3 +30,9 @@ with 13 site dummies, and without them it was 230 (40 variants of 620,000 people
 dummies cost plink2 so much, `bench/scan.py` always gives the ratio to its plain fit, and the other beside it.
 plink2 gets mean-filled dosages, as cofit fits them, and the script prints how far apart the two
 programs' estimates are, to show that they fitted one model.
+
+**Where the oracle was wrong.** The numpy engine first replaced the genotype by its residual on the
+covariates. At 620,000 people and a Firth estimate near 5,000, everyone's log odds were then differences
+of large numbers: it was off by 2e-6, or never converged, where cofit was right. It now keeps most people at
+exactly zero. On such a variant its answer is within 1e-12 of a Newton step taken in extended precision.
+That check also showed cofit 1.7e-6 off on the same variant (BETA -2,715, SE 952).

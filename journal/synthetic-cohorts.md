@@ -58,3 +58,13 @@ In those last runs 67-71% of variants were above 5% frequency at the largest sit
 larger than plink2's, since it never codes a variant against its neighbour or in one bit. Note what this
 size means: only about one dosage in eight at a common variant is fractional. Files from some
 imputation servers have far more, so kernels and stores must not count on it.
+
+## Separated variants
+
+At first 0.4% of variants were separated by clearing the dosages of all controls, or of all cases, and
+the others kept their imputation errors. So hundreds of people with a dosage of 0.002 were all cases,
+Firth's estimates were in the thousands, and the oracle took about 100 steps to reach them. Real errors
+of imputation know nothing of the trait, so now the planted ones are whole calls, and 0.1% of
+variants. This makes a benchmark cheaper than it was; even so, real cohorts of this size hardly ever
+separate a variant with hundreds of carriers. Rare variants also separate by themselves. The accident
+found faults in both the oracle and cofit ([oracle.md](oracle.md)), and lives on as a hand-made test case.

@@ -18,6 +18,7 @@ def dosages_at(site, table, random):
         return dosage * (np.arange(SIZE) < counts[SITES.index(site)])
 
     common = random.binomial(2, 0.3, SIZE).astype(float)
+    slivers = random.choice([0, 0.004, 0.3, 1], SIZE, p=[0.6, 0.1, 0.1, 0.2])
     return {
         "just enough carriers": first([7, 7, 6, 0]),
         "one carrier short": first([7, 7, 5, 0]),
@@ -36,6 +37,7 @@ def dosages_at(site, table, random):
         "a site": np.full(SIZE, 1.0 if site != "a" else 0.7),
         "only cases": common * table["case"].to_numpy(),
         "only controls": common * (1 - table["case"].to_numpy()),
+        "only cases, some by a sliver": slivers * table["case"].to_numpy(),
         "the trait itself": table["case"].to_numpy(float),
         "a huge effect": np.where(random.random(SIZE) < 0.02, 1 - table["case"], table["case"]),
         "barely varies": 1 + 0.01 * common,
@@ -84,7 +86,7 @@ def test_logistic(consortium, intercepts):
     }
     collinear = {"all heterozygous", "a covariate"} | ({"a site"} if intercepts else set())
     assert having("STATUS", "COLLINEAR") == collinear
-    separated = {"only cases", "only controls", "the trait itself"}
+    separated = {"only cases", "only cases, some by a sliver", "only controls", "the trait itself"}
     assert having("METHOD", "FIRTH") == separated | {"a huge effect", "barely varies"}
 
 

@@ -1,7 +1,7 @@
 """The pooled fits in plain numpy. `test_oracle.py` holds them against statsmodels and brglm2.
 
-Matrices have one row for each coefficient, the genotype's last. The genotype is replaced by its
-residual on the covariates, which changes neither its estimate nor its standard error.
+Matrices have one row for each coefficient, the genotype's last. Taking any combination of the
+covariates from the genotype changes neither its estimate nor its standard error.
 """
 
 import weakref
@@ -12,7 +12,7 @@ from scipy.linalg import LinAlgError, cho_solve, cholesky, solve_triangular
 from .design import ML_BOUND, Fit
 
 # On the squared length of a step, in standard errors.
-CONVERGED = 1e-20
+CONVERGED = 1e-22
 
 _null_fits = weakref.WeakKeyDictionary()
 
@@ -20,11 +20,11 @@ _null_fits = weakref.WeakKeyDictionary()
 def fit_all(design, genotypes):
     """A `Fit` for each genotype, or None where there is none."""
     fit = _logistic if design.logistic else _least_squares
-    return [fit(design, design.residual(genotype)) for genotype in genotypes]
+    return [fit(design, genotype) for genotype in genotypes]
 
 
 def _least_squares(design, g):
-    y = design.y - design.y.mean()
+    g, y = design.residual(g), design.y - design.y.mean()
     y = y - (design.basis @ y) @ design.basis
     beta = (g @ y) / (g @ g)
     left = y - beta * g
@@ -36,6 +36,10 @@ def _logistic(design, g):
         _null_fits[design] = _maximum_likelihood(design.basis, design.y, np.zeros(len(design.x)))
     if _null_fits[design] is None:
         raise ValueError("the covariates separate the cases from the controls")
+    # Most people stay at exactly zero if they can: under separation BETA can reach thousands, and
+    # their log odds would otherwise be small differences of large numbers.
+    residual = design.residual(g)
+    g = residual if residual.var() < 1e-3 * g.var() else g - np.median(g)
     scale = np.linalg.norm(g)
     x = np.vstack([design.basis, g / scale])
     start = np.append(_null_fits[design].coefficients, 0)

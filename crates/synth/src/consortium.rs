@@ -83,7 +83,10 @@ impl Site<'_> {
 
     /// Each person's dosage of the consortium's ALT allele.
     pub fn dosages(&self, variant: &Variant, codes: &mut Vec<u16>) {
-        Draw::new(self.consortium.seed, self.number, variant).fill(&self.people, codes);
+        let draw = Draw::new(self.consortium.seed, self.number, variant);
+        // Errors of imputation know nothing of the trait, so they would undo a separation.
+        let separated = matches!(variant.carriers, Carriers::Cases | Carriers::Controls);
+        if separated { draw.without_errors() } else { draw }.fill(&self.people, codes);
         match variant.carriers {
             Carriers::Anyone | Carriers::Nobody => {}
             Carriers::Singleton => {
@@ -155,6 +158,6 @@ mod tests {
         let site = consortium.site(1);
         let codes = (0..1_000).flat_map(|index| dosages(&site, index));
         let bytes: Vec<u8> = codes.flat_map(u16::to_le_bytes).collect();
-        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "ebb3370c887001d1");
+        assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "1062c0bef1a94004");
     }
 }

@@ -92,11 +92,11 @@ impl Genome {
         let (frequency, arc_start) = (frequencies(source), source.bits() as u16);
         let scale = random.between(0.9, 1.1);
 
-        let carriers = match random.below(1000) {
-            0..3 => Carriers::Nobody,
-            3..6 => Carriers::Singleton,
-            6..8 => Carriers::Cases,
-            8..10 => Carriers::Controls,
+        let carriers = match random.below(2000) {
+            0..6 => Carriers::Nobody,
+            6..12 => Carriers::Singleton,
+            12 => Carriers::Cases,
+            13 => Carriers::Controls,
             _ => Carriers::Anyone,
         };
         let frequency = match carriers {
