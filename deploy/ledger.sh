@@ -80,7 +80,7 @@ pack() {
   install_programs
   python=$(readlink -f "$installed/bin/python3")
   site=$(echo "$installed"/lib/python3*/site-packages)
-  mkdir -p "$folder"/{bin,lib}
+  mkdir -p "$folder"/{bin,lib,scripts}
   cp -rL --parents "${postgres_bin%/bin}" "/usr/share/postgresql/$(basename "${postgres_bin%/bin}")" \
     "$python" "/usr/lib/${python##*/}" "$site" "$folder"
   find "$folder" \( -name 'llvmjit*' -o -name bitcode -o -name 'config-3*' \) -prune -exec rm -r {} +
@@ -90,12 +90,12 @@ pack() {
     xargs cp -t "$folder/lib"
   ln -sf "..$postgres_bin/initdb" "$folder/bin/initdb"
   for name in patroni patronictl; do
-    cp "$installed/bin/$name" "$folder/lib/$name.main"
+    cp "$installed/bin/$name" "$folder/scripts/$name"
     cat >"$folder/bin/$name" <<WRAPPER
 #!/bin/sh
 root=\$(dirname "\$(readlink -f "\$0")")/..
 export LD_LIBRARY_PATH="\$root/lib" PYTHONHOME="\$root/usr" PYTHONPATH="\$root$site"
-exec "\$root$python" "\$root/lib/$name.main" "\$@"
+exec "\$root$python" "\$root/scripts/$name" "\$@"
 WRAPPER
   done
   chmod -R a+rX "$folder" && chmod a+x "$folder"/bin/patroni*

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep};
 
 use crate::record::{Acknowledged, Content};
 use crate::{
@@ -18,6 +19,8 @@ use crate::{
 };
 use queries::Queries;
 use session::Session;
+
+const LONGEST_FAILOVER: Duration = Duration::from_secs(60);
 
 /// An idle session, and the count of failures when it was opened.
 type Lane = Mutex<Option<(Session, u64)>>;
@@ -41,6 +44,7 @@ struct Turn<'a> {
 
 impl PostgresLedger {
     /// Opens the ledger in the URL's database, creating the schema `cofit` if need be.
+    /// With several hosts, it waits out a failover.
     pub async fn open(url: &str) -> Result<Self> {
         let ledger = Self {
             hosts: url::hosts(url)?,
@@ -49,16 +53,30 @@ impl PostgresLedger {
             failures: AtomicU64::new(0),
             acknowledged: Acknowledged::default(),
         };
-        let turn = ledger.turn(&ledger.writes).await?;
+        let (deadline, mut warned) = (Instant::now() + LONGEST_FAILOVER, false);
+        while let Err(error) = ledger.prepare().await {
+            let passing = matches!(error, LedgerError::Unavailable(_)) && ledger.hosts.len() > 1;
+            if !passing || Instant::now() > deadline {
+                return Err(error);
+            }
+            if !std::mem::replace(&mut warned, true) {
+                tracing::warn!("{error}; trying again for a minute");
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        Ok(ledger)
+    }
+
+    async fn prepare(&self) -> Result<()> {
+        let turn = self.turn(&self.writes).await?;
         turn.queries().create().await?;
-        if ledger.hosts.len() > 1 && !turn.queries().is_replicated().await? {
+        if self.hosts.len() > 1 && !turn.queries().is_replicated().await? {
             tracing::warn!(
                 "the ledger's primary waits for no replica, so a failover can lose published \
                  results; set synchronous_standby_names"
             );
         }
-        turn.end(Ok(()))?;
-        Ok(ledger)
+        turn.end(Ok(()))
     }
 
     async fn turn<'a>(&'a self, lane: &'a Lane) -> Result<Turn<'a>> {

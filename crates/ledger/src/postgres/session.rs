@@ -30,6 +30,7 @@ const SETTINGS: &str = "
     SET lock_timeout = '4s';
     SET idle_in_transaction_session_timeout = '5s';
     SET tcp_keepalives_idle = 30;
+    SET enable_seqscan = off; -- or a plan made while the tables were tiny outlives them
     SET jit = off";
 
 /// A client can still stall between a statement and its commit, where no server timeout runs.
@@ -65,6 +66,7 @@ impl Session {
                 Err(failure) => failures.push(failure),
             }
         }
+        failures.sort();
         let none = || LedgerError::Unavailable(format!("no primary ({})", failures.join("; ")));
         best.map(|(_, session)| session).ok_or_else(none)
     }
