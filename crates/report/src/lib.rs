@@ -1,9 +1,15 @@
-//! A scan's results: held compactly, exported, and compared with an export.
+//! A scan's results: held compactly, exported, compared with an export, summarised and plotted.
 
 mod export;
+mod page;
+pub mod plot;
 mod provenance;
 mod results;
+pub mod summary;
 
-pub use export::{Checked, Mismatch, compare, read_provenance, write_tsv};
+pub use export::{
+    Checked, Mismatch, compare, read_provenance, write_parquet, write_ssf, write_tsv,
+};
+pub use page::Report;
 pub use provenance::Provenance;
 pub use results::{Cohort, CohortId, Duplicate, Results, Standing};

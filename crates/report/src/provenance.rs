@@ -2,6 +2,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Results;
 
+pub(crate) const PROGRAM: &str = concat!("cofit ", env!("CARGO_PKG_VERSION"));
+
 /// Where a set of results came from. It travels with every export.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,7 +26,7 @@ impl Results {
             serde_json::json!({"sites": cohort.sites, "people": cohort.people, "rows": cohort.rows})
         });
         let json = serde_json::json!({
-            "program": concat!("cofit ", env!("CARGO_PKG_VERSION")),
+            "program": PROGRAM,
             "scan": self.provenance.scan,
             "fields": self.provenance.fields,
             "variant_list": self.list.digest().to_string(),

@@ -140,6 +140,11 @@ impl Results {
         &self.cohorts
     }
 
+    /// The cohort with the most sites, against which any other is a reduced one.
+    pub fn full_cohort(&self) -> Option<&Cohort> {
+        self.cohorts.iter().max_by_key(|cohort| cohort.sites.len())
+    }
+
     pub fn published(&self) -> u64 {
         self.published
     }

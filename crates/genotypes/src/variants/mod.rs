@@ -71,6 +71,11 @@ impl VariantList {
         self.names.variant(index as usize, &self.chromosomes[chromosome].0, position)
     }
 
+    /// As `get(index).position`, without looking at the names.
+    pub fn position(&self, index: VariantIndex) -> u32 {
+        self.positions[index as usize]
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Variant<'_>> {
         (0..self.len()).map(|index| self.get(index))
     }

@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cofit_study::VariantIndex;
+use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 
 use super::layout::{Cell, Layout, Native};
-use super::text;
+use super::ssf::Ssf;
+use super::{parquet, text};
 use crate::{Results, Standing};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
@@ -25,7 +27,8 @@ pub struct Checked {
     pub refused: u64,
     /// Those of the `REFUSED` rows whose variant is now published.
     pub superseded: u64,
-    /// Published rows that the file lacks: it was exported while the scan ran, or was filtered.
+    /// Published rows that its format could hold and the file lacks: it was exported while the scan
+    /// ran, or was filtered.
     pub lacking: u64,
 }
 
@@ -47,18 +50,32 @@ pub fn compare(results: &Results, file: &Path) -> Result<Checked, Mismatch> {
     }
 }
 
+/// The content tells the format, whatever the file's name.
 fn compare_file(results: &Results, path: &Path, checked: &mut Checked) -> Result<(), String> {
-    let file = File::open(path).map_err(unreadable)?;
-    let mut lines = Lines { reader: BufReader::with_capacity(1 << 20, file), line: String::new() };
+    let mut file = BufReader::with_capacity(1 << 20, File::open(path).map_err(unreadable)?);
+    let reader: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
+        [b'P', b'A', b'R', b'1', ..] => {
+            let mut checker = Checker::<Native>::new(results, checked);
+            parquet::for_each_row(file.into_inner(), |cells| checker.check(cells))?;
+            checker.finish();
+            return Ok(());
+        }
+        [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(1 << 20, MultiGzDecoder::new(file))),
+        _ => Box::new(file),
+    };
+    let mut lines = Lines { reader, line: String::new() };
     match lines.next().map_err(unreadable)? {
         Some(header) if header == text::header::<Native>().trim_end() => {
             compare_lines(Checker::<Native>::new(results, checked), lines)
+        }
+        Some(header) if header == text::header::<Ssf>().trim_end() => {
+            compare_lines(Checker::<Ssf>::new(results, checked), lines)
         }
         _ => Err("line 1 is not the header of a cofit export; export the scan again".into()),
     }
 }
 
-fn unreadable(error: impl std::fmt::Display) -> String {
+pub(super) fn unreadable(error: impl std::fmt::Display) -> String {
     format!("cannot be read: {error}")
 }
 
@@ -104,7 +121,9 @@ struct Checker<'a, L> {
 
 impl<'a, L: Layout> Checker<'a, L> {
     fn new(results: &'a Results, checked: &'a mut Checked) -> Self {
-        let chromosomes = results.list.chromosomes().into_iter().collect();
+        let chromosomes = results.list.chromosomes().into_iter();
+        let chromosomes =
+            chromosomes.map(|(name, range)| (shown::<L>(&L::chromosome(&name)), range)).collect();
         Self { results, checked, chromosomes, next: 0, expected: Vec::new(), layout: PhantomData }
     }
 
@@ -162,9 +181,9 @@ impl<'a, L: Layout> Checker<'a, L> {
         let (mut low, mut high) = (chromosome.start, chromosome.end);
         while low < high {
             let middle = low.midpoint(high);
-            if list.get(middle).position < position { low = middle + 1 } else { high = middle }
+            if list.position(middle) < position { low = middle + 1 } else { high = middle }
         }
-        (low..chromosome.end).take_while(|&index| list.get(index).position == position).find(|&i| {
+        (low..chromosome.end).take_while(|&index| list.position(index) == position).find(|&i| {
             let variant = list.get(i);
             variant.reference.eq_ignore_ascii_case(&reference)
                 && variant.alternate.eq_ignore_ascii_case(&alternate)
@@ -172,7 +191,11 @@ impl<'a, L: Layout> Checker<'a, L> {
     }
 
     fn finish(self) {
-        self.checked.lacking = self.results.published() - self.checked.rows;
+        let exportable = (0..self.results.list.len()).filter(|&index| {
+            let standing = self.results.get(index);
+            standing.cohort().is_some() && L::includes(&self.results.list.get(index), &standing)
+        });
+        self.checked.lacking = exportable.count() as u64 - self.checked.rows;
     }
 }
 

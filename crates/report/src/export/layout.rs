@@ -47,8 +47,23 @@ pub trait Layout {
     /// How text spells a missing cell.
     const MISSING: &str;
 
+    fn chromosome(name: &str) -> Cell<'_> {
+        name.into()
+    }
+
+    /// Whether the variant gets a row.
+    fn includes(variant: &Variant, standing: &Standing) -> bool;
+
+    /// Adds the cells of a variant that is included.
+    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>);
+
     /// Replaces `row` with the variant's cells, or with none if this layout leaves it out.
-    fn fill<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>);
+    fn fill<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+        row.clear();
+        if Self::includes(&variant, &standing) {
+            Self::cells(variant, standing, row);
+        }
+    }
 }
 
 /// cofit's own columns, in TSV and Parquet.
@@ -62,11 +77,11 @@ impl Layout for Native {
     const ALLELES: [usize; 2] = [3, 4];
     const MISSING: &str = "NA";
 
-    fn fill<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
-        row.clear();
-        if standing == Standing::Pending {
-            return;
-        }
+    fn includes(_: &Variant, standing: &Standing) -> bool {
+        !matches!(standing, Standing::Pending)
+    }
+
+    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
         let (cohort, calls, estimate) = (standing.cohort(), standing.calls(), standing.estimate());
         row.extend([
             variant.chromosome.into(),

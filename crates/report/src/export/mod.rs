@@ -4,6 +4,9 @@
 mod compare;
 mod layout;
 mod output;
+mod parquet;
+mod ssf;
+mod tabix;
 mod text;
 
 use std::io::{self, Write};
@@ -11,7 +14,12 @@ use std::path::Path;
 
 pub use compare::{Checked, Mismatch, compare};
 use layout::Native;
-use output::{is_stream, with_suffix, write_whole};
+pub(crate) use layout::method_name;
+pub(crate) use output::write_whole;
+use output::{is_stream, with_suffix};
+pub use parquet::write_parquet;
+pub(crate) use ssf::p_value;
+pub use ssf::write_ssf;
 
 use crate::{Provenance, Results};
 
@@ -21,7 +29,9 @@ const SIDECAR: &str = ".provenance.json";
 pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
     write_whole(path, |file| {
         file.write_all(text::header::<Native>().as_bytes())?;
-        text::for_each_line::<Native>(results, |_, line| file.write_all(line))
+        text::for_each_line::<Native>(results, 0..results.list.len(), |_, line| {
+            file.write_all(line)
+        })
     })?;
     write_sidecar(results, path)
 }
@@ -37,5 +47,6 @@ fn write_sidecar(results: &Results, path: &Path) -> io::Result<()> {
 /// The provenance that came with an export, if it is still there. It says which scan to check the
 /// file against, and is no evidence in itself.
 pub fn read_provenance(path: &Path) -> Option<Provenance> {
-    serde_json::from_slice(&std::fs::read(with_suffix(path, SIDECAR)).ok()?).ok()
+    let sidecar = || std::fs::read_to_string(with_suffix(path, SIDECAR)).ok();
+    serde_json::from_str(&parquet::provenance(path).or_else(sidecar)?).ok()
 }

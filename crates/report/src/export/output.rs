@@ -4,14 +4,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 /// Writes a file that is whole or absent: half an export would pass for a partial scan.
-pub fn write_whole(
+pub fn write_whole<T>(
     path: &Path,
-    write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
-) -> io::Result<()> {
+    write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<T>,
+) -> io::Result<T> {
     let fill = |file: &File| {
         let mut buffered = BufWriter::with_capacity(1 << 20, file);
-        write(&mut buffered)?;
-        buffered.flush()
+        let written = write(&mut buffered)?;
+        buffered.flush().map(|()| written)
     };
     let attempt = || {
         if is_stream(path) {
@@ -22,9 +22,9 @@ pub fn write_whole(
             .prefix(".cofit-")
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(path.parent().unwrap_or(&path))?;
-        fill(draft.as_file())?;
+        let written = fill(draft.as_file())?;
         draft.as_file().sync_all()?;
-        draft.persist(&path).map(|_| ()).map_err(|failure| failure.error)
+        draft.persist(&path).map(|_| written).map_err(|failure| failure.error)
     };
     attempt().map_err(|e| io::Error::new(e.kind(), format!("cannot write {}: {e}", path.display())))
 }

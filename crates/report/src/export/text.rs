@@ -1,6 +1,7 @@
 //! Cells as tab-separated lines. Reals get the fewest digits that read back exactly.
 
 use std::io;
+use std::ops::Range;
 
 use cofit_study::VariantIndex;
 
@@ -11,13 +12,14 @@ pub fn header<L: Layout>() -> String {
     L::COLUMNS.join("\t") + "\n"
 }
 
-/// Gives `take` each line of the export, with its newline, in genome order.
+/// Gives `take` each line of these variants, with its newline, in genome order.
 pub fn for_each_line<L: Layout>(
     results: &Results,
+    variants: Range<VariantIndex>,
     mut take: impl FnMut(VariantIndex, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut row, mut line) = (Vec::new(), Vec::new());
-    for index in 0..results.list.len() {
+    for index in variants {
         L::fill(results.list.get(index), results.get(index), &mut row);
         line.clear();
         for cell in &row {

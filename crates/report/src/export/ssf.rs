@@ -1,0 +1,155 @@
+//! GWAS-SSF, the GWAS Catalog's format for summary statistics.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
+use serde_json::{Value, json};
+
+use super::layout::{Cell, Layout};
+use super::output::{is_stream, with_suffix, write_whole};
+use super::{tabix, write_sidecar};
+use crate::{Results, Standing};
+
+/// Writes a bgzipped file, its tabix index `FILE.tbi`, its metadata `FILE-meta.yaml` and its
+/// provenance, and returns the number of rows.
+///
+/// The format has no place for rows without an estimate, for symbolic alleles or for unplaced
+/// contigs, so those are left out. The provenance's field `assembly` names the genome build.
+pub fn write_ssf(results: &Results, path: &Path) -> io::Result<u64> {
+    let written = write_whole(path, |file| tabix::write::<Ssf>(results, file))?;
+    if !is_stream(path) {
+        let index = with_suffix(path, ".tbi");
+        match &written.index {
+            Some(bytes) => write_whole(&index, |file| file.write_all(bytes))?,
+            None => drop(std::fs::remove_file(index)),
+        }
+        let yaml = metadata(results, path, &written.md5);
+        write_whole(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
+    }
+    write_sidecar(results, path)?;
+    Ok(written.rows)
+}
+
+pub struct Ssf;
+
+impl Layout for Ssf {
+    const COLUMNS: &[&str] = &[
+        "chromosome",
+        "base_pair_location",
+        "effect_allele",
+        "other_allele",
+        "beta",
+        "standard_error",
+        "effect_allele_frequency",
+        "p_value",
+        "neg_log_10_p_value",
+        "variant_id",
+        "rsid",
+        "ref_allele",
+        "n",
+    ];
+    const ALLELES: [usize; 2] = [3, 2];
+    const MISSING: &str = "#NA";
+
+    fn chromosome(name: &str) -> Cell<'_> {
+        chromosome_number(name).into()
+    }
+
+    fn includes(variant: &Variant, standing: &Standing) -> bool {
+        let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
+        standing.estimate().is_some()
+            && is_sequence(variant.reference)
+            && is_sequence(variant.alternate)
+            && chromosome_number(variant.chromosome).is_some()
+    }
+
+    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+        let Variant { chromosome, position, id, reference, alternate } = variant;
+        let (chromosome, estimate) = (chromosome_number(chromosome), standing.estimate());
+        let is_rsid = id.strip_prefix("rs").is_some_and(|digits| {
+            !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit())
+        });
+        let name = format!("{}_{position}_{reference}_{alternate}", chromosome.unwrap_or(0));
+        row.extend([
+            chromosome.into(),
+            position.into(),
+            alternate.into(),
+            reference.into(),
+            estimate.map(|estimate| estimate.beta).into(),
+            estimate.map(|estimate| estimate.se).into(),
+            standing.calls().map(|calls| calls.alt_frequency).into(),
+            estimate.map(|estimate| p_cell(estimate.log10p)).into(),
+            estimate.map(|estimate| estimate.log10p).into(),
+            Cell::Text(name.into()),
+            is_rsid.then_some(id).into(),
+            "OA".into(),
+            standing.cohort().map(|cohort| cohort.people).into(),
+        ]);
+    }
+}
+
+fn chromosome_number(name: &str) -> Option<u32> {
+    if let Ok(autosome @ 1..=22) = name.trim_start_matches("chr").parse() {
+        return Some(autosome);
+    }
+    match chromosome_key(name) {
+        ChromosomeKey::Autosome(autosome @ 1..=22) => Some(autosome),
+        ChromosomeKey::X => Some(23),
+        ChromosomeKey::Y => Some(24),
+        ChromosomeKey::Mitochondrion => Some(25),
+        _ => None,
+    }
+}
+
+/// The Catalog rejects p = 0, and reads exponents that no float holds.
+fn p_cell(log10p: f64) -> Cell<'static> {
+    if log10p < 300.0 {
+        return libm::exp10(-log10p).min(1.0).into();
+    }
+    let (mantissa, exponent) = p_value(log10p);
+    Cell::Text(format!("{mantissa:.9}e-{exponent}").into())
+}
+
+/// p as `mantissa * 10^-exponent`.
+pub fn p_value(log10p: f64) -> (f64, u64) {
+    let log10p = log10p.min(1e15);
+    (libm::exp10(log10p.ceil() - log10p), log10p.ceil() as u64)
+}
+
+/// Values are written as JSON, which YAML reads, so no name needs escaping by hand.
+fn metadata(results: &Results, path: &Path, md5: &str) -> String {
+    let provenance = &results.provenance;
+    let list = |name| {
+        let items = provenance.field(name).filter(|items| !items.is_empty())?;
+        Some(items.split(',').collect::<Vec<_>>())
+    };
+    let people = results.full_cohort().map(|cohort| cohort.people);
+    let is_case_control = provenance.field("model").map(|model| model == "logistic");
+    let notes = results.cohorts().iter().filter(|cohort| cohort.rows > 0);
+    let notes =
+        notes.map(|cohort| format!(" Rows with n = {}: sites {}.", cohort.people, cohort.label));
+    let freeze = provenance.field("freeze").unwrap_or("unknown");
+    let notes = format!("Scan {}, freeze {freeze}.{}", provenance.scan, notes.collect::<String>());
+    let entries = [
+        ("author_notes", json!(notes)),
+        ("date_metadata_last_modified", json!(today())),
+        ("trait_description", json!(provenance.field("phenotype").map(|name| [name]))),
+        ("genome_assembly", json!(provenance.field("assembly").unwrap_or("NR"))),
+        ("coordinate_system", json!("1-based")),
+        ("samples", json!([{ "sample_size": people, "case_control_study": is_case_control }])),
+        ("data_file_name", json!(path.file_name().map(|name| name.to_string_lossy()))),
+        ("file_type", json!("GWAS-SSF v1.0")),
+        ("data_file_md5sum", json!(md5)),
+        ("analysis_software", json!(crate::provenance::PROGRAM)),
+        ("adjusted_covariates", json!(list("covariates"))),
+        ("is_harmonised", json!(false)),
+        ("is_sorted", json!(true)),
+    ];
+    let known = entries.into_iter().filter(|(_, value)| *value != Value::Null);
+    known.map(|(key, value)| format!("{key}: {value}\n")).collect()
+}
+
+fn today() -> String {
+    jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::now()).date().to_string()
+}

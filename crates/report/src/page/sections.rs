@@ -1,0 +1,206 @@
+use cofit_study::Method;
+
+use super::Report;
+use super::html::{grouped, note, rounded, scientific_p, table};
+use crate::export::method_name;
+use crate::plot::escape;
+use crate::provenance::PROGRAM;
+use crate::summary::{LOCUS_GAP, Locus, inflation_by_frequency, stretches};
+
+/// The strongest loci are in plain view, and the next ones folded away.
+const LOCI_SHOWN: usize = 25;
+const LOCI_LISTED: usize = 2000;
+
+impl Report<'_> {
+    pub(super) fn overview(&self) -> String {
+        let (provenance, full) = (&self.results.provenance, self.results.full_cohort());
+        let mut words = vec![format!("Scan {}", provenance.scan)];
+        words.extend(provenance.field("model").map(|model| format!("{model} regression")));
+        words.extend(provenance.field("consortium").map(String::from));
+        let figures = [
+            (full.map(|cohort| grouped(cohort.people)), "people"),
+            (full.map(|cohort| cohort.sites.len().to_string()), "sites"),
+            (Some(grouped(self.tally.fitted())), "variants fitted"),
+            (Some(grouped(self.loci.len() as u64)), "significant loci"),
+            (self.inflation.map(|found| format!("{:.3}", found.lambda)), "genomic inflation"),
+        ];
+        let figures = figures.map(|(figure, label)| {
+            format!("<div><b>{}</b>{label}</div>", figure.as_deref().unwrap_or("–"))
+        });
+        note(&escape(&words.join(" · ")))
+            + r#"<div class="figures">"#
+            + &figures.concat()
+            + "</div>"
+    }
+
+    pub(super) fn warnings(&self) -> String {
+        let (results, tally) = (self.results, &self.tally);
+        let full = results.full_cohort().map_or(0, |cohort| cohort.sites.len());
+        let reduced = results.cohorts().iter().filter(|cohort| cohort.sites.len() < full);
+        let counted = [
+            (tally.pending, "have no result yet, so this report is partial"),
+            (
+                tally.refused,
+                "were refused because a site was lost; <code>cofit scan resume</code> runs them again",
+            ),
+            (
+                reduced.map(|cohort| cohort.rows).sum(),
+                "were run on fewer sites, and so with less power",
+            ),
+        ];
+        let counted = counted.into_iter().filter(|(count, _)| *count > 0);
+        let mut warnings: Vec<_> =
+            counted.map(|(count, what)| format!("{} variants {what}.", grouped(count))).collect();
+        for (_, notice) in results.provenance.fields.iter().filter(|(name, _)| name == "notice") {
+            warnings.extend(Some(escape(notice)).filter(|notice| !warnings.contains(notice)));
+        }
+        warnings.iter().map(|warning| format!("<p class=\"warning\">{warning}</p>\n")).collect()
+    }
+
+    pub(super) fn associations(&self) -> String {
+        let mut html = format!("<h2>Associations</h2>\n{}", self.manhattan.svg);
+        html += &note(
+            "The dashed line is <i>P</i> = 5 × 10<sup>−8</sup>. \
+             Where the axis is broken, it is logarithmic above the break.",
+        );
+        html += "<h2>Lead variants</h2>\n";
+        if self.loci.is_empty() {
+            return html + "<p>No variant reaches genome-wide significance.</p>";
+        }
+        html += &note(&format!(
+            "Significant variants within {} kb of each other are one locus, whatever their linkage. \
+             Effects and frequencies are those of ALT.",
+            LOCUS_GAP / 1000
+        ));
+        let listed = &self.loci[..self.loci.len().min(LOCI_LISTED)];
+        let (shown, folded) = listed.split_at(listed.len().min(LOCI_SHOWN));
+        html += &self.lead_table(shown);
+        if !folded.is_empty() {
+            let (count, rest) = (grouped(folded.len() as u64), self.lead_table(folded));
+            html += &format!("<details><summary>The next {count} loci</summary>{rest}</details>");
+        }
+        html
+    }
+
+    fn lead_table(&self, loci: &[Locus]) -> String {
+        let row = |locus: &Locus| {
+            let (variant, standing) =
+                (self.results.list.get(locus.lead), self.results.get(locus.lead));
+            let estimate = standing.estimate()?;
+            let is_linear = estimate.method == Method::LeastSquares;
+            Some([
+                escape(&format!("{:.30}", variant.id)),
+                escape(&format!("{}:{}", variant.chromosome, variant.position)),
+                escape(&format!("{:.10}/{:.10}", variant.reference, variant.alternate)),
+                rounded(standing.calls()?.alt_frequency),
+                rounded(estimate.beta),
+                rounded(estimate.se),
+                if is_linear { "–".into() } else { rounded(estimate.beta.exp()) },
+                scientific_p(estimate.log10p),
+                grouped(standing.cohort()?.people),
+                method_name(estimate.method).into(),
+                grouped(locus.significant),
+                grouped((locus.end - locus.start).div_ceil(1000)),
+            ])
+        };
+        let headings = [
+            "Variant",
+            "Position",
+            "REF/ALT",
+            "#Freq.",
+            "#Beta",
+            "#SE",
+            "#OR",
+            "#<i>P</i>",
+            "#N",
+            "Method",
+            "#Significant",
+            "#Span (kb)",
+        ];
+        table(headings, loci.iter().filter_map(row))
+    }
+
+    pub(super) fn calibration(&self) -> String {
+        let strata = [("5% or more", 0.05..1.0), ("1% to 5%", 0.01..0.05), ("Under 1%", 0.0..0.01)];
+        let strata =
+            strata.map(|(name, minor)| (name, inflation_by_frequency(self.results, minor)));
+        let rows =
+            [("Any", self.inflation)].into_iter().chain(strata).filter_map(|(name, found)| {
+                Some([name.into(), grouped(found?.variants), format!("{:.3}", found?.lambda)])
+            });
+        let table = table(["Minor allele frequency", "#Variants", "#λ<sub>GC</sub>"], rows);
+        let note = note(
+            "λ<sub>GC</sub> is the median test statistic over its value under no association. It rises \
+             with polygenicity, and with confounding by ancestry or by site. The grey band holds 95% \
+             of independent null tests at each rank.",
+        );
+        let plot = &self.qq.svg;
+        format!("<h2>Calibration</h2>\n<div class=\"beside\">{plot}<div>{table}{note}</div></div>")
+    }
+
+    pub(super) fn outcomes(&self) -> String {
+        let tally = &self.tally;
+        let outcomes = [
+            (tally.maximum_likelihood, "OK", "Fitted by maximum likelihood"),
+            (tally.firth, "OK", "Fitted with Firth's penalty"),
+            (tally.least_squares, "OK", "Fitted by least squares"),
+            (tally.withheld, "WITHHELD", "Kept closed by the disclosure rules: too few carriers"),
+            (tally.collinear, "COLLINEAR", "Explained by the covariates"),
+            (tally.no_convergence, "NO_CONVERGENCE", "No estimate to the promised precision"),
+            (tally.refused, "REFUSED", "A site was lost"),
+            (tally.pending, "–", "Not run yet"),
+        ];
+        let total = f64::from(self.results.list.len());
+        let rows =
+            outcomes.into_iter().filter(|(count, ..)| *count > 0).map(|(count, status, what)| {
+                let share = format!("{}%", rounded(100.0 * count as f64 / total));
+                [status.into(), what.into(), grouped(count), share]
+            });
+        let table = table(["Status", "Meaning", "#Variants", "#Share"], rows);
+        format!("<h2>What became of each variant</h2>\n{table}")
+    }
+
+    pub(super) fn site_sets(&self) -> String {
+        let results = self.results;
+        let rows = results.cohorts().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
+            let full = results.full_cohort().unwrap_or(cohort);
+            let without: Vec<_> =
+                full.sites.difference(&cohort.sites).map(|s| s.as_str()).collect();
+            let sites = match without.as_slice() {
+                [] => cohort.label.replace(',', ", "),
+                without => format!("All but {}", without.join(", ")),
+            };
+            [escape(&sites), grouped(cohort.people), grouped(cohort.rows)]
+        });
+        let mut html =
+            "<h2>Site sets</h2>\n".to_owned() + &table(["Sites", "#People", "#Variants"], rows);
+        let stretches = stretches(results);
+        if !stretches.is_empty() {
+            let rows = stretches.iter().map(|stretch| {
+                let [first, last] = [stretch.first, stretch.last].map(|at| results.list.get(at));
+                let (from, to) = (grouped(first.position), grouped(last.position));
+                let what = stretch.caveat.label().into();
+                [what, escape(first.chromosome), from, to, grouped(stretch.variants)]
+            });
+            html += &table(
+                ["Not on the full site set", "Chromosome", "#From", "#To", "#Variants"],
+                rows,
+            );
+        }
+        html
+    }
+
+    pub(super) fn provenance(&self) -> String {
+        let provenance = &self.results.provenance;
+        let fields =
+            provenance.fields.iter().filter(|(name, value)| name != "notice" && !value.is_empty());
+        let rows = fields.map(|(name, value)| {
+            [escape(&name.replace('_', " ")), escape(value).replace(',', ",<wbr>")]
+        });
+        let footer = note(&format!(
+            "Written by {PROGRAM}. Exact results can tell case status to someone who holds a \
+             participant's genome, so treat them as controlled-access data."
+        ));
+        format!("<h2>Provenance</h2>\n{}{footer}", table(["Scan", &escape(&provenance.scan)], rows))
+    }
+}

@@ -1,0 +1,96 @@
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
+use cofit_study::{Outcome, Row};
+
+use crate::made_up;
+
+type Write = fn(&Results, &Path);
+
+const WRITERS: [Write; 3] = [
+    |results, path| write_tsv(results, path).unwrap(),
+    |results, path| _ = write_ssf(results, path).unwrap(),
+    |results, path| write_parquet(results, path).unwrap(),
+];
+
+/// The same results, with one variant's row changed or left out.
+fn with(results: &Results, changed: u32, change: impl Fn(Outcome) -> Option<Outcome>) -> Results {
+    let mut copy = Results::new(results.list.clone(), results.provenance.clone());
+    for variant in 0..results.list.len() {
+        if let cofit_report::Standing::Published(cohort, outcome) = results.get(variant)
+            && let Some(outcome) = if variant == changed { change(outcome) } else { Some(outcome) }
+        {
+            let cohort = copy.add_cohort(cohort.sites.clone(), cohort.people);
+            copy.insert(cohort, Row { variant, outcome }).unwrap();
+        }
+    }
+    copy
+}
+
+#[test]
+fn each_format_passes_whole_and_fails_one_bit_out() {
+    let (results, folder) = (made_up::scan(300_000), tempfile::tempdir().unwrap());
+    let late = (290_000..).find(|&variant| results.estimate(variant).is_some()).unwrap();
+    let without = with(&results, late, |_| None);
+    let altered = with(&results, late, |outcome| {
+        let Outcome::Fitted(calls, mut estimate) = outcome else { return None };
+        estimate.se = estimate.se.next_up();
+        Some(Outcome::Fitted(calls, estimate))
+    });
+    for (number, write) in WRITERS.iter().enumerate() {
+        let path = folder.path().join(number.to_string());
+        write(&results, &path);
+        assert_eq!(read_provenance(&path).as_ref(), Some(&results.provenance));
+        assert_eq!(compare(&results, &path).unwrap().lacking, 0);
+        assert!(compare(&altered, &path).unwrap_err().problem.contains("but the sites signed"));
+        assert!(compare(&without, &path).unwrap_err().problem.contains("no such result"));
+        write(&without, &path);
+        assert_eq!(compare(&results, &path).unwrap().lacking, 1);
+    }
+}
+
+#[test]
+fn damaged_files_fail_without_a_panic() {
+    let (results, folder) = (made_up::scan(200), tempfile::tempdir().unwrap());
+    let path = folder.path().join("export");
+    for write in WRITERS {
+        write(&results, &path);
+        let (bytes, whole) = (fs::read(&path).unwrap(), compare(&results, &path).unwrap());
+        fs::write(&path, &bytes[..bytes.len() * 2 / 3]).unwrap();
+        assert!(compare(&results, &path).is_err());
+        for at in (0..bytes.len()).step_by(23) {
+            let mut bytes = bytes.clone();
+            bytes[at] ^= 0x55;
+            fs::write(&path, bytes).unwrap();
+            // Some bytes, such as a time stamp, are no part of any row.
+            assert!(compare(&results, &path).ok().is_none_or(|found| found.rows <= whole.rows));
+        }
+    }
+}
+
+#[test]
+fn tabix_finds_exactly_the_rows_of_a_region() {
+    let (results, folder) = (made_up::scan(100_000), tempfile::tempdir().unwrap());
+    let path = folder.path().join("scan.tsv.gz");
+    write_ssf(&results, &path).unwrap();
+    let run = |program, arguments: &[&str]| {
+        let output = Command::new(program).arg(&path).args(arguments).output().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let text = run("zcat", &[]);
+    let rows: Vec<Vec<&str>> =
+        text.lines().skip(1).map(|line| line.split('\t').collect()).collect();
+    let ends =
+        [(0, 0), (5, 900), (15_900, 18_000), (50_000, 50_000), (rows.len() - 9, rows.len() - 1)];
+    for (first, last) in ends {
+        assert_eq!(rows[first][0], rows[last][0]);
+        let region = format!("{}:{}-{}", rows[first][0], rows[first][1], rows[last][1]);
+        let expected: String = rows[first..=last].iter().map(|row| row.join("\t") + "\n").collect();
+        assert_eq!(run("tabix", &[&region]), expected, "{region}");
+    }
+    assert_eq!(rows[rows.len() - 1][0], "23");
+    assert!(rows.iter().any(|row| row[7].ends_with("e-442")), "p underflows at z = 45");
+}

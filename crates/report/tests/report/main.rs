@@ -1,0 +1,4 @@
+mod formats;
+mod made_up;
+mod summary;
+mod tsv;
