@@ -45,6 +45,7 @@ impl Analyst {
             return Err(untrusted("it describes another scan"));
         }
         let mut results = Results::new(list, self.provenance(&snapshot, analyst));
+        results.limit_to(request.variants.iter());
         let plans = self.plans(&snapshot, &mut results).await?;
 
         let mut after = 0;

@@ -4,6 +4,7 @@ mod charter;
 mod config;
 mod demo;
 mod genotypes;
+mod ledger;
 mod local;
 mod node;
 mod output;
@@ -65,6 +66,9 @@ enum Command {
     Impute(cofit_imputation::cli::ImputeArgs),
     /// Fix the variant list and every site's genotypes for the scans to come
     Freeze(genotypes::FreezeArgs),
+    /// Back up the ledger, or restore it
+    #[command(subcommand)]
+    Ledger(ledger::Command),
     /// Run a coordinator
     Coordinator(node::Args),
     /// Run a site's gateway
@@ -102,6 +106,7 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
         Command::Panel(command) => output.show(&command.run()?),
         Command::Impute(args) => output.show(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
+        Command::Ledger(command) => block_on(ledger::run(command, output)),
         Command::Coordinator(args) => node::coordinator(&args),
         Command::Gateway(args) => node::gateway(&args),
         Command::Worker(args) => node::worker(&args),

@@ -121,6 +121,14 @@ fn bodies(records: Vec<Record>) -> Vec<(u64, Vec<u8>)> {
     records.into_iter().map(|record| (record.position.sequence, record.content.body)).collect()
 }
 
+/// As [`open`], but a directory must hold a ledger already.
+pub async fn open_existing(url: &str) -> Result<Arc<dyn Ledger>> {
+    if url.contains("://") {
+        return open(url).await;
+    }
+    Ok(Arc::new(SqliteLedger::open_existing(Path::new(url)).await?))
+}
+
 /// Opens, or creates, the ledger in a directory or at `postgres://user@h1,h2,h3/database`.
 pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
     match url.split_once("://") {

@@ -32,13 +32,15 @@ pub struct CohortId(u16);
 /// Where a variant stands in a scan.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Standing<'a> {
+    /// Outside the scan's regions or list of variants.
+    Unasked,
     Pending,
     Refused,
     Published(&'a Cohort, Outcome),
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error("variant number {0} is published twice, or is not in the freeze; the ledger is damaged")]
+#[error("variant number {0} is published twice, or is not in the scan; the ledger is damaged")]
 pub struct Duplicate(pub VariantIndex);
 
 #[derive(Clone, Copy, Default)]
@@ -56,6 +58,7 @@ struct Slot {
 enum State {
     #[default]
     Pending,
+    Unasked,
     Refused,
     Withheld,
     Collinear,
@@ -67,6 +70,19 @@ impl Results {
     pub fn new(list: Arc<VariantList>, provenance: Provenance) -> Self {
         let slots = vec![Slot::default(); list.len() as usize];
         Self { list, provenance, cohorts: Vec::new(), slots, published: 0, refused: 0 }
+    }
+
+    /// For a scan of part of the list: the other variants are then not waiting for a result.
+    pub fn limit_to(&mut self, asked: impl IntoIterator<Item = VariantIndex>) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.state == State::Pending) {
+            slot.state = State::Unasked;
+        }
+        for variant in asked {
+            let slot = self.slots.get_mut(variant as usize);
+            if let Some(slot) = slot.filter(|slot| slot.state == State::Unasked) {
+                slot.state = State::Pending;
+            }
+        }
     }
 
     /// Adding the same cohort again gives the same id.
@@ -120,6 +136,7 @@ impl Results {
             self.slots[variant as usize];
         let calls = Calls { people: called, alt_frequency };
         let outcome = match state {
+            State::Unasked => return Standing::Unasked,
             State::Pending => return Standing::Pending,
             State::Refused => return Standing::Refused,
             State::Withheld => Outcome::Withheld,
@@ -158,6 +175,7 @@ impl<'a> Standing<'a> {
     /// The `STATUS` column.
     pub fn status(&self) -> &'static str {
         match self {
+            Self::Unasked => "UNASKED",
             Self::Pending => "PENDING",
             Self::Refused => "REFUSED",
             Self::Published(_, Outcome::Fitted(..)) => "OK",

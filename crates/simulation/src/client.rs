@@ -120,7 +120,7 @@ pub async fn look(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
                 look.rows.insert(variant, row);
             }
             Standing::Refused => _ = look.refused.insert(variant),
-            Standing::Pending => {}
+            Standing::Unasked | Standing::Pending => {}
         }
     }
     if look.rows.values().any(|row| row.sites != scan.request.sites)

@@ -1,12 +1,11 @@
 //! The analyst's commands.
 
+mod export;
 mod follow;
 mod selection;
 mod submit;
 
-use std::path::PathBuf;
-
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::Subcommand;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus, Steer};
@@ -29,13 +28,9 @@ pub enum Command {
     /// List every scan
     List,
     /// Export what is published so far
-    Results {
-        id: String,
-        #[arg(long, value_name = "FILE")]
-        out: PathBuf,
-        #[arg(long, value_enum, default_value = "tsv")]
-        format: Format,
-    },
+    Results(export::ResultsArgs),
+    /// Write a report with Manhattan and QQ plots, inflation and lead variants
+    Report(export::ReportArgs),
     /// Run the refused batches again, or go on with a cancelled scan
     Resume { id: String },
     /// Stop a scan. What it has published stays
@@ -48,29 +43,14 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Format {
-    Tsv,
-}
-
 pub async fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let (id, steer) = match command {
         Command::Submit(args) => return submit::run(&mut analyst, &args, output).await,
         Command::Wait { id } => return conclude(&follow(&mut analyst, &ScanId(id)).await?, output),
         Command::List => return list(&analyst.list().await?, output),
-        Command::Results { id, out, format } => {
-            let results = analyst.results(&ScanId(id)).await?;
-            let written = match format {
-                Format::Tsv => cofit_report::write_tsv(&results, &out),
-            };
-            written.with_context(|| format!("cannot write {}", out.display()))?;
-            let (published, refused) = (results.published(), results.refused());
-            return output.either(
-                &format!("{published} published and {refused} refused rows in {}", out.display()),
-                &json!({ "out": out, "published": published, "refused": refused }),
-            );
-        }
+        Command::Results(args) => return export::results(&mut analyst, args, output).await,
+        Command::Report(args) => return export::report(&mut analyst, args, output).await,
         Command::Status { id } => (ScanId(id), None),
         Command::Resume { id } => (ScanId(id), Some(Steer::Resume)),
         Command::Cancel { id } => (ScanId(id), Some(Steer::Cancel)),

@@ -78,7 +78,7 @@ impl Layout for Native {
     const MISSING: &str = "NA";
 
     fn includes(_: &Variant, standing: &Standing) -> bool {
-        !matches!(standing, Standing::Pending)
+        !matches!(standing, Standing::Unasked | Standing::Pending)
     }
 
     fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {

@@ -26,13 +26,17 @@ use crate::{Provenance, Results};
 const SIDECAR: &str = ".provenance.json";
 
 /// Writes every published or refused variant, and the provenance to `FILE.provenance.json`.
+/// A name that ends in `.gz` gets a bgzipped file and its tabix index.
 pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
-    write_whole(path, |file| {
-        file.write_all(text::header::<Native>().as_bytes())?;
-        text::for_each_line::<Native>(results, 0..results.list.len(), |_, line| {
-            file.write_all(line)
-        })
-    })?;
+    if path.extension().is_some_and(|extension| extension == "gz") {
+        tabix::write::<Native>(results, path)?;
+    } else {
+        write_whole(path, |file| {
+            file.write_all(text::header::<Native>().as_bytes())?;
+            let variants = 0..results.list.len();
+            text::for_each_line::<Native>(results, variants, |_, line| file.write_all(line))
+        })?;
+    }
     write_sidecar(results, path)
 }
 

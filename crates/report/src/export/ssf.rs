@@ -17,13 +17,8 @@ use crate::{Results, Standing};
 /// The format has no place for rows without an estimate, for symbolic alleles or for unplaced
 /// contigs, so those are left out. The provenance's field `assembly` names the genome build.
 pub fn write_ssf(results: &Results, path: &Path) -> io::Result<u64> {
-    let written = write_whole(path, |file| tabix::write::<Ssf>(results, file))?;
+    let written = tabix::write::<Ssf>(results, path)?;
     if !is_stream(path) {
-        let index = with_suffix(path, ".tbi");
-        match &written.index {
-            Some(bytes) => write_whole(&index, |file| file.write_all(bytes))?,
-            None => drop(std::fs::remove_file(index)),
-        }
         let yaml = metadata(results, path, &written.md5);
         write_whole(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
     }
@@ -133,7 +128,6 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
     let notes = format!("Scan {}, freeze {freeze}.{}", provenance.scan, notes.collect::<String>());
     let entries = [
         ("author_notes", json!(notes)),
-        ("date_metadata_last_modified", json!(today())),
         ("trait_description", json!(provenance.field("phenotype").map(|name| [name]))),
         ("genome_assembly", json!(provenance.field("assembly").unwrap_or("NR"))),
         ("coordinate_system", json!("1-based")),
@@ -147,7 +141,8 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         ("is_sorted", json!(true)),
     ];
     let known = entries.into_iter().filter(|(_, value)| *value != Value::Null);
-    known.map(|(key, value)| format!("{key}: {value}\n")).collect()
+    let lines: String = known.map(|(key, value)| format!("{key}: {value}\n")).collect();
+    format!("date_metadata_last_modified: {}\n{lines}", today())
 }
 
 fn today() -> String {

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
+use std::path::Path;
 
 use cofit_study::VariantIndex;
 use md5::{Digest, Md5};
@@ -14,6 +15,7 @@ use noodles_tabix::index::Indexer;
 use rayon::prelude::*;
 
 use super::layout::Layout;
+use super::output::{is_stream, with_suffix, write_whole};
 use super::text;
 use crate::Results;
 
@@ -28,7 +30,7 @@ pub struct Written {
     pub rows: u64,
     pub md5: String,
     /// The bytes of the `.tbi`, unless a position is too large for one.
-    pub index: Option<Vec<u8>>,
+    index: Option<Vec<u8>>,
 }
 
 /// Whole BGZF blocks, and where each line ends within them.
@@ -37,7 +39,19 @@ struct Stretch {
     line_ends: Vec<(VariantIndex, VirtualPosition)>,
 }
 
-pub fn write<L: Layout>(results: &Results, file: &mut impl Write) -> io::Result<Written> {
+/// Writes `path` and its index, `path.tbi`.
+pub fn write<L: Layout>(results: &Results, path: &Path) -> io::Result<Written> {
+    let written = write_whole(path, |file| write_blocks::<L>(results, file))?;
+    let index = with_suffix(path, ".tbi");
+    match &written.index {
+        _ if is_stream(path) => {}
+        Some(bytes) => write_whole(&index, |file| file.write_all(bytes))?,
+        None => drop(std::fs::remove_file(index)),
+    }
+    Ok(written)
+}
+
+fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::Result<Written> {
     let mut header = noodles_bgzf::io::Writer::new(Vec::new());
     header.write_all(text::header::<L>().as_bytes())?;
     header.flush()?;

@@ -150,7 +150,7 @@ impl Report<'_> {
             (tally.refused, "REFUSED", "A site was lost"),
             (tally.pending, "–", "Not run yet"),
         ];
-        let total = f64::from(self.results.list.len());
+        let total = outcomes.iter().map(|(count, ..)| count).sum::<u64>() as f64;
         let rows =
             outcomes.into_iter().filter(|(count, ..)| *count > 0).map(|(count, status, what)| {
                 let share = format!("{}%", rounded(100.0 * count as f64 / total));

@@ -5,8 +5,8 @@ use cofit_study::VariantIndex;
 use super::Figure;
 use super::canvas::{ACCENT, Canvas, DARK, Frame, INK, LIGHT, MINUS_LOG10_P, MUTED, escape};
 use super::scale::Scale;
-use crate::Results;
 use crate::summary::{Caveat, GENOME_WIDE, Locus, caveat, thin};
+use crate::{Results, Standing};
 
 const WIDTH: f64 = 1100.0;
 const HEIGHT: f64 = 430.0;
@@ -17,7 +17,7 @@ const LABELLED_LOCI: usize = 20;
 /// A generous width of one character of a label, since we cannot measure the reader's font.
 const CHARACTER: f64 = 6.6;
 
-/// A chromosome's place on the horizontal axis, from its first variant to its last.
+/// A chromosome's place on the horizontal axis, from the scan's first variant on it to its last.
 struct Band {
     name: String,
     variants: Range<VariantIndex>,
@@ -65,7 +65,10 @@ pub fn manhattan(results: &Results, loci: &[Locus]) -> Figure {
 
 fn lay_out(results: &Results, frame: &Frame) -> Vec<Band> {
     let list = &results.list;
-    let chromosomes = list.chromosomes().into_iter().filter(|(_, variants)| !variants.is_empty());
+    let is_asked = |variant: &VariantIndex| !matches!(results.get(*variant), Standing::Unasked);
+    let chromosomes = list.chromosomes().into_iter().filter_map(|(name, mut variants)| {
+        Some((name, variants.clone().find(is_asked)?..variants.rfind(is_asked)? + 1))
+    });
     let bands = chromosomes.map(|(name, variants)| Band {
         name: name.trim_start_matches("chr").into(),
         positions: list.position(variants.start)..list.position(variants.end - 1),

@@ -12,8 +12,14 @@ pub struct Scale {
 }
 
 impl Scale {
+    /// The shortest axis that holds `largest` and ends on a tick.
     pub fn reaching(largest: f64) -> Self {
-        Self { top: largest.clamp(1.0, 1e9) }
+        let largest = largest.max(1.0);
+        let top = match step(largest) {
+            step if largest <= LINEAR_LIMIT => (largest / step).ceil() * step,
+            _ => round_numbers().find(|&round| round >= largest).unwrap_or(1e9),
+        };
+        Self { top }
     }
 
     /// Where a compressed axis turns logarithmic.
@@ -33,17 +39,23 @@ impl Scale {
 
     pub fn ticks(self) -> Vec<f64> {
         let linear = self.knee().unwrap_or(self.top);
-        let step = [1.0, 2.0].into_iter().find(|step| linear / step < 8.5).unwrap_or(5.0);
+        let step = step(linear);
         let mut ticks: Vec<f64> =
             (0..=(linear / step) as u32).map(|n| f64::from(n) * step).collect();
-        let round =
-            (1..9).flat_map(|power| [1.0, 2.0, 3.0, 5.0].map(|lead| lead * 10f64.powi(power)));
-        for tick in round.filter(|&tick| self.knee().is_some() && tick > linear && tick <= self.top)
-        {
-            if self.height(tick) - self.height(ticks[ticks.len() - 1]) > 0.08 {
+        for tick in round_numbers().filter(|&tick| tick > linear && tick <= self.top) {
+            let is_apart = |other: f64| (self.height(tick) - self.height(other)).abs() > 0.08;
+            if tick == self.top || (is_apart(ticks[ticks.len() - 1]) && is_apart(self.top)) {
                 ticks.push(tick);
             }
         }
         ticks
     }
+}
+
+fn step(linear: f64) -> f64 {
+    [1.0, 2.0].into_iter().find(|step| linear / step <= 8.0).unwrap_or(5.0)
+}
+
+fn round_numbers() -> impl Iterator<Item = f64> {
+    (1..9).flat_map(|power| [1.0, 2.0, 3.0, 5.0].map(|lead| lead * 10f64.powi(power)))
 }

@@ -22,6 +22,7 @@ impl Tally {
         let mut tally = Self::default();
         for variant in 0..results.list.len() {
             *match results.get(variant) {
+                Standing::Unasked => continue,
                 Standing::Pending => &mut tally.pending,
                 Standing::Refused => &mut tally.refused,
                 Standing::Published(_, Outcome::Withheld) => &mut tally.withheld,
@@ -64,6 +65,7 @@ impl Caveat {
 
 pub fn caveat(results: &Results, variant: VariantIndex) -> Option<Caveat> {
     match results.get(variant) {
+        Standing::Unasked => None,
         Standing::Pending => Some(Caveat::Pending),
         Standing::Refused => Some(Caveat::Refused),
         Standing::Published(cohort, _) => {

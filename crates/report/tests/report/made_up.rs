@@ -84,9 +84,11 @@ fn outcome(variant: u32, variants: u32) -> Outcome {
         match variant.abs_diff((share * f64::from(variants)) as u32) {
             0 => z = peak,
             apart if apart < variants / 20_000 => z += (peak - 2.0) * uniform(variant, 4).powi(4),
-            _ if calls.alt_frequency < 0.001 => return Outcome::Withheld,
             _ => {}
         }
+    }
+    if calls.alt_frequency < 0.001 && z < 6.0 {
+        return Outcome::Withheld;
     }
     let log10p = match z.abs() {
         z @ ..30.0 => -libm::erfc(z / std::f64::consts::SQRT_2).log10(),

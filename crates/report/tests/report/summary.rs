@@ -99,3 +99,16 @@ fn any_scan_can_be_reported_and_no_name_becomes_markup() {
         }
     }
 }
+
+#[test]
+fn a_scan_of_one_region_is_whole_and_drawn_by_position() {
+    let mut results = Results::new(made_up::scan(10_000).list, Provenance::default());
+    results.limit_to(900..950);
+    let cohort = results.add_cohort(Default::default(), 10);
+    for variant in 900..949 {
+        results.insert(cohort, Row { variant, outcome: Outcome::Withheld }).unwrap();
+    }
+    let report = Report::new(&results);
+    assert_eq!(report.tally, Tally { withheld: 49, pending: 1, ..Default::default() });
+    assert!(report.manhattan.svg.contains("Position on chromosome 2"));
+}

@@ -1,0 +1,112 @@
+//! A scan's results as files for other programs, and as a report for people.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use cofit_analyst::Analyst;
+use cofit_protocol::ScanId;
+use cofit_report::{Report, write_parquet, write_ssf, write_tsv};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct ResultsArgs {
+    id: String,
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// By default tsv, or parquet if FILE ends in .parquet
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// The genome build of the consortium's positions, such as GRCh38, for the metadata
+    #[arg(long, value_name = "BUILD")]
+    assembly: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    /// Every row, tab-separated; bgzipped and indexed if FILE ends in .gz
+    Tsv,
+    /// The GWAS Catalog's GWAS-SSF: the estimates, bgzipped and indexed, with metadata
+    Ssf,
+    /// Every row, in the columns of tsv
+    Parquet,
+}
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    id: String,
+    /// NAME.html for the report, or NAME.png or NAME.svg for the Manhattan plot, with the QQ plot
+    /// in NAME-qq.png or NAME-qq.svg. May be repeated [default: ID.html]
+    #[arg(long, value_name = "FILE")]
+    out: Vec<PathBuf>,
+}
+
+fn extension(path: &Path) -> &str {
+    path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
+}
+
+pub async fn results(analyst: &mut Analyst, args: ResultsArgs, output: &Output) -> Result<()> {
+    let ResultsArgs { id, out, format, assembly } = args;
+    let mut results = analyst.results(&ScanId(id)).await?;
+    results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
+    let (published, refused) = (results.published(), results.refused());
+    let by_name = if extension(&out) == "parquet" { Format::Parquet } else { Format::Tsv };
+    let format = format.unwrap_or(by_name);
+    let rows = match format {
+        Format::Tsv => write_tsv(&results, &out).map(|()| published + refused)?,
+        Format::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
+        Format::Ssf => write_ssf(&results, &out)?,
+    };
+    let mut text = format!("{published} published and {refused} refused rows in {}", out.display());
+    if format == Format::Ssf {
+        text = format!("{rows} of {published} published rows in {}", out.display());
+        if rows < published {
+            eprintln!("notice: GWAS-SSF takes only estimates, for alleles of A, C, G and T");
+        }
+        if assembly.is_none() || !out.to_string_lossy().ends_with(".tsv.gz") {
+            eprintln!("notice: for the GWAS Catalog, pass --assembly and name the file .tsv.gz");
+        }
+    }
+    let object = json!({ "out": out, "rows": rows, "published": published, "refused": refused });
+    output.either(&text, &object)
+}
+
+pub async fn report(analyst: &mut Analyst, args: ReportArgs, output: &Output) -> Result<()> {
+    let ReportArgs { id, mut out } = args;
+    if out.is_empty() {
+        out.push(format!("{id}.html").into());
+    }
+    if let Some(odd) = out.iter().find(|path| !["html", "png", "svg"].contains(&extension(path))) {
+        bail!("cannot tell what {} should be; end its name in .html, .png or .svg", odd.display());
+    }
+    let results = analyst.results(&ScanId(id)).await?;
+    let report = Report::new(&results);
+    let mut written = Vec::new();
+    for path in out {
+        if extension(&path) == "html" {
+            report.write_html(&path)?;
+            written.push(path);
+            continue;
+        }
+        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let beside = path.with_file_name(format!("{stem}-qq.{}", extension(&path)));
+        for (figure, path) in [(&report.manhattan, path), (&report.qq, beside)] {
+            match extension(&path) {
+                "png" => figure.write_png(&path)?,
+                _ => figure.write_svg(&path)?,
+            }
+            written.push(path);
+        }
+    }
+    let (lambda, loci) = (report.inflation.map(|found| found.lambda), report.loci.len());
+    let inflation = lambda.map_or("unknown".into(), |lambda| format!("{lambda:.3}"));
+    let files: Vec<_> = written.iter().map(|path| path.display().to_string()).collect();
+    output.either(
+        &format!(
+            "significant loci: {loci}; genomic inflation: {inflation}; see {}",
+            files.join(", ")
+        ),
+        &json!({ "out": written, "loci": loci, "inflation": lambda, "variants": report.tally }),
+    )
+}
