@@ -17,5 +17,7 @@ pub use error::{ImportError, InputError, StoreError};
 pub use formats::{Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files};
 pub use import::{Import, ImportReport};
 pub use record::CodeWalk;
-pub use store::{Chunk, Inventory, Shard, Store, StoreWriter, VariantSummary};
+pub use store::{
+    Chunk, EncodedChunk, Inventory, Mender, Shard, Store, StoreWriter, VariantSummary,
+};
 pub use variants::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};

@@ -11,6 +11,7 @@ mod hmm;
 mod map;
 pub mod model;
 pub mod panel;
+mod phasing;
 pub mod site;
 #[cfg(test)]
 mod tests;

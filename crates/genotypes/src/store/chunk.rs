@@ -3,6 +3,7 @@
 //! The chunk's digest hashes the table, and the table has each record's checksum. So one record can
 //! be checked against the inventory without reading the others.
 
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -62,10 +63,14 @@ pub(super) fn table_digest(chunk: u32, people: usize, table: &[u8]) -> Digest {
 }
 
 /// A chunk's bytes, as they are put together.
-pub(crate) struct EncodedChunk {
+#[derive(Serialize, Deserialize)]
+pub struct EncodedChunk {
     people: usize,
+    #[serde(with = "serde_bytes")]
     table: Vec<u8>,
+    #[serde(with = "serde_bytes")]
     records: Vec<u8>,
+    #[serde(skip)]
     encoder: Encoder,
 }
 
@@ -78,6 +83,22 @@ impl EncodedChunk {
     pub fn clear(&mut self) {
         self.table.clear();
         self.records.clear();
+    }
+
+    /// Takes every variant of a chunk in order, with `None` for those that the site lacks.
+    pub fn push_all<V: Borrow<Option<Dosages>>>(
+        &mut self,
+        variants: impl IntoIterator<Item = V>,
+    ) -> Result<(), String> {
+        for (slot, dosages) in variants.into_iter().enumerate() {
+            match dosages.borrow() {
+                Some(dosages) => {
+                    self.push(dosages).map_err(|why| format!("variant {slot}: {why}"))?
+                }
+                None => self.push_absent(),
+            }
+        }
+        Ok(())
     }
 
     pub fn push(&mut self, dosages: &Dosages) -> Result<(), &'static str> {

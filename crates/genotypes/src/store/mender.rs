@@ -14,7 +14,7 @@ use crate::{Store, StoreError};
 /// How many other chunks are looked at, to tell a flipped bit from a lost file.
 const PROBES: usize = 8;
 
-pub(crate) struct Mender {
+pub struct Mender {
     dir: PathBuf,
     store: Store,
     offsets: Vec<u64>,

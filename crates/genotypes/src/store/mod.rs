@@ -9,10 +9,9 @@ mod writer;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub(crate) use chunk::EncodedChunk;
-pub use chunk::{Chunk, VariantSummary};
+pub use chunk::{Chunk, EncodedChunk, VariantSummary};
 pub use index::{Inventory, Shard};
-pub(crate) use mender::Mender;
+pub use mender::Mender;
 pub use reader::Store;
 pub use writer::StoreWriter;
 

@@ -136,19 +136,13 @@ impl StoreWriter {
         let spare = locked(&self.spare_chunks).pop();
         let mut encoded = spare.unwrap_or_else(|| EncodedChunk::new(self.inventory.people.len()));
         encoded.clear();
-        for (slot, dosages) in variants.into_iter().enumerate() {
-            let invalid = |why| self.invalid(format!("variant {slot} of chunk {chunk}: {why}"));
-            match dosages.borrow() {
-                Some(dosages) => encoded.push(dosages).map_err(invalid)?,
-                None => encoded.push_absent(),
-            }
-        }
+        encoded.push_all(variants).map_err(|why| self.invalid(format!("chunk {chunk}, {why}")))?;
         self.put_encoded(chunk, &encoded)?;
         locked(&self.spare_chunks).push(encoded);
         Ok(())
     }
 
-    pub(crate) fn put_encoded(&self, chunk: u32, encoded: &EncodedChunk) -> Result<(), StoreError> {
+    pub fn put_encoded(&self, chunk: u32, encoded: &EncodedChunk) -> Result<(), StoreError> {
         let (given, expected) = (encoded.variants(), self.inventory.variants_of(chunk).len());
         if !self.shard.holds(chunk) || expected == 0 {
             return Err(StoreError::NotHeld { store: self.dir.clone(), chunk });

@@ -1,13 +1,13 @@
 //! A model as one file: a mark, the chunks in order, the release, and the release's length.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cofit_genotypes::{Variant, VariantList, VariantListBuilder};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use super::{Block, Locus, Manifest, Release};
 use crate::Error;
@@ -130,7 +130,11 @@ pub struct ModelWriter {
 
 impl ModelWriter {
     pub fn create(path: &Path) -> Result<Self, Error> {
-        let mut partial = NamedTempFile::new_in(folder_of(path)).map_err(Error::io(path))?;
+        // Always the same name, so that crashes leave at most one behind.
+        let name = TempPath::try_from_path(format!("{}.partial", path.display()))
+            .map_err(Error::io(path))?;
+        let mut partial =
+            NamedTempFile::from_parts(File::create(&name).map_err(Error::io(path))?, name);
         partial.write_all(MARK).map_err(Error::io(path))?;
         Ok(Self { path: path.into(), partial })
     }
@@ -145,7 +149,6 @@ impl ModelWriter {
         let publish = || -> io::Result<()> {
             partial.write_all(&bytes)?;
             partial.write_all(&(bytes.len() as u64).to_le_bytes())?;
-            partial.as_file().set_permissions(Permissions::from_mode(0o644))?;
             partial.as_file().sync_all()?;
             partial.persist(&path)?;
             File::open(folder_of(&path))?.sync_all()

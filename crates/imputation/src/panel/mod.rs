@@ -192,9 +192,9 @@ impl Pooling<'_> {
             }
         };
         let problem = format!(
-            "{} {problem} at {variant}, and a panel must be phased and complete. This makes it both:\n    {}",
+            "{} {problem} at {variant}, and a panel's genotypes must be phased and complete. {}",
             self.people[person],
-            crate::site::phasing_command(self.build.panel)
+            crate::phasing::phasing_advice(self.build.panel)
         );
         Err(Error::input(self.build.panel, problem))
     }

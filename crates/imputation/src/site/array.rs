@@ -14,6 +14,7 @@ use crate::Error;
 use crate::bits::Haplotypes;
 use crate::hmm::{LANES, Observed};
 use crate::model::{Block, Locus, Model};
+use crate::phasing::phasing_advice;
 
 /// With fewer called haplotypes, a marker's frequency is too uncertain to show a flip.
 const FEWEST_FOR_FREQUENCY: u32 = 60;
@@ -26,24 +27,6 @@ pub struct Array {
     rows: BTreeMap<u32, u32>,
     calls: File,
     scratch: PathBuf,
-}
-
-/// A shell command that phases a file on the site's own machine, with no panel.
-pub fn phasing_command(path: &Path) -> String {
-    let quote =
-        |text: &str| match text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-+".contains(c)) {
-            true => text.to_owned(),
-            false => format!("'{}'", text.replace('\'', r"'\''")),
-        };
-    let path = path.to_string_lossy();
-    let stem =
-        [".vcf.gz", ".vcf", ".bcf"].iter().find_map(|end| path.strip_suffix(end)).unwrap_or(&path);
-    let (source, out) = (quote(&path), quote(&format!("{stem}.phased")));
-    if path.ends_with(".bcf") {
-        let text = quote(&format!("{stem}.unphased.vcf.gz"));
-        return format!("bcftools view -Oz -o {text} {source} && beagle gt={text} out={out}");
-    }
-    format!("beagle gt={source} out={out}")
 }
 
 impl Array {
@@ -62,11 +45,10 @@ impl Array {
         file.for_each(|phased| {
             if let Some(person) = phased.unphased {
                 let problem = format!(
-                    "the genotypes are unphased, first {}'s at {}, and imputation needs haplotypes. Phase them inside \
-                     the site with Beagle (Debian: `apt install beagle`), and use the .phased.vcf.gz that this writes:\n    {}",
+                    "the genotypes are unphased, first {}'s at {}, and imputation needs haplotypes. {}",
                     array.people[person],
                     phased.variant,
-                    phasing_command(path)
+                    phasing_advice(path)
                 );
                 return Err(Error::input(path, problem));
             }

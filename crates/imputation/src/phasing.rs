@@ -1,0 +1,35 @@
+use std::path::Path;
+
+use crate::error::folder_of;
+
+/// How to phase a file where it lies, with no panel. The last line is a shell command.
+pub fn phasing_advice(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-+".contains(c));
+    let stem = [".vcf.gz", ".vcf"].iter().find_map(|ending| text.strip_suffix(ending));
+    let (command, out) = match stem.filter(|_| is_plain) {
+        Some(stem) => {
+            (format!("beagle gt={text} out={stem}.phased"), format!("{stem}.phased.vcf.gz").into())
+        }
+        // Beagle reads no BCF, and Debian's script for it splits names at spaces.
+        None => {
+            let folder = folder_of(path);
+            let [copy, source, quoted] = [&folder.join("to-phase.vcf.gz"), path, folder].map(quote);
+            let copying = format!("bcftools view -Oz -o {copy} {source}");
+            (
+                format!(
+                    "{copying} && (cd {quoted} && beagle gt=to-phase.vcf.gz out=beagle.phased)"
+                ),
+                folder.join("beagle.phased.vcf.gz"),
+            )
+        }
+    };
+    format!(
+        "Phase them on your own machine with Beagle (Debian: `apt install beagle`), and use {}, which this writes:\n    {command}",
+        out.display()
+    )
+}
+
+fn quote(path: &Path) -> String {
+    format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"))
+}
