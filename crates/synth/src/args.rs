@@ -27,6 +27,9 @@ pub struct Args {
     /// The format of the genotypes
     #[arg(long, value_name = "F", value_enum, default_value_t)]
     pub format: Format,
+    /// Give the sites phased array genotypes only, and write a reference panel to impute from
+    #[arg(long, conflicts_with_all = ["preset", "format", "only", "site", "no_genotypes"])]
+    pub arrays: bool,
     /// Write only the variants whose ids this file lists, one to a line, as the whole has them
     #[arg(long, value_name = "FILE")]
     pub only: Option<PathBuf>,

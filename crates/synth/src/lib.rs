@@ -16,6 +16,7 @@ mod write;
 
 pub use args::{Args, Format, Preset};
 pub use traits::DISEASE;
+pub use write::arrays::{ARRAY_COVARIATES, ARRAY_TRAITS};
 
 use cofit_genotypes::{Shard, StoreError};
 use consortium::Consortium;
@@ -84,6 +85,9 @@ pub fn run(args: Args) -> Result<Summary, SynthError> {
     }
     let consortium = Consortium::new(args.seed, sites, people, variants, args.preset.is_some());
     let names = consortium.site_names();
+    if args.arrays {
+        return write_arrays(&consortium, variants, args.out.unwrap_or_default());
+    }
     let wanted = |&number: &u32| args.site.as_ref().is_none_or(|s| *s == names[number as usize]);
     let numbers: Vec<u32> = (0..sites).filter(wanted).collect();
     if numbers.is_empty() || (args.store.is_some() && numbers.len() > 1) {
@@ -115,6 +119,36 @@ pub fn run(args: Args) -> Result<Summary, SynthError> {
     })
 }
 
+fn write_arrays(
+    consortium: &Consortium,
+    variants: u32,
+    out: PathBuf,
+) -> Result<Summary, SynthError> {
+    check_empty(&out)?;
+    let (seed, sites) =
+        (consortium.seed, consortium.site_names().into_iter().zip(&consortium.sizes));
+    let sites: Vec<_> = sites.map(|(name, &people)| SiteSummary { name, people }).collect();
+    write::arrays::write(seed, &sites, variants, &out)?;
+    let [traits, covariates] =
+        [ARRAY_TRAITS, ARRAY_COVARIATES].map(|names| names.map(String::from).to_vec());
+    Ok(Summary {
+        out,
+        seed,
+        people: consortium.sizes.iter().sum(),
+        variants,
+        sites,
+        traits,
+        covariates,
+    })
+}
+
+fn check_empty(out: &Path) -> Result<(), SynthError> {
+    match fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_some()) {
+        true => Err(SynthError::NotEmpty(out.into())),
+        false => Ok(()),
+    }
+}
+
 fn write_folder(
     consortium: &Consortium,
     sites: &[u32],
@@ -122,9 +156,7 @@ fn write_folder(
     format: Option<Format>,
     out: &Path,
 ) -> Result<(), SynthError> {
-    if fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(SynthError::NotEmpty(out.into()));
-    }
+    check_empty(out)?;
     sites.par_iter().try_for_each(|&number| {
         let site = consortium.site(number);
         let dir = out.join("sites").join(&site.name);

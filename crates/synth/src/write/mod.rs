@@ -1,5 +1,6 @@
 //! A site's files, each format written from its specification.
 
+pub mod arrays;
 mod bed;
 mod bgen;
 mod bgzf;
