@@ -21,9 +21,14 @@ fn untrusted(what: impl ToString) -> Error {
 
 impl Analyst {
     pub async fn variant_list(&mut self, freeze: Digest) -> Result<VariantList, Error> {
+        Ok(self.frozen(freeze).await?.0)
+    }
+
+    /// A freeze's variant list, and the digest of its panel model.
+    async fn frozen(&mut self, freeze: Digest) -> Result<(VariantList, Option<String>), Error> {
         let certified =
             Certified::<Freeze>::from_bytes(&self.document(keys::freeze(&freeze)).await?)?;
-        let request = certified.open(&self.charter)?.request;
+        let Freeze { request, model, .. } = certified.open(&self.charter)?;
         let mut bytes = Vec::new();
         for piece in &request.pieces {
             bytes.extend(self.document(keys::piece(piece)).await?);
@@ -32,7 +37,7 @@ impl Analyst {
         if certified.digest() != freeze || list.digest() != request.list {
             return Err(untrusted("the variant list is not the freeze's"));
         }
-        Ok(list)
+        Ok((list, model))
     }
 
     /// What is published so far, and what a stopped scan refused.
@@ -40,11 +45,12 @@ impl Analyst {
         let snapshot = ask!(self, Request::Snapshot(id.clone()), Snapshot);
         let analyst = snapshot.request.analyst(&self.charter).unwrap_or("(revoked)").to_owned();
         let request = &snapshot.request.body;
-        let list = Arc::new(self.variant_list(request.freeze).await?);
+        let (list, model) = self.frozen(request.freeze).await?;
         if request.id() != *id || !request.variants.is_within(list.len()) {
             return Err(untrusted("it describes another scan"));
         }
-        let mut results = Results::new(list, self.provenance(&snapshot, analyst));
+        let mut results = Results::new(Arc::new(list), self.provenance(&snapshot, analyst));
+        results.provenance.fields.extend(model.map(|model| ("panel_model".into(), model)));
         results.limit_to(request.variants.iter());
         let plans = self.plans(&snapshot, &mut results).await?;
 

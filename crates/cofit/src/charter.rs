@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::{Charter, Coordinator, Member};
+use cofit_protocol::{Charter, Coordinator, Custodian, Member};
 use cofit_study::{Rules, SiteName};
 use serde_json::json;
 
@@ -41,6 +41,9 @@ pub struct InitArgs {
     analyst: Vec<String>,
     #[arg(long, required = true, value_name = "NAME,KEY,HOST:PORT")]
     coordinator: Vec<String>,
+    /// The reference panel's custodian, with the digest of its model, if any site imputes
+    #[arg(long, value_name = "NAME,KEY,HOST:PORT,MODEL")]
+    custodian: Option<String>,
     /// min_carriers, min_difference, max_site_share or max_leverage
     #[arg(long, value_name = "NAME=VALUE")]
     rule: Vec<String>,
@@ -95,9 +98,20 @@ fn init(args: &InitArgs) -> Result<Charter> {
             address: address.into(),
         });
     }
+    let custodian = args.custodian.as_deref().map(|custodian| -> Result<_> {
+        let [name, key, address, model] =
+            fields(custodian, "--custodian NAME,KEY,HOST:PORT,MODEL")?;
+        Ok(Custodian {
+            name: name.into(),
+            address: address.into(),
+            key: public_key(key)?,
+            model: model.into(),
+        })
+    });
+    let (name, custodian) = (args.name.clone(), custodian.transpose()?);
     let (groups, rules) =
         (cofit_disclosure::form_groups(&sizes), with_rules(Rules::default(), &args.rule)?);
-    let charter = Charter { name: args.name.clone(), groups, rules, sites, analysts, coordinators };
+    let charter = Charter { name, groups, rules, sites, analysts, coordinators, custodian };
     charter.check()?;
     crate::config::write(&args.out, &charter)?;
     Ok(charter)

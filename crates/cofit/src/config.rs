@@ -43,6 +43,8 @@ pub struct GatewayConfig {
     pub allowed_columns: Option<Vec<String>>,
     /// With this the gateway keeps `state_dir/store`, for workers that share its file system.
     pub genotypes: Option<Genotypes>,
+    /// With this instead, it has the workers impute that store.
+    pub arrays: Option<Arrays>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,36 @@ pub struct WorkerConfig {
     pub threads: Option<u32>,
     /// With this the worker keeps its store itself, on its own disk.
     pub genotypes: Option<Genotypes>,
+    /// With this the worker also imputes, for a gateway that has the same table.
+    pub arrays: Option<Arrays>,
+    /// For imputation's working files. By default, the system's folder for temporary files.
+    pub scratch: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CustodianConfig {
+    pub charter: PathBuf,
+    pub key: PathBuf,
+    pub listen: String,
+    pub state_dir: PathBuf,
+    /// The record of releases, as given to `cofit panel build --custody`.
+    pub custody: PathBuf,
+    pub panel: PathBuf,
+    pub map: PathBuf,
+    pub min_pool: u32,
+}
+
+/// What a store is imputed from.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Arrays {
+    /// Phased genotypes, as VCF or BCF.
+    pub file: PathBuf,
+    /// The consortium's variant list.
+    pub variants: PathBuf,
+    /// Where the gateway listens, and its workers dial, for imputation.
+    pub address: String,
 }
 
 /// What a store is imported from.
@@ -109,10 +141,11 @@ impl<T: DeserializeOwned> Loaded<T> {
 
 impl Loaded<GatewayConfig> {
     pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
-        self.keeper(
-            self.settings.genotypes.as_ref(),
-            self.path(&self.settings.state_dir).join("store"),
-        )
+        self.keeper(self.settings.genotypes.as_ref(), self.store())
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.path(&self.settings.state_dir).join("store")
     }
 }
 

@@ -1,5 +1,5 @@
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
@@ -18,21 +18,34 @@ pub struct Args {
     /// Where to write the results
     #[arg(long, value_name = "FILE", default_value = "cofit-demo.tsv")]
     out: PathBuf,
+    /// Start from array genotypes, which each site imputes from a custodian's reference panel
+    #[arg(long)]
+    impute: bool,
+    /// Keep the made-up data and the stopped cluster in this new folder
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, output: &Output) -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let (data, state) = (scratch.path().join("data"), scratch.path().join("cluster"));
+    let folder = args.keep.as_deref().unwrap_or(scratch.path());
+    let (data, state) = (folder.join("data"), folder.join("cluster"));
     eprintln!("1. Making up a consortium");
-    eprintln!("{}", cofit_synth::run(cofit_synth::Args::new(data.clone()))?);
+    let synth = cofit_synth::Args { arrays: args.impute, ..cofit_synth::Args::new(data.clone()) };
+    eprintln!("{}", cofit_synth::run(synth)?);
 
     eprintln!("2. Starting a coordinator, and a gateway and a worker for each site");
+    if args.impute {
+        eprintln!("   A custodian pools its panel into a model, and each site imputes from that");
+    }
+    let covariates =
+        if args.impute { &cofit_synth::ARRAY_COVARIATES[..] } else { &cofit_synth::COVARIATES };
     // Listening from before the first node starts, so that an interrupt leaves none behind.
     let mut interrupt = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
     let up = [OsStr::new("up"), data.as_os_str(), "--state".as_ref(), state.as_os_str()];
     let cluster = local::up(&UpArgs::parse_from(up)).await?;
     let results = tokio::select! {
-        results = scan(&cluster) => results,
+        results = scan(&cluster, covariates) => results,
         _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
     };
     cluster.stop()?;
@@ -40,18 +53,19 @@ pub async fn run(args: Args, output: &Output) -> Result<()> {
     let results = results?;
     cofit_report::write_tsv(&results, &args.out)
         .with_context(|| format!("cannot write {}", args.out.display()))?;
+    let planted = if args.impute { planted(&data, &results)? } else { String::new() };
     let (rows, out) = (results.published(), args.out.display());
     output.either(
         &format!(
-            "\nTop hits:\n{}\nAll {rows} rows, each signed by every site, are in {out}",
+            "\nTop hits:\n{}\n{planted}All {rows} rows, each signed by every site, are in {out}",
             top_hits(&results)
         ),
         &json!({ "out": args.out, "published": rows }),
     )
 }
 
-async fn scan(cluster: &Cluster) -> Result<Results> {
-    let covariates = cofit_synth::COVARIATES.join(",");
+async fn scan(cluster: &Cluster, covariates: &[&str]) -> Result<Results> {
+    let covariates = covariates.join(",");
     let options = ["--pheno", cofit_synth::DISEASE, "--covar", &covariates, "--site-intercepts"];
     eprintln!("3. cofit scan submit {}", options.join(" "));
     let mut analyst = cluster.analyst()?;
@@ -63,6 +77,22 @@ async fn scan(cluster: &Cluster) -> Result<Results> {
         bail!("the scan is {}: {}", status.state, status.reason.unwrap_or_default());
     }
     Ok(analyst.results(&id).await?)
+}
+
+/// Says how the scan did at the one variant that matters.
+fn planted(data: &Path, results: &Results) -> Result<String> {
+    let loci = std::fs::read_to_string(data.join("true_loci.tsv"))?;
+    let line = loci.lines().find_map(|line| line.strip_prefix(cofit_synth::DISEASE));
+    let (id, effect) =
+        line.and_then(|line| line.trim().split_once('\t')).context("nothing was planted")?;
+    let variant = (0..results.list.len()).find(|&variant| results.list.get(variant).id == id);
+    let found = variant
+        .and_then(|variant| results.estimate(variant))
+        .context("the planted variant has no estimate")?;
+    Ok(format!(
+        "{id} is on no site's array. Its planted effect of {effect} was found as {:.3} (SE {:.3}, LOG10P {:.1})\n",
+        found.beta, found.se, found.log10p
+    ))
 }
 
 fn top_hits(results: &Results) -> String {

@@ -75,6 +75,8 @@ enum Command {
     Gateway(node::Args),
     /// Run one of a site's workers
     Worker(node::Args),
+    /// Run the reference panel's custodian
+    Custodian(node::Args),
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -110,6 +112,7 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
         Command::Coordinator(args) => node::coordinator(&args),
         Command::Gateway(args) => node::gateway(&args),
         Command::Worker(args) => node::worker(&args),
+        Command::Custodian(args) => node::custodian(&args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "cofit", &mut std::io::stdout());
             Ok(())

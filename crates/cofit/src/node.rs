@@ -4,16 +4,21 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
+use cofit_custodian::Custodian;
 use cofit_masking::{Identity, PublicKey};
+use cofit_site::Keeper;
+use cofit_site::arrays::{Dispatcher, ImputingWorker};
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
 use cofit_transport::{Link, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig};
+use crate::config::{
+    Arrays, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, WorkerConfig,
+};
 use crate::cores;
 use crate::local::PidFile;
 
@@ -52,7 +57,7 @@ pub fn gateway(args: &Args) -> Result<()> {
     let config = Loaded::<GatewayConfig>::read(&args.config)?;
     let settings = &config.settings;
     let identity = config.identity(&settings.key)?;
-    let gateway = Gateway {
+    let mut gateway = Gateway {
         charter: config.charter(&settings.charter)?,
         identity: identity.clone(),
         state_dir: config.path(&settings.state_dir),
@@ -63,9 +68,31 @@ pub fn gateway(args: &Args) -> Result<()> {
     serve(args, cores().clamp(2, 4), async {
         let workers =
             listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
+        if let Some(arrays) = &settings.arrays {
+            gateway.keeper = Some(start_imputing(&config, arrays, &gateway).await?);
+        }
         let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
         Err(error.into())
     })
+}
+
+async fn start_imputing(
+    config: &Loaded<GatewayConfig>,
+    arrays: &Arrays,
+    gateway: &Gateway,
+) -> Result<Arc<Keeper>> {
+    ensure!(gateway.keeper.is_none(), "the settings have both [genotypes] and [arrays]; keep one");
+    let dispatcher =
+        Dispatcher::new(&gateway.charter, Arc::new(TlsDialer::new(gateway.identity.clone())));
+    let dispatcher = Arc::new(
+        dispatcher.context("the settings have [arrays], but the charter has no [custodian]")?,
+    );
+    let workers = config.settings.worker_keys.clone();
+    tokio::spawn(
+        dispatcher.clone().run(listen(&arrays.address, gateway.identity.clone(), workers).await?),
+    );
+    let (array, variants) = (config.path(&arrays.file), config.path(&arrays.variants));
+    Ok(Arc::new(Keeper::imputing(array, variants, config.store(), dispatcher)))
 }
 
 pub fn worker(args: &Args) -> Result<()> {
@@ -79,7 +106,43 @@ pub fn worker(args: &Args) -> Result<()> {
         keeper: config.store_keeper()?,
         threads: settings.threads.unwrap_or(cores() as u32).max(1),
     };
-    serve(args, 1, async { match tokio::spawn(worker.run(dialer)).await? {} })
+    let imputing = settings.arrays.as_ref().map(|arrays| ImputingWorker {
+        gateway_address: arrays.address.clone(),
+        gateway_key: worker.gateway_key,
+        array: config.path(&arrays.file),
+        variant_list: config.path(&arrays.variants),
+        store: worker.store.clone(),
+        scratch: settings
+            .scratch
+            .as_ref()
+            .map_or_else(std::env::temp_dir, |path| config.path(path)),
+        threads: worker.threads,
+    });
+    serve(args, 1, async {
+        if let Some(imputing) = imputing {
+            tokio::spawn(imputing.run(dialer.clone()));
+        }
+        match tokio::spawn(worker.run(dialer)).await? {}
+    })
+}
+
+pub fn custodian(args: &Args) -> Result<()> {
+    let config = Loaded::<CustodianConfig>::read(&args.config)?;
+    let settings = &config.settings;
+    let custodian = Custodian {
+        charter: config.charter(&settings.charter)?,
+        identity: config.identity(&settings.key)?,
+        panel: config.path(&settings.panel),
+        map: config.path(&settings.map),
+        min_pool: settings.min_pool.max(1),
+        custody: config.path(&settings.custody),
+        state_dir: config.path(&settings.state_dir),
+    };
+    serve(args, 2, async {
+        let sites = custodian.charter.sites.iter().map(|site| site.key).collect();
+        let arrivals = listen(&settings.listen, custodian.identity.clone(), sites).await?;
+        Ok(custodian.run(arrivals).await?)
+    })
 }
 
 fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {

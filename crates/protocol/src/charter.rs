@@ -17,6 +17,9 @@ pub struct Charter {
     pub sites: Vec<Member>,
     pub analysts: Vec<Member>,
     pub coordinators: Vec<Coordinator>,
+    /// For sites that impute their genotypes from arrays.
+    #[serde(default)]
+    pub custodian: Option<Custodian>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,17 @@ pub struct Coordinator {
     /// Where sites and analysts dial it, as `host:port`.
     pub address: String,
     pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Custodian {
+    pub name: String,
+    /// Where gateways dial it, as `host:port`.
+    pub address: String,
+    pub key: PublicKey,
+    /// The digest that `cofit panel build` printed. Sites take no other model, so all impute alike.
+    pub model: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,8 +98,9 @@ impl Charter {
         let sites = self.sites.iter().map(|m| ("site", &m.name, m.key));
         let analysts = self.analysts.iter().map(|m| ("analyst", &m.name, m.key));
         let coordinators = self.coordinators.iter().map(|c| ("coordinator", &c.name, c.key));
+        let custodian = self.custodian.iter().map(|c| ("custodian", &c.name, c.key));
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for (role, name, key) in sites.chain(analysts).chain(coordinators) {
+        for (role, name, key) in sites.chain(analysts).chain(coordinators).chain(custodian) {
             if name.is_empty() || name.contains([',', '/']) || name.contains(char::is_control) {
                 return Err(format!("{role} {name:?} needs a name without commas or slashes"));
             }
@@ -104,6 +119,15 @@ impl Charter {
         if ![max_site_share, max_leverage].iter().all(|&limit| limit > 0.0 && limit <= 1.0) {
             return Err("max_site_share and max_leverage must be above 0 and at most 1".into());
         }
+        let is_digest = |text: &str| {
+            text.len() == 64 && text.bytes().all(|b| matches!(b, b'0'..=b'9' | b'a'..=b'f'))
+        };
+        if !self.model().is_none_or(is_digest) {
+            return Err(
+                "the custodian's model must be the 64 digits that `cofit panel audit` prints"
+                    .into(),
+            );
+        }
         cofit_disclosure::check_groups(&self.groups, &self.site_set(), &self.rules)
             .map_err(|e| e.to_string())
     }
@@ -115,6 +139,11 @@ impl Charter {
     /// What a freeze depends on. Keys and analysts can change without a new one.
     pub fn terms(&self) -> Digest {
         Digest::of("cofit terms", &(&self.name, &self.groups, &self.rules))
+    }
+
+    /// The digest of the panel's model.
+    pub fn model(&self) -> Option<&str> {
+        self.custodian.as_ref().map(|custodian| custodian.model.as_str())
     }
 
     pub fn site_set(&self) -> SiteSet {

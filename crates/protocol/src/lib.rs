@@ -8,7 +8,7 @@ mod request;
 mod signed;
 pub mod site;
 
-pub use charter::{Charter, CharterError, Coordinator, Member};
+pub use charter::{Charter, CharterError, Coordinator, Custodian, Member};
 pub use greeting::{GreetingError, PROTOCOL_VERSION, greet};
 pub use records::{Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};

@@ -17,6 +17,8 @@ pub struct Freeze {
     pub sites: SiteSet,
     /// By seat, each keyed by its site, so that it tells the others nothing.
     pub genotypes: Vec<Digest>,
+    /// The digest of the model from which sites with arrays imputed theirs.
+    pub model: Option<String>,
     pub census: Census,
 }
 

@@ -110,6 +110,7 @@ impl World {
             sites: SITES.iter().map(member).collect(),
             analysts: vec![member(&"analyst")],
             coordinators: COORDINATORS[..coordinators].iter().map(coordinator).collect(),
+            custodian: None,
         }
     }
 

@@ -1,8 +1,10 @@
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList};
 use cofit_study::{Digest, durable};
+
+use crate::arrays::Dispatcher;
 
 /// Keeps a store equal to the files that it came from. The store is only ever a copy, so a node
 /// whose disk is empty, old or damaged imports again by itself.
@@ -11,6 +13,8 @@ pub struct Keeper {
     variant_list: PathBuf,
     store: PathBuf,
     shard: Shard,
+    /// With this the one file holds array genotypes, and the workers impute the store from them.
+    imputing: Option<Arc<Dispatcher>>,
     importing: Mutex<()>,
 }
 
@@ -24,7 +28,19 @@ fn failed(error: impl std::fmt::Display) -> KeeperError {
 
 impl Keeper {
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
-        Self { files, variant_list, store, shard, importing: Mutex::new(()) }
+        Self { files, variant_list, store, shard, imputing: None, importing: Mutex::new(()) }
+    }
+
+    pub fn imputing(
+        array: PathBuf,
+        variant_list: PathBuf,
+        store: PathBuf,
+        dispatcher: Arc<Dispatcher>,
+    ) -> Self {
+        Self {
+            imputing: Some(dispatcher),
+            ..Self::new(vec![array], variant_list, store, Shard::WHOLE)
+        }
     }
 
     /// Imports, unless the store already holds these very files.
@@ -32,16 +48,25 @@ impl Keeper {
         let _alone = self.importing.lock().expect("no import panicked");
         let stamp_path = self.store.join("imported-from");
         let stamp = self.stamp().map(|digest| digest.to_string());
-        // A site may put its input files away once they are imported.
+        // A site may put its input files away once they are imported. An array must stay, since
+        // without its stamp nothing says which model the store came from.
         let is_current =
             |stamp: &String| std::fs::read_to_string(&stamp_path).is_ok_and(|s| s == *stamp);
-        if Store::open(&self.store).is_ok() && stamp.as_ref().is_none_or(is_current) {
+        let is_current = stamp.as_ref().map_or(self.imputing.is_none(), is_current);
+        if Store::open(&self.store).is_ok() && is_current {
             return Ok(None);
         }
         tracing::info!(store = %self.store.display(), "importing genotypes");
-        let report = self.import(&self.list()?).run().map_err(failed)?;
+        let (list, source) = (self.list()?, Digest::of("cofit stamp", &stamp));
+        let report = match &self.imputing {
+            Some(dispatcher) => dispatcher
+                .fill(&self.files[0], &list, &self.store, source)
+                .map(|()| None)
+                .map_err(failed)?,
+            None => Some(self.import(&list).run().map_err(failed)?),
+        };
         durable::write(&stamp_path, stamp.unwrap_or_default().as_bytes()).map_err(failed)?;
-        Ok(Some(report))
+        Ok(report)
     }
 
     /// Imports a chunk again, if it cannot be read.
@@ -52,7 +77,13 @@ impl Keeper {
             return Ok(());
         }
         tracing::warn!(chunk, "importing a damaged chunk again");
-        self.import(&self.list()?).repair(chunk).map_err(failed)
+        let list = self.list()?;
+        match &self.imputing {
+            Some(dispatcher) => {
+                dispatcher.repair(&self.files[0], &list, &self.store, chunk).map_err(failed)
+            }
+            None => self.import(&list).repair(chunk).map_err(failed),
+        }
     }
 
     fn list(&self) -> Result<VariantList, KeeperError> {
@@ -72,6 +103,7 @@ impl Keeper {
         };
         let inputs: Option<Vec<_>> =
             self.files.iter().chain([&self.variant_list]).map(describe).collect();
-        Some(Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count)))
+        let model = self.imputing.as_ref().map(|dispatcher| dispatcher.model());
+        Some(Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model)))
     }
 }

@@ -1,5 +1,6 @@
 //! What runs inside a site: the gateway, which is the only way out, and the workers behind it.
 
+pub mod arrays;
 mod blocking;
 mod crew;
 pub mod gateway;

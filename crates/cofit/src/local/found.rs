@@ -8,16 +8,18 @@ use anyhow::{Context, Result, ensure};
 use cofit_analyst::fresh_nonce;
 use cofit_cohort::Table;
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
+use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::Keeper;
 use cofit_study::{Rules, SiteName};
 use rayon::prelude::*;
 
+use super::panel::find_haplotypes;
 use super::{Cluster, Node, Role, Roster, UpArgs};
 use crate::charter::with_rules;
 use crate::config::{
-    self, AnalystConfig, CoordinatorConfig, GatewayConfig, Genotypes, WorkerConfig,
+    self, AnalystConfig, Arrays, CoordinatorConfig, GatewayConfig, Genotypes, WorkerConfig,
 };
 
 /// One machine holds all the data anyway, and small trial cohorts have few carriers.
@@ -25,7 +27,9 @@ const LOCAL_MIN_CARRIERS: u32 = 20;
 
 struct Site {
     name: String,
+    /// Empty at a site that imputes from an array.
     genotypes: Vec<PathBuf>,
+    array: Option<PathBuf>,
     phenotypes: PathBuf,
 }
 
@@ -45,14 +49,16 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     let sites = find_sites(&data)?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
-    variant_list(&data, &sites)?.write_tsv(&directory.join("variants.tsv"))?;
     let mut cluster = Cluster { directory, roster: Roster { data, nodes: Vec::new() } };
+    let mut ports = Ports::default();
+    let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
+    variant_list(&cluster.roster.data, &sites, model.as_ref())?
+        .write_tsv(&cluster.directory.join("variants.tsv"))?;
     let people: Vec<u64> =
-        sites.par_iter().map(|site| cluster.import(site)).collect::<Result<_>>()?;
+        sites.par_iter().map(|site| cluster.import(site, model.as_ref())).collect::<Result<_>>()?;
 
     let sizes: Vec<_> =
         sites.iter().map(|site| SiteName::from(&*site.name)).zip(people.clone()).collect();
-    let mut ports = Ports::default();
     let mut charter = Charter {
         name: "local".into(),
         groups: cofit_disclosure::form_groups(&sizes),
@@ -60,6 +66,7 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
         sites: Vec::new(),
         analysts: vec![Member::new("analyst", cluster.new_key("analyst")?)],
         coordinators: Vec::new(),
+        custodian,
     };
     for number in 1..=args.coordinators {
         charter.coordinators.push(cluster.add_coordinator(number, ports.address()?, args)?);
@@ -68,7 +75,7 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
         let share = crate::cores() as u64 * its_people;
         let threads = share.div_ceil(people.iter().sum::<u64>().max(1) * u64::from(args.workers));
         let threads = args.threads.unwrap_or(threads.max(1) as u32);
-        charter.sites.push(cluster.add_site(site, ports.address()?, args.workers, threads)?);
+        charter.sites.push(cluster.add_site(site, &mut ports, args.workers, threads)?);
     }
     charter.check()?;
 
@@ -93,19 +100,29 @@ fn find_sites(data: &Path) -> Result<Vec<Site>> {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let phenotypes = folder.join("phenotypes.tsv");
         Table::read(&phenotypes)?;
-        Ok(Site { name, genotypes: find_genotype_files(&folder)?, phenotypes })
+        let (genotypes, array) =
+            match (find_genotype_files(&folder), find_haplotypes(&folder, "array")) {
+                (Err(_), Some(array)) => (Vec::new(), Some(array)),
+                (genotypes, _) => (genotypes?, None),
+            };
+        Ok(Site { name, genotypes, array, phenotypes })
     };
     folders.into_par_iter().map(site).collect()
 }
 
-fn variant_list(data: &Path, sites: &[Site]) -> Result<VariantList> {
+fn variant_list(data: &Path, sites: &[Site], model: Option<&Model>) -> Result<VariantList> {
     let given = data.join("variants.tsv");
     if given.exists() {
         return Ok(VariantList::read_tsv(&given)?);
     }
-    let lists: Result<Vec<_>, _> =
-        sites.par_iter().map(|site| VariantList::of_files(&site.genotypes)).collect();
-    Ok(VariantList::union(&lists?))
+    let importing = sites.par_iter().filter(|site| site.array.is_none());
+    let mut lists = importing
+        .map(|site| VariantList::of_files(&site.genotypes))
+        .collect::<Result<Vec<_>, _>>()?;
+    if let Some(model) = model.filter(|_| lists.len() < sites.len()) {
+        lists.insert(0, model.variant_list()?);
+    }
+    Ok(VariantList::union(&lists))
 }
 
 impl Cluster {
@@ -113,11 +130,11 @@ impl Cluster {
         self.directory.join("config").join(format!("{name}.toml"))
     }
 
-    fn key_path(&self, name: &str) -> PathBuf {
+    pub(super) fn key_path(&self, name: &str) -> PathBuf {
         self.directory.join("keys").join(format!("{name}.key"))
     }
 
-    fn charter_path(&self) -> PathBuf {
+    pub(super) fn charter_path(&self) -> PathBuf {
         self.directory.join("charter.toml")
     }
 
@@ -126,7 +143,7 @@ impl Cluster {
     }
 
     /// An attempt that failed may have left its keys behind.
-    fn new_key(&self, name: &str) -> Result<PublicKey> {
+    pub(super) fn new_key(&self, name: &str) -> Result<PublicKey> {
         let path = self.key_path(name);
         if !path.exists() {
             std::fs::create_dir_all(self.directory.join("keys"))?;
@@ -136,7 +153,10 @@ impl Cluster {
     }
 
     /// Returns how many people the site has.
-    fn import(&self, site: &Site) -> Result<u64> {
+    fn import(&self, site: &Site, model: Option<&Model>) -> Result<u64> {
+        if let Some(array) = &site.array {
+            return self.check_array(&site.name, array, model);
+        }
         let list = self.directory.join("variants.tsv");
         let keeper = Keeper::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
         if let Some(report) = keeper.ensure().with_context(|| format!("site {}", site.name))? {
@@ -167,12 +187,19 @@ impl Cluster {
     fn add_site(
         &mut self,
         site: &Site,
-        address: String,
+        ports: &mut Ports,
         workers: u32,
         threads: u32,
     ) -> Result<Member> {
         let (gateway, worker_key) = (site.gateway(), format!("{}-workers", site.name));
-        let gateway_key = self.new_key(&gateway.name)?;
+        let (gateway_key, address) = (self.new_key(&gateway.name)?, ports.address()?);
+        let variants = self.directory.join("variants.tsv");
+        let arrays = match site.array.clone() {
+            Some(file) => {
+                Some(Arrays { file, variants: variants.clone(), address: ports.address()? })
+            }
+            None => None,
+        };
         let settings = GatewayConfig {
             charter: self.charter_path(),
             key: self.key_path(&gateway.name),
@@ -181,31 +208,32 @@ impl Cluster {
             worker_keys: vec![self.new_key(&worker_key)?],
             phenotypes: site.phenotypes.clone(),
             allowed_columns: None,
-            genotypes: Some(Genotypes {
+            genotypes: arrays.is_none().then(|| Genotypes {
                 files: site.genotypes.clone(),
-                variants: self.directory.join("variants.tsv"),
+                variants,
                 shard: None,
             }),
+            arrays: arrays.clone(),
         };
         config::write(&self.config_path(&gateway.name), &settings)?;
         self.roster.nodes.push(gateway);
 
-        let settings = WorkerConfig {
+        let mut settings = WorkerConfig {
             key: self.key_path(&worker_key),
             gateway: address,
             gateway_key,
             store: self.store(site),
             threads: Some(threads),
             genotypes: None,
+            arrays,
+            scratch: None,
         };
         for number in 1..=workers {
             let name = format!("{}-worker-{number}", site.name);
-            config::write(&self.config_path(&name), &settings)?;
-            self.roster.nodes.push(Node {
-                name,
-                role: Role::Worker,
-                site: Some(site.name.clone()),
-            });
+            let worker = Node { name, role: Role::Worker, site: Some(site.name.clone()) };
+            settings.scratch = site.array.as_ref().map(|_| self.state_dir(&worker));
+            config::write(&self.config_path(&worker.name), &settings)?;
+            self.roster.nodes.push(worker);
         }
         Ok(Member::new(&site.name, gateway_key))
     }

@@ -7,6 +7,7 @@
 //! ```
 
 mod found;
+mod panel;
 mod process;
 
 use std::path::{Path, PathBuf};
@@ -50,7 +51,8 @@ pub struct StateArg {
 
 #[derive(clap::Parser)]
 pub struct UpArgs {
-    /// Holds sites/SITE/genotypes.* and sites/SITE/phenotypes.tsv
+    /// Holds sites/SITE/genotypes.* and sites/SITE/phenotypes.tsv. A site with array.vcf.gz instead
+    /// imputes from panel/haplotypes.vcf.gz and panel/genetic.map
     data: PathBuf,
     #[command(flatten)]
     state: StateArg,
@@ -76,6 +78,7 @@ enum Role {
     Coordinator,
     Gateway,
     Worker,
+    Custodian,
 }
 
 impl Role {
@@ -85,6 +88,7 @@ impl Role {
             Self::Coordinator => "coordinator",
             Self::Gateway => "gateway",
             Self::Worker => "worker",
+            Self::Custodian => "custodian",
         }
     }
 }

@@ -163,6 +163,11 @@ impl Briefs {
                 "the charter's groups or rules changed since the freeze; run `cofit freeze`".into(),
             );
         }
+        if record.model.as_deref() != site.charter().model() {
+            return Err(
+                "the charter's panel model changed since the freeze; run `cofit freeze`".into()
+            );
+        }
         let digest = certified.digest();
         self.freezes.share(digest, KnownFreeze { digest, record }).map(Known::Freeze)
     }

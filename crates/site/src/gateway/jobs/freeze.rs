@@ -29,5 +29,6 @@ pub async fn take(
 
     let genotypes = gather_digests(genotypes_digest(site, &catalog), sum).await;
     let census = take_census(&site.consortium(&sites), &present, &carriers, sum).await;
-    Ok(Freeze { request: request.body, terms: site.charter().terms(), sites, genotypes, census })
+    let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
+    Ok(Freeze { request: request.body, terms, sites, genotypes, model, census })
 }

@@ -1,0 +1,84 @@
+//! The custodian of a local cluster, and the sites that impute from its model.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cofit_imputation::model::Model;
+use cofit_imputation::panel::{Build, Custody, DEFAULT_MIN_POOL};
+use cofit_imputation::site::Array;
+use cofit_masking::Identity;
+use cofit_protocol::Custodian;
+
+use super::{Cluster, Node, Role};
+use crate::config::{self, CustodianConfig};
+
+const NAME: &str = "custodian";
+
+/// `stem.vcf.gz`, or the same as BCF or plain VCF.
+pub fn find_haplotypes(folder: &Path, stem: &str) -> Option<PathBuf> {
+    let candidates =
+        ["vcf.gz", "bcf", "vcf"].map(|extension| folder.join(format!("{stem}.{extension}")));
+    candidates.into_iter().find(|path| path.exists())
+}
+
+impl Cluster {
+    /// Builds the model of the panel in the data, if there is one, so that the charter can pin it.
+    pub(super) fn add_custodian(&mut self, address: String) -> Result<Option<(Custodian, Model)>> {
+        let folder = self.roster.data.join("panel");
+        let Some(panel) = find_haplotypes(&folder, "haplotypes") else { return Ok(None) };
+        let (node, key) =
+            (Node { name: NAME.into(), role: Role::Custodian, site: None }, self.new_key(NAME)?);
+        let settings = CustodianConfig {
+            charter: self.charter_path(),
+            key: self.key_path(NAME),
+            listen: address.clone(),
+            state_dir: self.state_dir(&node),
+            custody: self.directory.join("custody"),
+            panel,
+            map: folder.join("genetic.map"),
+            min_pool: DEFAULT_MIN_POOL,
+        };
+        std::fs::create_dir_all(&settings.state_dir)?;
+        let build = Build {
+            panel: &settings.panel,
+            map: &settings.map,
+            out: &cofit_custodian::model_path(&settings.state_dir),
+            min_pool: settings.min_pool,
+            identity: &Identity::load(&settings.key)?,
+            custody: &Custody::open(&settings.custody)?,
+            // An earlier attempt here never started its custodian, so its model reached nobody.
+            allow_second_release: true,
+        };
+        let built = cofit_imputation::with_threads(0, || build.run())?;
+        eprintln!(
+            "panel: model {:.12} pools {} people at {} variants",
+            built.digest, built.people, built.variants
+        );
+        config::write(&self.config_path(NAME), &settings)?;
+        self.roster.nodes.push(node);
+        let custodian =
+            Custodian { name: NAME.into(), address, key, model: built.digest.to_string() };
+        Ok(Some((custodian, Model::open(build.out)?)))
+    }
+
+    /// Finds what is wrong with an array before any node starts. Returns how many people it has.
+    pub(super) fn check_array(
+        &self,
+        site: &str,
+        array: &Path,
+        model: Option<&Model>,
+    ) -> Result<u64> {
+        let model = model.with_context(|| {
+            let panel = self.roster.data.join("panel");
+            format!(
+                "{} needs a panel: put haplotypes.vcf.gz and genetic.map in {}",
+                array.display(),
+                panel.display()
+            )
+        })?;
+        let array =
+            Array::read(array, model, &self.directory).with_context(|| format!("site {site}"))?;
+        eprintln!("{site}: {}", array.matching().notices().join("; "));
+        Ok(array.people().len() as u64)
+    }
+}

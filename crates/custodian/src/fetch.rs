@@ -1,0 +1,62 @@
+use std::fs;
+use std::path::Path;
+
+use cofit_imputation::model::{ChunkEntry, ModelWriter, Release};
+use cofit_protocol::{Custodian, greet};
+use cofit_study::{Digest, durable};
+use cofit_transport::Dial;
+use serde_bytes::ByteBuf;
+use tokio::task::block_in_place;
+
+use crate::{Error, disk};
+
+/// Requests kept on their way, so that the round trip does not set the pace.
+const IN_FLIGHT: usize = 16;
+
+/// One attempt at copying the charter's model to `path`. The next attempt keeps the chunks that this one got.
+///
+/// Needs a runtime with several threads.
+pub async fn fetch(
+    dialer: &dyn Dial,
+    custodian: &Custodian,
+    charter: Digest,
+    path: &Path,
+) -> Result<(), Error> {
+    let mut link = dialer.dial(&custodian.address, custodian.key).await.map_err(Error::Dial)?;
+    greet(&mut link, Some(charter)).await?;
+    let release: Release = link.receiver.recv().await?;
+    let found = release.manifest.digest().to_string();
+    if found != custodian.model {
+        return Err(Error::OtherModel { found, pinned: custodian.model.clone() });
+    } else if release.custodian != custodian.key {
+        return Err(Error::Peer("its model is signed with another key"));
+    }
+    release.check().map_err(Error::Peer)?;
+
+    let (folder, chunks) = (path.with_extension("chunks"), &release.manifest.chunks);
+    let file = |entry: &ChunkEntry| folder.join(entry.digest.to_string());
+    let kept = |entry: &ChunkEntry| fs::read(file(entry)).ok().filter(|bytes| entry.names(bytes));
+    let lacking: Vec<usize> = block_in_place(|| {
+        (0..chunks.len()).filter(|&chunk| kept(&chunks[chunk]).is_none()).collect()
+    });
+    tracing::info!(chunks = chunks.len(), lacking = lacking.len(), "fetching the panel's model");
+    let mut requests = lacking.iter().map(|&chunk| link.sender.send(&(chunk as u32)));
+    requests.by_ref().take(IN_FLIGHT).for_each(drop);
+    for entry in lacking.iter().map(|&chunk| &chunks[chunk]) {
+        let bytes: ByteBuf = link.receiver.recv().await?;
+        if !entry.names(&bytes) {
+            return Err(Error::Peer("it sent a chunk that it did not sign"));
+        }
+        requests.next();
+        block_in_place(|| durable::write(&file(entry), &bytes)).map_err(disk(&folder))?;
+    }
+
+    block_in_place(|| {
+        let mut writer = ModelWriter::create(path)?;
+        for entry in chunks {
+            writer.append(&fs::read(file(entry)).map_err(disk(&folder))?)?;
+        }
+        writer.finish(&release)?;
+        fs::remove_dir_all(&folder).map_err(disk(&folder))
+    })
+}
