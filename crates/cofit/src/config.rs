@@ -41,6 +41,10 @@ pub struct GatewayConfig {
     pub worker_keys: Vec<PublicKey>,
     pub phenotypes: PathBuf,
     pub allowed_columns: Option<Vec<String>>,
+    /// Every scan's columns as they were. Back it up with the inputs, apart from `state_dir`.
+    pub archive: PathBuf,
+    /// The IIDs of people who have withdrawn their consent, one a line.
+    pub withdrawn: Option<PathBuf>,
     /// With this the gateway keeps `state_dir/store`, for workers that share its file system.
     pub genotypes: Option<Genotypes>,
     /// With this instead, it has the workers impute that store.

@@ -63,6 +63,8 @@ pub fn gateway(args: &Args) -> Result<()> {
         state_dir: config.path(&settings.state_dir),
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.allowed_columns.clone(),
+        archive: config.path(&settings.archive),
+        withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
         keeper: config.store_keeper()?,
     };
     serve(args, cores().clamp(2, 4), async {

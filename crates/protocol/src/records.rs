@@ -1,7 +1,7 @@
 //! What sites sign: a freeze, a plan for each scan and site set, and each batch of rows.
 
 use cofit_cohort::Recipe;
-use cofit_disclosure::Census;
+use cofit_disclosure::{Admission, Census, Withdrawals};
 use cofit_regression::NullModel;
 use cofit_study::{Digest, Row, SiteSet};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub struct Plan {
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {
     Admitted(Box<Admitted>),
+    /// A dry run's yes, with its notices. It stops before the null fit, whose exact sums could be
+    /// subtracted from another dry run's.
+    Admissible(Vec<String>),
     /// The disclosure rules, or a site's own, forbid the scan.
     Refused(String),
     /// The columns cannot be fitted.
@@ -48,6 +51,8 @@ pub struct Admitted {
     pub columns: Vec<Digest>,
     /// The sites that analyse anybody.
     pub contributing: SiteSet,
+    pub withdrawals: Withdrawals,
+    pub admission: Admission,
     pub null_model: NullModel,
 }
 

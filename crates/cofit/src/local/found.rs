@@ -208,6 +208,8 @@ impl Cluster {
             worker_keys: vec![self.new_key(&worker_key)?],
             phenotypes: site.phenotypes.clone(),
             allowed_columns: None,
+            archive: self.directory.join("archive").join(site.name.as_str()),
+            withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
             genotypes: arrays.is_none().then(|| Genotypes {
                 files: site.genotypes.clone(),
                 variants,

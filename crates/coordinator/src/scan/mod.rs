@@ -154,7 +154,7 @@ impl Driver {
         match (plan.record.verdict, place) {
             (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),
             (Verdict::Failed(reason), _) => Ok(Some(ended(ScanState::Failed, reason))),
-            (Verdict::Admitted(_), None) => {
+            (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
                 Ok(Some(Ending { state: ScanState::Complete, reason: None }))
             }
             (Verdict::Admitted(_), Some(place)) => {

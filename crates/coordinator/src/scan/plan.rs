@@ -21,6 +21,7 @@ impl Driver {
             let Finished { certified, record } = self.ask_for_plan(sites).await?;
             let notices = match &record.verdict {
                 Verdict::Admitted(admitted) => admitted.notices(),
+                Verdict::Admissible(notices) => notices.clone(),
                 _ => Vec::new(),
             };
             let planned =

@@ -58,6 +58,8 @@ pub(super) struct Inquiry<'a> {
     pub record: Record,
     pub part: Part,
     pub everyone: Part,
+    /// Each seat's keyed digest of its people.
+    pub frozen: Vec<Digest>,
     /// A site whose disk fails must still keep step, until the next verdict tells the others.
     pub fault: Option<io::Error>,
 }
@@ -67,10 +69,16 @@ impl Inquiry<'_> {
         result.map_err(|error| self.fault = Some(error)).ok()
     }
 
-    /// The records that share a site with this sum, oldest first.
+    /// The records that share a site with this sum, oldest first. The current freeze is left out,
+    /// since it is [`Case::Everyone`].
     pub fn earlier(&self) -> Vec<Arc<Record>> {
         let mut records = self.history.records();
+        let is_current = |freeze: &Record| {
+            let then = |site| freeze.sites.seat_of(site).map(|seat| &freeze.fingerprints[seat]);
+            self.consortium.sites.iter().map(then).eq(self.frozen.iter().map(Some))
+        };
         records.retain(|record| !record.sites.is_disjoint(self.consortium.sites));
+        records.retain(|record| record.name.is_some() || !is_current(record));
         records
     }
 

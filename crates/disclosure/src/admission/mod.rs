@@ -138,8 +138,6 @@ pub async fn admit_freeze(
 }
 
 fn freeze_fingerprint(secret: Digest, people: &[String]) -> Digest {
-    let mut people: Vec<&String> = people.iter().collect();
-    people.sort();
     Digest::of("cofit frozen people", &(secret, people))
 }
 
@@ -153,7 +151,8 @@ async fn begin<'a>(
     fingerprint: Digest,
     sum: &mut impl SecureSum,
 ) -> Result<Inquiry<'a>, Refusal> {
-    let said = sum.gather([fingerprint.0, history.digest().0].concat()).await;
+    let frozen = freeze_fingerprint(history.secret(), people);
+    let said = sum.gather([fingerprint.0, history.digest().0, frozen.0].concat()).await;
     let field = |at: usize| -> Vec<Digest> {
         let of = |bytes: &Vec<u8>| Digest(bytes.as_chunks().0.get(at).copied().unwrap_or_default());
         said.iter().map(of).collect()
@@ -184,6 +183,7 @@ async fn begin<'a>(
         record,
         part,
         everyone,
+        frozen: field(2),
         fault,
     })
 }

@@ -12,10 +12,10 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cofit_disclosure::Consortium;
+use cofit_disclosure::{Consortium, History};
 use cofit_masking::Identity;
 use cofit_protocol::Charter;
-use cofit_study::{SiteName, SiteSet};
+use cofit_study::{Digest, SiteName, SiteSet};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
@@ -35,6 +35,10 @@ pub struct Gateway {
     pub phenotypes: PathBuf,
     /// The phenotype file's columns that scans may use. `None` allows all.
     pub allowed_columns: Option<Vec<String>>,
+    /// The history of scans. It holds participant records that cannot always be made again.
+    pub archive: PathBuf,
+    /// The IIDs of people who have withdrawn their consent, one a line.
+    pub withdrawn: Option<PathBuf>,
     /// For a store that the workers share.
     pub keeper: Option<Arc<Keeper>>,
 }
@@ -46,6 +50,8 @@ pub enum GatewayError {
          check the `key` setting, or have the charter list this key"
     )]
     NotInCharter(cofit_masking::PublicKey),
+    #[error("cannot open the archive: {0}; check the `archive` setting")]
+    Archive(std::io::Error),
     #[error(transparent)]
     Store(#[from] KeeperError),
 }
@@ -58,7 +64,7 @@ struct Site {
     witness: Witness,
     audit: AuditLog,
     /// Scans are admitted one at a time, so that each is checked against all before it.
-    admission: Mutex<()>,
+    history: Mutex<History>,
 }
 
 impl Gateway {
@@ -73,13 +79,16 @@ impl Gateway {
         if let Some(keeper) = self.keeper.clone() {
             offload(move || keeper.ensure()).await?;
         }
+        let (archive, secret) = (self.archive.clone(), self.disclosure_secret());
+        let history = offload(move || History::open(&archive, secret)).await;
+        let history = history.map_err(GatewayError::Archive)?;
         let (crew, foreman) = Crew::new(workers, self.keeper.clone());
         let site = Arc::new(Site {
             name,
             crew,
             witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
-            admission: Mutex::new(()),
+            history: Mutex::new(history),
             settings: self,
         });
 
@@ -96,6 +105,11 @@ impl Gateway {
             });
         }
         std::future::pending().await
+    }
+
+    /// Seeds admission's noise and the choice of a withdrawal's companions.
+    fn disclosure_secret(&self) -> Digest {
+        self.identity.keyed_digest("cofit disclosure secret", &[])
     }
 }
 

@@ -1,12 +1,13 @@
 use std::sync::Arc;
 
 use cofit_cohort::Table;
+use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{Patience, SiteModel, fit_batch};
 use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 
 use super::plan::columns_digest;
-use super::{KnownPlan, Site, Stop, frozen_genotypes};
+use super::{KnownPlan, Site, Stop, admission, frozen_genotypes};
 use crate::blocking::heavy;
 use crate::crew::SharedModel;
 
@@ -30,8 +31,9 @@ pub async fn fit(
         return Err("a batch holds variants that must wait for the full site set".into());
     }
     let is_reduced = site.consortium(&sites).is_reduced();
-    let may_open =
-        |&v: &VariantIndex| census.carried_widely(v) && (!is_reduced || census.reducible(v));
+    let may_open = |&v: &VariantIndex| {
+        plan.admitted.admission.allows(census, v) && (!is_reduced || census.reducible(v))
+    };
     let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 
     let shared = plan.model.get_or_init(|| heavy(rebuild(site, plan))).await.clone()?;
@@ -48,13 +50,16 @@ pub async fn fit(
 /// The site's model, from the signed plan and the site's own files alone.
 async fn rebuild(site: &Site, plan: &KnownPlan) -> Result<Arc<SharedModel>, Stop> {
     let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
-    let columns = Table::read(&site.settings.phenotypes)
+    let mut columns = Table::read(&site.settings.phenotypes)
         .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
         .map_err(|e| e.to_string())?;
+    let withdrawn = admission::withdrawn(site)?;
+    let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());
+    leave_out(&mut columns, &catalog.people, &withdrawn, withdrawals, secret);
     let pinned = plan.sites.seat_of(&site.name).and_then(|seat| plan.admitted.columns.get(seat));
     if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
-        return Err("its phenotype file changed since the scan was admitted; \
-                    put the old one back, or submit the scan again"
+        return Err("its phenotypes or withdrawals changed since the scan was admitted; \
+                    put the old file back, or submit the scan again"
             .into());
     }
     let model = SiteModel::new(&plan.admitted.null_model, &columns);

@@ -2,7 +2,7 @@ use cofit_disclosure::take_census;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_study::{SecureSum, SiteSet};
 
-use super::{Site, Stop, gather_digests, genotypes_digest};
+use super::{Site, Stop, admission, gather_digests, genotypes_digest};
 
 pub async fn take(
     site: &Site,
@@ -20,6 +20,7 @@ pub async fn take(
                     give it the consortium's list, and run `cofit import` there"
             .into());
     }
+    admission::of_freeze(site, &catalog.people, &sites, sum).await?;
     let summaries = site.crew.summaries(&catalog).await;
     if summaries.len() != catalog.variants as usize {
         return Err("its workers described too few or too many variants".into());

@@ -1,5 +1,6 @@
 //! The three jobs. Every site runs the same code over its own data, and signs the same record.
 
+mod admission;
 mod batch;
 mod freeze;
 mod plan;

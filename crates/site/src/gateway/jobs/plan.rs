@@ -5,7 +5,7 @@ use cofit_protocol::{Admitted, Plan, Verdict};
 use cofit_regression::fit_null;
 use cofit_study::{Analysis, Columns, Digest, SecureSum, SiteSet};
 
-use super::{KnownScan, Site, Stop, frozen_genotypes, gather_digests};
+use super::{KnownScan, Site, Stop, admission, frozen_genotypes, gather_digests};
 use crate::crew::Catalog;
 
 pub async fn make(
@@ -43,9 +43,15 @@ async fn judge(
             Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
         };
     let columns = table.and_then(|table| cofit_cohort::columns(&table, &catalog.people, &recipe));
-    let columns = columns.map_err(|e| e.to_string())?;
+    let mut columns = columns.map_err(|e| e.to_string())?;
 
-    let _one_at_a_time = site.admission.lock().await;
+    let verdict =
+        admission::of_scan(site, scan, &catalog.people, sites, &recipe, &mut columns, sum);
+    let (withdrawals, admission) = match verdict.await? {
+        Ok(_) if scan.request.dry_run => return Ok(Verdict::Admissible(recipe.notices().into())),
+        Ok(admitted) => admitted,
+        Err(refusal) => return Ok(Verdict::Refused(refusal.to_string())),
+    };
     let null_model = match fit_null(&columns, sum).await {
         Ok(null_model) if analysis.plain => null_model.without_shortcuts(),
         Ok(null_model) => null_model,
@@ -58,6 +64,8 @@ async fn judge(
         recipe,
         contributing: contributing.filter(|&(_, does)| does > 0).map(|(s, _)| s.clone()).collect(),
         columns: gather_digests(columns_digest(site, scan, &columns), sum).await,
+        withdrawals,
+        admission,
         null_model,
     })))
 }

@@ -1,0 +1,99 @@
+//! Puts a scan or a freeze to the disclosure rules, with this site's files and history.
+
+use std::collections::BTreeSet;
+
+use cofit_cohort::{Recipe, Table};
+use cofit_disclosure::{Admission, Refusal, Request, Withdrawals};
+use cofit_study::{Columns, SecureSum, SiteSet};
+
+use super::{KnownScan, Site, Stop};
+
+/// Takes withdrawn people out of `columns`, and asks whether what is left may be scanned.
+pub async fn of_scan(
+    site: &Site,
+    scan: &KnownScan,
+    people: &[String],
+    sites: &SiteSet,
+    recipe: &Recipe,
+    columns: &mut Columns,
+    sum: &mut impl SecureSum,
+) -> Result<Result<(Withdrawals, Admission), Refusal>, Stop> {
+    let (consortium, withdrawn) = (&site.consortium(sites), &withdrawn(site)?);
+    let secret = site.settings.disclosure_secret();
+    let verdict = async {
+        let history = &mut *site.history.lock().await;
+        let withdrawals =
+            cofit_disclosure::settle_withdrawals(consortium, history, people, withdrawn, sum)
+                .await?;
+        cofit_disclosure::leave_out(columns, people, withdrawn, withdrawals, secret);
+        let request = Request {
+            name: &scan.request.id().0,
+            outcome: &scan.request.analysis.phenotype,
+            people,
+            columns,
+            recipe: &postcard::to_stdvec(&(recipe, withdrawals)).expect("our own types serialise"),
+            rebuild: &|recipe| rebuild(site, people, recipe),
+            census: &scan.freeze.record.census,
+            dry_run: scan.request.dry_run,
+        };
+        Ok((withdrawals, cofit_disclosure::admit(consortium, history, &request, sum).await?))
+    };
+    unless_archive_failed(site, verdict.await).await
+}
+
+pub async fn of_freeze(
+    site: &Site,
+    people: &[String],
+    sites: &SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<(), Stop> {
+    let verdict = async {
+        let history = &mut *site.history.lock().await;
+        let rebuild = |recipe: &[u8]| rebuild(site, people, recipe);
+        cofit_disclosure::admit_freeze(&site.consortium(sites), history, people, &rebuild, sum)
+            .await
+    };
+    let verdict = unless_archive_failed(site, verdict.await).await?;
+    verdict.map_err(|refusal| format!("all sites refuse this freeze, by {refusal}").into())
+}
+
+/// The people who have withdrawn their consent.
+pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
+    let Some(path) = &site.settings.withdrawn else { return Ok(BTreeSet::new()) };
+    let text = std::fs::read_to_string(path).map_err(|error| {
+        format!("it cannot read {}: {error}; an empty file means no withdrawals", path.display())
+    })?;
+    let ids = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    Ok(ids.filter(|id| !id.is_empty()).map(String::from).collect())
+}
+
+/// An earlier scan's columns, as today's files give them.
+fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
+    let (recipe, withdrawals): (Recipe, Withdrawals) = postcard::from_bytes(recipe).ok()?;
+    let table = Table::read(&site.settings.phenotypes).ok()?;
+    let mut columns = cofit_cohort::columns(&table, people, &recipe).ok()?;
+    let mut withdrawn = withdrawn(site).ok()?;
+    if withdrawals == Withdrawals::default() {
+        withdrawn.clear();
+    }
+    let secret = site.settings.disclosure_secret();
+    cofit_disclosure::leave_out(&mut columns, people, &withdrawn, withdrawals, secret);
+    Some(columns)
+}
+
+/// A failed disk is no verdict on the scan, which can be resumed later. The site at fault stays
+/// out, and the others wait for the job to be ended, so that the right one is named.
+async fn unless_archive_failed<T>(
+    site: &Site,
+    verdict: Result<T, Refusal>,
+) -> Result<Result<T, Refusal>, Stop> {
+    match verdict {
+        Err(Refusal::Archive { sites }) if sites.contains(&site.name) => {
+            Err("it cannot read or write its history of scans, and its log names the file; \
+                 make room on that disk, or restore the archive"
+                .into())
+        }
+        Err(Refusal::Archive { .. }) => std::future::pending().await,
+        verdict => Ok(verdict),
+    }
+}
