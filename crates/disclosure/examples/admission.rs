@@ -2,8 +2,8 @@
 //!
 //! `cargo run --release -p cofit-disclosure --example admission -- PEOPLE EARLIER JUDGED [SEED]`
 //!
-//! The earlier scans are recorded without being judged, which is quicker and if anything harsher:
-//! the history then holds scans that would have been refused. Archives go under `$TMPDIR`.
+//! The earlier scans face rule 1 alone, which is quicker and if anything harsher: the history
+//! then holds scans that the other rules would have refused. Archives go under `$TMPDIR`.
 
 #![allow(dead_code)]
 
@@ -25,8 +25,8 @@ use self::watch::Watched;
 
 /// Each site's part of the people, in thousandths.
 const SHARES: [usize; 14] = [333, 160, 110, 90, 70, 55, 45, 37, 30, 23, 17, 13, 10, 7];
-const OFF: Rules =
-    Rules { min_carriers: 1000, min_difference: 0, max_site_share: 1.0, max_leverage: 1.0 };
+const COUNTS_ONLY: Rules =
+    Rules { min_carriers: 1000, min_difference: 100, max_site_share: 1.0, max_leverage: 1.0 };
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
@@ -34,14 +34,17 @@ fn main() {
         return eprintln!("usage: admission PEOPLE EARLIER JUDGED [SEED]");
     };
     let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
-    let mut sites = Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), OFF);
+    let mut sites =
+        Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), COUNTS_ONLY);
     let mut analyst = Analyst { random: Random(!seed), scans: Vec::new() };
     let variants = analyst.variants();
     sites.freeze(&variants).unwrap();
+    let mut turned_down = 0;
     for _ in 0..earlier {
         let (scan, _) = analyst.next_scan(&mut sites.cohort);
-        sites.admit(&scan).unwrap();
+        turned_down += usize::from(sites.admit(&scan).is_err());
     }
+    println!("rule 1 refused {turned_down} of the {earlier} earlier scans");
     sites.rules = Rules::default();
 
     let (mut refused, mut withheld, mut seconds, mut cpu) = (0, 0, Vec::new(), Vec::new());

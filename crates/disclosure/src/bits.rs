@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Bits(Vec<u64>);
 
 impl Bits {
+    pub fn from_words(words: Vec<u64>) -> Self {
+        Self(words)
+    }
+
     pub fn insert(&mut self, at: u32) {
         let word = at as usize / 64;
         if word >= self.0.len() {
@@ -35,6 +39,12 @@ impl Bits {
 
     pub fn without(&self, other: &Self) -> Self {
         self.combine(other, |a, b| a & !b)
+    }
+
+    /// How many are in just one of `self` and `other`, and not in `excepted`.
+    pub fn differences_outside(&self, other: &Self, excepted: &Self) -> u64 {
+        let word = |at| (self.word(at) ^ other.word(at)) & !excepted.word(at);
+        (0..self.0.len().max(other.0.len())).map(|at| u64::from(word(at).count_ones())).sum()
     }
 
     /// The members, ascending.

@@ -1,5 +1,6 @@
 //! What the freeze settles about each variant, once: whether anything may be opened about it,
-//! whether also on a reduced site set, and which sites' files hold it.
+//! whether also on a reduced site set, and which sites' files hold it, and roughly how many
+//! calls it lacks.
 
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -14,7 +15,7 @@ use crate::{Consortium, MIN_SITES};
 /// Variants counted together, which bounds the memory and the size of a round.
 const BLOCK_VARIANTS: usize = 1 << 20;
 /// Room for 150 million variants.
-const MAX_DECODED_BYTES: u64 = 320 << 20;
+const MAX_DECODED_BYTES: u64 = 450 << 20;
 
 // A variant's code is `REDUCIBLE` or not, plus one of: `CLOSED`; its pattern's number + 1; or,
 // once the numbers have run out, `UNLISTED` + how many sites lack it.
@@ -28,6 +29,15 @@ pub struct Census {
     tables: Arc<Tables>,
     /// Kept as received, so that signatures over it do not depend on the compressor's version.
     packed: Arc<[u8]>,
+}
+
+/// One variant at one site, over all of its people.
+#[derive(Clone, Copy)]
+pub struct VariantCounts {
+    /// Whether the site's files have it.
+    pub present: bool,
+    pub carriers: u32,
+    pub missing: u32,
 }
 
 /// The sites whose files hold a variant.
@@ -48,6 +58,10 @@ struct Tables {
     /// Two bytes a variant.
     #[serde(with = "serde_bytes")]
     codes: Vec<u8>,
+    /// For a variant with missing calls, a level whose [`bound`] is at least how many people lack
+    /// one, at any site. Otherwise zero.
+    #[serde(with = "serde_bytes")]
+    uncalled: Vec<u8>,
 }
 
 impl Census {
@@ -89,6 +103,15 @@ impl Census {
         }
     }
 
+    /// At least how many people lack a dosage, if any site that holds the variant lacks a call.
+    pub(crate) fn uncalled(&self, variant: VariantIndex) -> u64 {
+        bound(self.tables.uncalled.get(variant as usize).copied().unwrap_or(0))
+    }
+
+    pub(crate) fn most_uncalled(&self) -> u64 {
+        bound(self.tables.uncalled.iter().copied().max().unwrap_or(0))
+    }
+
     pub(crate) fn digest(&self) -> Digest {
         Digest::of_bytes("cofit census", &self.packed)
     }
@@ -122,6 +145,11 @@ impl Census {
     }
 }
 
+/// Eight levels to each doubling.
+fn bound(level: u8) -> u64 {
+    if level == 0 { 0 } else { (8 + u64::from(level % 8)) << (level / 8) >> 3 }
+}
+
 impl PartialEq for Census {
     fn eq(&self, other: &Self) -> bool {
         self.packed == other.packed
@@ -153,17 +181,16 @@ impl<'de> Deserialize<'de> for Census {
 /// turns the gate off, here too: every variant that some site holds is then open.
 pub async fn take_census(
     consortium: &Consortium<'_>,
-    present: &[bool],
-    carriers: &[u32],
+    people: u32,
+    variants: &[VariantCounts],
     sum: &mut impl SecureSum,
 ) -> Census {
-    assert_eq!(present.len(), carriers.len(), "one summary per variant");
     let mut tables = Tables { sites: sum.seats() as u32, ..Tables::default() };
     let mut numbers = BTreeMap::new();
-    for (present, carriers) in present.chunks(BLOCK_VARIANTS).zip(carriers.chunks(BLOCK_VARIANTS)) {
-        let mut codes = vec![CLOSED; present.len()];
-        let open = find_carried_widely(consortium, present, carriers, sum).await;
-        let holders = find_holders(&open, present, sum).await;
+    for block in variants.chunks(BLOCK_VARIANTS) {
+        let mut codes = vec![CLOSED; block.len()];
+        let open = find_carried_widely(consortium, block, sum).await;
+        let holders = find_holders(&open, block, sum).await;
         for (&variant, holders) in open.iter().zip(holders.chunks(sum.seats().div_ceil(8))) {
             let held_at: usize = holders.iter().map(|byte| byte.count_ones() as usize).sum();
             let unlisted = UNLISTED + sum.seats().saturating_sub(held_at).min(1023) as u16;
@@ -174,7 +201,8 @@ pub async fn take_census(
                 tables.patterns.extend(holders);
             }
         }
-        for variant in find_reducible(consortium, open, carriers, sum).await {
+        tables.uncalled.extend(find_uncalled(consortium, open.clone(), people, block, sum).await);
+        for variant in find_reducible(consortium, open, block, sum).await {
             codes[variant] |= REDUCIBLE;
         }
         tables.codes.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
@@ -184,24 +212,27 @@ pub async fn take_census(
 
 async fn find_carried_widely(
     consortium: &Consortium<'_>,
-    present: &[bool],
-    carriers: &[u32],
+    block: &[VariantCounts],
     sum: &mut impl SecureSum,
 ) -> Vec<usize> {
     let gated = consortium.rules.min_carriers > 0;
-    let here = present.iter().zip(carriers).map(|(&held, &n)| u64::from(held && (n > 0 || !gated)));
+    let here = block.iter().map(|here| u64::from(here.present && (here.carriers > 0 || !gated)));
     let sites = tally(&here.collect::<Vec<_>>(), sum.seats() as u64, sum).await;
     let needed = if gated { MIN_SITES as u64 } else { 1 };
-    (0..present.len()).filter(|&variant| sites[variant] >= needed).collect()
+    (0..block.len()).filter(|&variant| sites[variant] >= needed).collect()
 }
 
 /// A bit per seat for each open variant. `N_CALLED` in the results tells as much.
-async fn find_holders(open: &[usize], present: &[bool], sum: &mut impl SecureSum) -> Vec<u8> {
+async fn find_holders(
+    open: &[usize],
+    block: &[VariantCounts],
+    sum: &mut impl SecureSum,
+) -> Vec<u8> {
     let width = sum.seats().div_ceil(8);
     let mut holders = vec![0; open.len() * width];
     for byte in 0..width {
         let bit = if sum.seat() / 8 == byte { 1 << (sum.seat() % 8) } else { 0 };
-        let mine: Vec<u64> = open.iter().map(|&v| if present[v] { bit } else { 0 }).collect();
+        let mine: Vec<u64> = open.iter().map(|&v| if block[v].present { bit } else { 0 }).collect();
         for (i, bits) in tally(&mine, 255, sum).await.into_iter().enumerate() {
             holders[i * width + byte] = bits as u8;
         }
@@ -209,11 +240,35 @@ async fn find_holders(open: &[usize], present: &[bool], sum: &mut impl SecureSum
     holders
 }
 
+/// A level for each variant of the block. `N_CALLED` in the results tells more.
+async fn find_uncalled(
+    consortium: &Consortium<'_>,
+    mut variants: Vec<usize>,
+    people: u32,
+    block: &[VariantCounts],
+    sum: &mut impl SecureSum,
+) -> Vec<u8> {
+    let mut levels = vec![0; block.len()];
+    if consortium.rules.min_difference == 0 {
+        return levels;
+    }
+    let mine: Vec<u64> = variants.iter().map(|&v| u64::from(block[v].missing > 0)).collect();
+    let mut sites = tally(&mine, sum.seats() as u64, sum).await.into_iter();
+    variants.retain(|_| sites.next() != Some(0));
+    let uncalled = |&v: &usize| u64::from(if block[v].present { block[v].missing } else { people });
+    let mine: Vec<u64> = variants.iter().map(uncalled).collect();
+    let bounds: Vec<u64> = (0..u8::MAX).map(bound).collect();
+    for (variant, total) in variants.into_iter().zip(tally(&mine, i32::MAX as u64, sum).await) {
+        levels[variant] = bounds.partition_point(|&bound| bound < total) as u8;
+    }
+    levels
+}
+
 /// Keeps the variants of which every group has `min_carriers`, no site counting for over half.
 async fn find_reducible(
     consortium: &Consortium<'_>,
     mut variants: Vec<usize>,
-    carriers: &[u32],
+    block: &[VariantCounts],
     sum: &mut impl SecureSum,
 ) -> Vec<usize> {
     if consortium.groups.len() < 2 {
@@ -223,7 +278,8 @@ async fn find_reducible(
     let cap = (needed / 2).max(1);
     for group in consortium.groups.iter().filter(|_| needed > 0) {
         let my_cap = if group.contains(consortium.me) { cap } else { 0 };
-        let mine: Vec<u64> = variants.iter().map(|&v| u64::from(carriers[v]).min(my_cap)).collect();
+        let mine: Vec<u64> =
+            variants.iter().map(|&v| u64::from(block[v].carriers).min(my_cap)).collect();
         let mut totals = tally(&mine, cap * group.len() as u64, sum).await.into_iter();
         variants.retain(|_| totals.next().is_some_and(|total| total >= needed));
     }
@@ -247,10 +303,13 @@ mod tests {
         let (rules, sites, groups) = (&Rules { min_carriers, ..Rules::default() }, &sites, &groups);
         let runs = local_sums(9).into_iter().zip(&names).map(|(mut sum, me)| async move {
             let mine = variants.iter().map(|variant| variant[sum.seat()]);
-            let (present, carriers): (Vec<_>, Vec<_>) =
-                mine.map(|n| (n >= 0, n.max(0) as u32)).unzip();
-            take_census(&Consortium { rules, groups, sites, me }, &present, &carriers, &mut sum)
-                .await
+            let counts = |n: i32| VariantCounts {
+                present: n >= 0,
+                carriers: n.max(0) as u32,
+                missing: u32::from(n == 7),
+            };
+            let mine: Vec<_> = mine.map(counts).collect();
+            take_census(&Consortium { rules, groups, sites, me }, 1000, &mine, &mut sum).await
         });
         let mut all = block_on(join_all(runs));
         assert!(all.iter().all(|census| *census == all[0]));
@@ -275,6 +334,7 @@ mod tests {
         assert_eq!(all(Census::reducible), [false, false, true, false, false, false]);
         let [all_nine, eight] = [0, 1].map(|pattern| Some(Holders::Pattern(pattern)));
         assert_eq!([0, 1, 2, 3].map(|v| census.holders(v)), [None, all_nine, eight, all_nine]);
+        assert_eq!([1, 2].map(|v| census.uncalled(v)), [0, 1024]);
         assert!(census.holds(0, 8) && census.holds(1, 7) && !census.holds(1, 8));
     }
 

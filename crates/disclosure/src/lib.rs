@@ -19,8 +19,8 @@ mod refusal;
 mod tally;
 mod withdrawal;
 
-pub use admission::{Admission, Request, admit, admit_freeze};
-pub use census::{Census, take_census};
+pub use admission::{Admission, Lookout, Request, Uncalled, Watch, admit, admit_freeze};
+pub use census::{Census, VariantCounts, take_census};
 pub use groups::{GroupError, check_group_sizes, check_groups, form_groups, is_union_of_groups};
 pub use history::{History, Rebuild};
 pub use refusal::{Against, Refusal};

@@ -42,6 +42,24 @@ impl Dosages {
         }
     }
 
+    /// Who has no dosage: bit `i % 64` of word `i / 64` for person `i`.
+    pub fn uncalled(&self) -> Vec<u64> {
+        fn words<T>(values: &[T], is_missing: impl Fn(&T) -> bool) -> Vec<u64> {
+            let word =
+                |of: &[T]| (0..).zip(of).fold(0, |w, (i, x)| w | u64::from(is_missing(x)) << i);
+            values.chunks(64).map(word).collect()
+        }
+        match self {
+            Self::Dense { codes, .. } => words(codes, |&code| code == MISSING),
+            Self::Real(values) => words(values, |value| value.is_nan()),
+            Self::Sparse { people, base, at, codes, .. } => {
+                let mut all = vec![*base; *people as usize];
+                at.iter().zip(codes).for_each(|(&person, &code)| all[person as usize] = code);
+                words(&all, |&code| code == MISSING)
+            }
+        }
+    }
+
     /// Replaces `values` with one dosage per person, NaN where it is missing.
     pub fn to_f64(&self, values: &mut Vec<f64>) {
         values.clear();

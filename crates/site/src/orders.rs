@@ -1,8 +1,9 @@
 //! Messages between a gateway and its workers. They are plain, and never leave the site.
 
+use cofit_disclosure::Uncalled;
 use cofit_genotypes::{Inventory, VariantSummary};
 use cofit_regression::{Design, Partials, Task};
-use cofit_study::Digest;
+use cofit_study::{Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 /// A design for two million people and forty covariates fits.
@@ -31,7 +32,14 @@ pub enum ToWorker<D = Box<Design>> {
     Forget(DesignId),
     /// Every scan's task on one chunk, so that they share its reading.
     Fit(OrderId, PinnedChunk, Vec<(DesignId, Task)>),
-    Summarise(OrderId, PinnedChunk),
+    Describe(OrderId, PinnedChunk, Query),
+}
+
+/// A question about a chunk that belongs to no scan's design.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Query {
+    Summary,
+    Uncalled(Vec<VariantIndex>),
 }
 
 /// A worker's first message.
@@ -51,6 +59,7 @@ pub struct Report {
 pub enum Output {
     Partials(Partials),
     Summary(Vec<VariantSummary>),
+    Uncalled(Vec<Uncalled>),
 }
 
 /// Orders that a worker holds at once: one to compute and one to read ahead, for each thread.

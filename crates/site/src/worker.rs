@@ -7,18 +7,19 @@ use std::error::Error;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use cofit_genotypes::Store;
+use cofit_genotypes::{Dosages, Store};
 use cofit_kernels::{Prepared, Scratch};
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
 use cofit_regression::Task;
+use cofit_study::VariantIndex;
 use cofit_transport::{Dial, Link};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::Keeper;
 use crate::blocking::offload;
-use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Report, ToWorker};
+use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
 use crate::redial::Redial;
 
 type Trouble = Box<dyn Error + Send + Sync>;
@@ -62,13 +63,13 @@ impl Worker {
                     designs.remove(&id);
                     continue;
                 }
-                ToWorker::Summarise(order, chunk) => (order, chunk, None),
+                ToWorker::Describe(order, chunk, query) => (order, chunk, Order::Describe(query)),
                 ToWorker::Fit(order, chunk, tasks) => {
                     let work =
                         tasks.into_iter().map(|(id, task)| Some((designs.get(&id)?.clone(), task)));
                     let work =
                         work.collect::<Option<_>>().ok_or("an order names no known design")?;
-                    (order, chunk, Some(work))
+                    (order, chunk, Order::Fit(work))
                 }
             };
             while orders.try_join_next().is_some() {}
@@ -105,18 +106,26 @@ struct Bench {
 
 type Work = Vec<(Arc<Prepared>, Task)>;
 
+enum Order {
+    Fit(Work),
+    Describe(Query),
+}
+
 impl Bench {
     async fn carry_out(
         self: Arc<Self>,
         chunk: PinnedChunk,
-        work: Option<Work>,
+        work: Order,
     ) -> Result<Vec<Output>, String> {
         let outputs = match work {
             _ if !chunk.is_in(self.store.inventory()) => {
                 Err("this worker holds other genotypes".into())
             }
-            Some(work) => self.fit(chunk.number, work).await,
-            None => self.summarise(chunk.number).await,
+            Order::Fit(work) => self.fit(chunk.number, work).await,
+            Order::Describe(Query::Summary) => self.summarise(chunk.number).await,
+            Order::Describe(Query::Uncalled(variants)) => {
+                self.uncalled(chunk.number, variants).await
+            }
         };
         if let (Err(_), Some(keeper)) = (&outputs, self.keeper.clone()) {
             offload(move || keeper.repair(chunk.number)).await.map_err(|e| e.to_string())?;
@@ -127,6 +136,24 @@ impl Bench {
     async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<Output>, Trouble> {
         let bench = self.clone();
         Ok(vec![Output::Summary(offload(move || bench.store.summary(chunk)).await?)])
+    }
+
+    async fn uncalled(
+        self: &Arc<Self>,
+        chunk: u32,
+        variants: Vec<VariantIndex>,
+    ) -> Result<Vec<Output>, Trouble> {
+        let _turn = self.threads.acquire().await?;
+        let bench = self.clone();
+        offload(move || {
+            let chunk = bench.store.read(chunk, &variants)?;
+            let mut dosages = Dosages::default();
+            let sets = variants
+                .iter()
+                .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.uncalled()));
+            Ok(vec![Output::Uncalled(sets.collect::<Result<_, _>>()?)])
+        })
+        .await
     }
 
     async fn fit(self: &Arc<Self>, chunk: u32, work: Work) -> Result<Vec<Output>, Trouble> {

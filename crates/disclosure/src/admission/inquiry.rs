@@ -82,6 +82,12 @@ impl Inquiry<'_> {
         records
     }
 
+    /// Everyone, then each earlier scan, the latest first.
+    pub fn pairs(&self) -> Vec<Case> {
+        let earlier = self.earlier().into_iter().rev().map(Case::With);
+        std::iter::once(Case::Everyone).chain(earlier).collect()
+    }
+
     /// Adds counts of up to `most` each, unless some site has had a fault.
     pub async fn count(
         &mut self,

@@ -7,7 +7,7 @@
 //! 1. Two scans analyse the same people, or differ by many people at three sites.
 //! 2. No combination of two scans' columns is mostly one site or one person (`weights`), nor does
 //!    it expose a fragile group (`exposure`). Where it is so only for variants that some sites
-//!    lack, those variants are withheld (`absence`).
+//!    lack, those variants are withheld (`absence`), and likewise for missing calls (`gaps`).
 //! 3. No combination of many scans is almost exactly one site or one person (`combinations`).
 //!
 //! A site must run one admission at a time, which `&mut History` enforces. The future may be
@@ -17,6 +17,7 @@ mod absence;
 mod columns;
 mod combinations;
 mod exposure;
+mod gaps;
 mod inquiry;
 mod limits;
 mod narrowing;
@@ -29,6 +30,8 @@ use serde::{Deserialize, Serialize};
 
 use self::absence::Absences;
 pub(crate) use self::absence::Withheld;
+use self::gaps::Neighbour;
+pub use self::gaps::{Lookout, Uncalled, Watch};
 pub(crate) use self::inquiry::agree;
 use self::inquiry::{Case, Inquiry};
 use self::limits::Limits;
@@ -64,6 +67,7 @@ pub struct Admission {
     /// Hashes the history, which holds the scan unless this was a dry run.
     pub history: Digest,
     withheld: Withheld,
+    neighbours: Vec<Neighbour>,
 }
 
 impl Admission {
@@ -100,6 +104,8 @@ pub async fn admit(
 
     if let Some(same) = inquiry.history.get(&inquiry.record.id) {
         inquiry.record.withheld = same.withheld.clone();
+        let places = inquiry.places.iter().zip(&columns.analysed);
+        inquiry.part.analysed = places.filter(|(_, is)| **is).map(|(&place, _)| place).collect();
     } else {
         if inquiry.fault.is_none() {
             inquiry.part = inquiry.history.part(&inquiry.record, columns, &inquiry.places);
@@ -113,8 +119,9 @@ pub async fn admit(
             commit(&mut inquiry, sum).await?;
         }
     }
+    let neighbours = gaps::find_neighbours(&mut inquiry, census, sum).await?;
     let Record { id, withheld, .. } = inquiry.record;
-    Ok(Admission { scan: id, history: history.digest(), withheld })
+    Ok(Admission { scan: id, history: history.digest(), withheld, neighbours })
 }
 
 /// Holds a new freeze's people to rule 1, before its census opens any count over them.
@@ -193,8 +200,7 @@ async fn apply_rules(
     census: &Census,
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
-    let mut pairs = vec![Case::Everyone];
-    pairs.extend(inquiry.earlier().into_iter().rev().map(Case::With));
+    let pairs = inquiry.pairs();
     let differences = compare_people(inquiry, &pairs, sum).await?;
     let new_people = differences.iter().all(|&(_, differs)| differs);
 

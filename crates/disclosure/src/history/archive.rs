@@ -1,6 +1,6 @@
 //! A site's own rows of every scan, as they were when the scan was admitted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -46,27 +46,28 @@ impl Archive {
 
     /// Each person's place on the roster, which gains the new ones.
     pub fn enrol(&mut self, people: &[String]) -> io::Result<Vec<u32>> {
-        if self.roster.people.starts_with(people) {
-            return Ok((0..people.len() as u32).collect());
-        }
-        let mut roster = self.roster.clone();
-        let known: BTreeMap<&String, u32> = self.roster.people.iter().zip(0..).collect();
-        let place = |person: &String| {
-            known.get(person).copied().unwrap_or_else(|| {
-                roster.people.push(person.clone());
-                roster.people.len() as u32 - 1
-            })
-        };
-        let places = people.iter().map(place).collect();
-        if known.is_empty() {
-            roster.lineage = Digest::of("cofit roster", people);
-        }
-        if roster.people.len() > self.roster.people.len() {
+        self.places(people).or_else(|_| {
+            let mut roster = self.roster.clone();
+            let known: BTreeSet<&String> = self.roster.people.iter().collect();
+            roster.people.extend(people.iter().filter(|person| !known.contains(person)).cloned());
+            if known.is_empty() {
+                roster.lineage = Digest::of("cofit roster", people);
+            }
             files::make_directory(&roster.directory(&self.root).join("parts"))?;
             files::write(&self.root.join("roster"), &roster)?;
             *self = Self::with(&self.root, roster);
+            self.places(people)
+        })
+    }
+
+    /// Each person's place, if all have one.
+    pub fn places(&self, people: &[String]) -> io::Result<Vec<u32>> {
+        if self.roster.people.starts_with(people) {
+            return Ok((0..people.len() as u32).collect());
         }
-        Ok(places)
+        let known: BTreeMap<&String, u32> = self.roster.people.iter().zip(0..).collect();
+        let places: Option<_> = people.iter().map(|person| known.get(person).copied()).collect();
+        places.ok_or_else(|| files::damaged(&self.root.join("roster")))
     }
 
     pub fn analysed(&self, record: &Record) -> io::Result<Bits> {

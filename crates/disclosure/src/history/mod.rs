@@ -23,7 +23,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_study::{Columns, Digest};
+use cofit_study::{Columns, Digest, SiteName};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -120,5 +120,26 @@ impl History {
 
     pub(crate) fn write_note<T: Serialize>(&self, name: &str, note: &T) -> io::Result<()> {
         files::write(&self.directory.join(name), note)
+    }
+}
+
+/// Reads an archive beside the [`History`] that writes it. What is written never changes meaning.
+pub(crate) struct Snapshot<'a> {
+    directory: &'a Path,
+    archive: Archive,
+}
+
+impl<'a> Snapshot<'a> {
+    pub fn open(directory: &'a Path) -> Self {
+        Self { directory, archive: Archive::open(directory) }
+    }
+
+    pub fn places(&self, people: &[String]) -> io::Result<Vec<u32>> {
+        self.archive.places(people)
+    }
+
+    pub fn analysed(&self, id: Digest, me: &SiteName) -> io::Result<Bits> {
+        let record: Record = files::read(&self.directory.join("records").join(id.to_string()))?;
+        if record.sites.contains(me) { self.archive.analysed(&record) } else { Ok(Bits::default()) }
     }
 }

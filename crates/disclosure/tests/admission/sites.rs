@@ -77,11 +77,13 @@ impl Sites {
                 let history = &mut seat.gateway.history;
                 admit_freeze(&seat.consortium, history, &seat.data.people, &|_| None, &mut sum)
                     .await?;
-                let present: Vec<bool> =
-                    variants.iter().map(|lacking| !lacking.contains(&seat.at)).collect();
-                let carriers: Vec<u32> =
-                    present.iter().map(|&held| 1000 * u32::from(held)).collect();
-                Ok(take_census(&seat.consortium, &present, &carriers, &mut sum).await)
+                let people = seat.data.people.len() as u32;
+                let counts = |lacking: &Vec<usize>| match lacking.contains(&seat.at) {
+                    true => VariantCounts { present: false, carriers: 0, missing: 0 },
+                    false => VariantCounts { present: true, carriers: 1000, missing: people / 20 },
+                };
+                let mine: Vec<_> = variants.iter().map(counts).collect();
+                Ok(take_census(&seat.consortium, people, &mine, &mut sum).await)
             })
         })?;
         self.census = Some(census);

@@ -108,6 +108,7 @@ impl Encoder {
         let fills = layer_codes(homozygote, denominator);
         let (base, half) = (fills[0], denominator.div_ceil(2));
         let carriers = count(&self.codes, |code| (code != MISSING) & (code.abs_diff(base) >= half));
+        let missing = count(&self.codes, |code| code == MISSING) as u32;
         let start = out.len();
         out.resize(start + HEADER_BYTES, 0);
         if let Some(people) = sparse_among {
@@ -126,7 +127,7 @@ impl Encoder {
         let form = if sparse_among.is_some() { form::SPARSE } else { form::DENSE };
         let [low, high] = denominator.to_le_bytes();
         out[start..][..HEADER_BYTES].copy_from_slice(&[form, homozygote, layers, tail, low, high]);
-        Tally { carriers: carriers as u32, commoner_homozygote: homozygote }
+        Tally { carriers: carriers as u32, missing, commoner_homozygote: homozygote }
     }
 }
 
@@ -230,7 +231,8 @@ fn encode_real(values: &[f64], out: &mut Vec<u8>) -> Result<Tally, &'static str>
     let (layers, uniform) = write_layers(&mut bits, layer_reals(homozygote), out);
     let tail = uniform.unwrap_or_else(|| write_real_tail(bytemuck::cast_slice(&bits), out));
     out[start..][..HEADER_BYTES].copy_from_slice(&[form::REAL, homozygote, layers, tail, 1, 0]);
-    Ok(Tally { carriers: carriers as u32, commoner_homozygote: homozygote })
+    let missing = count(values, f64::is_nan) as u32;
+    Ok(Tally { carriers: carriers as u32, missing, commoner_homozygote: homozygote })
 }
 
 fn write_real_tail(values: &[f64], out: &mut Vec<u8>) -> u8 {

@@ -53,6 +53,7 @@ mod tail {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Tally {
     pub carriers: u32,
+    pub missing: u32,
     pub commoner_homozygote: u8,
 }
 

@@ -30,6 +30,7 @@ fn check_round_trip(dosages: &Dosages) {
         assert_eq!(tally.commoner_homozygote, if excess < 0.0 { 0 } else { 2 });
     }
     let is_carrier = |value: &&f64| (**value - f64::from(tally.commoner_homozygote)).abs() >= 0.5;
+    assert_eq!(tally.missing as usize, dosages.people() - called.len());
     assert_eq!(tally.carriers as usize, called.iter().filter(is_carrier).count());
 }
 

@@ -28,6 +28,8 @@ pub struct VariantSummary {
     pub present: bool,
     /// People whose dosage is 0.5 or more from the commoner homozygote.
     pub carriers: u32,
+    /// People without a dosage, where the site's files have the variant.
+    pub missing: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -35,18 +37,21 @@ pub(super) struct Entry {
     /// Zero for a variant that the site lacks.
     pub length: u32,
     pub carriers: u32,
+    pub missing: u32,
     pub commoner_homozygote: u8,
     pub checksum: u128,
 }
 
 impl Entry {
-    pub const BYTES: usize = 25;
+    pub const BYTES: usize = 29;
 
     pub fn parse(bytes: &[u8; Self::BYTES]) -> Self {
-        let [l0, l1, l2, l3, c0, c1, c2, c3, commoner_homozygote, checksum @ ..] = *bytes;
+        let [l0, l1, l2, l3, c0, c1, c2, c3, m0, m1, m2, m3, commoner_homozygote, checksum @ ..] =
+            *bytes;
         Self {
             length: u32::from_le_bytes([l0, l1, l2, l3]),
             carriers: u32::from_le_bytes([c0, c1, c2, c3]),
+            missing: u32::from_le_bytes([m0, m1, m2, m3]),
             commoner_homozygote,
             checksum: u128::from_le_bytes(checksum),
         }
@@ -119,6 +124,7 @@ impl EncodedChunk {
         let record = &self.records[start..];
         self.table.extend((record.len() as u32).to_le_bytes());
         self.table.extend(tally.carriers.to_le_bytes());
+        self.table.extend(tally.missing.to_le_bytes());
         self.table.push(tally.commoner_homozygote);
         self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
     }

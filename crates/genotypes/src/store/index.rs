@@ -14,7 +14,7 @@ pub(super) const INDEX: &str = "index";
 pub(super) const PROGRESS: &str = "progress";
 pub(super) const DATA_PREFIX: &str = "chunks.";
 /// Names the format's version too, so that another version's index fails its checksum.
-const DOMAIN: &str = "cofit store index 1";
+const DOMAIN: &str = "cofit store index 2";
 
 /// The chunks whose number is `index` modulo `count`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,11 @@ impl Store {
 
     pub fn summary(&self, chunk: u32) -> Result<Vec<VariantSummary>, StoreError> {
         let open = self.following_imports(|| self.open_chunk(chunk))?;
-        let summary = |e: &Entry| VariantSummary { present: e.length > 0, carriers: e.carriers };
+        let summary = |e: &Entry| VariantSummary {
+            present: e.length > 0,
+            carriers: e.carriers,
+            missing: e.missing,
+        };
         Ok(open.entries.iter().map(summary).collect())
     }
 

@@ -17,7 +17,9 @@ use super::queue::{ErrandId, Lot, Queue};
 use super::recall::Recall;
 use crate::Keeper;
 use crate::blocking::offload;
-use crate::orders::{self, DesignId, Joining, OrderId, Output, PinnedChunk, Report, ToWorker};
+use crate::orders::{
+    self, DesignId, Joining, OrderId, Output, PinnedChunk, Query, Report, ToWorker,
+};
 
 /// How often to look for overdue orders.
 const PATROL: Duration = Duration::from_millis(250);
@@ -44,7 +46,7 @@ pub struct Errand {
 }
 
 pub enum Work {
-    Summarise,
+    Describe(Query),
     Fit { model: Arc<SharedModel>, task: Task, key: Digest },
 }
 
@@ -156,8 +158,8 @@ impl Foreman {
             self.models.entry(model.id).or_insert_with(|| Arc::downgrade(model));
         }
         self.serial += 1;
-        let is_summary = matches!(errand.work, Work::Summarise);
-        let lot = Lot::new(errand.age, errand.chunk, is_summary, self.serial);
+        let is_query = matches!(errand.work, Work::Describe(_));
+        let lot = Lot::new(errand.age, errand.chunk, is_query, self.serial);
         self.queue.push(lot, if self.models.len() > 1 { now + LINGER } else { now });
         self.errands.insert(self.serial, errand);
     }
@@ -211,9 +213,9 @@ impl Foreman {
                 tasks.push((model.id, task.clone()));
             }
         }
-        hand.sender.send::<ToWorker>(&match lot.is_summary {
-            true => ToWorker::Summarise(self.serial, lot.chunk),
-            false => ToWorker::Fit(self.serial, lot.chunk, tasks),
+        hand.sender.send::<ToWorker>(&match &self.errands[&lot.errands[0]].work {
+            Work::Describe(query) => ToWorker::Describe(self.serial, lot.chunk, query.clone()),
+            Work::Fit { .. } => ToWorker::Fit(self.serial, lot.chunk, tasks),
         });
         hand.orders.insert(self.serial, Order { lot, sent: now, is_overdue: false });
         true
@@ -237,7 +239,10 @@ impl Foreman {
 
     fn check(&self, lot: &Lot, outputs: Vec<Output>) -> Result<Vec<Output>, String> {
         let fits = |(id, output)| match (self.errands.get(id).map(|errand| &errand.work), output) {
-            (None, _) | (Some(Work::Summarise), &Output::Summary(_)) => true,
+            (None, _) | (Some(Work::Describe(Query::Summary)), &Output::Summary(_)) => true,
+            (Some(Work::Describe(Query::Uncalled(variants))), Output::Uncalled(sets)) => {
+                sets.len() == variants.len()
+            }
             (Some(Work::Fit { model, task, .. }), Output::Partials(partials)) => {
                 partials.answers(task, model.model.design())
             }

@@ -8,10 +8,11 @@ mod recall;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::greet;
 use cofit_regression::{Partials, SiteModel, Task, Workers};
-use cofit_study::Digest;
+use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -21,7 +22,7 @@ use foreman::{Errand, Event, Foreman, Work};
 use recall::Recall;
 
 use crate::Keeper;
-use crate::orders::{DesignId, FRAME_LIMIT, Output, PinnedChunk, ToWorker};
+use crate::orders::{DesignId, FRAME_LIMIT, Output, PinnedChunk, Query, ToWorker};
 
 /// A handle on all of a site's workers. Work that is handed in waits until someone has done it.
 #[derive(Clone)]
@@ -36,7 +37,7 @@ pub struct Crew {
 /// A scan's model at this site, with the frame that tells a worker its design.
 pub struct SharedModel {
     pub model: SiteModel,
-    catalog: Arc<Catalog>,
+    pub catalog: Arc<Catalog>,
     /// The plan's digest. It outlasts links and epochs, and so keys what is recalled.
     plan: Digest,
     id: DesignId,
@@ -82,7 +83,7 @@ impl Crew {
         let age = self.next_serial();
         let mut summaries = Vec::new();
         for chunks in catalog.chunks().chunks(1024) {
-            let work = chunks.iter().map(|&chunk| (chunk, Work::Summarise));
+            let work = chunks.iter().map(|&chunk| (chunk, Work::Describe(Query::Summary)));
             for output in self.hand_in(age, work.collect()).await {
                 if let Output::Summary(summary) = output {
                     summaries.extend(summary);
@@ -90,6 +91,19 @@ impl Crew {
             }
         }
         summaries
+    }
+
+    /// Who lacks a call at each of `variants`, which are ascending.
+    pub async fn uncalled(&self, catalog: &Catalog, variants: &[VariantIndex]) -> Vec<Uncalled> {
+        let by_chunk = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
+        let work = by_chunk.map(|variants| {
+            (
+                catalog.chunk(variants[0] / CHUNK_VARIANTS),
+                Work::Describe(Query::Uncalled(variants.into())),
+            )
+        });
+        let sets = |output| if let Output::Uncalled(sets) = output { sets } else { Vec::new() };
+        self.hand_in(self.next_serial(), work.collect()).await.into_iter().flat_map(sets).collect()
     }
 
     async fn hand_in(&self, age: u64, work: Vec<(PinnedChunk, Work)>) -> Vec<Output> {
@@ -147,7 +161,7 @@ impl Workers for Shift {
         let outputs = self.crew.hand_in(self.age, work.collect()).await;
         let partials = |output| match output {
             Output::Partials(partials) => partials,
-            Output::Summary(_) => unreachable!("the foreman checks every output against its work"),
+            _ => unreachable!("the foreman checks every output against its work"),
         };
         outputs.into_iter().map(partials).collect()
     }

@@ -11,13 +11,13 @@ pub type ErrandId = u64;
 pub struct Lot {
     age: u64,
     pub chunk: PinnedChunk,
-    pub is_summary: bool,
+    pub is_query: bool,
     pub errands: Vec<ErrandId>,
 }
 
 impl Lot {
-    pub fn new(age: u64, chunk: PinnedChunk, is_summary: bool, errand: ErrandId) -> Self {
-        Self { age, chunk, is_summary, errands: vec![errand] }
+    pub fn new(age: u64, chunk: PinnedChunk, is_query: bool, errand: ErrandId) -> Self {
+        Self { age, chunk, is_query, errands: vec![errand] }
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
@@ -36,7 +36,7 @@ pub struct Queue {
 
 impl Queue {
     pub fn push(&mut self, mut lot: Lot, mut ripe: Instant) {
-        if !lot.is_summary {
+        if !lot.is_query {
             let queued =
                 self.fits.get(&lot.chunk).and_then(|&age| self.lots.remove(&(age, lot.chunk)));
             if let Some((queued, queued_ripe)) = queued {
@@ -53,7 +53,7 @@ impl Queue {
     pub fn pop(&mut self, now: Instant, suits: impl Fn(&Lot) -> bool) -> Option<Lot> {
         let (&key, _) = self.lots.iter().find(|(_, (lot, ripe))| *ripe <= now && suits(lot))?;
         let (lot, _) = self.lots.remove(&key)?;
-        if !lot.is_summary {
+        if !lot.is_query {
             self.fits.remove(&lot.chunk);
         }
         Some(lot)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use cofit_disclosure::Watch;
 use cofit_protocol::site::{Brief, Ticket};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
 use cofit_study::{Digest, SiteSet};
@@ -71,6 +72,8 @@ pub struct KnownPlan {
     pub admitted: Admitted,
     /// Built by the first batch that needs it.
     pub model: OnceCell<Result<Arc<SharedModel>, Stop>>,
+    /// Likewise, for variants with many missing calls.
+    pub watch: OnceCell<Watch>,
 }
 
 impl Briefs {
@@ -143,9 +146,15 @@ impl Briefs {
         let plan = certified.open(site.charter()).map_err(|e| e.to_string())?;
         match plan.verdict {
             Verdict::Admitted(admitted) if plan.scan == scan.digest && !scan.request.dry_run => {
-                let (digest, model) = (certified.digest(), OnceCell::new());
-                let known =
-                    KnownPlan { digest, scan, sites: plan.sites, admitted: *admitted, model };
+                let (digest, model, watch) = (certified.digest(), OnceCell::new(), OnceCell::new());
+                let known = KnownPlan {
+                    digest,
+                    scan,
+                    sites: plan.sites,
+                    admitted: *admitted,
+                    model,
+                    watch,
+                };
                 self.plans.share(digest, known).map(Known::Plan)
             }
             _ => Err("the plan does not admit this scan".into()),

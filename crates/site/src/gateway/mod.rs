@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cofit_disclosure::{Consortium, History};
+use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
 use cofit_protocol::Charter;
 use cofit_study::{Digest, SiteName, SiteSet};
@@ -65,6 +65,7 @@ struct Site {
     audit: AuditLog,
     /// Scans are admitted one at a time, so that each is checked against all before it.
     history: Mutex<History>,
+    lookout: Lookout,
 }
 
 impl Gateway {
@@ -89,6 +90,7 @@ impl Gateway {
             witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
+            lookout: Lookout::new(self.archive.clone()),
             settings: self,
         });
 

@@ -7,7 +7,7 @@ use cofit_regression::{Patience, SiteModel, fit_batch};
 use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 
 use super::plan::columns_digest;
-use super::{KnownPlan, Site, Stop, admission, frozen_genotypes};
+use super::{KnownPlan, Site, Stop, admission, frozen_genotypes, gaps};
 use crate::blocking::heavy;
 use crate::crew::SharedModel;
 
@@ -34,9 +34,11 @@ pub async fn fit(
     let may_open = |&v: &VariantIndex| {
         plan.admitted.admission.allows(census, v) && (!is_reduced || census.reducible(v))
     };
-    let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
+    let (mut open, mut closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 
     let shared = plan.model.get_or_init(|| heavy(rebuild(site, plan))).await.clone()?;
+    let too_narrow = gaps::too_narrow(site, plan, &shared, &open, sum).await?;
+    closed.extend(open.extract_if(.., |variant| too_narrow.contains(variant)));
     let mut shift = site.crew.shift(shared.clone());
     let rules = &site.charter().rules;
     let mut rows = fit_batch(&shared.model, rules, &open, patience, sum, &mut shift).await;

@@ -1,4 +1,5 @@
-use cofit_disclosure::take_census;
+use cofit_disclosure::{VariantCounts, take_census};
+use cofit_genotypes::VariantSummary;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_study::{SecureSum, SiteSet};
 
@@ -25,11 +26,16 @@ pub async fn take(
     if summaries.len() != catalog.variants as usize {
         return Err("its workers described too few or too many variants".into());
     }
-    let (present, carriers): (Vec<_>, Vec<_>) =
-        summaries.into_iter().map(|variant| (variant.present, variant.carriers)).unzip();
+    let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
+        present,
+        carriers,
+        missing,
+    };
+    let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
     let genotypes = gather_digests(genotypes_digest(site, &catalog), sum).await;
-    let census = take_census(&site.consortium(&sites), &present, &carriers, sum).await;
+    let census =
+        take_census(&site.consortium(&sites), catalog.people.len() as u32, &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, census })
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod freeze;
+mod gaps;
 mod plan;
 
 use std::fmt;
