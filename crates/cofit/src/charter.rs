@@ -44,7 +44,7 @@ pub struct InitArgs {
     /// The reference panel's custodian, with the digest of its model, if any site imputes
     #[arg(long, value_name = "NAME,KEY,HOST:PORT,MODEL")]
     custodian: Option<String>,
-    /// min_carriers, min_difference, max_site_share or max_leverage
+    /// min_carriers, min_difference, max_site_share, max_leverage or require_site_intercepts
     #[arg(long, value_name = "NAME=VALUE")]
     rule: Vec<String>,
 }
@@ -143,9 +143,12 @@ pub fn with_rules(mut rules: Rules, settings: &[String]) -> Result<Rules> {
             Some(("max_leverage", value)) => {
                 rules.max_leverage = value.parse().with_context(context)?
             }
+            Some(("require_site_intercepts", value)) => {
+                rules.require_site_intercepts = value.parse().with_context(context)?
+            }
             _ => bail!(
                 "--rule {setting}: use NAME=VALUE with min_carriers, min_difference, \
-                 max_site_share or max_leverage"
+                 max_site_share, max_leverage or require_site_intercepts"
             ),
         }
     }

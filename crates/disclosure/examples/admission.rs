@@ -25,8 +25,6 @@ use self::watch::Watched;
 
 /// Each site's part of the people, in thousandths.
 const SHARES: [usize; 14] = [333, 160, 110, 90, 70, 55, 45, 37, 30, 23, 17, 13, 10, 7];
-const COUNTS_ONLY: Rules =
-    Rules { min_carriers: 1000, min_difference: 100, max_site_share: 1.0, max_leverage: 1.0 };
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
@@ -34,8 +32,9 @@ fn main() {
         return eprintln!("usage: admission PEOPLE EARLIER JUDGED [SEED]");
     };
     let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
+    let counts_only = Rules { max_site_share: 1.0, max_leverage: 1.0, ..Rules::default() };
     let mut sites =
-        Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), COUNTS_ONLY);
+        Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), counts_only);
     let mut analyst = Analyst { random: Random(!seed), scans: Vec::new() };
     let variants = analyst.variants();
     sites.freeze(&variants).unwrap();

@@ -59,7 +59,13 @@ impl Bits {
         members
     }
 
-    fn word(&self, at: usize) -> u64 {
+    /// One more than any member.
+    pub fn limit(&self) -> usize {
+        64 * self.0.len()
+    }
+
+    /// Members `64 * at` to `64 * at + 63`.
+    pub fn word(&self, at: usize) -> u64 {
         self.0.get(at).copied().unwrap_or(0)
     }
 

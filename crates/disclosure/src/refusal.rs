@@ -31,6 +31,7 @@ pub enum Refusal {
         against: Against,
         sites: SiteSet,
     },
+    NoSiteIntercepts,
     TooManyColumns {
         most: usize,
     },
@@ -88,6 +89,10 @@ impl fmt::Display for Refusal {
                 "privacy groups: {} would expose the sum over {sites}, in which too few sites or \
                  people take part. Run it with those sites included",
                 Together(against)
+            ),
+            Self::NoSiteIntercepts => f.write_str(
+                "rule require_site_intercepts: the same scan with and without site intercepts \
+                 tells the sites' allele counts apart. Use --site-intercepts",
             ),
             Self::TooManyColumns { most } => {
                 write!(f, "the model has over {most} columns. Use fewer covariates or categories")

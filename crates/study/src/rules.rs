@@ -12,11 +12,20 @@ pub struct Rules {
     pub max_site_share: f64,
     /// The most of its weight that a combination of columns may have on one person. 1 is off.
     pub max_leverage: f64,
+    /// Whether every scan must have site intercepts. Two scans that differ only in that reveal a
+    /// mixture of the sites' allele counts, and enough such pairs reveal each site's.
+    pub require_site_intercepts: bool,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { min_carriers: 1000, min_difference: 100, max_site_share: 0.99, max_leverage: 0.45 }
+        Self {
+            min_carriers: 1000,
+            min_difference: 100,
+            max_site_share: 0.99,
+            max_leverage: 0.45,
+            require_site_intercepts: true,
+        }
     }
 }
 

@@ -44,8 +44,14 @@ impl Site {
 }
 
 pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster> {
-    let rules =
-        with_rules(Rules { min_carriers: LOCAL_MIN_CARRIERS, ..Rules::default() }, &args.rule)?;
+    let rules = with_rules(
+        Rules {
+            min_carriers: LOCAL_MIN_CARRIERS,
+            require_site_intercepts: false,
+            ..Rules::default()
+        },
+        &args.rule,
+    )?;
     let sites = find_sites(&data)?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;

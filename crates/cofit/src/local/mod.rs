@@ -67,7 +67,8 @@ pub struct UpArgs {
     /// A postgres:// URL [default: an embedded ledger in DIR/ledger]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,
-    /// min_carriers (20 here), min_difference, max_site_share or max_leverage
+    /// min_carriers (20 here), min_difference, max_site_share, max_leverage or
+    /// require_site_intercepts (false here)
     #[arg(long, value_name = "NAME=VALUE")]
     rule: Vec<String>,
 }

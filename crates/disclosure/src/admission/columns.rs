@@ -39,6 +39,7 @@ pub(super) fn alone(scan: Scan, columns: usize) -> Span {
 ///
 /// If only one has site intercepts, both are taken to: the difference between the two models is
 /// made of the sites' means, and refusing it would let one scan bar the other model for good.
+/// `require_site_intercepts` is what closes that.
 pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
     let centred = new.record.site_intercepts || earlier.record.site_intercepts;
     let (ours, theirs) = (new.used(), earlier.used());
@@ -86,7 +87,7 @@ pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
 pub(super) fn combination(scans: &[Scan]) -> Span {
     let anyone = scans.iter().fold(Bits::default(), |all, scan| all.or(&scan.part.analysed));
     let mut cell = CellBuilder::new(&anyone);
-    let places = cell.people.last().map_or(0, |&last| last as usize + 1);
+    let places = anyone.limit();
     let spread = |scan: &Scan, value: &dyn Fn(usize) -> f64| {
         let mut by_place = vec![0.0; places];
         scan.part
@@ -113,7 +114,7 @@ fn offset(centred: bool, named: &ColumnRecord, column: &Column) -> f64 {
 }
 
 struct CellBuilder {
-    people: Vec<u32>,
+    people: Bits,
     sources: Vec<Source>,
     /// Source, column and weight.
     entries: Vec<(usize, usize, f64)>,
@@ -121,7 +122,7 @@ struct CellBuilder {
 
 impl CellBuilder {
     fn new(people: &Bits) -> Self {
-        Self { people: people.to_vec(), sources: Vec::new(), entries: Vec::new() }
+        Self { people: people.clone(), sources: Vec::new(), entries: Vec::new() }
     }
 
     fn constant(&mut self, column: usize, value: f64) {

@@ -88,6 +88,10 @@ pub async fn admit(
     if columns.covariates.len() >= MAX_COLUMNS {
         return Err(Refusal::TooManyColumns { most: MAX_COLUMNS });
     }
+    let rules = consortium.rules;
+    if rules.require_site_intercepts && rules.max_site_share < 1.0 && !columns.site_intercepts {
+        return Err(Refusal::NoSiteIntercepts);
+    }
     let names = columns.covariates.iter().map(|covariate| &covariate.name[..]);
     let column = |name: &str| ColumnRecord { name: name.into(), centre: 0.0, used: true };
     let record = Record {

@@ -76,12 +76,10 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
     let people = inquiry.part.analysed.count() as f64;
     let mut noise = noise(inquiry.seed(&Case::Alone, "centres", 0));
     let weight = people * (1.0 + noise.next().unwrap_or(0.0) / 20.0);
-    let own = inquiry.span(&Case::Alone).cells.remove(0);
-    let columns = inquiry.part.columns.iter().zip(noise).zip(&own.sources);
-    let varies = |values: &[f64], mean| own.people.iter().any(|&at| values[at as usize] != mean);
-    let mine = columns.map(|((column, noise), source)| {
-        let spread = if varies(&source.values.by_place, column.mean) { column.unit } else { 0.0 };
-        weight * (column.mean + spread * noise / 10.0)
+    let analysed = inquiry.part.analysed.to_vec();
+    let mine = inquiry.part.columns.iter().zip(noise).map(|(column, noise)| {
+        let varies = analysed.iter().any(|&at| column.values.by_place[at as usize] != column.mean);
+        weight * (column.mean + if varies { column.unit * noise / 10.0 } else { 0.0 })
     });
     let totals = sum.reals(mine.chain([weight]).map(finite).collect()).await;
     let weight = totals.last().copied().filter(|&weight| weight > 0.0).unwrap_or(1.0);

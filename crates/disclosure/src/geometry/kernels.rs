@@ -51,6 +51,29 @@ impl WithSimd for AddGram<'_> {
     }
 }
 
+/// Writes `(values - less - shift) / unit` where `wanted` is one, and zero elsewhere.
+pub(super) fn select(
+    values: &[f64],
+    less: Option<&[f64]>,
+    shift: f64,
+    unit: f64,
+    wanted: &Strip,
+    into: &mut Strip,
+) {
+    let (less, factor) = (less.unwrap_or(&Strip::ZERO.0), 1.0 / unit);
+    into.0[values.len().min(less.len()).min(BLOCK_PEOPLE)..].fill(0.0);
+    Arch::new().dispatch(
+        #[inline(always)]
+        || {
+            for ((x, wanted), (value, less)) in
+                into.0.iter_mut().zip(&wanted.0).zip(values.iter().zip(less))
+            {
+                *x = (value - less - shift) * (factor * wanted);
+            }
+        },
+    );
+}
+
 /// Writes the block's combination for each column of `mix`.
 pub(super) fn combine(block: &[Strip], mix: &Matrix, into: &mut [Strip]) {
     Arch::new().dispatch(

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use super::Matrix;
-use super::kernels::{BLOCK_PEOPLE, Strip, add_gram, combine, longest_row};
+use super::kernels::{BLOCK_PEOPLE, Strip, add_gram, combine, longest_row, select};
+use crate::bits::Bits;
 use crate::history::Values;
 
 pub(crate) struct Span {
@@ -17,8 +18,7 @@ pub(crate) struct Span {
 }
 
 pub(crate) struct Cell {
-    /// Places on the roster, ascending.
-    pub people: Vec<u32>,
+    pub people: Bits,
     pub sources: Vec<Source>,
     /// The span's columns in terms of a constant one, and then the sources.
     pub mix: Matrix,
@@ -83,9 +83,26 @@ impl Span {
 }
 
 impl Cell {
+    /// Visits blocks of rows: a one, then the sources. Rows of zeros may lie between the people.
     fn for_each_block(&self, mut visit: impl FnMut(&[Strip])) {
         let mut block = vec![Strip::ZERO; 1 + self.sources.len()];
-        for people in self.people.chunks(BLOCK_PEOPLE) {
+        // Reading everyone and masking is quicker than picking, unless few are wanted.
+        if 3 * self.people.count() as usize > self.people.limit() {
+            for first in (0..self.people.limit()).step_by(BLOCK_PEOPLE) {
+                let (ones, strips) = block.split_first_mut().expect("the constant comes first");
+                for (at, ones) in (first / 64..).zip(ones.0.as_chunks_mut::<64>().0) {
+                    let word = self.people.word(at);
+                    (0..64).for_each(|bit| ones[bit] = f64::from((word >> bit & 1) as u8));
+                }
+                strips
+                    .iter_mut()
+                    .zip(&self.sources)
+                    .for_each(|(into, source)| source.mask(first, ones, into));
+                visit(&block);
+            }
+            return;
+        }
+        for people in self.people.to_vec().chunks(BLOCK_PEOPLE) {
             if people.len() < BLOCK_PEOPLE {
                 block.fill(Strip::ZERO);
             }
@@ -107,6 +124,19 @@ impl Cell {
 }
 
 impl Source {
+    fn mask(&self, first: usize, wanted: &Strip, into: &mut Strip) {
+        let from = |values: &'_ Values| first.min(values.by_place.len())..;
+        let less = self.less.as_ref().map(|less| &less.by_place[from(less)]);
+        select(
+            &self.values.by_place[from(&self.values)],
+            less,
+            self.shift,
+            self.unit,
+            wanted,
+            into,
+        );
+    }
+
     fn gather(&self, people: &[u32], into: &mut Strip) {
         let (values, shift, factor) = (&self.values.by_place[..], self.shift, 1.0 / self.unit);
         let places = into.0.iter_mut().zip(people.iter().map(|&place| place as usize));

@@ -58,8 +58,10 @@ impl Pool {
         });
         versions.into_iter().find(|&version| {
             self.load(name, version).is_ok_and(|old| {
-                let both = old.known.and(&values.known).to_vec();
-                both.iter().all(|&at| old.by_place[at as usize] == values.by_place[at as usize])
+                let mut pairs = (0..).zip(old.by_place.iter().zip(&values.by_place));
+                pairs.all(|(at, (a, b))| {
+                    a == b || !old.known.contains(at) || !values.known.contains(at)
+                })
             })
         })
     }

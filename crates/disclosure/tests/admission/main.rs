@@ -19,7 +19,10 @@ fn six_sites() -> Sites {
     let mut cohort = Cohort::new(&[3000, 2200, 1500, 900, 700, 500], 1);
     cohort.add("y", |r, _, _| r.chance(0.2).into());
     cohort.add("height", |r, _, _| 170.0 + 9.0 * r.normal());
-    Sites::new(cohort, Rules { min_carriers: 20, ..Rules::default() })
+    Sites::new(
+        cohort,
+        Rules { min_carriers: 20, require_site_intercepts: false, ..Rules::default() },
+    )
 }
 
 impl Sites {
