@@ -120,6 +120,8 @@ impl Cluster {
             state_dir: self.state_dir(site),
             phenotypes: self.world.phenotypes(site),
             allowed_columns: None,
+            archive: self.disks.path().join("archives").join(site),
+            withdrawn: None,
             keeper: None,
         };
         let running = gateway.run(self.dialer(site), self.network.listen(site, 0));

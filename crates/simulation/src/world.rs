@@ -106,7 +106,7 @@ impl World {
         Charter {
             name: "simulated".into(),
             groups: self.groups.clone(),
-            rules: Rules { min_carriers: 6, ..Rules::default() },
+            rules: Rules { min_carriers: 6, require_site_intercepts: false, ..Rules::default() },
             sites: SITES.iter().map(member).collect(),
             analysts: vec![member(&"analyst")],
             coordinators: COORDINATORS[..coordinators].iter().map(coordinator).collect(),
