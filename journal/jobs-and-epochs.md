@@ -32,7 +32,7 @@ exactly only with the runtime's generator seeded too, which needs `--cfg tokio_u
 A link that has been silent for ten seconds is closed, and its epoch ends with it, even if the site
 was only paused. Resuming the old epoch would save one replay of the batches in flight, at the cost
 of acknowledgements and resends on both sides, and a second recovery path that runs rarely. The
-replay is cheap: the window holds about two seconds of work, and each gateway recalls its workers'
+replay is cheap: the window holds about three seconds of work, and each gateway recalls its workers'
 plain answers by the hash of the task, so it only masks them afresh.
 
 ## What a restart needs is signed

@@ -22,7 +22,7 @@ analyst has a cursor of their own, and the next turn goes to the one with the fe
 
 A fixed number of batches in flight is wrong at both ends. Small cohorts finish hundreds of batches a
 second and need hundreds in flight to hide 80 ms a round; sixteen scans at full size finish about one
-position a second, and hundreds would take gigabytes. The window is what finished in the last two
+position a second, and hundreds would take gigabytes. The window is what finished in the last three
 seconds, so that by Little's law a batch takes about that long, with a floor that keeps the largest
 site's workers fed.
 

@@ -190,10 +190,16 @@ impl Book {
         error
     }
 
+    pub fn is_settling(&self) -> bool {
+        self.witnessed.receiver_count() > 0
+    }
+
     /// Waits, briefly, until enough sites would notice the loss of this entry.
     pub async fn settle(&self, sequence: u64) -> Result<(), LedgerError> {
-        self.catch_up().await?;
         let mut witnessed = self.witnessed.subscribe();
+        self.catch_up().await?;
+        // Wakes the notary, which may have put this head's announcement off.
+        self.head.send_modify(|_| {});
         let reached = async { drop(witnessed.wait_for(|&witnessed| witnessed >= sequence).await) };
         tokio::time::timeout(WITNESS_PATIENCE, reached).await.ok();
         Ok(())

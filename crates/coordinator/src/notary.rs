@@ -20,8 +20,10 @@ use crate::{Coordinator, lock};
 
 /// How often to look for what other coordinators wrote.
 const POLL: Duration = Duration::from_millis(200);
-/// Every announcement costs each site a synchronous write.
-const PAUSE: Duration = Duration::from_millis(30);
+const PAUSE: Duration = Duration::from_millis(20);
+/// Every announcement costs each site a synchronous write, so they are this far apart unless
+/// somebody is waiting for one.
+const ANNOUNCEMENTS: Duration = Duration::from_millis(250);
 /// A majority is enough, but the rest get this long, in case one of the majority has an old disk.
 const STRAGGLERS: Duration = Duration::from_secs(3);
 
@@ -47,8 +49,12 @@ impl Notary {
 
 pub async fn run(coordinator: Arc<Coordinator>) {
     let mut head = coordinator.book.head.subscribe();
-    let mut roll =
-        Roll { coordinator: &coordinator, remembered: BTreeMap::new(), majority_since: None };
+    let mut roll = Roll {
+        coordinator: &coordinator,
+        remembered: BTreeMap::new(),
+        majority_since: None,
+        next_announcement: Instant::now(),
+    };
     let mut last_error = String::new();
     while !matches!(*coordinator.book.trust.borrow(), Trust::Lost(_)) {
         let error = roll.call().await.err().map_or_else(String::new, |error| error.to_string());
@@ -71,6 +77,7 @@ struct Roll<'a> {
     /// How far each site that has spoken remembers this ledger. `None` is an empty disk.
     remembered: BTreeMap<SiteName, Option<u64>>,
     majority_since: Option<Instant>,
+    next_announcement: Instant,
 }
 
 impl Roll<'_> {
@@ -132,11 +139,13 @@ impl Roll<'_> {
         *book.trust.borrow() == Trust::Sound
     }
 
-    fn announce(&self) {
+    fn announce(&mut self) {
         let Coordinator { book, notary, identity, switchboard, .. } = self.coordinator;
         let head = *book.head.borrow();
         let mut announced = lock(&notary.announced);
-        if announced.as_ref().is_none_or(|announced| announced.body != head) {
+        let is_due = book.is_settling() || Instant::now() >= self.next_announcement;
+        if is_due && announced.as_ref().is_none_or(|announced| announced.body != head) {
+            self.next_announcement = Instant::now() + ANNOUNCEMENTS;
             let position = announced.insert(Signed::new(head, identity));
             switchboard.broadcast(&ToSite::Witness(position.clone()));
         }

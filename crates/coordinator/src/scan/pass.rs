@@ -14,8 +14,8 @@ use tokio::time::Instant;
 use crate::lock;
 
 /// By Little's law, keeping in flight what finishes in this long makes a batch take this long:
-/// enough to hide a few round trips, and little to lose in a crash.
-const HORIZON: Duration = Duration::from_secs(2);
+/// enough to hide a dozen round trips, and little to lose in a crash.
+const HORIZON: Duration = Duration::from_secs(3);
 const MIN_POSITIONS: usize = 16;
 const MAX_JOBS: usize = 1024;
 
