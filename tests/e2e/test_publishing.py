@@ -109,3 +109,31 @@ def test_verify_catches_an_altered_row(cluster, finished, tmp_path, alter):
     done = cluster.run("verify", results, check=False)
     assert done.returncode != 0
     assert f"line {lines.index(cells) + 1}" in done.stderr
+
+
+def test_verify_catches_a_removed_row(cluster, finished, tmp_path):
+    results = cluster.results(finished, tmp_path / "results.tsv")
+    lines = results.read_text().splitlines(keepends=True)
+    results.write_text("".join(lines[:100] + lines[101:]))
+    done = cluster.run("verify", results, check=False)
+    assert done.returncode != 0 and "--filtered" in done.stderr
+    cluster.run("verify", results, "--filtered")
+
+
+def test_regions_lists_and_many_traits(cluster, finished, tmp_path):
+    rows = read_results(cluster.results(finished))
+    ids = [row["ID"] for row in rows[::97]]
+    (tmp_path / "ids").write_text("\n".join(ids))
+    (tmp_path / "traits").write_text("# two scans\ndisease\nheight\n")
+    chosen = ["--region", "chr2,3:1-90000000", "--extract", tmp_path / "ids"]
+    done = cluster.run("scan", "submit", "--traits", tmp_path / "traits", *chosen)
+    wanted = [
+        row["ID"]
+        for row in rows[::97]
+        if row["CHROM"] == "2" or (row["CHROM"] == "3" and int(row["POS"]) <= 90_000_000)
+    ]
+    for scan_id, trait in map(str.split, done.stdout.splitlines()):
+        cluster.wait(scan_id)
+        results = cluster.results(scan_id)
+        assert wanted and [row["ID"] for row in read_results(results)] == wanted
+        compare(Data(cluster.data), Scan(trait), results, partial=True, jobs=2).require()

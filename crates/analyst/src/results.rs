@@ -7,7 +7,7 @@ use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Request, ScanState, Snapshot};
 use cofit_protocol::{Batch, Certified, Freeze, Plan, ScanId, Statement, Verdict, keys};
 use cofit_report::{CohortId, Provenance, Results};
-use cofit_study::{Digest, SiteSet};
+use cofit_study::{Digest, Row, SiteSet};
 use rayon::prelude::*;
 
 use crate::{Analyst, Error, ask};
@@ -42,6 +42,15 @@ impl Analyst {
 
     /// What is published so far, and what a stopped scan refused.
     pub async fn results(&mut self, id: &ScanId) -> Result<Results, Error> {
+        self.results_until(id, |_| false).await
+    }
+
+    /// The results as they were when `is_enough` first said so, of a batch's rows and those before.
+    pub async fn results_until(
+        &mut self,
+        id: &ScanId,
+        mut is_enough: impl FnMut(&[Row]) -> bool,
+    ) -> Result<Results, Error> {
         let snapshot = ask!(self, Request::Snapshot(id.clone()), Snapshot);
         let analyst = snapshot.request.analyst(&self.charter).unwrap_or("(revoked)").to_owned();
         let request = &snapshot.request.body;
@@ -69,11 +78,14 @@ impl Analyst {
             for batch in page.par_iter().map(open).collect::<Result<Vec<_>, _>>()? {
                 let plan = plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
                 let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch is of another scan"))?;
-                for row in batch.rows {
+                for &row in &batch.rows {
                     if !request.variants.contains(row.variant) {
                         return Err(untrusted("a row is of a variant that was not asked for"));
                     }
                     results.insert(cohort, row).map_err(untrusted)?;
+                }
+                if is_enough(&batch.rows) {
+                    return Ok(results);
                 }
             }
         }

@@ -1,8 +1,10 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use cofit_analyst::Analyst;
 use cofit_protocol::ScanId;
-use cofit_report::{Mismatch, compare, read_provenance};
+use cofit_report::{Checked, Mismatch, compare, read_provenance};
+use cofit_study::{Outcome, Row};
 use serde_json::json;
 
 use crate::config::Profile;
@@ -15,6 +17,9 @@ pub struct Args {
     /// The scan that it should be of. By default its provenance says, or every scan is tried
     #[arg(long, value_name = "ID")]
     scan: Option<String>,
+    /// Accept a file from which rows were removed, such as a list of top hits
+    #[arg(long)]
+    filtered: bool,
 }
 
 pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
@@ -26,9 +31,26 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
     };
     let mut nearest: Option<Mismatch> = None;
     for id in candidates {
-        match compare(&analyst.results(&id).await?, &args.file) {
-            Ok(checked) => {
-                let (rows, lacking) = (checked.rows, checked.lacking);
+        let results = analyst.results(&id).await?;
+        match compare(&results, &args.file) {
+            Ok(Checked { rows, lacking, .. }) => {
+                let holds_estimates_only = rows + lacking < results.published();
+                drop(results);
+                ensure!(
+                    lacking == 0
+                        || args.filtered
+                        || is_earlier_export(
+                            &mut analyst,
+                            &id,
+                            &args.file,
+                            rows,
+                            holds_estimates_only
+                        )
+                        .await?,
+                    "{}: its rows are right, but {lacking} of scan {id} were removed from it; \
+                     if that was meant, pass --filtered",
+                    args.file.display()
+                );
                 let mut text =
                     format!("all {rows} published rows are as the sites signed them, in scan {id}");
                 if lacking > 0 {
@@ -43,4 +65,21 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
         }
     }
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
+}
+
+/// An export made while a scan ran holds exactly the batches up to some point in the ledger.
+async fn is_earlier_export(
+    analyst: &mut Analyst,
+    id: &ScanId,
+    file: &Path,
+    rows: u64,
+    holds_estimates_only: bool,
+) -> Result<bool> {
+    let is_held = |row: &&Row| !holds_estimates_only || matches!(row.outcome, Outcome::Fitted(..));
+    let mut seen = 0;
+    let earlier = analyst.results_until(id, |batch| {
+        seen += batch.iter().filter(is_held).count() as u64;
+        seen >= rows
+    });
+    Ok(rows == 0 || compare(&earlier.await?, file).is_ok_and(|checked| checked.lacking == 0))
 }
