@@ -3,6 +3,8 @@
 //! Each number travels with a proved bound on the sum of the sites' absolute values, known to all
 //! sites beforehand, and gets every fraction bit that the bound leaves.
 
+use std::ops::Range;
+
 /// How many 64-bit words a number takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Width {
@@ -19,41 +21,32 @@ pub(crate) struct Format {
     /// The value of one unit of each number's first word: a power of two.
     units: Vec<f64>,
     width: Width,
-    /// The numbers from this one on take half a word each.
-    first_half: usize,
-}
-
-/// The unit that leaves `bound` so many bits. A spare one absorbs the rounding in the bound itself.
-fn unit(bound: f64, bits: i32) -> f64 {
-    libm::ldexp(1.0, libm::frexp(bound.max(1e-100)).1 - bits)
+    /// These numbers take half a word each.
+    halves: Range<usize>,
 }
 
 impl Format {
     pub fn new(bounds: impl IntoIterator<Item = f64>, width: Width) -> Self {
-        let units: Vec<f64> = bounds.into_iter().map(|bound| unit(bound, 62)).collect();
-        Self { first_half: units.len(), units, width }
+        // The spare bit absorbs the rounding in the bound itself.
+        let unit = |bound: f64| {
+            let power_below = f64::from_bits(bound.max(1e-100).to_bits() >> 52 << 52);
+            power_below / (1u64 << 61) as f64
+        };
+        Self { units: bounds.into_iter().map(unit).collect(), width, halves: 0..0 }
     }
 
-    /// Narrow numbers, and then some for which 30 bits will do.
-    pub fn with_halves(
-        wholes: impl IntoIterator<Item = f64>,
-        halves: impl IntoIterator<Item = f64>,
-    ) -> Self {
-        let mut format = Self::new(wholes, Width::Narrow);
-        format.units.extend(halves.into_iter().map(|bound| unit(bound, 30)));
-        format
+    /// For a narrow format: these of its numbers can do with 30 bits.
+    pub fn with_halves(mut self, halves: Range<usize>) -> Self {
+        self.units[halves.clone()].iter_mut().for_each(|unit| *unit *= (1u64 << 32) as f64);
+        Self { halves, ..self }
     }
 
     pub fn numbers(&self) -> usize {
         self.units.len()
     }
 
-    fn words_each(&self) -> usize {
-        if self.width == Width::Wide { 2 } else { 1 }
-    }
-
     pub fn words(&self) -> usize {
-        self.first_half * self.words_each() + (self.units.len() - self.first_half).div_ceil(2)
+        self.units.len() * if self.width == Width::Wide { 2 } else { 1 } - self.halves.len() / 2
     }
 
     /// The most that rounding can put into the total of number `index`.
@@ -65,19 +58,24 @@ impl Format {
     /// Whether these numbers keep to their bounds. None is ever clipped.
     pub fn holds(&self, numbers: &[f64]) -> bool {
         let fits = |(index, (number, unit)): (usize, (&f64, &f64))| {
-            let bits = if index < self.first_half { 62 } else { 30 };
+            let bits = if self.halves.contains(&index) { 30 } else { 62 };
             number.abs() < 1.5 * (1u64 << bits) as f64 * unit
         };
         numbers.len() == self.units.len() && numbers.iter().zip(&self.units).enumerate().all(fits)
+    }
+
+    /// Whether number `index` shares the word of the one before it.
+    fn is_upper_half(&self, index: usize) -> bool {
+        self.halves.contains(&index) && (index - self.halves.start) % 2 == 1
     }
 
     pub fn encode(&self, numbers: &[f64], words: &mut Vec<i64>) {
         for (index, (number, unit)) in numbers.iter().zip(&self.units).enumerate() {
             let scaled = number / unit;
             let first = libm::rint(scaled);
-            match (index.checked_sub(self.first_half), words.last_mut()) {
-                // The lower half may borrow from this one, which decoding gives back.
-                (Some(half), Some(word)) if half % 2 == 1 => *word += (first as i64) << 32,
+            match words.last_mut() {
+                // A negative lower half borrows from this one, which decoding gives back.
+                Some(word) if self.is_upper_half(index) => *word += (first as i64) << 32,
                 _ => words.push(first as i64),
             }
             if self.width == Width::Wide {
@@ -87,19 +85,20 @@ impl Format {
     }
 
     pub fn decode(&self, words: &[i64]) -> Vec<f64> {
-        let whole = |words: &[i64]| {
-            words[0] as f64 + words.get(1).map_or(0.0, |&rest| rest as f64 / SECOND_WORD)
+        let (mut words, mut word) = (words.iter().copied(), 0i64);
+        let number = |(index, unit): (usize, &f64)| {
+            if self.is_upper_half(index) {
+                return (word.wrapping_sub((word as i32).into()) >> 32) as f64 * unit;
+            }
+            word = words.next().unwrap_or(0);
+            let scaled = match self.width {
+                Width::Wide => word as f64 + words.next().unwrap_or(0) as f64 / SECOND_WORD,
+                Width::Narrow if self.halves.contains(&index) => f64::from(word as i32),
+                Width::Narrow => word as f64,
+            };
+            scaled * unit
         };
-        let halves = |&word: &i64| {
-            let lower = word as i32;
-            [f64::from(lower), (word.wrapping_sub(lower.into()) >> 32) as f64]
-        };
-        let (wholes, shared) = words.split_at(self.first_half * self.words_each());
-        let scaled =
-            wholes.chunks(self.words_each()).map(whole).chain(shared.iter().flat_map(halves));
-        let mut numbers = Vec::with_capacity(self.units.len());
-        numbers.extend(scaled.zip(&self.units).map(|(scaled, unit)| scaled * unit));
-        numbers
+        self.units.iter().enumerate().map(number).collect()
     }
 }
 
@@ -122,7 +121,7 @@ mod tests {
 
     #[test]
     fn half_words_add_up_whatever_their_signs() {
-        let format = Format::with_halves([8.0], [8.0; 3]);
+        let format = Format::new([8.0; 4], Width::Narrow).with_halves(0..3);
         let (mut first, mut second) = (Vec::new(), Vec::new());
         format.encode(&[1.0, -3.0, 2.5, -7.0], &mut first);
         format.encode(&[0.5, 1.0, -4.0, 7.25], &mut second);

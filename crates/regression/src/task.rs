@@ -161,6 +161,15 @@ pub struct Evaluation {
     pub information: Lower,
 }
 
+impl Evaluation {
+    /// `self += factor * other`.
+    pub fn add_scaled(&mut self, factor: f64, other: &Self) {
+        self.loss += factor * other.loss;
+        add_scaled(&mut self.score, factor, &other.score);
+        add_scaled(self.information.packed_mut(), factor, other.information.packed());
+    }
+}
+
 impl Task {
     pub fn chunk(&self) -> u32 {
         self.chunk

@@ -138,7 +138,7 @@ impl Background {
             folded
         };
         let departure = without_genotype(&point.coefficients);
-        if !point.genotype.explained.is_empty() || self.largest(&departure) > point.reach {
+        if self.largest(&departure) > point.reach {
             return None;
         }
         let series = self.series::<V>(&departure);

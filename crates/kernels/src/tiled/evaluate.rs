@@ -53,10 +53,7 @@ fn rare<'a, V: Doubles>(
         [(listed.own_dosages(), Variant::at(point)), (listed.base_dosages(), as_background)];
     let [mut own, base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
     add_scaled(&mut own, -1.0, &base);
-    let correction = evaluation(table.columns + 1, &own);
-    all.loss += correction.loss;
-    add_scaled(&mut all.score, 1.0, &correction.score);
-    add_scaled(all.information.packed_mut(), 1.0, correction.information.packed());
+    all.add_scaled(1.0, &evaluation(table.columns + 1, &own));
     Some(all)
 }
 

@@ -102,7 +102,10 @@ pub(super) struct Recipe<V: Lanes> {
 
 impl<V: Lanes> Recipe<V> {
     pub fn of(genotype: &Genotype) -> Self {
-        let less_explained = genotype.explained.iter().map(|part| Real::of(-part)).collect();
+        let used =
+            genotype.explained.iter().rposition(|&part| part != 0.0).map_or(0, |last| last + 1);
+        let less_explained =
+            genotype.explained[..used].iter().map(|part| Real::of(-part)).collect();
         Self { mean: genotype.mean, less_explained }
     }
 

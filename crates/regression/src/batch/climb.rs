@@ -4,20 +4,27 @@
 
 use cofit_study::{Estimate, Method, Outcome};
 
+use super::anchor::{Anchors, Request};
 use super::calls::Column;
-use super::fidelity::Fidelity;
+use super::fidelity::{Fidelity, Stage};
 use super::secant::Secants;
-use super::system::System;
-use crate::fixed::Width;
+use super::system::{self, System};
+use crate::fixed::{Format, Width};
 use crate::linalg::{add_scaled, dot};
 use crate::tails::normal_log10p;
-use crate::{NullModel, Point};
+use crate::{NullModel, Point, SiteModel};
 
 /// Maximum likelihood is the method while |BETA| and SE are at most this.
 const ML_LIMIT: f64 = 5.0;
 /// A climb ends when the step that is left is this small, in the units of BETA.
 const ML_TOLERANCE: f64 = 1e-8;
 const FIRTH_TOLERANCE: f64 = 2e-9;
+/// A rare variant's last steps visit everybody, and cost more than all before them.
+const RARE_TOLERANCE: f64 = 2e-8;
+/// A rough climb ends at steps this short, in standard errors.
+const ROUGH_DECREMENT: f64 = 3e-6;
+/// A climb is far from the top while its steps are longer than this, in standard errors.
+const FAR: f64 = 1e-2;
 /// What is still published when rounding keeps the steps from getting any smaller.
 const STALLED_TOLERANCE: f64 = 1e-7;
 const STALLED_ROUNDS: u32 = 40;
@@ -30,9 +37,12 @@ const MAX_FIRTH_ROUNDS: u32 = 6000;
 
 pub(crate) struct Climb {
     pub column: Column,
-    pub width: Width,
+    width: Width,
+    /// While a rough climb is far from the top, half words will do for most of the information.
+    is_far: bool,
     phase: Phase,
     fidelity: Fidelity,
+    anchors: Anchors,
     rounds: u32,
     /// The best point so far, as a departure from the null fit, and the objective there.
     base: Vec<f64>,
@@ -55,15 +65,17 @@ enum Phase {
 
 impl Climb {
     /// Maximum likelihood may `start` anywhere. Firth's fit always climbs from the null fit.
-    pub fn new(null: &NullModel, column: Column, start: Vec<f64>) -> Self {
-        Self::with(Fidelity::at_first(null, &column), column, start)
+    pub fn new(model: &SiteModel, mut column: Column, mut start: Vec<f64>) -> Self {
+        Self::with(Fidelity::at_first(model, &mut column, &mut start), column, start)
     }
 
     fn with(fidelity: Fidelity, column: Column, start: Vec<f64>) -> Self {
         Self {
             column,
             fidelity,
+            anchors: Anchors::default(),
             width: Width::Narrow,
+            is_far: fidelity.is_rough(),
             phase: Phase::Likelihood,
             rounds: 0,
             base: vec![0.0; start.len()],
@@ -79,31 +91,33 @@ impl Climb {
         !matches!(self.phase, Phase::Likelihood)
     }
 
+    pub fn format(&self, null: &NullModel, seats: usize) -> Format {
+        match self.is_far {
+            true => system::coarse_format(null, self.column.length, seats),
+            false => system::format(null, self.column.length, self.width, seats),
+        }
+    }
+
     /// What the next round must evaluate.
-    pub fn point(&self) -> Point {
+    pub(super) fn request(&mut self) -> Request<'_> {
         let mut coefficients = self.base.clone();
         add_scaled(&mut coefficients, 1.0, &self.step);
         let hat_root = match &self.phase {
             Phase::PenalisedScore(fisher) => Some(fisher.hat_root()),
             _ => None,
         };
-        Point {
-            genotype: self.column.genotype.clone(),
-            coefficients,
-            hat_root,
-            reach: self.fidelity.reach(),
-        }
+        let (genotype, fidelity) = (self.column.genotype.clone(), self.fidelity);
+        let point = Point { genotype, coefficients, hat_root, reach: fidelity.reach() };
+        Request { variant: self.column.variant, point, fidelity, anchors: &mut self.anchors }
     }
 
-    /// Takes in the round at [`Self::point`], and returns the outcome once there is one.
+    /// Takes in the round at [`Self::request`], and returns the outcome once there is one.
     pub fn advance(&mut self, system: Option<System>) -> Option<Outcome> {
         self.rounds += 1;
-        let too_coarse =
-            |system: &System| system.rounding > 0.25 * self.tolerated_decrement(system);
-        if self.width == Width::Narrow && system.as_ref().is_none_or(too_coarse) {
-            self.width = Width::Wide;
+        if self.refine(system.as_ref()) {
             return None;
         }
+        let se = system.as_ref().map_or(f64::MAX, System::se);
         let estimate = match std::mem::replace(&mut self.phase, Phase::Penalty) {
             Phase::Likelihood => {
                 self.phase = Phase::Likelihood;
@@ -122,8 +136,8 @@ impl Climb {
             Phase::PenalisedScore(fisher) => system.and_then(|system| self.firth(&fisher, &system)),
         };
         let is_over = estimate.is_some() || self.rounds >= Fidelity::MOST_ROUGH_ROUNDS;
-        if is_over && self.fidelity == Fidelity::Rough {
-            self.turn_exact();
+        if is_over && self.fidelity.is_rough() {
+            self.turn_exact(se);
             return None;
         }
         let calls = self.column.calls;
@@ -131,9 +145,26 @@ impl Climb {
         estimate.map(|estimate| Outcome::Fitted(calls, estimate)).or(exhausted)
     }
 
+    /// Gives later rounds more bits if this one was short of them. Says whether to repeat it.
+    fn refine(&mut self, system: Option<&System>) -> bool {
+        if self.is_far {
+            self.is_far = system.is_some_and(|system| system.rounding < FAR);
+            return system.is_none();
+        }
+        let too_coarse =
+            |system: &System| system.rounding > 0.25 * self.tolerated_decrement(system);
+        let widens = self.width == Width::Narrow && system.is_none_or(too_coarse);
+        if widens {
+            self.width = Width::Wide;
+        }
+        widens
+    }
+
     /// Goes on from here, with an objective that differs a little from the rough one.
-    fn turn_exact(&mut self) {
-        (self.fidelity, self.height) = (Fidelity::Exact, f64::NEG_INFINITY);
+    fn turn_exact(&mut self, se: f64) {
+        (self.fidelity, self.height, self.is_far) =
+            (self.fidelity.exact(se), f64::NEG_INFINITY, false);
+        self.least_decrement = f64::INFINITY;
         self.phase = if self.is_penalised() { Phase::Penalty } else { Phase::Likelihood };
         self.secants.skip();
     }
@@ -158,9 +189,11 @@ impl Climb {
         let step = system.root.transposed_times(&whitened);
         let (beta, change, se) = (last(&self.base), last(&step), system.se());
         let decrement = dot(&whitened, &whitened).sqrt() + system.own_decrement;
+        self.is_far &= decrement > FAR;
         let converged = decrement <= self.tolerated_decrement(system);
         let is_within = (beta + change).abs() <= ML_LIMIT && se <= ML_LIMIT;
-        if converged && (is_within || self.fidelity == Fidelity::Rough) {
+        if converged && (is_within || self.fidelity.is_rough()) {
+            self.set_step(system, &step);
             return Some(wald(beta + change, se, Method::MaximumLikelihood));
         }
         // The profile likelihood is concave, so if it still rises beyond the limit, no maximum lies
@@ -182,6 +215,7 @@ impl Climb {
         let shared = &self.base[self.base.len() - penalised.score.len()..];
         let step = self.secants.step(shared, penalised);
         let decrement = penalised.length_of(&step) + penalised.own_decrement;
+        self.is_far &= decrement > FAR;
         if decrement < self.least_decrement {
             (self.least_decrement, self.last_progress) = (decrement, self.rounds);
         }
@@ -190,10 +224,10 @@ impl Climb {
         let stalled = self.rounds > self.last_progress + STALLED_ROUNDS;
         let converged = remaining <= self.tolerated_decrement(fisher)
             || (stalled && decrement * fisher.se() <= STALLED_TOLERANCE);
+        self.set_step(penalised, &step);
         if converged {
             return Some(wald(last(&self.base) + last(&step), fisher.se(), Method::Firth));
         }
-        self.set_step(penalised, &step);
         // Exact symmetry, as at a site of one case and one control, can hold the climb on a saddle.
         add_scaled(&mut self.step, NUDGE * decrement.min(1.0), &penalised.askew());
         None
@@ -201,7 +235,12 @@ impl Climb {
 
     /// The Newton decrement bounds the error of BETA in standard errors, and roughly that of SE.
     fn tolerated_decrement(&self, system: &System) -> f64 {
-        let tolerance = if self.is_penalised() { FIRTH_TOLERANCE } else { ML_TOLERANCE };
+        let tolerance = match self.fidelity.stage {
+            Stage::Plain if self.is_penalised() => FIRTH_TOLERANCE,
+            Stage::Plain => ML_TOLERANCE,
+            Stage::Exact { .. } => RARE_TOLERANCE,
+            Stage::Rough => return ROUGH_DECREMENT,
+        };
         (tolerance / system.se()).clamp(NOISE_FLOOR, 1e-5)
     }
 
@@ -218,7 +257,8 @@ impl Climb {
     fn restart_penalised(&mut self) {
         let restarted =
             Self::with(self.fidelity.afresh(), self.column.clone(), vec![0.0; self.base.len()]);
-        *self = Self { phase: Phase::Penalty, width: self.width, ..restarted };
+        let width = if restarted.is_far { Width::Narrow } else { self.width };
+        *self = Self { phase: Phase::Penalty, width, ..restarted };
     }
 }
 

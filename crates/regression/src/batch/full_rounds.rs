@@ -2,12 +2,12 @@
 
 use cofit_study::{Row, SecureSum};
 
-use super::Patience;
 use super::climb::Climb;
 use super::rounds::Rounds;
-use super::system::{Own, System, format};
+use super::system::{Own, System};
+use super::{Patience, anchor};
+use crate::Workers;
 use crate::fixed::Format;
-use crate::{Partials, Work, Workers};
 
 /// Ordinary variants need three or four.
 const FEW_ROUNDS: usize = 6;
@@ -27,13 +27,10 @@ pub(crate) async fn run(
         if climbs.is_empty() {
             break;
         }
-        let points = climbs.iter().map(|climb| (climb.column.variant, climb.point())).collect();
-        let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
-        let evaluations = rounds.ask(points, Work::Evaluate, unpack).await;
-        let formats: Vec<Format> = climbs
-            .iter()
-            .map(|climb| format(&model.null, climb.column.length, climb.width, seats))
-            .collect();
+        let requests = climbs.iter_mut().map(Climb::request).collect();
+        let evaluations = anchor::evaluate(rounds, requests).await;
+        let formats: Vec<Format> =
+            climbs.iter().map(|climb| climb.format(&model.null, seats)).collect();
         let (owns, mine): (Vec<Own>, Vec<Vec<f64>>) =
             evaluations.iter().map(|evaluation| Own::eliminate(model, evaluation)).unzip();
         let totals = rounds.add(&formats, mine).await;

@@ -2,6 +2,7 @@
 //! others on: the gate, the calls, light rounds, the projection on the covariates, and full Newton
 //! rounds.
 
+mod anchor;
 mod calls;
 mod climb;
 mod fidelity;
@@ -70,7 +71,7 @@ pub async fn fit_batch(
             let projected = projection::project(&mut rounds, doubtful, None, &mut rows).await;
             let null_fit = vec![0.0; model.design().columns.len() + 1];
             climbs.extend(
-                projected.into_iter().map(|one| Climb::new(null, one.column, null_fit.clone())),
+                projected.into_iter().map(|one| Climb::new(model, one.column, null_fit.clone())),
             );
             climbs.sort_by_key(|climb| climb.column.variant);
             full_rounds::run(&mut rounds, climbs, patience, &mut rows).await;

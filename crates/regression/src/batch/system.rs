@@ -37,6 +37,14 @@ pub(crate) fn format(null: &NullModel, genotype_length: f64, width: Width, seats
     Format::new(bounds.chain(Vec::from(information)), width)
 }
 
+/// The same, with half words for the information of the design's columns.
+pub(crate) fn coarse_format(null: &NullModel, genotype_length: f64, seats: usize) -> Format {
+    let columns = null.lengths.len();
+    let first = score_start(null) + columns + 1;
+    format(null, genotype_length, Width::Narrow, seats)
+        .with_halves(first..first + columns * (columns + 1) / 2)
+}
+
 /// What a site keeps to itself of an evaluation.
 #[derive(Clone)]
 pub(crate) enum Own {

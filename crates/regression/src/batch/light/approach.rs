@@ -13,7 +13,7 @@ use crate::{Genotype, Probe, SiteModel};
 
 /// A fit ends when the bound on its error is below this. True errors are several times smaller.
 const TOLERANCE: f64 = 4e-7;
-/// Beyond this SE a few people decide the fit, and the bound is sharp. It is then held to a quarter.
+/// Beyond this SE a few people decide the fit, and the bound is sharp. It then counts four times.
 const FEW_PEOPLE: f64 = 0.2;
 /// The share of that which the sites may spend on expanding their non-carriers' sums.
 const EXPANSION_ERROR: f64 = 3e-8;
@@ -150,8 +150,9 @@ impl Approach {
             departure: self.largest_departure,
             noise: 2.0 * rounding,
         };
-        let [in_slope, in_information] = bound::errors(&model.null, shape, self.scale, extent, t);
         let (beta, se) = (self.beta + t, 1.0 / (self.scale * information).sqrt());
+        let errors = bound::errors(&model.null, shape, self.scale, extent, t);
+        let [in_slope, in_information] = errors.map(|e| if se < FEW_PEOPLE { e } else { 4.0 * e });
         let expansion = if shape.round == Round::Probe {
             EXPANSION_ERROR * (se * se) / (self.se * self.se)
         } else {
@@ -160,8 +161,7 @@ impl Approach {
         let in_beta = in_slope / information + rounding * (beta.abs() + se) + expansion;
         let steepness = shape.information[1].abs() + 1.0;
         let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
-        let tolerance = if se < FEW_PEOPLE { TOLERANCE } else { 0.25 * TOLERANCE };
-        let is_exact = in_beta < tolerance && in_se < tolerance && extent.departure < FARTHEST;
+        let is_exact = in_beta < TOLERANCE && in_se < TOLERANCE && extent.departure < FARTHEST;
         (is_exact && beta.abs() < LIMIT && se < LIMIT)
             .then(|| wald(beta, se, Method::MaximumLikelihood))
     }
@@ -191,7 +191,7 @@ impl Approach {
             add_scaled(&mut start, -self.beta, &self.direction.explained);
         }
         start.push(if is_warm { self.beta } else { 0.0 });
-        Climb::new(&model.null, self.column, start)
+        Climb::new(model, self.column, start)
     }
 }
 

@@ -9,7 +9,7 @@ use super::approach::{Approach, Start};
 use crate::batch::calls::Column;
 use crate::batch::rounds::Rounds;
 use crate::batch::surveys::Surveys;
-use crate::fixed::Format;
+use crate::fixed::{Format, Width};
 use crate::linalg::dot;
 use crate::{Products, SiteModel, Workers};
 
@@ -37,7 +37,8 @@ pub(super) async fn round(
     let format = |&Column { length, .. }: &Column| {
         let head = [0.25 * length * length, 0.25 * length * length, length * people.sqrt(), people];
         let with_columns = model.null.lengths.iter().map(|_| 0.5 * length);
-        Format::with_halves([], head.into_iter().chain(with_columns))
+        let format = Format::new(head.into_iter().chain(with_columns), Width::Narrow);
+        format.with_halves(0..WITH_COLUMNS + model.null.lengths.len())
     };
     let formats: Vec<Format> = columns.iter().map(format).collect();
     let (mut site_means, mut mine) = (Vec::new(), Vec::new());

@@ -3,7 +3,7 @@
 //! A site's own intercept is one more whitened column, which only that site has. The step needs
 //! only inner products of the vectors, so each site sends its intercept's share of those.
 
-use crate::fixed::Format;
+use crate::fixed::{Format, Width};
 use crate::linalg::dot;
 use crate::{Shape, SiteModel};
 
@@ -61,11 +61,11 @@ impl<'a> Layout<'a> {
     pub fn new(model: &'a SiteModel, round: Round, grain: Grain, seats: usize) -> Self {
         let (vectors, pairs) = if round == Round::Series { (1, 1) } else { (3, PAIRS.len()) };
         let own_pairs = &PAIRS[..pairs * model.null.own_columns()];
-        let bounds = |count| std::iter::repeat_n(MOST * seats as f64, count);
         let (wholes, halves) = (2 + own_pairs.len(), 5 + vectors * model.null.lengths.len());
+        let format = Format::new(vec![MOST * seats as f64; wholes + halves], Width::Narrow);
         let format = match grain {
-            Grain::Coarse => Format::with_halves(bounds(wholes), bounds(halves)),
-            Grain::Fine => Format::with_halves(bounds(wholes + halves), []),
+            Grain::Coarse => format.with_halves(wholes..wholes + halves),
+            Grain::Fine => format,
         };
         let noise = 4.0 * format.error(wholes, 1) * (seats as f64).sqrt();
         Self { model, round, own_pairs, format, noise }
