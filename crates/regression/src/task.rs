@@ -24,7 +24,10 @@ pub struct Task {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Work {
     Count,
-    Survey,
+    /// Carriers need not be counted beyond `enough`.
+    Survey {
+        enough: u32,
+    },
     Multiply(Vec<Genotype>),
     /// The shape at the null fit, in float32. Logistic only, as are the two below.
     Expand(Vec<Genotype>),
@@ -192,7 +195,7 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.order() == columns + 1)
         };
         match &self.work {
-            Work::Count | Work::Survey => true,
+            Work::Count | Work::Survey { .. } => true,
             Work::Multiply(genotypes) | Work::Expand(genotypes) => {
                 self.has_one_each(genotypes, genotype_suits)
             }
@@ -241,7 +244,7 @@ impl Partials {
         let lengths = |one: &Shape| [one.pull.len(), one.tilt.len(), one.bend.len()];
         match (self, &task.work) {
             (Self::Counts(all), Work::Count) => task.has_one_each(all, possible),
-            (Self::Surveys(all), Work::Survey) => task.has_one_each(all, |one| {
+            (Self::Surveys(all), Work::Survey { .. }) => task.has_one_each(all, |one| {
                 let both = [&one.departure, &one.called];
                 possible(&one.counts) && both.iter().all(|each| each.with_columns.len() == columns)
             }),

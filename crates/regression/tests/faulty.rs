@@ -65,7 +65,7 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
     let products = Products { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
         Work::Count => Partials::Counts(vec![counts]),
-        Work::Survey => {
+        Work::Survey { .. } => {
             let called = Products { with_itself: 4.0, ..Products::zeros(columns) };
             let survey = Survey { counts, origin: 1.0, departure: products, cubes: 0.0, called };
             Partials::Surveys(vec![survey])

@@ -37,7 +37,7 @@ impl Worker {
         let answers = cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch);
         let kind = match task.work() {
             Work::Count => "count",
-            Work::Survey => "survey",
+            Work::Survey { .. } => "survey",
             Work::Multiply(_) => "multiply",
             Work::Expand(_) => "series",
             Work::Probe(_) => "probe",

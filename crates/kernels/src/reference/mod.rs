@@ -11,7 +11,7 @@ pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Part
     let origin = |at: usize| f64::from(chunk.commoner_homozygote(task.variants()[at]));
     Ok(match task.work() {
         Work::Count => Partials::Counts(variants.map(|_, dosages| sums::count(dosages))?),
-        Work::Survey => Partials::Surveys(
+        Work::Survey { .. } => Partials::Surveys(
             variants.map(|at, dosages| light::survey(design, origin(at), dosages))?,
         ),
         Work::Multiply(genotypes) => Partials::Products(

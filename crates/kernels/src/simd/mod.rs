@@ -14,6 +14,7 @@ use bytemuck::Pod;
 pub(crate) trait Real: Pod {
     /// The bits after the binary point.
     const FRACTION_BITS: u32;
+    const IS_SINGLE: bool = Self::FRACTION_BITS == 23;
     fn of(value: f64) -> Self;
     fn wide(self) -> f64;
 }
@@ -61,8 +62,10 @@ pub(crate) trait Lanes:
     fn splat(value: Self::Real) -> Self;
     /// From the first `COUNT` of `codes`.
     fn from_codes(codes: &[u16]) -> Self;
-    /// Writes the first `Wide::COUNT` of `to`.
-    fn narrow(wide: Self::Wide, to: &mut [Self::Real]);
+    /// From the first `COUNT` numbers that [`split`] took apart. Float32 does not read the rests.
+    fn from_split(singles: &[f32], rests: &[i32]) -> Self;
+    /// Transposes the first `COUNT` vectors.
+    fn transpose(rows: &mut [Self; MOST_LANES]);
     fn mul_add(self, factor: Self, addend: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
@@ -91,8 +94,8 @@ pub(crate) trait Lanes:
     /// e^x and e^x - 1, each to its last bit or two. x is held to ±80, or ±300 in float64.
     #[inline(always)]
     fn exp(self) -> (Self, Self) {
-        let single = Self::Real::FRACTION_BITS == 23;
-        let (limit, bias, terms) = if single { (80.0, 127.0, 7) } else { (EXP_LIMIT, 1023.0, 13) };
+        let (limit, bias, terms) =
+            if Self::Real::IS_SINGLE { (80.0, 127.0, 7) } else { (EXP_LIMIT, 1023.0, 13) };
         let x = self.max(Self::of(-limit)).min(Self::of(limit));
         // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
         let rounder = Self::of(1.5 * (1u64 << Self::Real::FRACTION_BITS) as f64 + bias);
@@ -126,19 +129,24 @@ const INVERSE_FACTORIALS: [f64; 14] = {
     inverses
 };
 
-/// The most lanes of float64 in any instruction set.
-pub(crate) const MOST_DOUBLES: usize = 8;
+pub(crate) const MOST_LANES: usize = 16;
+
+/// The nearest float32, and how many float64s lie from there to the number. No bit is lost, but a
+/// number beyond the range of float32 is taken as zero or as the largest.
+pub(crate) fn split(number: f64) -> (f32, i32) {
+    let (least, most) = (f64::from(f32::MIN_POSITIVE), f64::from(f32::MAX));
+    let number = if number.abs() < least { 0.0 } else { number.clamp(-most, most) };
+    (number as f32, number.to_bits().wrapping_sub(f64::from(number as f32).to_bits()) as i32)
+}
+
+#[inline(always)]
+pub(crate) fn join(single: f32, rest: i32) -> f64 {
+    f64::from_bits(f64::from(single).to_bits().wrapping_add_signed(rest.into()))
+}
 
 pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
-    /// Transposes the first `COUNT` vectors.
-    fn transpose(rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES];
     /// Moves the exponent into the lowest bits.
     fn shift_from_exponent(self) -> Self;
-
-    #[inline(always)]
-    fn load(from: &[f64]) -> Self {
-        bytemuck::pod_read_unaligned(bytemuck::cast_slice(&from[..Self::COUNT]))
-    }
 
     /// A positive number as m 2^e with m in [1, 2).
     #[inline(always)]
@@ -159,12 +167,13 @@ pub(crate) fn reals_mut<V: Lanes>(vectors: &mut [V]) -> &mut [V::Real] {
     bytemuck::cast_slice_mut(vectors)
 }
 
-/// Asks for the cache line that holds `item`, without waiting for it.
+/// Asks for the cache line that is so many 32-bit words into `items`, without waiting for it.
 #[inline(always)]
-pub(crate) fn prefetch<T>(item: &T) {
+pub(crate) fn prefetch<T>(items: &[T], words: usize) {
+    let address = items.as_ptr().cast::<u32>().wrapping_add(words);
     #[cfg(target_arch = "x86_64")]
-    x86::prefetch(item);
-    let _ = item;
+    x86::prefetch(address);
+    let _ = address;
 }
 
 /// Work that can run on any instruction set's float32 vectors.
@@ -226,6 +235,14 @@ mod tests {
 
         fn run<V: Lanes<Real = f32>>(self) -> [f64; 2] {
             [worst_exp::<V>(), worst_exp::<V::Wide>()]
+        }
+    }
+
+    #[test]
+    fn splitting_loses_nothing() {
+        for number in [0.0, 1.0 / 3.0, -1e-30, 1.0 - 1e-16, -2.0 - 1e-15, 6.02e23] {
+            let (single, rest) = split(number);
+            assert_eq!((single, join(single, rest)), (number as f32, number));
         }
     }
 

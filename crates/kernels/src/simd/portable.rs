@@ -5,7 +5,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, Lanes, MOST_DOUBLES, Real};
+use super::{Doubles, Lanes, MOST_LANES, Real, join};
 
 macro_rules! lanes {
     ($name:ident, $real:ident, $count:literal) => {
@@ -43,8 +43,17 @@ macro_rules! lanes {
                 Self(from_fn(|lane| codes[..$count][lane].into()))
             }
             #[inline(always)]
-            fn narrow(wide: F64x2, to: &mut [$real]) {
-                to[..2].copy_from_slice(&wide.0.map(Real::of));
+            fn from_split(singles: &[f32], rests: &[i32]) -> Self {
+                let number = |lane: usize| match $count {
+                    2 => Real::of(join(singles[..$count][lane], rests[..$count][lane])),
+                    _ => singles[..$count][lane].into(),
+                };
+                Self(from_fn(number))
+            }
+            #[inline(always)]
+            fn transpose(rows: &mut [Self; MOST_LANES]) {
+                let columns: [Self; $count] = from_fn(|i| Self(from_fn(|j| rows[j].0[i])));
+                rows[..$count].copy_from_slice(&columns);
             }
             #[inline(always)]
             fn mul_add(self, factor: Self, addend: Self) -> Self {
@@ -91,12 +100,6 @@ lanes!(F32x4, f32, 4);
 lanes!(F64x2, f64, 2);
 
 impl Doubles for F64x2 {
-    #[inline(always)]
-    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
-        (rows[0].0[1], rows[1].0[0]) = (rows[1].0[0], rows[0].0[1]);
-        rows
-    }
-
     #[inline(always)]
     fn shift_from_exponent(self) -> Self {
         Self(self.0.map(|a| f64::from_bits(a.to_bits() >> 52)))

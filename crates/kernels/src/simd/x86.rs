@@ -9,7 +9,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-use super::{Doubles, Lanes, MOST_DOUBLES};
+use super::{Doubles, Lanes, MOST_LANES};
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -38,14 +38,14 @@ fn with_avx512<R>(body: impl FnOnce() -> R) -> R {
 }
 
 #[inline(always)]
-pub(super) fn prefetch<T>(item: &T) {
-    // SAFETY: every x86-64 has the instruction, and it reads nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(item).cast()) }
+pub(super) fn prefetch(address: *const u32) {
+    // SAFETY: every x86-64 has the instruction, and it never faults, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
 }
 
 #[inline(always)]
-fn read<T: Pod>(codes: &[u16]) -> T {
-    pod_read_unaligned(cast_slice(&codes[..size_of::<T>() / 2]))
+fn read<T: Pod, Item: Pod>(items: &[Item]) -> T {
+    pod_read_unaligned(cast_slice(&items[..size_of::<T>() / size_of::<Item>()]))
 }
 
 macro_rules! lanes {
@@ -53,7 +53,8 @@ macro_rules! lanes {
         $name:ident($register:ty): [$real:ident; $count:literal], wide $wide:ty, $enable:ident,
         $splat:ident $fma:ident $shift:expr,
         [$($operator:ident $method:ident $instruction:ident)*], [$($binary:ident $of_two:ident)*],
-        from_codes |$codes:ident| $from_codes:expr, narrow |$doubles:ident| $narrow:expr
+        from_codes |$codes:ident| $from_codes:expr, from_split |$singles:ident, $rests:ident| $from_split:expr,
+        $transpose:ident
     ) => {
         #[derive(Clone, Copy, Pod, Zeroable)]
         #[repr(transparent)]
@@ -86,10 +87,12 @@ macro_rules! lanes {
             }
             #[inline(always)]
             #[allow(unused_unsafe)]
-            fn narrow(wide: $wide, to: &mut [$real]) {
-                let $doubles = wide.0;
-                let narrowed: [$real; <$wide>::COUNT] = cast(unsafe { $narrow });
-                to[..narrowed.len()].copy_from_slice(&narrowed);
+            fn from_split($singles: &[f32], $rests: &[i32]) -> Self {
+                Self(unsafe { $from_split })
+            }
+            #[inline(always)]
+            fn transpose(rows: &mut [Self; MOST_LANES]) {
+                $transpose(rows)
             }
             #[inline(always)]
             fn mul_add(self, factor: Self, addend: Self) -> Self {
@@ -117,7 +120,8 @@ lanes!(
     [Add add _mm512_add_ps Sub sub _mm512_sub_ps Mul mul _mm512_mul_ps Div div _mm512_div_ps],
     [min _mm512_min_ps max _mm512_max_ps and _mm512_and_ps or _mm512_or_ps],
     from_codes |codes| _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32(read(codes))),
-    narrow |doubles| _mm512_cvtpd_ps(doubles)
+    from_split |singles, _rests| read(singles),
+    transpose_16
 );
 lanes!(
     F64x8(__m512d): [f64; 8], wide F64x8, with_avx512,
@@ -125,7 +129,10 @@ lanes!(
     [Add add _mm512_add_pd Sub sub _mm512_sub_pd Mul mul _mm512_mul_pd Div div _mm512_div_pd],
     [min _mm512_min_pd max _mm512_max_pd and _mm512_and_pd or _mm512_or_pd],
     from_codes |codes| _mm512_cvtepi64_pd(_mm512_cvtepu16_epi64(read(codes))),
-    narrow |doubles| doubles
+    from_split |singles, rests| {
+        cast(_mm512_add_epi64(cast(_mm512_cvtps_pd(read(singles))), _mm512_cvtepi32_epi64(read(rests))))
+    },
+    transpose_8_doubles
 );
 lanes!(
     F32x8(__m256): [f32; 8], wide F64x4, with_avx2,
@@ -133,7 +140,8 @@ lanes!(
     [Add add _mm256_add_ps Sub sub _mm256_sub_ps Mul mul _mm256_mul_ps Div div _mm256_div_ps],
     [min _mm256_min_ps max _mm256_max_ps and _mm256_and_ps or _mm256_or_ps],
     from_codes |codes| _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(read(codes))),
-    narrow |doubles| _mm256_cvtpd_ps(doubles)
+    from_split |singles, _rests| read(singles),
+    transpose_8_singles
 );
 lanes!(
     F64x4(__m256d): [f64; 4], wide F64x4, with_avx2,
@@ -141,26 +149,13 @@ lanes!(
     [Add add _mm256_add_pd Sub sub _mm256_sub_pd Mul mul _mm256_mul_pd Div div _mm256_div_pd],
     [min _mm256_min_pd max _mm256_max_pd and _mm256_and_pd or _mm256_or_pd],
     from_codes |codes| _mm256_cvtepi32_pd(_mm_cvtepu16_epi32(_mm_cvtsi64_si128(read(codes)))),
-    narrow |doubles| doubles
+    from_split |singles, rests| {
+        cast(_mm256_add_epi64(cast(_mm256_cvtps_pd(read(singles))), _mm256_cvtepi32_epi64(read(rests))))
+    },
+    transpose_4
 );
 
 impl Doubles for F64x8 {
-    #[inline(always)]
-    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
-        // Each pass interleaves the first four rows with the last four. Three make a transpose.
-        let low: __m512i = cast([0i64, 8, 1, 9, 2, 10, 3, 11]);
-        let high: __m512i = cast([4i64, 12, 5, 13, 6, 14, 7, 15]);
-        for _ in 0..3 {
-            let before = rows;
-            for i in 0..4 {
-                let (a, b) = (before[i].0, before[i + 4].0);
-                rows[2 * i] = Self(unsafe { _mm512_permutex2var_pd(a, low, b) });
-                rows[2 * i + 1] = Self(unsafe { _mm512_permutex2var_pd(a, high, b) });
-            }
-        }
-        rows
-    }
-
     #[inline(always)]
     fn shift_from_exponent(self) -> Self {
         Self(cast(unsafe { _mm512_srli_epi64::<52>(cast(self.0)) }))
@@ -169,21 +164,75 @@ impl Doubles for F64x8 {
 
 impl Doubles for F64x4 {
     #[inline(always)]
-    fn transpose(mut rows: [Self; MOST_DOUBLES]) -> [Self; MOST_DOUBLES] {
-        let [Self(a), Self(b), Self(c), Self(d), ..] = rows;
-        unsafe {
-            let even = (_mm256_unpacklo_pd(a, b), _mm256_unpacklo_pd(c, d));
-            let odd = (_mm256_unpackhi_pd(a, b), _mm256_unpackhi_pd(c, d));
-            for (i, (upper, lower)) in [even, odd].into_iter().enumerate() {
-                rows[i] = Self(_mm256_permute2f128_pd::<0x20>(upper, lower));
-                rows[i + 2] = Self(_mm256_permute2f128_pd::<0x31>(upper, lower));
-            }
-        }
-        rows
-    }
-
-    #[inline(always)]
     fn shift_from_exponent(self) -> Self {
         Self(cast(unsafe { _mm256_srli_epi64::<52>(cast(self.0)) }))
+    }
+}
+
+/// Interleaves the first `$half` rows with the next, by `$low` and `$high`. Doing that once for
+/// each bit of a row's number makes a transpose.
+macro_rules! interleave {
+    ($rows:ident, $half:literal, |$a:ident, $b:ident| $low:expr, $high:expr) => {
+        let before = *$rows;
+        for i in 0..$half {
+            let ($a, $b) = (before[i].0, before[i + $half].0);
+            ($rows[2 * i].0, $rows[2 * i + 1].0) = unsafe { ($low, $high) };
+        }
+    };
+}
+
+#[inline(always)]
+fn transpose_16(rows: &mut [F32x16; MOST_LANES]) {
+    let low = cast([0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
+    let high = cast([8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31]);
+    for _ in 0..4 {
+        interleave!(
+            rows,
+            8,
+            |a, b| _mm512_permutex2var_ps(a, low, b),
+            _mm512_permutex2var_ps(a, high, b)
+        );
+    }
+}
+
+#[inline(always)]
+fn transpose_8_doubles(rows: &mut [F64x8; MOST_LANES]) {
+    let (low, high) = (cast([0i64, 8, 1, 9, 2, 10, 3, 11]), cast([4i64, 12, 5, 13, 6, 14, 7, 15]));
+    for _ in 0..3 {
+        interleave!(
+            rows,
+            4,
+            |a, b| _mm512_permutex2var_pd(a, low, b),
+            _mm512_permutex2var_pd(a, high, b)
+        );
+    }
+}
+
+/// AVX2 interleaves within each half of a vector, so the halves are sorted out first.
+#[inline(always)]
+fn transpose_8_singles(rows: &mut [F32x8; MOST_LANES]) {
+    let before = *rows;
+    for i in 0..4 {
+        let (a, b) = (before[i].0, before[i + 4].0);
+        rows[i].0 = unsafe { _mm256_permute2f128_ps::<0x20>(a, b) };
+        rows[i + 4].0 = unsafe { _mm256_permute2f128_ps::<0x31>(a, b) };
+    }
+    for four in rows[..8].as_chunks_mut::<4>().0 {
+        for _ in 0..2 {
+            interleave!(four, 2, |a, b| _mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
+        }
+    }
+}
+
+#[inline(always)]
+fn transpose_4(rows: &mut [F64x4; MOST_LANES]) {
+    let before = *rows;
+    for i in 0..2 {
+        let (a, b) = (before[i].0, before[i + 2].0);
+        rows[i].0 = unsafe { _mm256_permute2f128_pd::<0x20>(a, b) };
+        rows[i + 2].0 = unsafe { _mm256_permute2f128_pd::<0x31>(a, b) };
+    }
+    for two in rows[..4].as_chunks_mut::<2>().0 {
+        interleave!(two, 1, |a, b| _mm256_unpacklo_pd(a, b), _mm256_unpackhi_pd(a, b));
     }
 }

@@ -62,10 +62,11 @@ impl Background {
             (0..pairs * pairs).map(entry).map(|(i, j)| gram[Gram::place(i.max(j), i.min(j))]);
         let (mut longest, mut kurtosis) = (0.0f64, 0.0);
         for person in 0..table.people() {
-            let (head, covariates) = table.rows_from(person)[..table.width()].split_at(COVARIATES);
-            let squares: f64 = covariates.iter().map(|value| value * value).sum();
+            let residual = table.rows.get(person).nth(RESIDUAL).unwrap_or(0.0);
+            let squares: f64 =
+                table.rows.get(person).skip(COVARIATES).map(|value| value * value).sum();
             longest = longest.max(squares);
-            kurtosis += weight_of(head[RESIDUAL]) * (squares + table.constant_leverage).powi(2);
+            kurtosis += weight_of(residual) * (squares + table.constant_leverage).powi(2);
         }
         Self {
             constant: table.constant,

@@ -9,10 +9,12 @@ mod evaluate;
 mod multiply;
 mod probe;
 mod products;
+mod rows;
 mod series;
 mod stream;
 mod survey;
 mod table;
+mod tally;
 mod tile;
 mod walk;
 
@@ -55,10 +57,12 @@ impl Vectorised for Job<'_> {
 
     fn run<V: Lanes<Real = f32>>(mut self) -> Self::Output {
         let (chunk, task) = (self.chunk, self.task);
-        let origins = || -> Vec<f64> {
+        let origins = |enough| -> Vec<survey::Asked> {
+            let origin = |&variant| chunk.commoner_homozygote(variant).into();
             task.variants()
                 .iter()
-                .map(|&variant| chunk.commoner_homozygote(variant).into())
+                .map(origin)
+                .map(|origin| survey::Asked { origin, enough })
                 .collect()
         };
         let survey = match self.table.family {
@@ -67,9 +71,9 @@ impl Vectorised for Job<'_> {
         };
         Ok(match task.work() {
             Work::Count => Partials::Counts(
-                self.each(&origins(), survey)?.iter().map(|one| one.counts).collect(),
+                self.each(&origins(u32::MAX), survey)?.iter().map(|one| one.counts).collect(),
             ),
-            Work::Survey => Partials::Surveys(self.each(&origins(), survey)?),
+            &Work::Survey { enough } => Partials::Surveys(self.each(&origins(enough), survey)?),
             Work::Multiply(all) => Partials::Products(self.each(all, multiply::run::<V::Wide>)?),
             Work::Expand(all) => Partials::Shapes(self.each(all, series::run::<V>)?),
             Work::Probe(all) => Partials::Shapes(self.each(all, probe::run::<V>)?),

@@ -41,8 +41,8 @@ impl<V: Doubles> Kernel<V> for Multiplier<'_, V> {
 
     fn begin(&mut self, tile: &Tile<V>) {
         let [analysed, outcome, _] = &mut *self.columns;
-        for (slot, &excluded) in reals_mut(analysed).iter_mut().zip(&tile.excluded) {
-            *slot = f64::from(excluded == 0);
+        for (slot, is_analysed) in reals_mut(analysed).iter_mut().zip(tile.analysed()) {
+            *slot = f64::from(is_analysed);
         }
         *outcome = *tile.residual();
         if self.table.family == Family::Logistic {

@@ -1,5 +1,7 @@
 //! The likelihood's shape along a genotype, at any point.
 
+use std::ops::Range;
+
 use cofit_regression::linalg::add_scaled;
 use cofit_regression::{Probe, Shape};
 
@@ -12,8 +14,11 @@ use super::tile::{People, Tile};
 use super::walk::{Kernel, Recipe, Walker, spare};
 use crate::simd::{Lanes, Real};
 
-/// A carrier costs about as much as streaming past this many people, in float32 and in float64.
-const RARITY: [usize; 2] = [12, 6];
+/// A carrier costs about as much as streaming past this many people.
+const RARITY: usize = 8;
+
+/// Without covariates many terms are equal, and their rounding errors add up. Short runs limit that.
+const RUN: usize = 8;
 
 // The sums. After them come the three products with each column of the design in turn.
 const NULL_SCORE: usize = 0;
@@ -26,25 +31,31 @@ const DRIFT: usize = 7;
 const SCALARS: usize = 8;
 
 pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Probe>]) -> Option<Vec<Shape>> {
-    let mut double = Walker::new(table, Prober::<V::Wide>::new(table));
-    let (mut singles, mut doubles) = (Vec::new(), Vec::new());
-    let mut shapes: Vec<Option<Shape>> = Vec::with_capacity(requests.len());
-    for request @ (stream, probe) in requests {
-        shapes.push(rare(&mut double, table, request));
-        match shapes[shapes.len() - 1] {
-            Some(_) => {}
-            None if probe.precise => doubles.push((stream.clone(), Point::of(probe))),
-            None => singles.push((stream.clone(), Point::of(probe))),
+    let (doubles, singles): (Vec<_>, Vec<_>) =
+        requests.iter().partition(|(_, probe)| probe.precise);
+    let mut doubles = run_at::<V::Wide>(table, &doubles)?.into_iter();
+    let mut singles = run_at::<V>(table, &singles)?.into_iter();
+    requests
+        .iter()
+        .map(|(_, probe)| if probe.precise { doubles.next() } else { singles.next() })
+        .collect()
+}
+
+fn run_at<V: Lanes>(table: &Table, requests: &[&Request<&Probe>]) -> Option<Vec<Shape>> {
+    if requests.is_empty() {
+        return Some(Vec::new());
+    }
+    let mut walker = Walker::new(table, Prober::<V>::new(table));
+    let (mut shapes, mut common) = (Vec::with_capacity(requests.len()), Vec::new());
+    for &request @ (stream, probe) in requests {
+        let found = rare(&mut walker, table, request);
+        if found.is_none() {
+            common.push((stream.clone(), Point::of(probe)));
         }
+        shapes.push(found);
     }
-    let mut single = Walker::new(table, Prober::<V>::new(table));
-    let mut singles = single.walk(People::All, &mut singles)?.into_iter();
-    let mut doubles = double.walk(People::All, &mut doubles)?.into_iter();
-    for (slot, (_, probe)) in shapes.iter_mut().zip(requests).filter(|(slot, _)| slot.is_none()) {
-        *slot =
-            if probe.precise { doubles.next() } else { singles.next() }.map(|sums| shape(&sums));
-    }
-    shapes.into_iter().collect()
+    let totals = walker.walk(People::All, &mut common)?;
+    super::merge(shapes, totals.iter().map(|sums| shape(sums)))
 }
 
 /// Everyone as if they had the commoner homozygote, corrected for those who have not.
@@ -53,7 +64,7 @@ fn rare<V: Lanes>(
     table: &Table,
     (stream, probe): &Request<&Probe>,
 ) -> Option<Shape> {
-    let listed = stream.rare(table.people(), RARITY[usize::from(probe.precise)])?;
+    let listed = stream.rare(table.people(), RARITY)?;
     let mut shape = Background::of::<V>(table)?.probe::<V>(listed.base_dosage(), probe)?;
     let point = Point::of(probe);
     let mut both = [(listed.own_dosages(), point.clone()), (listed.base_dosages(), point)];
@@ -106,11 +117,10 @@ impl<V: Lanes> Prober<V> {
     }
 
     #[inline(always)]
-    fn add_people(&mut self, tile: &Tile<V>, beta: V, sums: &mut [V]) {
+    fn add_people(&mut self, tile: &Tile<V>, beta: V, steps: Range<usize>) -> [V; SCALARS] {
         let [leverage, departure, pull, tilt, bend] = &mut *self.columns;
-        let (steps, one) = (tile.steps.min(STEPS), V::of(1.0));
-        let mut fresh = [V::zeroed(); SCALARS];
-        for step in 0..steps {
+        let (mut fresh, one) = ([V::zeroed(); SCALARS], V::of(1.0));
+        for step in steps.start..steps.end.min(tile.steps).min(STEPS) {
             let (h, residual) = (tile.genotype()[step], tile.residual()[step]);
             let (sign, null_weight) = (residual.sign(), tile.weight[step]);
             // The odds against the person's outcome grow by this factor.
@@ -135,7 +145,7 @@ impl<V: Lanes> Prober<V> {
                 (weight - null_weight).abs().mul_add(leverage[step], fresh[DRIFT]),
             ];
         }
-        add_each(sums, fresh);
+        fresh
     }
 }
 
@@ -163,7 +173,16 @@ impl<V: Lanes> Kernel<V> for Prober<V> {
         }
         V::enabled(
             #[inline(always)]
-            || self.add_people(tile, V::of(point.beta), sums),
+            || {
+                let mut fresh = [V::zeroed(); SCALARS];
+                for first in (0..tile.steps).step_by(RUN) {
+                    add_each(
+                        &mut fresh,
+                        self.add_people(tile, V::of(point.beta), first..first + RUN),
+                    );
+                }
+                add_each(sums, fresh);
+            },
         );
         let [_, _, pull, tilt, bend] = &*self.columns;
         add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);

@@ -1,7 +1,6 @@
 //! One variant's dosages, a tile at a time.
 
 use cofit_genotypes::{CodeWalk, Dosages, MISSING};
-use cofit_regression::Counts;
 
 use super::products::{Column, STEPS};
 use super::tile::MOST_PEOPLE;
@@ -161,27 +160,6 @@ impl Span<'_> {
             }
         }
     }
-
-    /// Counts those who have a dosage and are not `excluded`.
-    pub fn count<V: Lanes>(&self, excluded: &[u16], tally: &mut Tally) {
-        match *self {
-            Self::Codes { codes, denominator } => V::enabled(
-                #[inline(always)]
-                move || count_codes(codes, excluded, denominator, tally),
-            ),
-            Self::Real(values) => {
-                let analysed = values.iter().zip(excluded).filter(|(_, excluded)| **excluded == 0);
-                let mut total = 0.0;
-                for (&value, _) in analysed.filter(|(value, _)| !value.is_nan()) {
-                    tally.counts.called += 1;
-                    tally.counts.away_from_zero += u32::from(value >= 0.5);
-                    tally.counts.away_from_two += u32::from(value <= 1.5);
-                    total += value;
-                }
-                tally.counts.dosage += total;
-            }
-        }
-    }
 }
 
 #[inline(always)]
@@ -206,38 +184,4 @@ fn centre_codes<V: Lanes>(
         }
     }
     any_missing
-}
-
-/// Counts under way. Codes are added as integers, and divided once.
-#[derive(Default)]
-pub(super) struct Tally {
-    counts: Counts,
-    codes: u64,
-    denominator: u16,
-}
-
-impl Tally {
-    pub fn finish(&self) -> Counts {
-        let on_grid = self.codes as f64 / f64::from(self.denominator.max(1));
-        Counts { dosage: self.counts.dosage + on_grid, ..self.counts }
-    }
-}
-
-#[inline(always)]
-fn count_codes(codes: &[u16], excluded: &[u16], denominator: u16, tally: &mut Tally) {
-    let (half, one_and_a_half) = (denominator.div_ceil(2), denominator + denominator / 2);
-    let (mut uncalled, mut near_zero, mut away_from_two, mut total) = (0u16, 0u16, 0u16, 0u32);
-    for (&code, &excluded) in codes.iter().zip(excluded) {
-        let code = code | excluded;
-        uncalled = uncalled.wrapping_add(u16::from(code == MISSING));
-        near_zero = near_zero.wrapping_add(u16::from(code < half));
-        away_from_two = away_from_two.wrapping_add(u16::from(code <= one_and_a_half));
-        total = total.wrapping_add(u32::from(code));
-    }
-    let called = codes.len() as u32 - u32::from(uncalled);
-    tally.counts.called += called;
-    tally.counts.away_from_zero += called - u32::from(near_zero);
-    tally.counts.away_from_two += u32::from(away_from_two);
-    tally.codes += u64::from(total - u32::from(uncalled) * u32::from(MISSING));
-    tally.denominator = denominator;
 }

@@ -5,8 +5,9 @@ use cofit_regression::{Counts, Products, Survey};
 
 use super::Request;
 use super::products::{Column, STEPS, add_each, add_products};
-use super::stream::{Listed, Span, Tally};
+use super::stream::{Listed, Span};
 use super::table::Table;
+use super::tally::{Roll, Tally};
 use super::tile::{People, Tile};
 use super::walk::{Kernel, Walker, spare};
 use crate::simd::Lanes;
@@ -20,19 +21,26 @@ const SQUARES: usize = 1;
 const CUBES: usize = 2;
 const WITH_COLUMNS: usize = 3;
 
-/// Each request holds the variant's commoner homozygote.
-pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&f64>]) -> Option<Vec<Survey>> {
-    let kernel = Surveyor::<V> { each: WITH_COLUMNS + table.columns, columns: spare() };
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    /// The variant's commoner homozygote.
+    pub origin: f64,
+    pub enough: u32,
+}
+
+pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Asked>]) -> Option<Vec<Survey>> {
+    let kernel =
+        Surveyor::<V> { each: WITH_COLUMNS + table.columns, columns: spare(), roll: Roll::new() };
     let mut walker = Walker::new(table, kernel);
     let mut surveys: Vec<Option<Survey>> = Vec::with_capacity(requests.len());
     let mut common = Vec::new();
-    for &(ref stream, &origin) in requests {
+    for &(ref stream, &Asked { origin, enough }) in requests {
         surveys.push(if stream.is_absent() {
             Some(absent(table))
         } else if let Some(listed) = stream.rare(table.people(), RARITY) {
             Some(rare(&mut walker, table, listed)?)
         } else {
-            common.push((stream.clone(), (origin, Tally::default())));
+            common.push((stream.clone(), (origin, Tally::new(enough))));
             None
         });
     }
@@ -55,11 +63,10 @@ fn rare<V: Lanes>(
     listed: Listed,
 ) -> Option<Survey> {
     let origin = listed.base_dosage();
-    let mut variant = [(listed.own_dosages(), (origin, Tally::default()))];
+    let mut variant = [(listed.own_dosages(), (origin, Tally::new(u32::MAX)))];
     let totals = walker.walk(People::Listed(listed.at), &mut variant)?;
     let mut counts = variant[0].1.1.finish();
-    let is_analysed = |person: &&u32| table.excluded.get(**person as usize) == Some(&0);
-    let others = table.analysed.saturating_sub(listed.at.iter().filter(is_analysed).count() as u32);
+    let others = table.analysed - variant[0].1.1.visited;
     counts.called += others;
     counts.dosage += origin * f64::from(others);
     counts.away_from_zero += if origin >= 0.5 { others } else { 0 };
@@ -89,6 +96,7 @@ struct Surveyor<V> {
     each: usize,
     /// The weights' derivatives, and the weighted genotype.
     columns: Box<[Column<V>; 2]>,
+    roll: Roll,
 }
 
 impl<V: Lanes> Surveyor<V> {
@@ -123,12 +131,13 @@ impl<V: Lanes> Kernel<V> for Surveyor<V> {
 
     fn begin(&mut self, tile: &Tile<V>) {
         tile.write_slopes(&mut self.columns[0]);
+        self.roll.call(tile);
     }
 
     fn add(&mut self, tile: &mut Tile<V>, variant: &mut Self::Variant, span: Span, sums: &mut [V]) {
         let (origin, tally) = variant;
-        span.count::<V>(&tile.excluded, tally);
         let any_missing = span.centre(*origin, tile.genotype_mut().0);
+        tally.add::<V>(&span, &self.roll, any_missing);
         self.multiply(tile, sums);
         if any_missing {
             span.mark_missing(tile.genotype_mut().0);

@@ -8,7 +8,7 @@ use cofit_regression::{Design, Products};
 use cofit_study::Family;
 
 use super::background::Background;
-use crate::simd::MOST_DOUBLES;
+use super::rows::Rows;
 
 /// The least size of a logistic residual, so that it keeps its sign in float32.
 pub(super) const LEAST: f64 = 1e-25;
@@ -31,10 +31,8 @@ pub(crate) struct Table {
     pub(super) constant: f64,
     /// The constant's part of a person's leverage (their squared length in whitened columns).
     pub(super) constant_leverage: f64,
-    /// For everyone in the store, and then for nobody. Who is not analysed has only zeros.
-    rows: Vec<f64>,
-    /// All ones for who is not analysed, in the order of the rows.
-    pub(super) excluded: Vec<u16>,
+    /// For everyone in the store. Who is not analysed has only zeros.
+    pub(super) rows: Rows,
     pub(super) analysed: u32,
     /// The null-weighted products of a column of ones.
     pub(super) everyone: Products,
@@ -49,26 +47,22 @@ impl Table {
         let (columns, people) = (design.columns.len(), design.analysed.len());
         let (width, logistic) = (columns + 1, design.family == Family::Logistic);
         let constant = design.constant();
-        let mut rows = vec![0.0; (people + 1) * width + MOST_DOUBLES];
+        let (mut rows, mut row) = (Rows::zeros(people, width), vec![0.0; width]);
         let mut weights = Vec::with_capacity(design.outcome.len());
         let (mut residuals, mut losses) = (weights.clone(), weights.clone());
-        let analysed = || design.analysed.iter().chain([&false]);
-        for (row, &is_analysed) in rows.chunks_exact_mut(width).zip(analysed()) {
-            if !is_analysed {
-                continue;
-            }
-            let person = weights.len();
-            (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[person], 1.0);
+        for (place, person) in (0..people).filter(|&person| design.analysed[person]).enumerate() {
+            (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[place], 1.0);
             if logistic {
-                let terms = Terms::at(design.predictor[person], design.outcome[person]);
+                let terms = Terms::at(design.predictor[place], design.outcome[place]);
                 row[RESIDUAL] = terms.residual.abs().max(LEAST).copysign(terms.residual);
-                row[PREDICTOR] = design.predictor[person];
+                row[PREDICTOR] = design.predictor[place];
                 losses.push(terms.loss());
             }
             weights.push(if logistic { weight_of(row[RESIDUAL]) } else { 1.0 });
             residuals.push(row[RESIDUAL]);
             let covariates = row[COVARIATES..].iter_mut().zip(&design.columns[1..]);
-            covariates.for_each(|(value, column)| *value = column[person]);
+            covariates.for_each(|(value, column)| *value = column[place]);
+            rows.set(person, &row);
         }
         let everyone = Products {
             with_columns: design.columns.iter().map(|column| dot(column, &weights)).collect(),
@@ -81,7 +75,6 @@ impl Table {
             constant,
             constant_leverage: design.constant_leverage(everyone.with_itself),
             rows,
-            excluded: analysed().map(|&is| if is { 0 } else { u16::MAX }).collect(),
             analysed: weights.len() as u32,
             everyone,
             null_loss: total(&losses),
@@ -89,18 +82,8 @@ impl Table {
         }
     }
 
-    /// Those in the store, analysed or not. It is also the number of nobody's row.
+    /// Those in the store, analysed or not.
     pub fn people(&self) -> usize {
-        self.excluded.len() - 1
-    }
-
-    pub(super) fn width(&self) -> usize {
-        self.columns + 1
-    }
-
-    /// The rows from this person's on, with enough after the last for one more vector.
-    #[inline(always)]
-    pub(super) fn rows_from(&self, person: usize) -> &[f64] {
-        &self.rows[person * self.width()..]
+        self.rows.people()
     }
 }

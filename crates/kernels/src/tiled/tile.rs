@@ -3,11 +3,14 @@
 use cofit_study::Family;
 
 use super::products::{Column, STEPS};
+use super::rows::Rows;
 use super::table::{COVARIATES, PREDICTOR, RESIDUAL, Table};
-use crate::simd::{Doubles, Lanes, MOST_DOUBLES, prefetch, reals_mut};
+use crate::simd::{Lanes, MOST_LANES, Real, reals};
 
 /// The most people in a tile, at any width.
-pub(super) const MOST_PEOPLE: usize = 16 * STEPS;
+pub(super) const MOST_PEOPLE: usize = MOST_LANES * STEPS;
+/// So many people ahead, rows are asked for early enough to cover the wait for memory.
+const AHEAD: usize = 32;
 
 /// Whom a kernel visits.
 #[derive(Clone, Copy)]
@@ -26,12 +29,12 @@ impl People<'_> {
 
     /// The row of the person at `place`. Beyond the last it is nobody's.
     #[inline(always)]
-    fn row(self, place: usize, table: &Table) -> usize {
+    pub fn row(self, place: usize, rows: &Rows) -> usize {
         let person = match self {
             Self::All => place,
             Self::Listed(list) => list.get(place).map_or(usize::MAX, |&person| person as usize),
         };
-        person.min(table.people())
+        person.min(rows.people())
     }
 }
 
@@ -40,8 +43,8 @@ pub(super) struct Tile<V> {
     /// for what the last transposed block reads beyond a row.
     store: Vec<Column<V>>,
     columns: usize,
+    family: Family,
     pub weight: Box<Column<V>>,
-    pub excluded: [u16; MOST_PEOPLE],
     pub people: usize,
     /// The vectors that hold these people. Spare lanes hold nobody.
     pub steps: usize,
@@ -51,10 +54,11 @@ impl<V: Lanes> Tile<V> {
     pub const PEOPLE: usize = STEPS * V::COUNT;
 
     pub fn new(table: &Table) -> Self {
-        let mut store = vec![[V::zeroed(); STEPS]; table.width() + 1 + MOST_DOUBLES];
+        let mut store =
+            vec![[V::zeroed(); STEPS]; table.rows.width().next_multiple_of(V::COUNT) + 2];
         store[COVARIATES] = [V::of(table.constant); STEPS];
-        let (weight, excluded) = (Box::new([V::zeroed(); STEPS]), [0; MOST_PEOPLE]);
-        Self { store, columns: table.columns, weight, excluded, people: 0, steps: 0 }
+        let weight = Box::new([V::zeroed(); STEPS]);
+        Self { store, columns: table.columns, family: table.family, weight, people: 0, steps: 0 }
     }
 
     pub fn residual(&self) -> &Column<V> {
@@ -85,6 +89,13 @@ impl<V: Lanes> Tile<V> {
         (&mut rest[0], design)
     }
 
+    /// Whether each lane holds somebody who is analysed.
+    #[inline(always)]
+    pub fn analysed(&self) -> impl Iterator<Item = bool> {
+        let telling = if self.family == Family::Logistic { RESIDUAL } else { PREDICTOR };
+        reals(&self.store[telling][..self.steps]).iter().map(|number| number.wide() != 0.0)
+    }
+
     /// Writes w (1 - 2p), the derivative of each null weight.
     pub fn write_slopes(&self, to: &mut Column<V>) {
         V::enabled(
@@ -103,13 +114,11 @@ impl<V: Lanes> Tile<V> {
         self.steps = self.people.div_ceil(V::COUNT);
         V::enabled(
             #[inline(always)]
-            || {
-                for block in 0..self.steps * (V::COUNT / V::Wide::COUNT) {
-                    self.transpose(table, people, start, block * V::Wide::COUNT);
-                }
-                for step in 0..self.steps {
+            move || {
+                for step in 0..self.steps.min(STEPS) {
+                    transpose(&mut self.store, &table.rows, people, start + step * V::COUNT, step);
                     let miss = self.store[RESIDUAL][step].abs();
-                    self.weight[step] = match table.family {
+                    self.weight[step] = match self.family {
                         Family::Logistic => miss * (V::of(1.0) - miss),
                         Family::Linear => self.store[PREDICTOR][step],
                     };
@@ -117,33 +126,31 @@ impl<V: Lanes> Tile<V> {
             },
         );
     }
+}
 
-    #[inline(always)]
-    fn transpose(&mut self, table: &Table, people: People, start: usize, first: usize) {
-        /// Far enough to cover the wait for memory.
-        const AHEAD: usize = 24;
-        let lanes = V::Wide::COUNT;
-        let mut rows: [&[f64]; MOST_DOUBLES] = [&[]; MOST_DOUBLES];
-        for (lane, row) in rows[..lanes].iter_mut().enumerate() {
-            let person = people.row(start + first + lane, table);
-            *row = &table.rows_from(person)[..table.width().next_multiple_of(lanes)];
-            self.excluded[first + lane] = table.excluded[person];
-            if let People::Listed(_) = people {
-                let later = table.rows_from(people.row(start + first + lane + AHEAD, table));
-                later[..table.width()].iter().step_by(8).for_each(prefetch);
-                prefetch(&later[table.width() - 1]);
-            }
+/// Fills one step of the columns with the people from place `first` on.
+#[inline(always)]
+fn transpose<V: Lanes>(
+    store: &mut [Column<V>],
+    rows: &Rows,
+    people: People,
+    first: usize,
+    step: usize,
+) {
+    let mut persons = [0; MOST_LANES];
+    for (lane, person) in persons[..V::COUNT].iter_mut().enumerate() {
+        *person = people.row(first + lane, rows);
+        rows.prefetch::<V>(people.row(first + lane + AHEAD, rows));
+    }
+    for from in (0..rows.width()).step_by(V::COUNT) {
+        let mut block = [V::zeroed(); MOST_LANES];
+        for lane in 0..V::COUNT {
+            block[lane] = rows.vector(persons[lane], from);
         }
-        for from in (0..table.width()).step_by(lanes) {
-            let mut block = [V::Wide::of(0.0); MOST_DOUBLES];
-            for lane in 0..lanes {
-                block[lane] = V::Wide::load(&rows[lane][from..]);
-            }
-            let block = V::Wide::transpose(block);
-            for (place, &numbers) in (from..).zip(&block[..lanes]) {
-                let column = &mut self.store[place + usize::from(place >= COVARIATES)];
-                V::narrow(numbers, &mut reals_mut(column)[first..]);
-            }
+        V::transpose(&mut block);
+        let columns = &mut store[from..][..=V::COUNT];
+        for (lane, &numbers) in block[..V::COUNT].iter().enumerate() {
+            columns[lane + usize::from(from + lane >= COVARIATES)][step] = numbers;
         }
     }
 }

@@ -6,7 +6,7 @@ use super::products::{Column, STEPS, add_combination};
 use super::stream::{Span, Stream};
 use super::table::Table;
 use super::tile::{MOST_PEOPLE, People, Tile};
-use crate::simd::{Lanes, Real, prefetch};
+use crate::simd::{Lanes, Real};
 
 /// Sums move to float64 after so many tiles, so rounding does not grow with the site.
 const TILES_BETWEEN_TOTALS: usize = 128;
@@ -62,19 +62,17 @@ impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
         let mut sums = vec![V::zeroed(); each * variants.len()];
         let mut buffer = [0; MOST_PEOPLE];
         let tiles = people.count(table).div_ceil(Tile::<V>::PEOPLE);
-        let lines_each = (Tile::<V>::PEOPLE * table.width()).div_ceil(8 * variants.len());
+        // Each variant asks for its share of the next tile's rows, which hides the wait for them.
+        let rows_each =
+            if variants.len() < 8 { 0 } else { Tile::<V>::PEOPLE.div_ceil(variants.len()) };
         for number in 1..=tiles {
             self.tile.load(table, people, (number - 1) * Tile::<V>::PEOPLE);
             self.kernel.begin(&self.tile);
-            // Each variant fetches its share of the next tile's rows, which hides the wait.
-            let mut next_rows = match people {
-                People::All if number < tiles => table.rows_from(number * Tile::<V>::PEOPLE),
-                _ => &[],
-            }
-            .iter()
-            .step_by(8);
+            let mut next_rows = number * Tile::<V>::PEOPLE..;
             for ((stream, variant), sums) in variants.iter_mut().zip(sums.chunks_mut(each)) {
-                next_rows.by_ref().take(lines_each.min(64)).for_each(prefetch);
+                for place in next_rows.by_ref().take(rows_each) {
+                    table.rows.prefetch::<V>(people.row(place, &table.rows));
+                }
                 let span = stream.next::<V>(self.tile.people, &mut buffer)?;
                 self.kernel.add(&mut self.tile, variant, span, sums);
             }

@@ -42,7 +42,7 @@ pub async fn fit_batch(
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
     let surveys =
-        if null.shortcuts { Some(Surveys::take(&mut rounds, variants).await) } else { None };
+        if null.shortcuts { Some(Surveys::take(&mut rounds, rules, variants).await) } else { None };
     let counts = match &surveys {
         Some(surveys) => surveys.counts(),
         None => calls::count(&mut rounds, variants).await,

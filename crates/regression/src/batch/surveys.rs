@@ -1,6 +1,6 @@
 //! One pass over the genotypes, which answers the gate, the calls and the first round.
 
-use cofit_study::{SecureSum, VariantIndex};
+use cofit_study::{Rules, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::linalg::add_scaled;
@@ -17,11 +17,16 @@ pub(crate) struct Surveys<'a> {
 impl<'a> Surveys<'a> {
     pub async fn take(
         rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+        rules: &Rules,
         variants: &'a [VariantIndex],
     ) -> Self {
-        let requests = variants.iter().map(|&variant| (variant, ())).collect();
+        let requests =
+            variants.iter().map(|&variant| (variant, rules.carriers_counted_per_site())).collect();
         let unpack = |reply| if let Partials::Surveys(all) = reply { Some(all) } else { None };
-        Self { variants, all: rounds.ask(requests, |_| Work::Survey, unpack).await }
+        Self {
+            variants,
+            all: rounds.ask(requests, |enough| Work::Survey { enough: enough[0] }, unpack).await,
+        }
     }
 
     pub fn counts(&self) -> Vec<Counts> {

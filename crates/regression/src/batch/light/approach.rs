@@ -144,7 +144,9 @@ impl Approach {
         information: f64,
         is_single: bool,
     ) -> Option<Estimate> {
-        let rounding = if is_single { self.single_error() } else { 0.0 };
+        // A series adds float32 terms in longer runs than a probe does.
+        let runs = if shape.round == Round::Series { 3.0 } else { 1.0 };
+        let rounding = if is_single { runs * self.single_error() } else { 0.0 };
         let extent = Extent {
             direction: self.largest_direction,
             departure: self.largest_departure,
