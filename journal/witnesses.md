@@ -14,9 +14,21 @@ else's memory can tell.
 | serve it when one has | that site's absence or empty disk hides a rollback |
 | **serve at half, start at more than half** | chosen: the two sets always share a site |
 
-A site with an empty disk says so, and does not count towards the majority. A site with an *old* disk
-cannot know, so a starting coordinator also gives the remaining sites three seconds. Positions are
-signed by a coordinator, or any one site could stop the ledger by inventing one.
+Positions are signed by a coordinator, or any one site could stop the ledger by inventing one.
+
+## A wrong guess: a majority, and three seconds for the rest
+
+At first only a site with an *empty* disk was left out of the majority. One with an old disk cannot
+know, so the coordinator gave the remaining sites three seconds. The fault harness broke that at once:
+it put the ledger and four of six sites back, paused the other two, and a complete scan of 6,000 rows
+was served with 3,429 and run again. No waiting time mends this.
+
+Now a restarted site does not count until a coordinator has shown it the ledger. If too few count, as
+after a power cut everywhere, it takes the word of all. The price: a consortium that restarts as a
+whole while one site stays away serves nothing, until that site is back or the operator names it in
+`absent_sites`.
+
+## Where the watermark lives
 
 The watermark is stored in the ledger, so that every coordinator serves the same rows. A scan's state
 is *not* held back by it, except for `complete`: when most sites are gone, the analyst should hear
@@ -35,5 +47,5 @@ deposed primary cannot, and looks again.
 
 ## What remains
 
-If the ledger and the disks of all the sites that are up go back together, nothing can notice. The
+If the ledger and the disks of all the sites go back together, nothing can notice. The
 simulation uses exactly that as its planted defect for the first promise.

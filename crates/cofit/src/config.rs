@@ -28,6 +28,9 @@ pub struct CoordinatorConfig {
     pub listen: String,
     /// A directory for the embedded ledger, or a `postgres://` URL.
     pub ledger: String,
+    /// Sites not to wait for after the whole consortium has restarted. If only they remember the
+    /// newest entries, an old ledger goes unnoticed.
+    pub absent_sites: Option<cofit_study::SiteSet>,
 }
 
 #[derive(Serialize, Deserialize)]

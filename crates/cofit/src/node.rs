@@ -46,6 +46,7 @@ pub fn coordinator(args: &Args) -> Result<()> {
     serve(args, cores().clamp(2, 8), async {
         let ledger = cofit_ledger::open(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
+        coordinator.do_without(config.settings.absent_sites.clone().unwrap_or_default());
         let members =
             charter.sites.iter().chain(&charter.analysts).map(|member| member.key).collect();
         coordinator.run(listen(&config.settings.listen, identity, members).await?).await;

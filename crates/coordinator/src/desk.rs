@@ -53,7 +53,8 @@ impl Desk<'_> {
             Trust::Sound => Ok(()),
             Trust::Lost(reason) => Err(rejected(reason)),
             Trust::Unchecked => Err(Denial::Unavailable(format!(
-                "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}",
+                "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}. \
+                 If one is gone for good, name it in the coordinator's `absent_sites`",
                 self.not_ready(&self.coordinator.charter.site_set())
             ))),
         }
@@ -213,7 +214,9 @@ impl Desk<'_> {
         bytes_up.append(&mut postcard::from_bytes(&progress.note).unwrap_or_default());
         Ok(ScanStatus {
             state,
-            reason: scan.ending.map_or_else(|| book.trouble(), |ending| ending.reason),
+            reason: scan
+                .ending
+                .map_or_else(|| self.trouble(&request.sites), |ending| ending.reason),
             variants,
             published: progress.published,
             refused: if state == ScanState::Incomplete {
@@ -229,6 +232,17 @@ impl Desk<'_> {
             priority: scan.priority,
             notices: scan.notices,
         })
+    }
+
+    fn trouble(&self, sites: &SiteSet) -> Option<String> {
+        let Coordinator { book, switchboard, .. } = self.coordinator;
+        let stuck = sites.iter().find(|site| switchboard.health(site).has_disk_trouble);
+        let describe = |site| {
+            format!(
+                "the disk of site {site} is full or failing; the scan goes on once it is mended"
+            )
+        };
+        book.trouble().or(stuck.map(describe))
     }
 
     fn slowest(&self, sites: &SiteSet) -> Option<SiteName> {

@@ -15,6 +15,7 @@ use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::{Charter, greet};
+use cofit_study::SiteSet;
 use cofit_transport::Link;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -69,6 +70,11 @@ impl Coordinator {
             passes: Passes::default(),
             admission: tokio::sync::Mutex::default(),
         }))
+    }
+
+    /// Lets the coordinator start without hearing what these sites remember of the ledger.
+    pub fn do_without(&self, absent_sites: SiteSet) {
+        *lock(&self.notary.absent_sites) = absent_sites;
     }
 
     /// Serves the links that sites and analysts open, until `arrivals` closes.

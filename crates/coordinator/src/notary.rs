@@ -1,7 +1,9 @@
 //! Has the sites witness the ledger, so that one that has gone back in time is never served.
 //!
-//! Rows are served once half of the sites have their position on disk, and a coordinator starts
-//! only when more than half have said what they remember. Those two sets always share a site.
+//! Rows are served once half of the sites have their position on disk. A coordinator starts only
+//! when more than half have said what they remember, so those two sets always share a site. A site
+//! that has restarted may be on an old disk, and does not count until it has caught up; when too
+//! many have, it takes every site's word.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -9,8 +11,8 @@ use std::time::Duration;
 
 use cofit_ledger::{LedgerError, Position};
 use cofit_protocol::Signed;
-use cofit_protocol::site::ToSite;
-use cofit_study::SiteName;
+use cofit_protocol::site::{Memory, ToSite};
+use cofit_study::{SiteName, SiteSet};
 use cofit_transport::Sender;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -24,19 +26,19 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// Every announcement costs each site a synchronous write, so they are this far apart unless
 /// somebody is waiting for one.
 const ANNOUNCEMENTS: Duration = Duration::from_millis(250);
-/// A majority is enough, but the rest get this long, in case one of the majority has an old disk.
-const STRAGGLERS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Notary {
     announced: Mutex<Option<Signed<Position>>>,
-    unchecked: Mutex<BTreeMap<SiteName, Option<Signed<Position>>>>,
+    unchecked: Mutex<BTreeMap<SiteName, Memory>>,
+    /// The operator's word that these need not be heard.
+    pub absent_sites: Mutex<SiteSet>,
     news: Notify,
 }
 
 impl Notary {
-    pub fn hear(&self, site: &SiteName, position: Option<Signed<Position>>) {
-        lock(&self.unchecked).insert(site.clone(), position);
+    pub fn hear(&self, site: &SiteName, memory: Memory) {
+        lock(&self.unchecked).insert(site.clone(), memory);
         self.news.notify_one();
     }
 
@@ -52,7 +54,6 @@ pub async fn run(coordinator: Arc<Coordinator>) {
     let mut roll = Roll {
         coordinator: &coordinator,
         remembered: BTreeMap::new(),
-        majority_since: None,
         next_announcement: Instant::now(),
     };
     let mut last_error = String::new();
@@ -74,9 +75,8 @@ pub async fn run(coordinator: Arc<Coordinator>) {
 
 struct Roll<'a> {
     coordinator: &'a Coordinator,
-    /// How far each site that has spoken remembers this ledger. `None` is an empty disk.
-    remembered: BTreeMap<SiteName, Option<u64>>,
-    majority_since: Option<Instant>,
+    /// Of each site that has spoken: how far it remembers this ledger, and if it has caught up.
+    remembered: BTreeMap<SiteName, (u64, bool)>,
     next_announcement: Instant,
 }
 
@@ -90,7 +90,8 @@ impl Roll<'_> {
         }
         self.announce();
 
-        let mut sequences: Vec<u64> = self.remembered.values().flatten().copied().collect();
+        let mut sequences: Vec<u64> =
+            self.remembered.values().map(|&(sequence, _)| sequence).collect();
         sequences.sort_unstable_by(|a, b| b.cmp(a));
         match sequences.get(charter.sites.len().div_ceil(2) - 1) {
             Some(&witnessed) if witnessed > *book.witnessed.borrow() => {
@@ -102,33 +103,36 @@ impl Roll<'_> {
 
     async fn check_memories(&mut self) -> Result<(), LedgerError> {
         let Coordinator { book, charter, notary, .. } = self.coordinator;
-        let reports = lock(&notary.unchecked).clone();
+        let mut reports = std::mem::take(&mut *lock(&notary.unchecked));
         let mut sound = vec![*book.head.borrow()];
-        for (site, report) in reports {
-            let claimed = report.as_ref().map(|report| report.body);
+        while let Some((site, Memory { position, has_caught_up })) = reports.first_key_value() {
             // Only a coordinator's signature may stop the ledger, or any one site could.
-            let position =
-                report.filter(|p| sound.contains(&p.body) || p.is_from_coordinator(charter));
-            if let Some(Signed { body, .. }) =
-                position.as_ref().filter(|p| !sound.contains(&p.body))
-            {
-                book.require(*body, &format!("site {site}")).await?;
-                sound.push(*body);
+            let is_genuine =
+                |p: &&Signed<_>| sound.contains(&p.body) || p.is_from_coordinator(charter);
+            let position = position.as_ref().filter(is_genuine).map(|position| position.body);
+            if let Some(position) = position.filter(|position| !sound.contains(position)) {
+                if let Err(error) = book.require(position, &format!("site {site}")).await {
+                    let mut unchecked = lock(&notary.unchecked);
+                    reports.append(&mut unchecked);
+                    *unchecked = reports;
+                    return Err(error);
+                }
+                sound.push(position);
             }
-            lock(&notary.unchecked)
-                .retain(|s, newest| *s != site || newest.as_ref().map(|p| p.body) != claimed);
-            self.remembered.insert(site, position.map(|position| position.body.sequence));
+            self.remembered
+                .insert(site.clone(), (position.unwrap_or_default().sequence, *has_caught_up));
+            reports.pop_first();
         }
         Ok(())
     }
 
-    fn is_vouched_for(&mut self) -> bool {
-        let Coordinator { book, charter, .. } = self.coordinator;
-        if 2 * self.remembered.values().flatten().count() > charter.sites.len() {
-            self.majority_since.get_or_insert_with(Instant::now);
-        }
-        let is_enough = self.remembered.len() == charter.sites.len()
-            || self.majority_since.is_some_and(|since| since.elapsed() > STRAGGLERS);
+    fn is_vouched_for(&self) -> bool {
+        let Coordinator { book, charter, notary, .. } = self.coordinator;
+        let caught_up = self.remembered.values().filter(|&&(_, has_caught_up)| has_caught_up);
+        let is_accounted_for =
+            |site| self.remembered.contains_key(site) || lock(&notary.absent_sites).contains(site);
+        let sites = charter.site_set();
+        let is_enough = 2 * caught_up.count() > sites.len() || sites.iter().all(is_accounted_for);
         book.trust.send_if_modified(|trust| {
             let is_news = is_enough && *trust == Trust::Unchecked;
             if is_news {

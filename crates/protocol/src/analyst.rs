@@ -88,6 +88,7 @@ pub struct SiteHealth {
     pub name: SiteName,
     /// Connected, and heard from just now.
     pub reachable: bool,
+    pub has_disk_trouble: bool,
     pub worker_threads: u32,
     /// The rounds that are waiting for it.
     pub owed_rounds: u32,
@@ -98,7 +99,7 @@ pub struct SiteHealth {
 
 impl SiteHealth {
     pub fn is_ready(&self) -> bool {
-        self.reachable && self.worker_threads > 0
+        self.reachable && !self.has_disk_trouble && self.worker_threads > 0
     }
 }
 

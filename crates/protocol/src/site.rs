@@ -57,11 +57,23 @@ pub enum Job {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
-    /// The newest ledger position on the site's disk. Always the first message.
-    Witnessed(Option<Signed<LedgerPosition>>),
+    /// Always the first message.
+    Witnessed(Memory),
     /// The site's worker threads, or zero until they can read all of its genotypes.
     Capacity(u32),
     Reply(Ticket, Reply),
+    /// The site cannot write to its state directory, and hangs up until it can.
+    DiskTrouble,
+}
+
+/// What a site remembers of the ledger.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Memory {
+    /// The newest position on its disk.
+    pub position: Option<Signed<LedgerPosition>>,
+    /// Whether a coordinator has shown it the ledger since it started. Until then its disk may be
+    /// an old one, for all that it knows.
+    pub has_caught_up: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

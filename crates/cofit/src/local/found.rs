@@ -184,6 +184,7 @@ impl Cluster {
             key: self.key_path(&name),
             listen: address.clone(),
             ledger: args.ledger.clone().unwrap_or_else(embedded),
+            absent_sites: None,
         };
         config::write(&self.config_path(&name), &settings)?;
         self.roster.nodes.push(Node { name: name.clone(), role: Role::Coordinator, site: None });

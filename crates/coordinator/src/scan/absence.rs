@@ -103,6 +103,7 @@ mod tests {
     ) {
         let name = "a".into();
         let health = SiteHealth {
+            has_disk_trouble: false,
             name,
             reachable,
             worker_threads: 1,

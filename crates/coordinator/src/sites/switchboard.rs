@@ -9,6 +9,7 @@ use cofit_protocol::site::{FromSite, Reply, Ticket, ToSite};
 use cofit_study::{SiteName, SiteSet};
 use cofit_transport::{Frame, Link, Sender};
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use crate::lock;
 use crate::notary::Notary;
@@ -40,6 +41,7 @@ pub struct Line {
 pub struct Tally {
     pub useful_uploads: AtomicU64,
     bytes_up: AtomicU64,
+    disk_trouble: Mutex<Option<Instant>>,
 }
 
 pub enum Mail {
@@ -93,7 +95,8 @@ impl Switchboard {
             let bytes = receiver.last_frame_bytes();
             line.tally.bytes_up.fetch_add(bytes as u64, Relaxed);
             match message {
-                FromSite::Witnessed(position) => notary.hear(&line.site, position),
+                FromSite::Witnessed(memory) => notary.hear(&line.site, memory),
+                FromSite::DiskTrouble => *lock(&line.tally.disk_trouble) = Some(Instant::now()),
                 FromSite::Capacity(threads) => {
                     self.lines.send_modify(|_| line.worker_threads.store(threads, Relaxed));
                 }
@@ -157,7 +160,9 @@ impl Switchboard {
     pub fn health(&self, site: &SiteName) -> SiteHealth {
         let line = self.lines.borrow().get(site).cloned();
         let tally = self.tallies.get(site).cloned().unwrap_or_default();
+        let has_disk_trouble = lock(&tally.disk_trouble).is_some_and(|said| said.elapsed() < QUIET);
         SiteHealth {
+            has_disk_trouble,
             name: site.clone(),
             reachable: line.as_ref().is_some_and(|line| line.sender.silent_for() < QUIET),
             worker_threads: line.as_ref().map_or(0, |line| line.worker_threads.load(Relaxed)),

@@ -31,23 +31,26 @@ impl Outlet {
 
     /// Nothing leaves unrecorded, so a full disk takes the site away until there is room.
     pub fn note(&self, line: &str) -> bool {
-        let written = self.site.audit.write(&self.coordinator, line);
-        if let Err(error) = &written {
-            let directory = self.site.audit.directory.display();
-            tracing::error!("cannot write the audit log in {directory}: {error}; make room there");
-            self.sender.close();
-        }
-        written.is_ok()
+        self.site.audit.write(&self.coordinator, line).inspect_err(|e| self.hang_up(e)).is_ok()
+    }
+
+    /// The one message that leaves unrecorded. It has no content.
+    pub fn hang_up(&self, error: &io::Error) {
+        let directory = self.site.settings.state_dir.display();
+        tracing::error!("cannot write in {directory}: {error}; make room there");
+        self.sender.send(&FromSite::DiskTrouble);
+        self.sender.close();
     }
 }
 
 fn describe(message: &FromSite) -> String {
     let (ticket, reply) = match message {
-        FromSite::Witnessed(position) => {
-            let sequence = position.as_ref().map_or(0, |position| position.body.sequence);
+        FromSite::Witnessed(memory) => {
+            let sequence = memory.position.as_ref().map_or(0, |position| position.body.sequence);
             return format!("sent the ledger position it remembers: {sequence}");
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
+        FromSite::DiskTrouble => return "sent that it cannot write".into(),
         FromSite::Reply(ticket, reply) => (ticket, reply),
     };
     let what = match reply {

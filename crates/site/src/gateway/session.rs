@@ -37,7 +37,7 @@ pub async fn serve(
         coordinator: coordinator.name.as_str().into(),
         sender: link.sender,
     };
-    outlet.send(&FromSite::Witnessed(site.witness.newest().await));
+    outlet.send(&FromSite::Witnessed(site.witness.memory().await));
 
     let (to_witness, positions) = watch::channel(None);
     let _witnessing = spawn(witness(outlet.clone(), positions));
@@ -63,10 +63,9 @@ async fn witness(outlet: Outlet, mut positions: watch::Receiver<Option<Signed<Le
             continue;
         };
         if let Err(error) = witness.remember(position).await {
-            tracing::error!("cannot write to the state directory: {error}; make room there");
-            return outlet.sender.close();
+            return outlet.hang_up(&error);
         }
-        outlet.send(&FromSite::Witnessed(witness.newest().await));
+        outlet.send(&FromSite::Witnessed(witness.memory().await));
     }
 }
 

@@ -1,7 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use cofit_protocol::site::LedgerPosition;
+use cofit_protocol::site::{LedgerPosition, Memory};
 use cofit_protocol::{Charter, Signed};
 use cofit_study::durable;
 use tokio::sync::Mutex;
@@ -12,29 +12,31 @@ use crate::blocking::offload;
 /// in time, which the ledger alone could never tell.
 pub struct Witness {
     path: PathBuf,
-    newest: Mutex<Option<Signed<LedgerPosition>>>,
+    memory: Mutex<Memory>,
 }
 
 impl Witness {
     /// A missing or damaged file is an empty memory, and the site then says so.
     pub fn open(path: PathBuf, charter: &Charter) -> Self {
         let bytes = std::fs::read(&path).unwrap_or_default();
-        let newest = postcard::from_bytes::<Signed<LedgerPosition>>(&bytes).ok();
-        Self { path, newest: Mutex::new(newest.filter(|p| p.is_from_coordinator(charter))) }
+        let position = postcard::from_bytes::<Signed<LedgerPosition>>(&bytes).ok();
+        let position = position.filter(|position| position.is_from_coordinator(charter));
+        Self { path, memory: Mutex::new(Memory { position, has_caught_up: false }) }
     }
 
-    pub async fn newest(&self) -> Option<Signed<LedgerPosition>> {
-        self.newest.lock().await.clone()
+    pub async fn memory(&self) -> Memory {
+        self.memory.lock().await.clone()
     }
 
     pub async fn remember(&self, position: Signed<LedgerPosition>) -> io::Result<()> {
-        let mut newest = self.newest.lock().await;
-        if newest.as_ref().is_none_or(|old| old.body.sequence < position.body.sequence) {
+        let mut memory = self.memory.lock().await;
+        if memory.position.as_ref().is_none_or(|old| old.body.sequence < position.body.sequence) {
             let bytes = postcard::to_stdvec(&position).expect("a position serialises");
             let path = self.path.clone();
             offload(move || durable::write(&path, &bytes)).await?;
-            *newest = Some(position);
+            memory.position = Some(position);
         }
+        memory.has_caught_up = true;
         Ok(())
     }
 }
