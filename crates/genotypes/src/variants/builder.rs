@@ -13,10 +13,15 @@ pub struct VariantListBuilder {
 
 impl VariantListBuilder {
     pub fn push(&mut self, variant: Variant) {
+        // Before the key is taken, or the list would be out of order under its stored names.
+        if variant.chromosome.contains(char::is_control) {
+            let chromosome = &variant.chromosome.replace(char::is_control, "_");
+            return self.push(Variant { chromosome, ..variant });
+        }
         let (_, variants) = self
             .chromosomes
             .entry(chromosome_key(variant.chromosome))
-            .or_insert_with(|| (variant.chromosome.replace(char::is_control, "_"), Vec::new()));
+            .or_insert_with(|| (variant.chromosome.to_owned(), Vec::new()));
         variants.push((variant.position, self.names.ends.len() as u32));
         self.names.push(&variant);
     }
