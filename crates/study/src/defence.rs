@@ -34,6 +34,10 @@ pub enum Defence {
     AsRequested,
     /// Variants that the census has closed stay closed.
     Census,
+    /// A batch uses only columns that the site still allows.
+    AllowedColumns,
+    /// A store's record matches its checksum. The fuzzer removes this to reach the decoders.
+    RecordChecksums,
 }
 
 /// A plain vector at a site, in fixed point: what an attack is after.

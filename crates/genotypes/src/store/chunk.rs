@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use cofit_study::defence::Defence;
 use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
@@ -58,7 +59,7 @@ impl Entry {
     }
 
     pub fn matches(&self, record: &[u8]) -> bool {
-        XxHash3_128::oneshot(record) == self.checksum
+        XxHash3_128::oneshot(record) == self.checksum || !Defence::RecordChecksums.stands()
     }
 }
 

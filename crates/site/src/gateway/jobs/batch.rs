@@ -4,9 +4,10 @@ use cofit_cohort::Table;
 use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{Patience, SiteModel, fit_batch};
+use cofit_study::defence::Defence;
 use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 
-use super::plan::columns_digest;
+use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, frozen_genotypes, gaps};
 use crate::blocking::heavy;
 use crate::crew::SharedModel;
@@ -23,16 +24,23 @@ pub async fn fit(
     let is_asked_for = variants.len() <= BATCH_VARIANTS as usize
         && variants.is_sorted_by(|a, b| a < b)
         && variants.iter().all(|&variant| request.variants.contains(variant));
-    if !is_asked_for || sites != plan.sites {
+    if (!is_asked_for || sites != plan.sites) && Defence::AsRequested.stands() {
         return Err("a batch does not belong to its plan".into());
     }
+    // A coordinator can show an old plan for ever, and the site may have changed its mind since.
+    let objection = objection(site, &request.analysis);
+    if !objection.is_empty() && Defence::AllowedColumns.stands() {
+        return Err(objection.into());
+    }
     let census = &plan.scan.freeze.record.census;
-    if sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v)) {
+    let must_wait = sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v));
+    if must_wait && Defence::Census.stands() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
     let is_reduced = site.consortium(&sites).is_reduced();
     let may_open = |&v: &VariantIndex| {
         plan.admitted.admission.allows(census, v) && (!is_reduced || census.reducible(v))
+            || !Defence::Census.stands()
     };
     let (mut open, mut closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 

@@ -3,6 +3,7 @@
 use cofit_cohort::Table;
 use cofit_protocol::{Admitted, Plan, Verdict};
 use cofit_regression::fit_null;
+use cofit_study::defence::Defence;
 use cofit_study::{Analysis, Columns, Digest, SecureSum, SiteSet};
 
 use super::{KnownScan, Site, Stop, admission, frozen_genotypes, gather_digests};
@@ -14,7 +15,7 @@ pub async fn make(
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Plan, Stop> {
-    if !scan.request.may_run_on(&sites) {
+    if !scan.request.may_run_on(&sites) && Defence::AsRequested.stands() {
         return Err("the analyst did not ask for this site set".into());
     }
     let catalog = frozen_genotypes(site, &scan.freeze).await?;
@@ -71,7 +72,7 @@ async fn judge(
 }
 
 /// Empty, unless the scan uses a column that this site has not cleared.
-fn objection(site: &Site, analysis: &Analysis) -> String {
+pub fn objection(site: &Site, analysis: &Analysis) -> String {
     let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
     let mut used = std::iter::once(&analysis.phenotype).chain(&analysis.covariates);
     used.find(|column| !allowed.contains(column)).map_or_else(String::new, |column| {
