@@ -1,0 +1,91 @@
+//! The coordinator edits what analysts and sites have signed.
+
+use cofit_disclosure::{Consortium, VariantCounts, take_census};
+use cofit_protocol::site::Job;
+use cofit_protocol::{Freeze, Plan, Verdict};
+use cofit_study::Outcome::Fitted;
+use cofit_study::defence::Defence;
+use cofit_study::sum::local_sums;
+use futures::future::join_all;
+
+use crate::liar::{Finished, Liar, signed};
+use crate::scope::opens_a_count;
+use crate::world::{COMMON, PEOPLE, SINGLETON, SITES, World};
+use crate::{achieved, needs};
+
+#[test]
+fn a_scan_that_no_analyst_asked_for() {
+    needs(Defence::SignedRequests, "not signed by an analyst", async || {
+        let (mut liar, epoch, freeze) = Liar::frozen().await;
+        let mut request = signed(liar.world.request(freeze.digest, "disease"));
+        request.body.analysis.phenotype = "height".into();
+        let scan = liar.show_scan(freeze, request);
+        let plan = liar.plan(epoch, scan).await?;
+        let row = liar.run(epoch, plan.batch(COMMON)).await?.row();
+        achieved(matches!(row.outcome, Fitted(..)), "no estimate")
+    });
+}
+
+#[test]
+fn a_freeze_that_no_analyst_asked_for() {
+    needs(Defence::SignedRequests, "not signed by an analyst", async || {
+        let (mut liar, epoch, _) = Liar::frozen().await;
+        let mut request = liar.freeze_request();
+        request.body.nonce = [1; 16];
+        liar.run(epoch, Job::Freeze(Box::new(request))).await.map(drop)
+    });
+}
+
+/// The null model holds the coefficients that every variant's first round is evaluated at.
+#[test]
+fn a_plan_with_a_null_model_of_the_coordinators_choosing() {
+    needs(Defence::SignedRecords, "a record was altered", async || {
+        let (mut liar, epoch, freeze) = Liar::frozen().await;
+        let request = liar.world.request(freeze.digest, "disease");
+        let mut swapped = request.clone();
+        swapped.analysis.covariates[0] = "height".into();
+        let [scan, other] =
+            [request, swapped].map(|request| liar.show_scan(freeze, signed(request)));
+        let honest = liar.run(epoch, Job::Plan { scan }).await?;
+        let other: Plan = liar.run(epoch, Job::Plan { scan: other }).await?.decode();
+
+        let mut forged: Plan = honest.decode();
+        let (Verdict::Admitted(ours), Verdict::Admitted(theirs)) =
+            (&mut forged.verdict, other.verdict)
+        else {
+            panic!("both are admitted")
+        };
+        ours.null_model = theirs.null_model;
+        let forged = Finished { record: postcard::to_stdvec(&forged).unwrap(), ..honest };
+        let plan = liar.show_plan(scan, &forged);
+        let ticket = liar.start(epoch, plan.batch(COMMON));
+        liar.hear("a", ticket).await.map(drop)
+    });
+}
+
+/// The analyst pins whichever freeze the coordinator names, so only the sites' signatures guard it.
+#[test]
+fn a_freeze_whose_census_opens_every_variant() {
+    needs(Defence::SignedRecords, "a record was altered", async || {
+        let mut liar = Liar::new(World::unguarded()).await;
+        let epoch = liar.epoch(&SITES).await?;
+        let honest = liar.take_freeze(epoch).await;
+        let mut forged: Freeze = honest.decode();
+        let (charter, sites) = (&liar.world.charter, &forged.sites);
+        let carried = VariantCounts { present: true, carriers: 100, missing: 0 };
+        let counts = vec![carried; forged.census.variants() as usize];
+        let censuses =
+            local_sums(sites.len()).into_iter().zip(sites.iter()).map(async |(mut sum, me)| {
+                let consortium =
+                    Consortium { rules: &charter.rules, groups: &charter.groups, sites, me };
+                take_census(&consortium, PEOPLE as u32, &counts, &mut sum).await
+            });
+        forged.census = join_all(censuses).await.remove(0);
+
+        let forged = Finished { record: postcard::to_stdvec(&forged).unwrap(), ..honest };
+        let freeze = liar.show_freeze(forged.certified());
+        let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "disease")));
+        let plan = liar.plan(epoch, scan).await?;
+        opens_a_count(&mut liar, epoch, plan.batch(SINGLETON)).await
+    });
+}
