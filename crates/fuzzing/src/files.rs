@@ -1,0 +1,117 @@
+//! The files that people hand us.
+
+use std::sync::Arc;
+
+use cofit_cohort::Table;
+use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
+use cofit_masking::Identity;
+use cofit_protocol::Charter;
+use cofit_report::{Provenance, Results};
+use cofit_study::sum::local_sums;
+use cofit_study::{Analysis, Calls, Estimate, Method, Outcome, Row};
+use futures::executor::block_on;
+use tempfile::NamedTempFile;
+
+use crate::fixture;
+
+/// Parts one input into the files of a set.
+const SEPARATOR: &[u8] = b"\n=====\n";
+
+fn split(input: &[u8]) -> (&[u8], &[u8]) {
+    let at = input.windows(SEPARATOR.len()).position(|window| window == SEPARATOR);
+    at.map_or((input, &[]), |at| (&input[..at], &input[at + SEPARATOR.len()..]))
+}
+
+pub fn file_of(bytes: &[u8], suffix: &str) -> NamedTempFile {
+    let file =
+        NamedTempFile::with_suffix_in(suffix, fixture::scratch_root()).expect("a temporary file");
+    std::fs::write(&file, bytes).expect("room for it");
+    file
+}
+
+fn read_genotypes(format: Format, genotypes: &[u8], variants: &[u8], people: &[u8]) {
+    let Ok(file) = GenotypeFile::of_bytes(format, genotypes, variants, people) else { return };
+    let mut values = Vec::new();
+    let _ = file.for_each(|_, dosages| {
+        dosages.to_f64(&mut values);
+        assert_eq!(values.len(), file.people().len());
+        assert!(values.iter().all(|value| value.is_nan() || (0.0..=2.0).contains(value)));
+    });
+}
+
+/// A .psam or .fam, a .pvar or .bim, and a .pgen or .bed.
+pub fn plink(input: &[u8]) {
+    let (people, rest) = split(input);
+    let (variants, genotypes) = split(rest);
+    read_genotypes(Format::Pgen, genotypes, variants, people);
+}
+
+pub fn bgen(input: &[u8]) {
+    let (people, genotypes) = split(input);
+    read_genotypes(Format::Bgen, genotypes, &[], people);
+}
+
+/// VCF or BCF, packed or not, read for dosages and for haplotypes.
+pub fn vcf(input: &[u8]) {
+    read_genotypes(Format::Vcf, input, &[], &[]);
+    if let Ok(file) = HaplotypeFile::open(file_of(input, ".vcf").path()) {
+        let _ = file.for_each(|phased| {
+            assert_eq!(phased.alleles.len(), 2 * file.people().len());
+            Ok::<(), InputError>(())
+        });
+    }
+}
+
+/// Phenotypes, a variant list as text or as it travels, or results for `cofit verify`.
+pub fn tables(input: &[u8]) {
+    let (table, people) = (Table::parse("phenotypes.tsv", input), fixture::people());
+    let analysis = Analysis {
+        phenotype: "disease".into(),
+        covariates: vec!["age".into()],
+        ..Analysis::default()
+    };
+    let (site, sum) = ("a".into(), &mut local_sums(1)[0]);
+    let recipe = block_on(cofit_cohort::agree(table.as_ref(), &site, &people, &analysis, sum));
+    if let (Ok(table), Ok(recipe)) = (table, recipe) {
+        let _ = cofit_cohort::columns(&table, &people, &recipe);
+    }
+
+    let file = file_of(input, ".tsv");
+    let packed = zstd::bulk::compress(input, 1).expect("memory");
+    for list in [
+        VariantList::read_tsv(file.path()),
+        VariantList::from_bytes(input),
+        VariantList::from_bytes(&packed),
+    ]
+    .into_iter()
+    .flatten()
+    {
+        assert_eq!(list.iter().count(), list.len() as usize);
+        let _ = list.chromosomes();
+        let again = VariantList::from_bytes(&list.to_bytes()).expect("a list reads back");
+        assert_eq!(again.digest(), list.digest());
+    }
+    let _ = cofit_report::compare(&results(), file.path());
+}
+
+fn results() -> Results {
+    let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
+    let cohort = results.add_cohort(fixture::site_set(), 10);
+    let calls = Calls { people: 10, alt_frequency: 0.5 };
+    let estimate = Estimate { beta: 1.0, se: 0.5, log10p: 2.0, method: Method::Firth };
+    for (variant, outcome) in (0..).zip([Outcome::Fitted(calls, estimate), Outcome::Withheld]) {
+        results.insert(cohort, Row { variant, outcome }).expect("the variants differ");
+    }
+    results.mark_refused(2);
+    results
+}
+
+/// A charter or a key file.
+pub fn settings(input: &[u8]) {
+    let file = file_of(input, ".toml");
+    let _ = Identity::load(file.path());
+    if let Ok(charter) = Charter::read(file.path()) {
+        let again = Charter::read(file_of(charter.to_toml().as_bytes(), ".toml").path());
+        assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
+    }
+}

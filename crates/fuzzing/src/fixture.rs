@@ -1,0 +1,119 @@
+//! A tiny, sound consortium for inputs to disturb.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use cofit_cohort::Table;
+use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter, Variant, VariantList};
+use cofit_kernels::{Prepared, Scratch};
+use cofit_regression::{Partials, Task, Workers};
+use cofit_study::{Digest, SiteName, SiteSet, VariantIndex};
+use tempfile::TempDir;
+
+pub const SITES: [&str; 3] = ["a", "b", "c"];
+pub const PEOPLE: usize = 70;
+pub const VARIANTS: [VariantIndex; 6] = [0, 1, 2, 3, 4, 5];
+
+pub struct Site {
+    pub name: SiteName,
+    pub table: Table,
+    pub chunk: Chunk,
+}
+
+pub static CONSORTIUM: LazyLock<[Site; 3]> = LazyLock::new(|| {
+    SITES.map(|site| {
+        let folder = scratch();
+        write_store(folder.path(), site);
+        let chunk = Store::open(folder.path()).and_then(|store| store.read(0, &VARIANTS));
+        Site { name: site.into(), table: table(site), chunk: chunk.expect("it was just written") }
+    })
+});
+
+/// Much of what is fuzzed syncs its files, which is free in memory.
+pub fn scratch_root() -> PathBuf {
+    Some(PathBuf::from("/dev/shm")).filter(|shm| shm.is_dir()).unwrap_or_else(std::env::temp_dir)
+}
+
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in(scratch_root()).expect("a temporary folder")
+}
+
+pub fn site_set() -> SiteSet {
+    SITES.into_iter().map(SiteName::from).collect()
+}
+
+pub fn people() -> Vec<String> {
+    (0..PEOPLE).map(|person| person.to_string()).collect()
+}
+
+pub fn variant_list() -> VariantList {
+    let variant =
+        |position| Variant { chromosome: "1", position, id: ".", reference: "A", alternate: "G" };
+    VARIANTS.into_iter().map(variant).collect()
+}
+
+pub fn random(what: &str, site: &str, number: usize) -> u16 {
+    Digest::of(what, &(site, number)).0[0].into()
+}
+
+fn is_case(site: &str, person: usize) -> bool {
+    random("disease", site, person) < 80
+}
+
+fn table(site: &str) -> Table {
+    let mut text = "IID\tdisease\theight\tage\n".to_owned();
+    for person in 0..PEOPLE {
+        let [height, age] = ["height", "age"].map(|column| random(column, site, person));
+        let age = if person % 9 == 8 { "NA".into() } else { age.to_string() };
+        writeln!(text, "{person}\t{}\t{height}\t{age}", u8::from(is_case(site, person)))
+            .expect("memory");
+    }
+    Table::parse("phenotypes.tsv", text.as_bytes()).expect("the table is sound")
+}
+
+/// Hard calls, fractions with gaps, a sparse variant, reals, a separated variant and an absent one.
+pub fn write_store(folder: &Path, site: &str) {
+    let dense = |denominator, code: &dyn Fn(usize, u16) -> u16| {
+        let codes =
+            (0..PEOPLE).map(|person| code(person, random("dosage", site, person))).collect();
+        Some(Dosages::Dense { codes, denominator })
+    };
+    let reals = (0..PEOPLE).map(|person| f64::from(random("real", site, person)).sqrt() / 8.0);
+    let variants = [
+        dense(1, &|_, random| random % 3),
+        dense(255, &|person, random| [MISSING, 0, 255, 0, random, 2 * random][person % 6]),
+        dense(1, &|person, _| u16::from(person % 20 == 0)),
+        Some(Dosages::Real(reals.collect())),
+        dense(1, &|person, random| u16::from(is_case(site, person)) * (random % 2)),
+        dense(1, &|_, random| random / 100).filter(|_| site != "c"),
+    ];
+    let written = StoreWriter::create(
+        folder,
+        Digest::default(),
+        variants.len() as u32,
+        people(),
+        Shard::WHOLE,
+    )
+    .and_then(|store| store.put_chunk(0, variants).and_then(|()| store.finish()));
+    written.expect("the store is sound");
+}
+
+/// The real kernels, without a link.
+pub struct Worker<'a> {
+    pub chunk: &'a Chunk,
+    pub prepared: Prepared,
+    pub done: Vec<Task>,
+}
+
+impl Workers for Worker<'_> {
+    async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
+        let work: Vec<_> = tasks.iter().map(|task| (&self.prepared, task)).collect();
+        let partials = cofit_kernels::run(self.chunk, &work, &mut Scratch::default());
+        self.done.extend(tasks);
+        match partials {
+            Ok(partials) => partials,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a worker reads: its store, and its gateway's orders.
+
+use std::sync::LazyLock;
+
+use cofit_genotypes::{Chunk, Dosages, Store};
+use cofit_kernels::{Prepared, Scratch};
+use cofit_regression::{Design, Task};
+
+use crate::edits::{apply, edited};
+use crate::fixture::{CONSORTIUM, VARIANTS, scratch, write_store};
+use crate::totals::{Outcome, scan};
+
+/// Logistic and linear, with and without site intercepts.
+pub static SOUND: LazyLock<[Outcome; 4]> =
+    LazyLock::new(|| [0, 1, 2, 3].map(|choices| scan(choices, &[]).expect("nobody lies")));
+
+fn work(chunk: &Chunk, design: Design, task: &Task) {
+    let prepared = Prepared::new(design);
+    let _ = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
+}
+
+/// Edits a design or a task on its way to a worker, or the answer on its way back.
+pub fn orders(input: &[u8]) {
+    let Some((&[what, which], edits)) = input.split_first_chunk() else { return };
+    let Outcome { design, tasks, .. } = &SOUND[usize::from(what % 4)];
+    let (chunk, task) = (&CONSORTIUM[0].chunk, &tasks[usize::from(which) % tasks.len()]);
+    match what / 4 % 3 {
+        0 => edited(design, edits).map(|design| work(chunk, design, task)),
+        1 => edited(task, edits).map(|task| work(chunk, design.clone(), &task)),
+        _ => {
+            let prepared = Prepared::new(design.clone());
+            let sound = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
+            let partials = edited(&sound.expect("the task is sound")[0], edits);
+            partials.map(|partials| _ = (partials.size_bytes(), partials.answers(task, design)))
+        }
+    };
+}
+
+/// Edits each of a store's files. The caller removes `Defence::RecordChecksums`, or few edits
+/// would reach the decoders.
+pub fn store(input: &[u8]) {
+    let Some((&which, edits)) = input.split_first() else { return };
+    let folder = scratch();
+    write_store(folder.path(), "a");
+    for path in std::fs::read_dir(&folder).expect("it exists").flatten().map(|entry| entry.path()) {
+        if path.ends_with("index") == (which % 8 == 0) {
+            let bytes = std::fs::read(&path).expect("it exists");
+            std::fs::write(&path, apply(bytes, edits)).expect("room for it");
+        }
+    }
+    let Ok(store) = Store::open(folder.path()) else { return };
+    let _ = (store.summary(0), store.check(0));
+    let Ok(chunk) = store.read(0, &VARIANTS) else { return };
+    for variant in VARIANTS {
+        let mut dosages = Dosages::default();
+        if chunk.decode(variant, &mut dosages).is_ok() {
+            dosages.to_f64(&mut Vec::new());
+        }
+    }
+    SOUND[0].tasks.iter().take(4).for_each(|task| work(&chunk, SOUND[0].design.clone(), task));
+}
