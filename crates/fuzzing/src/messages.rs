@@ -1,5 +1,6 @@
 //! Bytes from a peer, through a real link, as each kind of message and each signed record.
 
+use cofit_imputation::model::Release;
 use cofit_masking::{Handshake, Identity};
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::site::{Brief, FromSite, Reply, ToSite};
@@ -18,7 +19,7 @@ pub fn link(input: &[u8]) {
     // Half of the inputs are one whole frame, so that few are wasted on a wrong length.
     let framed = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
     let stream = if kind < 128 { &framed } else { bytes };
-    match kind % 10 {
+    match kind % 11 {
         0 => receive(stream, at_site),
         1 => receive(stream, at_coordinator),
         2 => receive(stream, |request| {
@@ -32,6 +33,7 @@ pub fn link(input: &[u8]) {
         6 => receive(stream, drop::<Plan>),
         7 => receive(stream, drop::<Batch>),
         8 => _ = edited(&SOUND[0].census, bytes).map(|census| census.needs_every_group(1)),
+        9 => receive(stream, |release: Release| assert!(release.check().is_err())),
         _ => drop(edited(&SOUND[0].null_model, bytes).map(|model| model.notices())),
     }
 }
@@ -62,6 +64,7 @@ fn charter() -> Charter {
         sites,
         analysts: Vec::new(),
         coordinators: Vec::new(),
+        custodian: None,
     }
 }
 

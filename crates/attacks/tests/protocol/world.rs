@@ -109,6 +109,7 @@ impl World {
                 address: "memory".into(),
                 key: identity("coordinator").public(),
             }],
+            custodian: None,
         };
         charter.check().unwrap();
         let variant = |position| Variant {
