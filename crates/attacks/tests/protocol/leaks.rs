@@ -130,7 +130,7 @@ impl Recording {
             seek(Leak::PlainWord, &postcard::to_stdvec(&word).unwrap());
             seek(Leak::PlainWord, &postcard::to_stdvec(&(word as i64)).unwrap());
         }
-        let windows = self.streams.iter().flat_map(|stream| stream.array_windows());
+        let windows = self.streams.iter().flat_map(|stream| stream.windows(8));
         let mut leaks: BTreeSet<_> =
             windows.filter_map(|window| needles.get(window)).copied().collect();
 
