@@ -38,6 +38,8 @@ pub enum Defence {
     AllowedColumns,
     /// A store's record matches its checksum. The fuzzer removes this to reach the decoders.
     RecordChecksums,
+    /// Admission's Gram matrices carry noise.
+    Blur,
 }
 
 /// A plain vector at a site, in fixed point: what an attack is after.

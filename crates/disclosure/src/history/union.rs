@@ -9,7 +9,8 @@ use super::{History, Record};
 
 /// What all the sites together send in one round, well within what `gather` carries.
 const ROUND_BYTES: usize = 16 << 20;
-const MAX_ROUNDS: usize = 64;
+/// Enough for 50,000 scans of 100 sites. It also bounds what a peer can make us keep.
+const MAX_ROUNDS: usize = 16;
 
 /// Enough of an id to tell it from all others in a list.
 type Tag = [u8; 8];
