@@ -13,6 +13,7 @@ are the network's business. COFIT names the program.
 """
 
 import argparse
+import subprocess
 
 import checks
 import load
@@ -46,6 +47,7 @@ command(
     min_carriers=1000,
     ledger="",
     state="/srv/cofit",
+    port=7400,
 )
 command(machines.prepare, "address")
 command(machines.usage, "address")
@@ -57,4 +59,7 @@ command(checks.sample, "scan", out="rows.tsv", rows=2000)
 command(checks.check, "rows", "oracle_options+")
 
 options = vars(parser.parse_args())
-options.pop("function")(**options)
+try:
+    options.pop("function")(**options)
+except subprocess.CalledProcessError as failed:
+    raise SystemExit(failed.returncode) from None

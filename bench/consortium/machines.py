@@ -14,7 +14,7 @@ from pathlib import Path
 from bundle import COFIT, REPOSITORY, Bundle, cofit
 
 
-def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, state, **cohorts):
+def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, state, port, **cohorts):
     """Addresses go to the coordinators, the gateways, then the workers, and round again."""
     options = [f"--{name}={value}" for name, value in cohorts.items() if value != ""]
     people = site_sizes([option for option in options if not option.startswith("--variants")])
@@ -31,7 +31,7 @@ def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, stat
         listing.write("".join(f"{place} {node}\n" for place, node in zip(places, nodes)))
         listing.flush()
         words = ["--out", bundle, "--data", f"{state}/data", "--state", state, "--cofit", COFIT]
-        words += ["--stores-given", "--rule", f"min_carriers={min_carriers}"]
+        words += ["--stores-given", f"--first-port={port}", "--rule", f"min_carriers={min_carriers}"]
         words += ["--ledger", ledger] if ledger else []
         script = REPOSITORY / "deploy/lay_out.py"
         subprocess.run([sys.executable, script, listing.name, *words], check=True)

@@ -51,6 +51,8 @@ pub struct Args {
 pub enum Preset {
     /// 14 sites, 620,000 people, and the 30 traits of a week's scans
     Borealis,
+    /// 100 sites, 5,000,000 people, the same traits, and most variants rare
+    Growth,
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,11 +75,16 @@ impl Args {
 
     /// Sites, people and variants.
     pub(crate) fn dimensions(&self) -> (u32, u32, u32) {
-        let (people, variants) = match self.preset {
-            None => (20_000, 5_000),
-            Some(Preset::Borealis) => (620_000, 20_000),
+        let (sites, people, variants) = match self.preset {
+            None => (14, 20_000, 5_000),
+            Some(Preset::Borealis) => (14, 620_000, 20_000),
+            Some(Preset::Growth) => (100, 5_000_000, 2_000),
         };
-        (self.sites.unwrap_or(14), self.people.unwrap_or(people), self.variants.unwrap_or(variants))
+        (
+            self.sites.unwrap_or(sites),
+            self.people.unwrap_or(people),
+            self.variants.unwrap_or(variants),
+        )
     }
 }
 

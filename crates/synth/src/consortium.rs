@@ -34,9 +34,16 @@ pub enum Listing {
 }
 
 impl Consortium {
-    pub fn new(seed: u64, sites: u32, people: u32, variants: u32, week: bool) -> Self {
-        let (genome, sizes) = (Genome::new(seed, variants), people::site_sizes(sites, people));
-        let traits = traits::choose(seed, &genome, &sizes, week);
+    pub fn new(
+        seed: u64,
+        sites: u32,
+        people: u32,
+        variants: u32,
+        preset: Option<crate::Preset>,
+    ) -> Self {
+        let (mut genome, sizes) = (Genome::new(seed, variants), people::site_sizes(sites, people));
+        genome.is_mostly_rare = matches!(preset, Some(crate::Preset::Growth));
+        let traits = traits::choose(seed, &genome, &sizes, preset.is_some());
         Self { seed, genome, sizes, traits }
     }
 
@@ -130,7 +137,7 @@ mod tests {
 
     #[test]
     fn borealis_has_uneven_sites_and_a_week_of_traits() {
-        let borealis = Consortium::new(0, 14, 620_000, 9_000_000, true);
+        let borealis = Consortium::new(0, 14, 620_000, 9_000_000, Some(crate::Preset::Borealis));
         assert_eq!(borealis.sizes.iter().sum::<u32>(), 620_000);
         assert!((200_000..220_000).contains(&borealis.sizes[0]) && borealis.sizes[13] < 6_200);
         assert_eq!(borealis.traits.len(), 30);
@@ -139,7 +146,7 @@ mod tests {
 
     #[test]
     fn neighbours_are_linked_without_being_repeats() {
-        let consortium = Consortium::new(5, 1, 5_000, 100_000, false);
+        let consortium = Consortium::new(5, 1, 5_000, 100_000, None);
         let site = consortium.site(0);
         let variants: Vec<_> = (0..480).map(|index| dosages(&site, index)).collect();
         let above = |lag: usize, bound: f64| {
@@ -154,7 +161,7 @@ mod tests {
     /// Shards that were drawn on different machines, or by different builds, must fit together.
     #[test]
     fn every_machine_draws_the_same_dosages() {
-        let consortium = Consortium::new(7, 3, 2_000, 1_000, false);
+        let consortium = Consortium::new(7, 3, 2_000, 1_000, None);
         let site = consortium.site(1);
         let codes = (0..1_000).flat_map(|index| dosages(&site, index));
         let bytes: Vec<u8> = codes.flat_map(u16::to_le_bytes).collect();

@@ -58,6 +58,8 @@ pub struct Genome {
     seed: u64,
     /// Each autosome's first variant, then the number of variants.
     starts: [u32; 23],
+    /// As in sequenced cohorts. In imputed ones most variants are common.
+    pub is_mostly_rare: bool,
 }
 
 impl Genome {
@@ -69,7 +71,7 @@ impl Genome {
             so_far += length;
             *end = (u64::from(variants) * u64::from(so_far) / u64::from(total)) as u32;
         }
-        Self { seed, starts }
+        Self { seed, starts, is_mostly_rare: false }
     }
 
     pub fn variants(&self) -> u32 {
@@ -89,7 +91,8 @@ impl Genome {
         let block = index - offset % BLOCK_VARIANTS;
         let mut clade = Random::new(self.seed, Purpose::Block, &[block, random.below(3)]);
         let source = if random.chance(0.5) { &mut clade } else { &mut random };
-        let (frequency, arc_start) = (frequencies(source), source.bits() as u16);
+        let (frequency, arc_start) =
+            (frequencies(source, self.is_mostly_rare), source.bits() as u16);
         let scale = random.between(0.9, 1.1);
 
         let carriers = match random.below(2000) {
@@ -129,10 +132,11 @@ pub fn index_of_id(id: &str) -> Option<u32> {
     id.strip_prefix("syn")?.parse().ok()
 }
 
-fn frequencies(random: &mut Random) -> [f64; ANCESTRIES] {
+fn frequencies(random: &mut Random, is_mostly_rare: bool) -> [f64; ANCESTRIES] {
+    let (common, uncommon) = if is_mostly_rare { (15, 60) } else { (68, 94) };
     let shared = match random.below(100) {
-        0..68 => random.between(0.055, 0.5),
-        68..94 => random.log_between(0.002, 0.05),
+        percent if percent < common => random.between(0.055, 0.5),
+        percent if percent < uncommon => random.log_between(0.002, 0.05),
         _ => random.log_between(0.00003, 0.002),
     };
     if shared < 0.05 && random.chance(0.2) {

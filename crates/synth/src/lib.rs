@@ -83,7 +83,7 @@ pub fn run(args: Args) -> Result<Summary, SynthError> {
     if people < sites {
         return Err(SynthError::TooFewPeople { people, sites });
     }
-    let consortium = Consortium::new(args.seed, sites, people, variants, args.preset.is_some());
+    let consortium = Consortium::new(args.seed, sites, people, variants, args.preset);
     let names = consortium.site_names();
     if args.arrays {
         return write_arrays(&consortium, variants, args.out.unwrap_or_default());
