@@ -85,7 +85,7 @@ impl NullModel {
 
     /// The columns of a variant's fit, with the genotype and every intercept.
     pub(crate) fn rank(&self) -> u32 {
-        self.intercepts + self.basis.covariates().count() as u32 + 1
+        self.intercepts.saturating_add(self.basis.covariates().count() as u32 + 1)
     }
 
     /// How many of the design's first columns belong to each site alone.
@@ -110,6 +110,10 @@ pub async fn fit_null(
     let scales = Scale::pooled(&raw, people, sum).await;
     let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
     let (basis, shared) = Basis::orthonormal(&sample, &scales[1..], people, sum).await;
+    // Only a lying site's totals can leave even the intercept with no length.
+    if shared.is_empty() && !columns.site_intercepts {
+        return Err(NullFitError::NoPeople);
+    }
 
     let names = columns.covariates.iter().map(|covariate| covariate.name.clone()).enumerate();
     let dropped = names.filter(|(place, _)| !basis.covariates().any(|kept| kept == *place));
