@@ -3,10 +3,10 @@
 use cofit_study::{Columns, Family};
 use serde::{Deserialize, Serialize};
 
-use crate::NullModel;
 use crate::linalg::{add_scaled, dot, total};
 use crate::logistic::Terms;
 use crate::null::{Sample, centre};
+use crate::{NullModel, Products};
 
 /// What a worker needs to know of a scan. These are participant records.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,6 +51,20 @@ impl Design {
         }
     }
 
+    fn products_of_ones(&self) -> Products {
+        let terms = |(&predictor, &outcome): (&f64, &f64)| match self.family {
+            Family::Logistic => {
+                let terms = Terms::at(predictor, outcome);
+                (terms.weight, terms.residual)
+            }
+            Family::Linear => (1.0, outcome),
+        };
+        let (weights, residuals): (Vec<f64>, Vec<f64>) =
+            self.predictor.iter().zip(&self.outcome).map(terms).unzip();
+        let with_columns = self.columns.iter().map(|column| dot(column, &weights)).collect();
+        Products { with_columns, with_outcome: total(&residuals), with_itself: total(&weights) }
+    }
+
     /// All ones for a linear trait.
     pub fn null_weights(&self) -> Vec<f64> {
         let weight = |(&predictor, &outcome): (&f64, &f64)| match self.family {
@@ -67,8 +81,8 @@ pub struct SiteModel {
     design: Design,
     /// The unweighted means of the design's columns at this site.
     pub(crate) column_means: Vec<f64>,
-    /// The total of this site's null weights.
-    pub(crate) weight: f64,
+    /// The products of a column of ones, weighted as a survey's are.
+    pub(crate) everyone: Products,
 }
 
 impl SiteModel {
@@ -110,12 +124,13 @@ impl SiteModel {
         let (family, site_intercepts) = (null.family, null.site_intercepts);
         let design =
             Design { family, site_intercepts, analysed, outcome, predictor, columns: shared };
-        Self { null: null.clone(), weight: total(&design.null_weights()), design, column_means }
+        Self { null: null.clone(), everyone: design.products_of_ones(), design, column_means }
     }
 
     /// The factor that whitens this site's own intercept, or zero if it has none.
     pub(crate) fn own_scale(&self) -> f64 {
-        if self.null.site_intercepts && self.weight > 0.0 { 1.0 / self.weight.sqrt() } else { 0.0 }
+        let weight = self.everyone.with_itself;
+        if self.null.site_intercepts && weight > 0.0 { 1.0 / weight.sqrt() } else { 0.0 }
     }
 
     pub fn design(&self) -> &Design {

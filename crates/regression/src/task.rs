@@ -126,8 +126,8 @@ pub struct Survey {
     pub departure: Products,
     /// Σ w' (dosage - origin)³, for a logistic trait.
     pub cubes: f64,
-    /// Of one where there is a dosage, and zero elsewhere.
-    pub called: Products,
+    /// Of one where the dosage is missing. May be left out if nobody's is, or everybody's.
+    pub missing: Option<Products>,
 }
 
 /// Over the analysed people who have a dosage.
@@ -217,7 +217,7 @@ impl Partials {
         match self {
             Self::Counts(counts) => size_of_val(&counts[..]),
             Self::Surveys(all) => {
-                all.iter().map(|one| size_of_val(one) + 16 * one.called.with_columns.len()).sum()
+                all.iter().map(|one| size_of_val(one) + 16 * one.departure.with_columns.len()).sum()
             }
             Self::Shapes(all) => {
                 let numbers = |one: &Shape| one.pull.len() + one.tilt.len() + one.bend.len();
@@ -245,8 +245,8 @@ impl Partials {
         match (self, &task.work) {
             (Self::Counts(all), Work::Count) => task.has_one_each(all, possible),
             (Self::Surveys(all), Work::Survey { .. }) => task.has_one_each(all, |one| {
-                let both = [&one.departure, &one.called];
-                possible(&one.counts) && both.iter().all(|each| each.with_columns.len() == columns)
+                let mut both = one.missing.iter().chain([&one.departure]);
+                possible(&one.counts) && both.all(|each| each.with_columns.len() == columns)
             }),
             (Self::Shapes(all), Work::Expand(_)) => {
                 task.has_one_each(all, |one| lengths(one) == [0, 0, columns])

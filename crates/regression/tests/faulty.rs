@@ -66,8 +66,8 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
     vec![match work {
         Work::Count => Partials::Counts(vec![counts]),
         Work::Survey { .. } => {
-            let called = Products { with_itself: 4.0, ..Products::zeros(columns) };
-            let survey = Survey { counts, origin: 1.0, departure: products, cubes: 0.0, called };
+            let survey =
+                Survey { counts, origin: 1.0, departure: products, cubes: 0.0, missing: None };
             Partials::Surveys(vec![survey])
         }
         _ => Partials::Products(vec![products]),

@@ -60,11 +60,11 @@ fn with_columns(design: &Design, column: &[f64]) -> Vec<f64> {
 
 pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> Survey {
     let fit = Fit::at(design, &design.predictor);
-    let called: Vec<f64> = dosages.iter().map(|dosage| f64::from(!dosage.is_nan())).collect();
+    let marks: Vec<f64> = dosages.iter().map(|dosage| f64::from(dosage.is_nan())).collect();
     let counts = count(&mut dosages.to_vec());
     let column = into_column(design, &Genotype { mean: origin, explained: Vec::new() }, dosages);
-    let (departure, called) = (fit.products(design, column), fit.products(design, &called));
-    Survey { counts, origin, departure, cubes: total(&fit.weighted(1, column, 3)), called }
+    let (departure, missing) = (fit.products(design, column), Some(fit.products(design, &marks)));
+    Survey { counts, origin, departure, cubes: total(&fit.weighted(1, column, 3)), missing }
 }
 
 pub fn expand(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Shape {

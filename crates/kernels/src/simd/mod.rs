@@ -55,6 +55,8 @@ pub(crate) trait Lanes:
     /// The float64 vectors of the same instruction set.
     type Wide: Doubles;
     const COUNT: usize;
+    /// How many vectors of sums a loop can hold, and still have registers for its terms.
+    const SUMS: usize = if size_of::<Self>() == 64 { 24 } else { 12 };
 
     /// Compiles `body`, which must be `#[inline(always)]`, for this instruction set.
     fn enabled<R>(body: impl FnOnce() -> R) -> R;

@@ -9,7 +9,6 @@ use cofit_regression::linalg::{Lower, add_scaled, dot};
 use cofit_regression::{Evaluation, Genotype, Point, Probe, Shape};
 
 use super::products::{Column, Gram, STEPS, add_products, multiply};
-use super::stream::{Span, Stream};
 use super::table::{COVARIATES, RESIDUAL, Table, weight_of};
 use super::tile::{People, Tile};
 use super::walk::{Kernel, Walker, spare};
@@ -49,9 +48,8 @@ impl Background {
             own: spare(),
             pair: spare(),
         };
-        let mut once = [(Stream::Real(&[]), ())];
         let sums = Walker::new(table, kernel)
-            .walk(People::All, &mut once)
+            .walk(People::All, &mut [()])
             .expect("no dosages are read")
             .remove(0);
         let (score, sums) = sums.split_at(columns);
@@ -236,14 +234,14 @@ struct Moments<V> {
 }
 
 impl<V: Lanes> Kernel<V> for Moments<V> {
-    type Variant = ();
+    type Item = ();
 
     fn sums(&self) -> usize {
         let order = self.pairs.len();
         self.columns + (1 + self.columns) * order + Gram { order }.sums()
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, (): &mut (), _: Span, sums: &mut [V]) {
+    fn add(&mut self, tile: &mut Tile<V>, (): &mut (), sums: &mut [V]) -> Option<()> {
         let (design, steps, pairs) = (tile.design(), tile.steps, self.pairs.len());
         let each_pair = (0..self.columns).flat_map(|i| (0..=i).map(move |j| (i, j)));
         for (product, (i, j)) in self.pairs.iter_mut().zip(each_pair) {
@@ -269,5 +267,6 @@ impl<V: Lanes> Kernel<V> for Moments<V> {
             },
         );
         Gram::add(fourth, &self.pairs, weights, &mut self.pair, steps);
+        Some(())
     }
 }

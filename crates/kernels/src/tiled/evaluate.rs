@@ -8,10 +8,10 @@ use cofit_regression::{Evaluation, Point};
 use super::Request;
 use super::background::Background;
 use super::products::{Column, Gram, STEPS, add_combination, add_products};
-use super::stream::Span;
+use super::stream::Stream;
 use super::table::{LEAST, Table};
 use super::tile::{People, Tile};
-use super::walk::{Kernel, Recipe, Walker, spare};
+use super::walk::{Kernel, Source, Walker, spare};
 use crate::simd::{Doubles, EXP_LIMIT, reals, reals_mut};
 
 /// A carrier costs about as much as streaming past this many people.
@@ -32,7 +32,7 @@ pub(super) fn run<V: Doubles>(
     for request @ &(ref stream, point) in requests {
         let found = rare(&mut walker, table, request);
         if found.is_none() {
-            common.push((stream.clone(), Variant::at(point)));
+            common.push(Variant::at(stream.clone(), point));
         }
         evaluations.push(found);
     }
@@ -44,13 +44,13 @@ pub(super) fn run<V: Doubles>(
 fn rare<'a, V: Doubles>(
     walker: &mut Walker<V, Evaluator<'a, V>>,
     table: &Table,
-    &(ref stream, point): &Request<&'a Point>,
+    &(ref stream, point): &Request<'a, &'a Point>,
 ) -> Option<Evaluation> {
     let listed = stream.rare(table.people(), RARITY).filter(|_| point.reach > 0.0)?;
     let mut all = Background::of::<V>(table)?.evaluate::<V>(listed.base_dosage(), point)?;
-    let as_background = Variant { is_background: true, ..Variant::at(point) };
-    let mut both =
-        [(listed.own_dosages(), Variant::at(point)), (listed.base_dosages(), as_background)];
+    let as_background =
+        Variant { is_background: true, ..Variant::at(listed.base_dosages(), point) };
+    let mut both = [Variant::at(listed.own_dosages(), point), as_background];
     let [mut own, base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
     add_scaled(&mut own, -1.0, &base);
     all.add_scaled(1.0, &evaluation(table.columns + 1, &own));
@@ -65,14 +65,14 @@ fn evaluation(order: usize, sums: &[f64]) -> Evaluation {
 
 struct Variant<'a, V: Doubles> {
     point: &'a Point,
-    recipe: Recipe<V>,
+    source: Source<'a, V>,
     /// These sums take carriers out of the background, so hat values must enter as they do there.
     is_background: bool,
 }
 
 impl<'a, V: Doubles> Variant<'a, V> {
-    fn at(point: &'a Point) -> Self {
-        Self { point, recipe: Recipe::of(&point.genotype), is_background: false }
+    fn at(stream: Stream<'a>, point: &'a Point) -> Self {
+        Self { point, source: Source::new(stream, &point.genotype), is_background: false }
     }
 }
 
@@ -156,14 +156,15 @@ impl<V: Doubles> Evaluator<'_, V> {
 }
 
 impl<'a, V: Doubles> Kernel<V> for Evaluator<'a, V> {
-    type Variant = Variant<'a, V>;
+    type Item = Variant<'a, V>;
 
     fn sums(&self) -> usize {
         SCORE + self.order() + Gram { order: self.order() }.sums()
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, variant: &mut Self::Variant, span: Span, sums: &mut [V]) {
-        variant.recipe.write(&span, tile);
+    fn add(&mut self, tile: &mut Tile<V>, variant: &mut Variant<V>, sums: &mut [V]) -> Option<()> {
+        variant.source.write(tile)?;
         self.add_point(tile, variant, sums);
+        Some(())
     }
 }

@@ -5,10 +5,9 @@ use cofit_study::Family;
 
 use super::Request;
 use super::products::{Column, add_products, multiply};
-use super::stream::Span;
 use super::table::Table;
 use super::tile::{People, Tile};
-use super::walk::{Kernel, Recipe, Walker, spare};
+use super::walk::{Kernel, Source, Walker, spare};
 use crate::simd::{Doubles, reals_mut};
 
 pub(super) fn run<V: Doubles>(
@@ -16,7 +15,7 @@ pub(super) fn run<V: Doubles>(
     requests: &[Request<&Genotype>],
 ) -> Option<Vec<Products>> {
     let mut variants: Vec<_> =
-        requests.iter().map(|(stream, genotype)| (stream.clone(), Recipe::of(genotype))).collect();
+        requests.iter().map(|(stream, genotype)| Source::new(stream.clone(), genotype)).collect();
     let kernel = Multiplier::<V> { table, columns: spare() };
     let products = |mut sums: Vec<f64>| {
         let last = sums.split_off(table.columns);
@@ -32,8 +31,8 @@ struct Multiplier<'a, V> {
     columns: Box<[Column<V>; 3]>,
 }
 
-impl<V: Doubles> Kernel<V> for Multiplier<'_, V> {
-    type Variant = Recipe<V>;
+impl<'a, V: Doubles> Kernel<V> for Multiplier<'a, V> {
+    type Item = Source<'a, V>;
 
     fn sums(&self) -> usize {
         self.table.columns + 2
@@ -50,12 +49,13 @@ impl<V: Doubles> Kernel<V> for Multiplier<'_, V> {
         }
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, recipe: &mut Recipe<V>, span: Span, sums: &mut [V]) {
+    fn add(&mut self, tile: &mut Tile<V>, source: &mut Source<V>, sums: &mut [V]) -> Option<()> {
         let [analysed, outcome, genotype] = &mut *self.columns;
-        recipe.write(&span, tile);
+        source.write(tile)?;
         multiply(genotype, analysed, tile.genotype(), tile.steps);
         let (with_columns, last) = sums.split_at_mut(self.table.columns + 1);
         add_products(with_columns, [genotype], tile.with_genotype(), tile.steps);
         add_products(last, [genotype], std::slice::from_ref(outcome), tile.steps);
+        Some(())
     }
 }

@@ -7,11 +7,11 @@ use cofit_regression::{Probe, Shape};
 
 use super::Request;
 use super::background::Background;
-use super::products::{Column, STEPS, add_combination, add_each, add_products, multiply};
-use super::stream::Span;
+use super::products::{Column, STEPS, add_combination, add_each, add_products};
+use super::stream::Stream;
 use super::table::Table;
 use super::tile::{People, Tile};
-use super::walk::{Kernel, Recipe, Walker, spare};
+use super::walk::{Kernel, Source, Walker, spare};
 use crate::simd::{Lanes, Real};
 
 /// A carrier costs about as much as streaming past this many people.
@@ -45,12 +45,12 @@ fn run_at<V: Lanes>(table: &Table, requests: &[&Request<&Probe>]) -> Option<Vec<
     if requests.is_empty() {
         return Some(Vec::new());
     }
-    let mut walker = Walker::new(table, Prober::<V>::new(table));
+    let mut walker = Walker::new(table, Prober::<V> { table, columns: spare() });
     let (mut shapes, mut common) = (Vec::with_capacity(requests.len()), Vec::new());
     for &request @ (stream, probe) in requests {
         let found = rare(&mut walker, table, request);
         if found.is_none() {
-            common.push((stream.clone(), Point::of(probe)));
+            common.push(Point::new(stream.clone(), probe));
         }
         shapes.push(found);
     }
@@ -59,15 +59,14 @@ fn run_at<V: Lanes>(table: &Table, requests: &[&Request<&Probe>]) -> Option<Vec<
 }
 
 /// Everyone as if they had the commoner homozygote, corrected for those who have not.
-fn rare<V: Lanes>(
-    walker: &mut Walker<V, Prober<V>>,
+fn rare<'a, V: Lanes>(
+    walker: &mut Walker<V, Prober<'a, V>>,
     table: &Table,
-    (stream, probe): &Request<&Probe>,
+    (stream, probe): &Request<'a, &Probe>,
 ) -> Option<Shape> {
     let listed = stream.rare(table.people(), RARITY)?;
     let mut shape = Background::of::<V>(table)?.probe::<V>(listed.base_dosage(), probe)?;
-    let point = Point::of(probe);
-    let mut both = [(listed.own_dosages(), point.clone()), (listed.base_dosages(), point)];
+    let mut both = [listed.own_dosages(), listed.base_dosages()].map(|all| Point::new(all, probe));
     let [mut own, mut base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
     base[TAIL..SCALARS].fill(0.0);
     add_scaled(&mut own, -1.0, &base);
@@ -89,33 +88,26 @@ fn shape(sums: &[f64]) -> Shape {
     }
 }
 
-#[derive(Clone)]
-struct Point<V: Lanes> {
-    recipe: Recipe<V>,
+struct Point<'a, V: Lanes> {
+    source: Source<'a, V>,
     beta: f64,
     others: Vec<V::Real>,
 }
 
-impl<V: Lanes> Point<V> {
-    fn of(probe: &Probe) -> Self {
+impl<'a, V: Lanes> Point<'a, V> {
+    fn new(stream: Stream<'a>, probe: &Probe) -> Self {
         let others = probe.others.iter().copied().map(Real::of).collect();
-        Self { recipe: Recipe::of(&probe.genotype), beta: probe.beta, others }
+        Self { source: Source::new(stream, &probe.genotype), beta: probe.beta, others }
     }
 }
 
-struct Prober<V> {
-    sums: usize,
-    constant_leverage: f64,
+struct Prober<'a, V> {
+    table: &'a Table,
     /// Each person's leverage, their departure, and the three columns to multiply the design by.
     columns: Box<[Column<V>; 5]>,
 }
 
-impl<V: Lanes> Prober<V> {
-    fn new(table: &Table) -> Self {
-        let sums = SCALARS + 3 * table.columns;
-        Self { sums, constant_leverage: table.constant_leverage, columns: spare() }
-    }
-
+impl<V: Lanes> Prober<'_, V> {
     #[inline(always)]
     fn add_people(&mut self, tile: &Tile<V>, beta: V, steps: Range<usize>) -> [V; SCALARS] {
         let [leverage, departure, pull, tilt, bend] = &mut *self.columns;
@@ -149,24 +141,30 @@ impl<V: Lanes> Prober<V> {
     }
 }
 
-impl<V: Lanes> Kernel<V> for Prober<V> {
-    type Variant = Point<V>;
+impl<'a, V: Lanes> Kernel<V> for Prober<'a, V> {
+    type Item = Point<'a, V>;
 
     fn sums(&self) -> usize {
-        self.sums
+        SCALARS + 3 * self.table.columns
     }
 
     fn begin(&mut self, tile: &Tile<V>) {
-        let [leverage, square, ..] = &mut *self.columns;
-        *leverage = [V::of(self.constant_leverage); STEPS];
-        for column in &tile.design()[1..] {
-            multiply(square, column, column, tile.steps);
-            add_combination(leverage, &[Real::of(1.0)], std::slice::from_ref(square), tile.steps);
-        }
+        V::enabled(
+            #[inline(always)]
+            move || {
+                for (step, leverage) in self.columns[0][..tile.steps].iter_mut().enumerate() {
+                    let mut sum = V::of(self.table.constant_leverage);
+                    for column in &tile.design()[1..] {
+                        sum = column[step].mul_add(column[step], sum);
+                    }
+                    *leverage = sum;
+                }
+            },
+        );
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, point: &mut Point<V>, span: Span, sums: &mut [V]) {
-        point.recipe.write(&span, tile);
+    fn add(&mut self, tile: &mut Tile<V>, point: &mut Point<V>, sums: &mut [V]) -> Option<()> {
+        point.source.write(tile)?;
         self.columns[1][..tile.steps].fill(V::zeroed());
         if !point.others.is_empty() {
             add_combination(&mut self.columns[1], &point.others, tile.design(), tile.steps);
@@ -186,5 +184,6 @@ impl<V: Lanes> Kernel<V> for Prober<V> {
         );
         let [_, _, pull, tilt, bend] = &*self.columns;
         add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);
+        Some(())
     }
 }

@@ -38,6 +38,51 @@ pub(super) fn add_combination<V: Lanes>(
     );
 }
 
+/// The variants that go through a product together, so that each load serves several.
+pub(super) const GROUP: usize = 4;
+
+/// `targets[a] += Σ coefficients[j][a] columns[j]`.
+pub(super) fn add_combinations<V: Lanes>(
+    targets: &mut [Column<V>; GROUP],
+    coefficients: &[[V::Real; GROUP]],
+    columns: &[Column<V>],
+    steps: usize,
+) {
+    V::enabled(
+        #[inline(always)]
+        move || match V::SUMS / GROUP {
+            ..4 => combine_in_runs::<V, 2>(targets, coefficients, columns, steps),
+            _ => combine_in_runs::<V, 4>(targets, coefficients, columns, steps),
+        },
+    );
+}
+
+#[inline(always)]
+fn combine_in_runs<V: Lanes, const R: usize>(
+    targets: &mut [Column<V>; GROUP],
+    coefficients: &[[V::Real; GROUP]],
+    columns: &[Column<V>],
+    steps: usize,
+) {
+    for run in 0..steps.div_ceil(R).min(STEPS / R) {
+        let mut sums = [[V::zeroed(); R]; GROUP];
+        for a in 0..GROUP {
+            sums[a] = targets[a].as_chunks().0[run];
+        }
+        for (factors, column) in coefficients.iter().zip(columns) {
+            let part: [V; R] = column.as_chunks().0[run];
+            for a in 0..GROUP {
+                for step in 0..R {
+                    sums[a][step] = part[step].mul_add(V::splat(factors[a]), sums[a][step]);
+                }
+            }
+        }
+        for a in 0..GROUP {
+            targets[a].as_chunks_mut().0[run] = sums[a];
+        }
+    }
+}
+
 /// `sums[j][a] += left[a] · right[j]`, lane by lane.
 pub(super) fn add_products<V: Lanes, const A: usize>(
     sums: &mut [V],
@@ -46,8 +91,7 @@ pub(super) fn add_products<V: Lanes, const A: usize>(
     steps: usize,
 ) {
     let mut sums = sums.as_chunks_mut::<A>().0;
-    // The sums and one step of the left columns must fit AVX2's sixteen registers.
-    let widest = if A == 1 { 14 } else { 12 / A };
+    let widest = if A == 1 { 14 } else { V::SUMS / A };
     while !right.is_empty() {
         let width = right.len().div_ceil(right.len().div_ceil(widest));
         macro_rules! blocks {

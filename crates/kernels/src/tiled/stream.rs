@@ -47,6 +47,16 @@ impl<'a> Listed<'a> {
     }
 }
 
+/// Room for one tile's codes.
+#[repr(align(64))]
+pub(super) struct Codes([u16; MOST_PEOPLE]);
+
+impl Codes {
+    pub fn new() -> Box<Self> {
+        Box::new(Self([0; MOST_PEOPLE]))
+    }
+}
+
 /// One tile's dosages.
 pub(super) enum Span<'a> {
     /// They fill whole vectors. Those beyond the tile's people mean nothing.
@@ -80,19 +90,17 @@ impl<'a> Stream<'a> {
     }
 
     /// `None` if the record holds too few.
-    pub fn next<'b, V: Lanes>(
-        &mut self,
-        people: usize,
-        buffer: &'b mut [u16; MOST_PEOPLE],
-    ) -> Option<Span<'b>>
+    pub fn next<'b, V: Lanes>(&mut self, people: usize, buffer: &'b mut Codes) -> Option<Span<'b>>
     where
         'a: 'b,
     {
-        let buffer = &mut buffer[..people.next_multiple_of(V::COUNT)];
+        let buffer = &mut buffer.0[..people.next_multiple_of(V::COUNT)];
         Some(match self {
             Self::Packed(walk) => {
                 walk.next_codes(&mut buffer[..people])?;
-                buffer[people..].fill(0);
+                if people < buffer.len() {
+                    buffer[people..].fill(0);
+                }
                 Span::Codes { codes: buffer, denominator: walk.denominator() }
             }
             Self::Real(values) => Span::Real(values.split_off(..people).unwrap_or_default()),

@@ -1,11 +1,10 @@
 //! The first pass: a variant's counts and its products with the null fit, all at once.
 
-use cofit_regression::linalg::add_scaled;
 use cofit_regression::{Counts, Products, Survey};
 
 use super::Request;
-use super::products::{Column, STEPS, add_each, add_products};
-use super::stream::{Listed, Span};
+use super::products::{Column, GROUP, STEPS, add_each, add_products};
+use super::stream::{Codes, Listed, Stream};
 use super::table::Table;
 use super::tally::{Roll, Tally};
 use super::tile::{People, Tile};
@@ -13,13 +12,13 @@ use super::walk::{Kernel, Walker, spare};
 use crate::simd::Lanes;
 
 /// Fetching a carrier's row costs about as much as streaming past this many people.
-const RARITY: usize = 50;
+const RARITY: usize = 25;
 
-// The sums of one column. Its products with the design follow.
+// A column's scalars.
 const WITH_RESIDUAL: usize = 0;
 const SQUARES: usize = 1;
 const CUBES: usize = 2;
-const WITH_COLUMNS: usize = 3;
+const SCALARS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Asked {
@@ -29,104 +28,134 @@ pub(super) struct Asked {
 }
 
 pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Asked>]) -> Option<Vec<Survey>> {
-    let kernel =
-        Surveyor::<V> { each: WITH_COLUMNS + table.columns, columns: spare(), roll: Roll::new() };
-    let mut walker = Walker::new(table, kernel);
+    let mut carriers = Walker::new(table, Surveyor::<V, 1>::new(table));
     let mut surveys: Vec<Option<Survey>> = Vec::with_capacity(requests.len());
-    let mut common = Vec::new();
+    let mut groups: Vec<Vec<Variant>> = Vec::new();
     for &(ref stream, &Asked { origin, enough }) in requests {
         surveys.push(if stream.is_absent() {
             Some(absent(table))
         } else if let Some(listed) = stream.rare(table.people(), RARITY) {
-            Some(rare(&mut walker, table, listed)?)
+            Some(rare(&mut carriers, table, listed)?)
         } else {
-            common.push((stream.clone(), (origin, Tally::new(enough))));
+            let variant = Variant { stream: stream.clone(), origin, tally: Tally::new(enough) };
+            match groups.last_mut() {
+                Some(group) if group.len() < GROUP => group.push(variant),
+                _ => groups.push(vec![variant]),
+            }
             None
         });
     }
-    let totals = walker.walk(People::All, &mut common)?;
-    let common = common.iter().zip(totals);
-    let common =
-        common.map(|((_, (origin, tally)), sums)| survey(table, *origin, tally.finish(), &sums));
+    let totals =
+        Walker::new(table, Surveyor::<V, GROUP>::new(table)).walk(People::All, &mut groups)?;
+    let common = groups.iter().zip(&totals).flat_map(|(group, sums)| {
+        let one = |(place, variant): (usize, &Variant)| {
+            survey::<GROUP>(table, variant.origin, variant.tally.finish(), sums, place)
+        };
+        group.iter().enumerate().map(one)
+    });
     super::merge(surveys, common)
 }
 
 fn absent(table: &Table) -> Survey {
-    let zeros = Products::zeros(table.columns);
-    let counts = Counts::default();
-    Survey { counts, origin: 0.0, departure: zeros.clone(), cubes: 0.0, called: zeros }
+    let departure = Products::zeros(table.columns);
+    Survey { counts: Counts::default(), origin: 0.0, departure, cubes: 0.0, missing: None }
 }
 
-fn rare<V: Lanes>(
-    walker: &mut Walker<V, Surveyor<V>>,
+fn rare<'a, V: Lanes>(
+    walker: &mut Walker<V, Surveyor<'a, V, 1>>,
     table: &Table,
-    listed: Listed,
+    listed: Listed<'a>,
 ) -> Option<Survey> {
-    let origin = listed.base_dosage();
-    let mut variant = [(listed.own_dosages(), (origin, Tally::new(u32::MAX)))];
-    let totals = walker.walk(People::Listed(listed.at), &mut variant)?;
-    let mut counts = variant[0].1.1.finish();
-    let others = table.analysed - variant[0].1.1.visited;
+    let (origin, tally) = (listed.base_dosage(), Tally::new(u32::MAX));
+    let mut group = [vec![Variant { stream: listed.own_dosages(), origin, tally }]];
+    let totals = walker.walk(People::Listed(listed.at), &mut group)?;
+    let (mut counts, others) =
+        (group[0][0].tally.finish(), table.analysed - group[0][0].tally.visited);
     counts.called += others;
     counts.dosage += origin * f64::from(others);
     counts.away_from_zero += if origin >= 0.5 { others } else { 0 };
     counts.away_from_two += if origin <= 1.5 { others } else { 0 };
-    Some(survey(table, origin, counts, &totals[0]))
+    Some(survey::<1>(table, origin, counts, &totals[0], 0))
 }
 
-fn survey(table: &Table, origin: f64, counts: Counts, sums: &[f64]) -> Survey {
-    let (departure, missing) = sums.split_at(sums.len() / 2);
-    let mut called = table.everyone.clone();
-    add_scaled(&mut called.with_columns, -1.0, &missing[WITH_COLUMNS..]);
-    called.with_outcome -= missing[WITH_RESIDUAL];
-    called.with_itself -= missing[SQUARES];
-    if counts.called == 0 {
-        return absent(table);
-    }
-    let products = Products {
-        with_columns: departure[WITH_COLUMNS..].to_vec(),
-        with_outcome: departure[WITH_RESIDUAL],
-        with_itself: departure[SQUARES],
+/// From the sums of a group of `G`: each variant's scalars, then for each column of the design the
+/// variants' products, and then for each variant the same of the marks of the missing.
+fn survey<const G: usize>(
+    table: &Table,
+    origin: f64,
+    counts: Counts,
+    sums: &[f64],
+    place: usize,
+) -> Survey {
+    let products = |scalars: &[f64], with_columns: &[f64], every: usize| Products {
+        with_columns: with_columns.iter().step_by(every).take(table.columns).copied().collect(),
+        with_outcome: scalars[WITH_RESIDUAL],
+        with_itself: scalars[SQUARES],
     };
-    Survey { counts, origin, departure: products, cubes: departure[CUBES], called }
-}
-
-struct Surveyor<V> {
-    /// The sums of the dosages, and again of the marks of the missing.
-    each: usize,
-    /// The weights' derivatives, and the weighted genotype.
-    columns: Box<[Column<V>; 2]>,
-    roll: Roll,
-}
-
-impl<V: Lanes> Surveyor<V> {
-    fn multiply(&mut self, tile: &Tile<V>, sums: &mut [V]) {
-        let [slope, weighted] = &mut *self.columns;
-        V::enabled(
-            #[inline(always)]
-            || {
-                let (genotype, residual, weight) =
-                    (tile.genotype(), tile.residual(), &*tile.weight);
-                let [mut with_residual, mut squares, mut cubes] = [V::zeroed(); 3];
-                for step in 0..tile.steps.min(STEPS) {
-                    let (g, square) = (genotype[step], genotype[step] * genotype[step]);
-                    weighted[step] = weight[step] * g;
-                    with_residual = residual[step].mul_add(g, with_residual);
-                    squares = weight[step].mul_add(square, squares);
-                    cubes = (slope[step] * g).mul_add(square, cubes);
-                }
-                add_each(sums, [with_residual, squares, cubes]);
-            },
-        );
-        add_products(&mut sums[WITH_COLUMNS..], [weighted], tile.design(), tile.steps);
+    let (scalars, marks) =
+        (&sums[place * SCALARS..], &sums[(G + place) * (SCALARS + table.columns)..]);
+    Survey {
+        counts,
+        origin,
+        departure: products(scalars, &sums[G * SCALARS + place..], G),
+        cubes: scalars[CUBES],
+        missing: (1..table.analysed)
+            .contains(&counts.called)
+            .then(|| products(marks, &marks[SCALARS..], 1)),
     }
 }
 
-impl<V: Lanes> Kernel<V> for Surveyor<V> {
-    type Variant = (f64, Tally);
+struct Variant<'a> {
+    stream: Stream<'a>,
+    origin: f64,
+    tally: Tally,
+}
+
+struct Surveyor<'a, V, const G: usize> {
+    table: &'a Table,
+    genotypes: Box<[Column<V>; G]>,
+    /// The null weights' derivatives, and the marks of the missing.
+    columns: Box<[Column<V>; 2]>,
+    roll: Box<Roll>,
+    codes: Box<Codes>,
+}
+
+impl<'a, V: Lanes, const G: usize> Surveyor<'a, V, G> {
+    fn new(table: &'a Table) -> Self {
+        let roll = Box::new(Roll::new());
+        Self { table, genotypes: spare(), columns: spare(), roll, codes: Codes::new() }
+    }
+}
+
+/// Adds the column's scalars, and multiplies it by the weights.
+fn weigh<V: Lanes>(tile: &Tile<V>, slopes: &Column<V>, column: &mut Column<V>, sums: &mut [V]) {
+    V::enabled(
+        #[inline(always)]
+        move || {
+            let (residual, weight) = (tile.residual(), &*tile.weight);
+            // Two sets of sums take turns, so that no addition waits for the one before it.
+            let mut fresh = [[V::zeroed(); SCALARS]; 2];
+            for step in 0..tile.steps.min(STEPS) {
+                let (g, square, [now, later]) = (column[step], column[step] * column[step], fresh);
+                column[step] = weight[step] * g;
+                let now = [
+                    residual[step].mul_add(g, now[WITH_RESIDUAL]),
+                    weight[step].mul_add(square, now[SQUARES]),
+                    (slopes[step] * g).mul_add(square, now[CUBES]),
+                ];
+                fresh = [later, now];
+            }
+            add_each(sums, fresh[0]);
+            add_each(sums, fresh[1]);
+        },
+    );
+}
+
+impl<'a, V: Lanes, const G: usize> Kernel<V> for Surveyor<'a, V, G> {
+    type Item = Vec<Variant<'a>>;
 
     fn sums(&self) -> usize {
-        2 * self.each
+        2 * G * (SCALARS + self.table.columns)
     }
 
     fn begin(&mut self, tile: &Tile<V>) {
@@ -134,14 +163,26 @@ impl<V: Lanes> Kernel<V> for Surveyor<V> {
         self.roll.call(tile);
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, variant: &mut Self::Variant, span: Span, sums: &mut [V]) {
-        let (origin, tally) = variant;
-        let any_missing = span.centre(*origin, tile.genotype_mut().0);
-        tally.add::<V>(&span, &self.roll, any_missing);
-        self.multiply(tile, sums);
-        if any_missing {
-            span.mark_missing(tile.genotype_mut().0);
-            self.multiply(tile, &mut sums[self.each..]);
+    fn add(&mut self, tile: &mut Tile<V>, group: &mut Self::Item, sums: &mut [V]) -> Option<()> {
+        let ([slopes, marks], each) = (&mut *self.columns, SCALARS + self.table.columns);
+        for (place, (variant, genotype)) in group.iter_mut().zip(&mut *self.genotypes).enumerate() {
+            let span = variant.stream.next::<V>(tile.people, &mut self.codes)?;
+            let any_missing = span.centre(variant.origin, genotype);
+            variant.tally.add::<V>(&span, &self.roll, any_missing);
+            weigh(tile, slopes, genotype, &mut sums[place * SCALARS..]);
+            if any_missing {
+                let sums = &mut sums[(G + place) * each..];
+                span.mark_missing(marks);
+                weigh(tile, slopes, marks, sums);
+                add_products(&mut sums[SCALARS..], [marks], tile.design(), tile.steps);
+            }
         }
+        add_products(
+            &mut sums[G * SCALARS..],
+            self.genotypes.each_ref(),
+            tile.design(),
+            tile.steps,
+        );
+        Some(())
     }
 }

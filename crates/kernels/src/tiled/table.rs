@@ -2,9 +2,9 @@
 
 use std::sync::OnceLock;
 
-use cofit_regression::linalg::{dot, total};
+use cofit_regression::Design;
+use cofit_regression::linalg::total;
 use cofit_regression::logistic::Terms;
-use cofit_regression::{Design, Products};
 use cofit_study::Family;
 
 use super::background::Background;
@@ -34,8 +34,6 @@ pub(crate) struct Table {
     /// For everyone in the store. Who is not analysed has only zeros.
     pub(super) rows: Rows,
     pub(super) analysed: u32,
-    /// The null-weighted products of a column of ones.
-    pub(super) everyone: Products,
     /// Minus the null fit's log likelihood.
     pub(super) null_loss: f64,
     pub(super) background: OnceLock<Background>,
@@ -49,7 +47,7 @@ impl Table {
         let constant = design.constant();
         let (mut rows, mut row) = (Rows::zeros(people, width), vec![0.0; width]);
         let mut weights = Vec::with_capacity(design.outcome.len());
-        let (mut residuals, mut losses) = (weights.clone(), weights.clone());
+        let mut losses = Vec::new();
         for (place, person) in (0..people).filter(|&person| design.analysed[person]).enumerate() {
             (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[place], 1.0);
             if logistic {
@@ -59,24 +57,17 @@ impl Table {
                 losses.push(terms.loss());
             }
             weights.push(if logistic { weight_of(row[RESIDUAL]) } else { 1.0 });
-            residuals.push(row[RESIDUAL]);
             let covariates = row[COVARIATES..].iter_mut().zip(&design.columns[1..]);
             covariates.for_each(|(value, column)| *value = column[place]);
             rows.set(person, &row);
         }
-        let everyone = Products {
-            with_columns: design.columns.iter().map(|column| dot(column, &weights)).collect(),
-            with_outcome: total(&residuals),
-            with_itself: total(&weights),
-        };
         Self {
             family: design.family,
             columns,
             constant,
-            constant_leverage: design.constant_leverage(everyone.with_itself),
+            constant_leverage: design.constant_leverage(total(&weights)),
             rows,
             analysed: weights.len() as u32,
-            everyone,
             null_loss: total(&losses),
             background: OnceLock::new(),
         }

@@ -8,6 +8,7 @@ use super::tile::{MOST_PEOPLE, Tile};
 use crate::simd::Lanes;
 
 /// Who counts in a tile.
+#[repr(C, align(64))]
 pub(super) struct Roll {
     /// All ones for who is analysed.
     masks: [u16; MOST_PEOPLE],

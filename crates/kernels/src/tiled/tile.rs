@@ -4,6 +4,7 @@ use cofit_study::Family;
 
 use super::products::{Column, STEPS};
 use super::rows::Rows;
+use super::stream::Codes;
 use super::table::{COVARIATES, PREDICTOR, RESIDUAL, Table};
 use crate::simd::{Lanes, MOST_LANES, Real, reals};
 
@@ -45,6 +46,7 @@ pub(super) struct Tile<V> {
     columns: usize,
     family: Family,
     pub weight: Box<Column<V>>,
+    codes: Box<Codes>,
     pub people: usize,
     /// The vectors that hold these people. Spare lanes hold nobody.
     pub steps: usize,
@@ -58,7 +60,15 @@ impl<V: Lanes> Tile<V> {
             vec![[V::zeroed(); STEPS]; table.rows.width().next_multiple_of(V::COUNT) + 2];
         store[COVARIATES] = [V::of(table.constant); STEPS];
         let weight = Box::new([V::zeroed(); STEPS]);
-        Self { store, columns: table.columns, family: table.family, weight, people: 0, steps: 0 }
+        Self {
+            store,
+            columns: table.columns,
+            family: table.family,
+            weight,
+            codes: Codes::new(),
+            people: 0,
+            steps: 0,
+        }
     }
 
     pub fn residual(&self) -> &Column<V> {
@@ -83,10 +93,10 @@ impl<V: Lanes> Tile<V> {
         &self.store[COVARIATES + self.columns]
     }
 
-    /// The genotype's column to write, and the design's to read.
-    pub fn genotype_mut(&mut self) -> (&mut Column<V>, &[Column<V>]) {
+    /// The genotype's column to write, the design's to read, and room to decode in.
+    pub fn genotype_mut(&mut self) -> (&mut Column<V>, &[Column<V>], &mut Codes) {
         let (design, rest) = self.store[COVARIATES..].split_at_mut(self.columns);
-        (&mut rest[0], design)
+        (&mut rest[0], design, &mut self.codes)
     }
 
     /// Whether each lane holds somebody who is analysed.

@@ -3,27 +3,28 @@
 use cofit_regression::Genotype;
 
 use super::products::{Column, STEPS, add_combination};
-use super::stream::{Span, Stream};
+use super::stream::Stream;
 use super::table::Table;
-use super::tile::{MOST_PEOPLE, People, Tile};
+use super::tile::{People, Tile};
 use crate::simd::{Lanes, Real};
 
 /// Sums move to float64 after so many tiles, so rounding does not grow with the site.
 const TILES_BETWEEN_TOTALS: usize = 128;
-/// The variants that go together have sums of at most this size, to stay in the L2 cache.
+/// The items that go together have sums of at most this size, to stay in the L2 cache.
 const SUMS_BYTES: usize = 512 << 10;
 
 pub(super) trait Kernel<V: Lanes> {
-    /// What the kernel knows of one variant.
-    type Variant;
+    /// A variant or a group of them: their dosages, and what is asked.
+    type Item;
 
-    /// How many sums a variant has.
+    /// How many sums an item has.
     fn sums(&self) -> usize;
 
     /// Called once per tile.
     fn begin(&mut self, _tile: &Tile<V>) {}
 
-    fn add(&mut self, tile: &mut Tile<V>, variant: &mut Self::Variant, span: Span, sums: &mut [V]);
+    /// Reads the item's dosages for this tile. `None` if there are too few.
+    fn add(&mut self, tile: &mut Tile<V>, item: &mut Self::Item, sums: &mut [V]) -> Option<()>;
 }
 
 pub(super) struct Walker<'a, V, K> {
@@ -37,17 +38,13 @@ impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
         Self { table, tile: Tile::new(table), kernel }
     }
 
-    /// Each variant's sums over the `people`. `None` if a stream does not hold their dosages.
-    pub fn walk(
-        &mut self,
-        people: People,
-        variants: &mut [(Stream, K::Variant)],
-    ) -> Option<Vec<Vec<f64>>> {
-        let mut totals = vec![vec![0.0; self.kernel.sums()]; variants.len()];
+    /// Each item's sums over the `people`. `None` if a stream does not hold their dosages.
+    pub fn walk(&mut self, people: People, items: &mut [K::Item]) -> Option<Vec<Vec<f64>>> {
+        let mut totals = vec![vec![0.0; self.kernel.sums()]; items.len()];
         let most = (SUMS_BYTES / (self.kernel.sums() * size_of::<V>())).max(8);
-        let together = variants.len().div_ceil(variants.len().div_ceil(most).max(1)).max(1);
-        for (variants, totals) in variants.chunks_mut(together).zip(totals.chunks_mut(together)) {
-            self.walk_together(people, variants, totals)?;
+        let together = items.len().div_ceil(items.len().div_ceil(most).max(1)).max(1);
+        for (items, totals) in items.chunks_mut(together).zip(totals.chunks_mut(together)) {
+            self.walk_together(people, items, totals)?;
         }
         Some(totals)
     }
@@ -55,26 +52,23 @@ impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
     fn walk_together(
         &mut self,
         people: People,
-        variants: &mut [(Stream, K::Variant)],
+        items: &mut [K::Item],
         totals: &mut [Vec<f64>],
     ) -> Option<()> {
         let (table, each) = (self.table, self.kernel.sums());
-        let mut sums = vec![V::zeroed(); each * variants.len()];
-        let mut buffer = [0; MOST_PEOPLE];
+        let mut sums = vec![V::zeroed(); each * items.len()];
         let tiles = people.count(table).div_ceil(Tile::<V>::PEOPLE);
-        // Each variant asks for its share of the next tile's rows, which hides the wait for them.
-        let rows_each =
-            if variants.len() < 8 { 0 } else { Tile::<V>::PEOPLE.div_ceil(variants.len()) };
+        // Each item asks for its share of the next tile's rows, which hides the wait for them.
+        let rows_each = if items.len() < 4 { 0 } else { Tile::<V>::PEOPLE.div_ceil(items.len()) };
         for number in 1..=tiles {
             self.tile.load(table, people, (number - 1) * Tile::<V>::PEOPLE);
             self.kernel.begin(&self.tile);
             let mut next_rows = number * Tile::<V>::PEOPLE..;
-            for ((stream, variant), sums) in variants.iter_mut().zip(sums.chunks_mut(each)) {
+            for (item, sums) in items.iter_mut().zip(sums.chunks_mut(each)) {
                 for place in next_rows.by_ref().take(rows_each) {
                     table.rows.prefetch::<V>(people.row(place, &table.rows));
                 }
-                let span = stream.next::<V>(self.tile.people, &mut buffer)?;
-                self.kernel.add(&mut self.tile, variant, span, sums);
+                self.kernel.add(&mut self.tile, item, sums)?;
             }
             if number == tiles || number % TILES_BETWEEN_TOTALS == 0 {
                 V::enabled(
@@ -91,30 +85,31 @@ impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
     }
 }
 
-/// A [`Genotype`] in a kernel's precision.
-#[derive(Clone)]
-pub(super) struct Recipe<V: Lanes> {
+/// A [`Genotype`]'s column, in a kernel's precision.
+pub(super) struct Source<'a, V: Lanes> {
+    stream: Stream<'a>,
     mean: f64,
     less_explained: Vec<V::Real>,
 }
 
-impl<V: Lanes> Recipe<V> {
-    pub fn of(genotype: &Genotype) -> Self {
+impl<'a, V: Lanes> Source<'a, V> {
+    pub fn new(stream: Stream<'a>, genotype: &Genotype) -> Self {
         let used =
             genotype.explained.iter().rposition(|&part| part != 0.0).map_or(0, |last| last + 1);
         let less_explained =
             genotype.explained[..used].iter().map(|part| Real::of(-part)).collect();
-        Self { mean: genotype.mean, less_explained }
+        Self { stream, mean: genotype.mean, less_explained }
     }
 
     /// Fills the tile's genotype column.
-    pub fn write(&self, span: &Span, tile: &mut Tile<V>) {
-        let steps = tile.steps;
-        let (genotype, design) = tile.genotype_mut();
-        span.centre(self.mean, genotype);
+    pub fn write(&mut self, tile: &mut Tile<V>) -> Option<()> {
+        let (people, steps) = (tile.people, tile.steps);
+        let (genotype, design, codes) = tile.genotype_mut();
+        self.stream.next::<V>(people, codes)?.centre(self.mean, genotype);
         if !self.less_explained.is_empty() {
             add_combination(genotype, &self.less_explained, design, steps);
         }
+        Some(())
     }
 }
 

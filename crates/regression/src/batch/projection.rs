@@ -80,8 +80,8 @@ async fn products(
     columns: &[Column],
     surveys: Option<&Surveys<'_>>,
 ) -> Vec<Products> {
-    let constant = rounds.model.design().constant();
-    let surveyed = |c: &Column| surveys?.of(c.variant).centred_exactly(c.genotype.mean, constant);
+    let model = rounds.model;
+    let surveyed = |c: &Column| surveys?.of(c.variant).centred_exactly(c.genotype.mean, model);
     let known: Vec<Option<Products>> = columns.iter().map(surveyed).collect();
     let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
     let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();

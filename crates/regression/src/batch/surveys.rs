@@ -4,7 +4,7 @@ use cofit_study::{Rules, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::linalg::add_scaled;
-use crate::{Counts, Partials, Products, Survey, Work, Workers};
+use crate::{Counts, Partials, Products, SiteModel, Survey, Work, Workers};
 
 /// Centring may cancel all but this share of a sum of squares before the sum is taken again.
 const LEAST_LEFT: f64 = 0.05;
@@ -39,19 +39,23 @@ impl<'a> Surveys<'a> {
 }
 
 impl Survey {
-    /// The products of `dosage - mean`. `constant` is the value of the design's first column.
-    pub(crate) fn centred(&self, mean: f64, constant: f64) -> Products {
+    /// The products of `dosage - mean`.
+    pub(crate) fn centred(&self, mean: f64, model: &SiteModel) -> Products {
         let (shift, mut products) = (self.origin - mean, self.departure.clone());
-        let total = products.with_columns[0] / constant;
-        products.with_itself += shift * (2.0 * total + shift * self.called.with_itself);
-        products.with_outcome += shift * self.called.with_outcome;
-        add_scaled(&mut products.with_columns, shift, &self.called.with_columns);
+        products.with_itself += 2.0 * shift * products.with_columns[0] / model.design().constant();
+        let everyone = (self.counts.called > 0).then_some((1.0, &model.everyone));
+        let missing = everyone.and(self.missing.as_ref()).map(|missing| (-1.0, missing));
+        for (sign, ones) in everyone.into_iter().chain(missing) {
+            products.with_itself += sign * shift * shift * ones.with_itself;
+            products.with_outcome += sign * shift * ones.with_outcome;
+            add_scaled(&mut products.with_columns, sign * shift, &ones.with_columns);
+        }
         products
     }
 
     /// The same, unless centring has cancelled digits that a linear trait's fit needs.
-    pub(crate) fn centred_exactly(&self, mean: f64, constant: f64) -> Option<Products> {
-        Some(self.centred(mean, constant))
+    pub(crate) fn centred_exactly(&self, mean: f64, model: &SiteModel) -> Option<Products> {
+        Some(self.centred(mean, model))
             .filter(|centred| centred.with_itself >= LEAST_LEFT * self.departure.with_itself)
     }
 }

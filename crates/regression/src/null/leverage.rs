@@ -32,10 +32,10 @@ impl Leverage {
         for column in &design.columns[1..] {
             squares.iter_mut().zip(column).for_each(|(square, value)| *square += value * value);
         }
-        let constant = design.constant_leverage(model.weight);
+        let constant = design.constant_leverage(total(&weights));
         let leverages: Vec<f64> =
             squares.iter().map(|square| (square + constant).powi(2)).collect();
-        let mine = vec![model.weight, dot(&weights, &leverages).min(MOST)];
+        let mine = vec![total(&weights), dot(&weights, &leverages).min(MOST)];
         let (weight, kurtosis) = match add(sum, mine).await[..] {
             [weight, kurtosis] => (weight, kurtosis),
             _ => unreachable!("the length was checked"),

@@ -45,7 +45,7 @@ pub(super) async fn round(
     for column in &columns {
         let survey = surveys.of(column.variant);
         let Products { with_columns, with_outcome, with_itself } =
-            survey.centred(column.genotype.mean, model.design().constant());
+            survey.centred(column.genotype.mean, model);
         let mean = with_columns[0] * model.own_scale() * model.own_scale();
         let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, survey.cubes];
         mine.push([&head, &with_columns[own..]].concat());
