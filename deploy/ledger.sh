@@ -296,7 +296,7 @@ postgresql:
 YAML
 }
 
-patronictl() { "${patroni}ctl" -c "$(find "$dir/run" -name 'patroni?.yml' | head -1)" "$@"; }
+any_config() { find "$dir/run" -name 'patroni?.yml' -print -quit; }
 
 # Gives up the lead that the member held before it died. Patroni would otherwise resume it,
 # from whatever the disk now holds.
@@ -305,15 +305,19 @@ forget_lead() {
     ask "$1" txn >/dev/null
 }
 
-# Patroni leaves a replica waiting for ever if the log that it needs is gone. This copies it afresh.
+has_room() { (($(df --output=avail -m "$dir/member$1" | tail -1) > 200)); }
+
+# Runs beside Patroni, for the two things that would otherwise stay broken: etcd exits when its disk
+# fills, and a replica waits for ever if the log that it needs is gone.
 mend() {
   local log=$dir/logs/patroni$1.log size seen
   seen=$(stat -c %s "$log")
-  while sleep 3; do
+  while sleep 2 && ! gone "patroni$1"; do
+    if gone "etcd$1" && has_room "$1"; then (start_etcd "$1") || true; fi
     size=$(stat -c %s "$log") || continue
     if ((size > seen)) && grep -q 'could not receive data from WAL stream.*already been removed' \
       <(tail -c $((size - seen)) "$log"); then
-      patronictl reinit --force --wait ledger "member$1" || true
+      "${patroni}ctl" -c "$(any_config)" reinit --force --wait ledger "member$1" || true
       size=$(stat -c %s "$log")
     fi
     seen=$size
@@ -327,22 +331,24 @@ start_patroni() {
   retry 600 forget_lead "$n" || die "etcd has no quorum; start another member, then this one again"
   launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" "$patroni" "$dir/run/patroni$n.yml"
   touch "$dir/logs/patroni$n.log"
-  halt KILL "mender$n"
-  launch "mender$n" bash "$script" mend "$n" --dir "$dir"
 }
 
 start_members() {
   local n
   mkdir -p "$dir"/{run,logs} && chmod 700 "$dir"/{run,logs}
   for n in "$@"; do
+    halt KILL "mender$n"
     mkdir -p "$dir/member$n"
     write_patroni_config "$n"
-    ((EUID != 0)) || chown -R "$owner" "$dir"/{run,secrets,"member$n"}
+    ((EUID != 0)) || chown -Rf "$owner" "$dir"/{run,secrets,"member$n"} || true
     [[ ! -d $dir/member$n/postgres ]] || chmod 700 "$dir/member$n/postgres"
   done
   "${as_owner[@]}" test -w "$dir/run" || die "${owner-you} cannot reach $dir; choose another --dir"
   for n in "$@"; do start_etcd "$n"; done
-  for n in "$@"; do start_patroni "$n"; done
+  for n in "$@"; do
+    start_patroni "$n"
+    launch "mender$n" bash "$script" mend "$n" --dir "$dir"
+  done
 }
 
 replicated() { [[ $(ask "0 1 2" get /cofit/ledger/sync --print-value-only) == *member?,member?* ]]; }
@@ -413,7 +419,7 @@ case $command in
     ;;
   url) url ;;
   primary) name=$(leader) && [[ -n $name ]] || die "there is no primary now"; echo "${name#member}" ;;
-  status) install_programs; patronictl list ;;
+  status) install_programs; timeout 20 "${patroni}ctl" -c "$(any_config)" list ;;
   install) install_programs ;;
   secrets) make_secrets ;;
   pack) pack "$argument" ;;

@@ -5,6 +5,7 @@ import hashlib
 import json
 import shutil
 import subprocess
+from pathlib import Path
 from types import SimpleNamespace
 
 import pandas as pd
@@ -111,6 +112,12 @@ def test_every_format_verifies_until_it_is_altered(scan, tmp_path):
     done = scan.cluster.run("verify", altered, check=False)
     assert done.returncode != 0 and "p_value of" in done.stderr
 
+    header, first = scan.tsv.read_text().split("\n", 2)[:2]
+    refusal = "\t".join([*first.split("\t")[:5], *["NA"] * 8, "REFUSED"])
+    refusal += "\tNA" * (header.count("\t") - refusal.count("\t"))
+    (tmp_path / "hidden.tsv").write_text(f"{header}\n{refusal}\n")
+    assert "the sites signed" in scan.cluster.run("verify", tmp_path / "hidden.tsv", check=False).stderr
+
 
 def test_the_report_agrees_with_the_rows(scan, tmp_path):
     outs = [word for kind in ("html", "png", "svg") for word in ("--out", tmp_path / f"r.{kind}")]
@@ -139,3 +146,28 @@ def test_a_backup_brings_back_a_ledger_whose_disk_was_lost(scan, tmp_path):
     cluster.run("ledger", "restore", tmp_path / "backup", "--ledger", ledger)
     cluster.start(coordinator)
     assert cluster.results(scan.id, tmp_path / "again.tsv").read_bytes() == scan.tsv.read_bytes()
+
+
+def test_a_backup_that_lacks_results_is_served_only_once_every_site_lets_go(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=600)
+    with Cluster(data, tmp_path / "state", rules=NO_ADMISSION) as cluster:
+        ledger, coordinator = cluster.state / "ledger", cluster.node(role="coordinator")["name"]
+        kept = cluster.submit("--pheno", "height")
+        cluster.wait(kept)
+        cluster.run("ledger", "backup", tmp_path / "backup", "--ledger", ledger)
+        lost = cluster.scan("--pheno", "disease").read_bytes()
+
+        cluster.kill(coordinator)
+        shutil.rmtree(ledger)
+        cluster.run("ledger", "restore", tmp_path / "backup", "--ledger", ledger)
+        cluster.start(coordinator)
+        assert "gone back in time" in cluster.run("scan", "status", kept, check=False).stderr
+
+        nodes = [cluster.node(name=coordinator), *cluster.nodes(role="gateway")]
+        for node in nodes:
+            cluster.kill(node["name"])
+            Path(node["state_dir"], "ledger-position").unlink(missing_ok=True)
+        for node in nodes:
+            cluster.start(node["name"])
+        assert cluster.scan_status(kept)["state"] == "complete"
+        assert cluster.scan("--pheno", "disease").read_bytes() == lost

@@ -60,6 +60,7 @@ impl Analyst {
         }
         let mut results = Results::new(Arc::new(list), self.provenance(&snapshot, analyst));
         results.provenance.fields.extend(model.map(|model| ("panel_model".into(), model)));
+        results.has_had_refusals = snapshot.has_had_refusals;
         results.limit_to(request.variants.iter());
         let plans = self.plans(&snapshot, &mut results).await?;
 

@@ -33,7 +33,7 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
     for id in candidates {
         let results = analyst.results(&id).await?;
         match compare(&results, &args.file) {
-            Ok(Checked { rows, lacking, .. }) => {
+            Ok(Checked { rows, lacking, superseded, .. }) => {
                 let holds_estimates_only = rows + lacking < results.published();
                 drop(results);
                 ensure!(
@@ -56,8 +56,12 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
                 if lacking > 0 {
                     text += &format!("\nthe scan has {lacking} more, which the file lacks");
                 }
-                return output
-                    .either(&text, &json!({ "id": id, "rows": rows, "lacking": lacking }));
+                if superseded > 0 {
+                    text += &format!("\n{superseded} of those are REFUSED here; export it again");
+                }
+                let object =
+                    json!({ "id": id, "rows": rows, "lacking": lacking, "superseded": superseded });
+                return output.either(&text, &object);
             }
             Err(mismatch) => {
                 nearest = nearest.into_iter().chain([mismatch]).max_by_key(|m| m.rows_matched)

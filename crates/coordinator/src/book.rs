@@ -50,6 +50,7 @@ pub struct Scan {
     pub site_sets: Vec<SiteSet>,
     pub notices: Vec<String>,
     pub ending: Option<Ending>,
+    pub has_had_refusals: bool,
 }
 
 #[derive(Default)]
@@ -220,6 +221,7 @@ impl Contents {
                     site_sets: Vec::new(),
                     notices: Vec::new(),
                     ending: None,
+                    has_had_refusals: false,
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
@@ -248,7 +250,7 @@ impl Scan {
     }
 
     fn end(&mut self, ending: Ending) {
-        self.ending.get_or_insert(ending);
+        self.has_had_refusals |= self.ending.get_or_insert(ending).state == ScanState::Incomplete;
     }
 
     fn steer(&mut self, steer: Steer) {

@@ -198,7 +198,9 @@ impl Desk<'_> {
         let upto = *book.witnessed.borrow();
         let scan = self.scan(id).await?;
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
-        Ok(Snapshot { request, site_sets, status: self.status(scan, upto).await?, upto })
+        let has_had_refusals = scan.has_had_refusals;
+        let status = self.status(scan, upto).await?;
+        Ok(Snapshot { request, site_sets, status, upto, has_had_refusals })
     }
 
     async fn status(&self, scan: Scan, upto: u64) -> Result<ScanStatus, LedgerError> {

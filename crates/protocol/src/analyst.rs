@@ -154,4 +154,6 @@ pub struct Snapshot {
     pub site_sets: Vec<SiteSet>,
     /// The rows that `status` counts are in the batches up to here.
     pub upto: u64,
+    /// Whether it has ever been incomplete. If not, no export of it has a `REFUSED` row.
+    pub has_had_refusals: bool,
 }

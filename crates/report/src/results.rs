@@ -9,6 +9,9 @@ use crate::Provenance;
 pub struct Results {
     pub list: Arc<VariantList>,
     pub provenance: Provenance,
+    /// Whether an export, however old, can have `REFUSED` rows. Nobody signs those, so this is what
+    /// keeps one from standing in for an unwelcome result.
+    pub has_had_refusals: bool,
     cohorts: Vec<Cohort>,
     slots: Vec<Slot>,
     published: u64,
@@ -69,7 +72,15 @@ enum State {
 impl Results {
     pub fn new(list: Arc<VariantList>, provenance: Provenance) -> Self {
         let slots = vec![Slot::default(); list.len() as usize];
-        Self { list, provenance, cohorts: Vec::new(), slots, published: 0, refused: 0 }
+        Self {
+            list,
+            provenance,
+            has_had_refusals: false,
+            cohorts: Vec::new(),
+            slots,
+            published: 0,
+            refused: 0,
+        }
     }
 
     /// For a scan of part of the list: the other variants are then not waiting for a result.
@@ -127,6 +138,7 @@ impl Results {
         if let Some(slot) = slot.filter(|slot| slot.state == State::Pending) {
             slot.state = State::Refused;
             self.refused += 1;
+            self.has_had_refusals = true;
         }
     }
 

@@ -25,8 +25,8 @@ pub struct Database {
     open: Option<(Connection, Files)>,
 }
 
-/// The device and inode of the database and of its write-ahead log.
-type Files = [Option<(u64, u64)>; 2];
+/// The device and inode of the database, of its write-ahead log and of that log's index.
+type Files = [Option<(u64, u64)>; 3];
 
 impl Database {
     pub fn new(directory: PathBuf) -> Self {
@@ -52,8 +52,9 @@ impl Database {
     }
 
     fn files(&self) -> Files {
-        [FILE.to_owned(), format!("{FILE}-wal")].map(|name| {
-            fs::metadata(self.directory.join(name)).ok().map(|file| (file.dev(), file.ino()))
+        ["", "-wal", "-shm"].map(|suffix| {
+            let file = fs::metadata(self.directory.join(format!("{FILE}{suffix}"))).ok()?;
+            Some((file.dev(), file.ino()))
         })
     }
 
@@ -65,7 +66,11 @@ impl Database {
         // The stale connection must close first, or the two would share its locks.
         let open = match self.open.take().filter(|(_, opened)| *opened == files) {
             Some(open) => open,
-            None => (connect(&self.directory.join(FILE))?, [files[0], self.files()[1]]),
+            None => {
+                let connection = connect(&self.directory.join(FILE))?;
+                let [_, log, index] = self.files();
+                (connection, [files[0], log, index])
+            }
         };
         Ok(&mut self.open.insert(open).0)
     }

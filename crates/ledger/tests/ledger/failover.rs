@@ -104,6 +104,13 @@ fn nothing_acknowledged_is_lost_with_any_one_disk() {
     };
     keep_writing("the start");
 
+    // As when its disk fills. The faults below would leave etcd without a quorum if it stayed down.
+    members.run(
+        r#"pids=run/etcd$(( ($(ledger primary) + 1) % 3 )).pid; read -r pid _ <$pids; kill -9 $pid
+        timeout 300 sh -c "while grep -q '^$pid ' $pids; do sleep 0.2; done""#,
+    );
+    keep_writing("a replica's etcd died");
+
     members.run(
         "n=$(ledger primary); ledger kill $n; rm -r member$n; mv old$n member$n; ledger start $n",
     );

@@ -158,7 +158,7 @@ impl<'a, L: Layout> Checker<'a, L> {
         let published = standing.cohort().is_some();
         if published && self.matches(index, standing, found) {
             self.checked.rows += 1;
-        } else if self.matches(index, Standing::Refused, found) {
+        } else if self.results.has_had_refusals && self.matches(index, Standing::Refused, found) {
             self.checked.refused += 1;
             self.checked.superseded += u64::from(published);
         } else {

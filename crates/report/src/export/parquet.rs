@@ -1,10 +1,11 @@
 //! cofit's own columns as Parquet, with nulls for `NA` and the provenance in the footer.
 
+use std::cell;
 use std::fs::File;
 use std::io::{self, Write};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::column::reader::ColumnReader;
@@ -175,7 +176,7 @@ fn write_group(
 pub fn provenance(path: &Path) -> Option<String> {
     // Opening a pipe here would eat what `compare` is about to read.
     let file = path.is_file().then(|| File::open(path))?.ok()?;
-    let reader = catch_unwind(|| SerializedFileReader::new(file)).ok()?.ok()?;
+    let reader = unless_damaged(|| SerializedFileReader::new(file))?.ok()?;
     let pairs = reader.metadata().file_metadata().key_value_metadata()?;
     pairs.iter().find(|pair| pair.key == PROVENANCE_KEY)?.value.clone()
 }
@@ -184,9 +185,26 @@ pub fn for_each_row(
     file: File,
     take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
-    // The library's decoders index by what the file says.
-    catch_unwind(AssertUnwindSafe(|| read_rows(file, take)))
-        .unwrap_or_else(|_| Err(unreadable("it is damaged")))
+    unless_damaged(|| read_rows(file, take)).unwrap_or_else(|| Err(unreadable("it is damaged")))
+}
+
+/// The library's decoders panic on some damaged files. That is the file's fault, so it is caught,
+/// and kept off standard error.
+fn unless_damaged<T>(read: impl FnOnce() -> T) -> Option<T> {
+    thread_local!(static IS_READING: cell::Cell<bool> = const { cell::Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !IS_READING.get() {
+                usual(panic);
+            }
+        }));
+    });
+    IS_READING.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(read));
+    IS_READING.set(false);
+    outcome.ok()
 }
 
 fn read_rows(

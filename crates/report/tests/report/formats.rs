@@ -18,6 +18,7 @@ const WRITERS: [Write; 3] = [
 /// The same results, with one variant's row changed or left out.
 fn with(results: &Results, changed: u32, change: impl Fn(Outcome) -> Option<Outcome>) -> Results {
     let mut copy = Results::new(results.list.clone(), results.provenance.clone());
+    copy.has_had_refusals = results.has_had_refusals;
     for variant in 0..results.list.len() {
         if let cofit_report::Standing::Published(cohort, outcome) = results.get(variant)
             && let Some(outcome) = if variant == changed { change(outcome) } else { Some(outcome) }

@@ -111,3 +111,12 @@ fn an_earlier_export_passes_and_says_what_it_lacks() {
     let checked = check(&[lines[0], lines[3], refused_then]);
     assert_eq!(checked, Ok(Checked { rows: 1, refused: 1, superseded: 1, lacking: 4 }));
 }
+
+#[test]
+fn a_refusal_is_forged_if_the_scan_never_refused() {
+    let (mut results, folder) = (results(), tempfile::tempdir().unwrap());
+    let path = folder.path().join("out.tsv");
+    write_tsv(&results, &path).unwrap();
+    results.has_had_refusals = false;
+    assert!(compare(&results, &path).unwrap_err().problem.starts_with("line 5"));
+}
