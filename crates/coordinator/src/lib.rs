@@ -25,8 +25,8 @@ use notary::Notary;
 use scan::{Freezes, Passes};
 use sites::{Epochs, Switchboard};
 
-/// Room for a piece of a variant list, which is an analyst's largest request.
-const MAX_REQUEST_BYTES: usize = 17 << 20;
+/// Room for a piece of a variant list, or for a scan of six million scattered variants.
+const MAX_REQUEST_BYTES: usize = 64 << 20;
 
 pub struct Coordinator {
     name: String,
