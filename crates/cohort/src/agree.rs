@@ -2,11 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use cofit_study::{Analysis, Family, SecureSum, SiteName};
+use cofit_study::{Analysis, Family, Firth, SecureSum, SiteName};
 use serde::{Deserialize, Serialize};
 
-use crate::recipe::names_in;
+use crate::levels::{MAX_LEVELS, MIN_PEOPLE, agree_levels};
+use crate::offsets::is_plain_name;
+use crate::records::Records;
 use crate::{Recipe, Table, TableError};
+
+/// More than any analysis has, which bounds what a request can make a site allocate.
+const MAX_COLUMNS: usize = 500;
+const MAX_SEGMENTS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Problem {
@@ -24,6 +30,18 @@ pub enum Problem {
          NA, or pass --model linear"
     )]
     NotBinary(String),
+    #[error(
+        "the categorical covariate {0} has a level that fewer than {MIN_PEOPLE} analysed people \
+         have at every site. Merge its rare levels, or set them to NA"
+    )]
+    RareLevel(String),
+    #[error(
+        "the categorical covariate {0} has over {MAX_LEVELS} levels. Merge some, or pass it to \
+         --covar if it is a quantity"
+    )]
+    ManyLevels(String),
+    #[error("{0}")]
+    Unsupported(&'static str),
     #[error("a site's statement could not be read: run the same version of cofit at every site")]
     Garbled,
 }
@@ -51,12 +69,12 @@ pub async fn agree(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, Problem> {
-    let names = names_in(analysis);
-    let read =
-        table.map_err(Clone::clone).and_then(|table| Ok((table, table.numbers(&names, people)?)));
-    let (lacking, outcomes) = match read {
-        Ok((table, mut numbers)) => (Ok(lacking(table, &names)), numbers.swap_remove(0)),
-        Err(error) => (Err(error.to_string()), Vec::new()),
+    check(analysis).map_err(Problem::Unsupported)?;
+    let names: Vec<&str> = analysis.columns().map(String::as_str).collect();
+    let read = |table| Ok((table, Records::read(table, people, analysis)?));
+    let (lacking, records) = match table.map_err(Clone::clone).and_then(read) {
+        Ok((table, records)) => (Ok(lacking(table, &names)), records),
+        Err(error) => (Err(error.to_string()), Records::default()),
     };
     let mine = postcard::to_stdvec(&Statement { site: site.clone(), lacking });
     let mut lacking = Vec::new();
@@ -78,8 +96,31 @@ pub async fn agree(
             notices.push(format!("site {site} has no column {name}, so it analyses nobody"));
         }
     }
-    let family = settle_family(analysis, &outcomes, sum).await?;
-    Ok(Recipe { analysis: analysis.clone(), family, notices })
+    let family = settle_family(analysis, &records.outcome, sum).await?;
+    if family == Family::Linear && analysis.firth != Firth::Fallback {
+        return Err(Problem::Unsupported("--firth is for binary traits: leave it out"));
+    }
+    let levels = agree_levels(&analysis.categorical, &records, sum).await?;
+    if levels.iter().map(Vec::len).sum::<usize>() > MAX_COLUMNS {
+        return Err(Problem::Unsupported(TOO_LARGE));
+    }
+    Ok(Recipe { analysis: analysis.clone(), family, levels, notices })
+}
+
+const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
+
+fn check(analysis: &Analysis) -> Result<(), &'static str> {
+    let columns = analysis.columns().count() + analysis.conditioning.len();
+    if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
+        return Err(TOO_LARGE);
+    }
+    if analysis.columns().any(|name| name == "IID" || name == "FID") {
+        return Err("IID and FID name people, so they cannot be in a model: choose another column");
+    }
+    if !analysis.offsets.as_deref().is_none_or(is_plain_name) {
+        return Err("--offsets takes a name of letters, digits, '_', '-' and '.', and no path");
+    }
+    Ok(())
 }
 
 fn lacking(table: &Table, names: &[&str]) -> Vec<(String, Vec<String>)> {

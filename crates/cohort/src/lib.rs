@@ -3,7 +3,10 @@
 //! Errors travel to the analyst, so they name files, lines and columns, and never a value or an id.
 
 mod agree;
+mod levels;
+mod offsets;
 mod recipe;
+mod records;
 mod table;
 
 pub use agree::{Problem, agree};

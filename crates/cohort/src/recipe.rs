@@ -3,6 +3,7 @@
 use cofit_study::{Analysis, Columns, Covariate, Family};
 use serde::{Deserialize, Serialize};
 
+use crate::records::Records;
 use crate::table::Fault;
 use crate::{Table, TableError};
 
@@ -11,6 +12,8 @@ use crate::{Table, TableError};
 pub struct Recipe {
     pub(crate) analysis: Analysis,
     pub(crate) family: Family,
+    /// Of each categorical covariate. The first is the reference.
+    pub(crate) levels: Vec<Vec<String>>,
     pub(crate) notices: Vec<String>,
 }
 
@@ -25,47 +28,36 @@ impl Recipe {
     }
 }
 
-/// The trait's name, then the covariates'.
-pub(crate) fn names_in(analysis: &Analysis) -> Vec<&str> {
-    [&analysis.phenotype].into_iter().chain(&analysis.covariates).map(String::as_str).collect()
-}
-
 /// `people` are the IIDs in the store's order.
 pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Columns, TableError> {
-    let Recipe { analysis, family, .. } = recipe;
-    let mut numbers = table.numbers(&names_in(analysis), people)?;
-    let mut analysed = vec![true; people.len()];
-    for column in &numbers {
-        analysed.iter_mut().zip(column).for_each(|(is, value)| *is &= !value.is_nan());
+    let Recipe { analysis, family, levels, .. } = recipe;
+    let Records { outcome, covariates, categorical, offsets, male, complete } =
+        Records::read(table, people, analysis)?;
+    let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
+    if *family == Family::Logistic && outcome.iter().zip(&complete).any(is_not_binary) {
+        return Err(table.error(Fault::NotBinary(analysis.phenotype.clone())));
     }
-    if *family == Family::Logistic {
-        let outcomes = || numbers[0].iter().zip(&analysed).filter_map(|(&y, &is)| is.then_some(y));
-        if outcomes().any(|y| y != 0.0 && y != 1.0) {
-            return Err(table.error(Fault::NotBinary(analysis.phenotype.clone())));
-        }
-        // The site's own intercept would be infinite.
-        if analysis.site_intercepts
-            && !(outcomes().any(|y| y == 0.0) && outcomes().any(|y| y == 1.0))
-        {
-            analysed.fill(false);
-        }
+    let named = analysis.covariates.iter().cloned().zip(covariates);
+    let mut covariates: Vec<_> = named.map(|(name, values)| Covariate { name, values }).collect();
+    for ((name, labels), levels) in analysis.categorical.iter().zip(categorical).zip(levels) {
+        covariates.extend(levels.iter().skip(1).map(|level| Covariate {
+            name: format!("{name}={level}"),
+            values: labels.iter().map(|label| f64::from(label.as_ref() == Some(level))).collect(),
+        }));
     }
-    for column in &mut numbers {
-        column
-            .iter_mut()
-            .zip(&analysed)
-            .filter(|(_, is)| !**is)
-            .for_each(|(value, _)| *value = 0.0);
-    }
-    let outcome = numbers.remove(0);
-    let covariates = analysis.covariates.iter().zip(numbers);
-    Ok(Columns {
+    let offset = |(chromosome, values)| {
+        let name = format!("offset of {} on chromosome {chromosome}", analysis.phenotype);
+        (chromosome, Covariate { name, values })
+    };
+    let mut columns = Columns {
         family: *family,
         site_intercepts: analysis.site_intercepts,
-        analysed,
+        analysed: complete,
         outcome,
-        covariates: covariates
-            .map(|(name, values)| Covariate { name: name.clone(), values })
-            .collect(),
-    })
+        covariates,
+        offsets: offsets.into_iter().map(offset).collect(),
+        male,
+    };
+    columns.settle();
+    Ok(columns)
 }

@@ -48,11 +48,27 @@ pub(crate) enum Fault {
     #[error("line 1 has two columns named {0}. Rename one")]
     DuplicateColumn(String),
     #[error(
-        "line {line}, column {column} is not a finite number. Write a number, or NA if missing"
+        "line {line}, column {column} is not a finite number. Write a number, or NA if missing; a covariate of labels goes in --cat-covar"
     )]
     NotANumber { line: usize, column: String },
     #[error("column {0} is no longer coded 0/1. Restore the file, or submit a new scan")]
     NotBinary(String),
+    #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
+    NoOffsets(String),
+    #[error("does not list the trait {0}. Run REGENIE's step 1 for it")]
+    Unlisted(String),
+    #[error("line 1 does not start with FID_IID. Use a .loco file as REGENIE's step 1 wrote it")]
+    NotPredictions,
+    #[error("line 1, column {0} is a person who has an earlier column. Make the IIDs unique")]
+    SamePerson(usize),
+    #[error("has no line for chromosome {0}. Check that the file is whole")]
+    NoChromosome(u8),
+}
+
+impl TableError {
+    pub(crate) fn new(file: &Path, fault: Fault) -> Self {
+        Self { file: file.display().to_string(), fault }
+    }
 }
 
 impl Table {
@@ -140,6 +156,24 @@ impl Table {
         Ok(by_line.into_iter().map(reorder).collect())
     }
 
+    /// A column as text, in the order of `people`.
+    pub(crate) fn labels(
+        &self,
+        name: &str,
+        people: &[String],
+    ) -> Result<Vec<Option<String>>, TableError> {
+        let column = self.column(name)?;
+        let label = |id: &String| {
+            let line = &self.lines[*self.places.get(id.as_bytes())?];
+            label_of(cells(&self.bytes[line.bytes.clone()]).nth(column?)?)
+        };
+        Ok(people.iter().map(label).collect())
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        Path::new(&self.file).parent().unwrap_or(Path::new(""))
+    }
+
     pub(crate) fn error(&self, fault: Fault) -> TableError {
         TableError { file: self.file.clone(), fault }
     }
@@ -183,7 +217,16 @@ fn is_missing(cell: &[u8]) -> bool {
     matches!(cell, b"NA" | b"" | b"." | b"NaN" | b"nan" | b"na" | b"N/A")
 }
 
-fn number(cell: &[u8]) -> Option<f64> {
+/// Numbers are spelt one way, so that one site's 1.0 is another's 1.
+pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
+    match number(cell) {
+        Some(value) if value.is_nan() => None,
+        Some(value) if value.abs() < 1e15 => Some(value.to_string()),
+        _ => Some(String::from_utf8_lossy(cell).into()),
+    }
+}
+
+pub(crate) fn number(cell: &[u8]) -> Option<f64> {
     if is_missing(cell) {
         return Some(f64::NAN);
     }

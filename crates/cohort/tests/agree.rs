@@ -72,3 +72,40 @@ fn a_site_needs_cases_and_controls_for_its_own_intercept() {
         assert_eq!(analysed(files[1], &recipe), [!site_intercepts, !site_intercepts, false]);
     }
 }
+
+/// Twelve people a site, with `column` holding these labels in turn.
+fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem> {
+    let people: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
+    let analysis = Analysis { categorical: vec![column.into()], ..analysis(&[]) };
+    let (people, analysis) = (&people, &analysis);
+    let runs = local_sums(2).into_iter().zip(sites).map(|(mut sum, labels)| async move {
+        let line = |(id, label)| format!(";{id} 1 {label}");
+        let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
+        let table = table(&format!("IID y batch{lines}")).unwrap();
+        let recipe = agree(Ok(&table), &"s".into(), people, analysis, &mut sum).await?;
+        Ok(columns(&table, people, &recipe)
+            .unwrap()
+            .covariates
+            .into_iter()
+            .map(|c| c.name)
+            .collect())
+    });
+    let mut all = block_on(join_all(runs));
+    assert_eq!(all[0], all[1]);
+    all.remove(0)
+}
+
+#[test]
+fn levels_are_pooled_but_a_rare_one_is_never_named() {
+    let dummies = categorical([&["1.0", "b"], &["1", "c", "c", "c", "b", "NA"]], "batch");
+    assert_eq!(dummies.unwrap(), ["batch=b", "batch=c"]);
+    let rare = categorical([&["a", "b"], &["a", "a", "secret"]], "batch");
+    assert_eq!(rare, Err(Problem::RareLevel("batch".into())));
+    assert!(matches!(categorical([&["a"], &["a"]], "IID"), Err(Problem::Unsupported(_))));
+}
+
+#[test]
+fn offsets_cannot_name_a_path() {
+    let analysis = Analysis { offsets: Some("../other".into()), ..analysis(&[]) };
+    assert!(matches!(agreed(&["IID y;p 1"], &analysis), Err(Problem::Unsupported(_))));
+}

@@ -1,19 +1,116 @@
+use std::fmt;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+
+use crate::VariantIndex;
 
 /// The model that an analyst asks for, in the names of the sites' phenotype columns.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Analysis {
     pub phenotype: String,
     pub covariates: Vec<String>,
+    /// Covariates that hold labels.
+    pub categorical: Vec<String>,
     /// Left out, the trait's values decide.
     pub family: Option<Family>,
     pub site_intercepts: bool,
     /// Full Newton rounds for every variant, with none of the shortcuts.
     pub plain: bool,
+    /// Only these people are analysed.
+    pub stratum: Option<Level>,
+    /// Variants whose dosages are covariates.
+    pub conditioning: Vec<NamedVariant>,
+    pub firth: Firth,
+    /// The name of the REGENIE step 1 run whose predictions the segments take as offsets.
+    pub offsets: Option<String>,
+    /// Whose dosages the hemizygous segments halve.
+    pub males: Option<Level>,
+    /// The stretches of the genome that have a model of their own.
+    pub segments: Vec<Segment>,
+    /// Whether rows carry an imputation quality.
+    pub info: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Family {
+    #[default]
     Logistic,
     Linear,
+}
+
+/// Which variants get Firth's fit, besides those that have no usable maximum likelihood.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Firth {
+    #[default]
+    Fallback,
+    /// Those whose Wald p-value by maximum likelihood is below this.
+    Below(f64),
+    All,
+}
+
+/// The people who have `label` in `column`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    pub column: String,
+    pub label: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedVariant {
+    pub variant: VariantIndex,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub variants: Range<VariantIndex>,
+    /// X is 23.
+    pub chromosome: u8,
+    /// Males have one copy here, and their dosages run from 0 to 1.
+    pub hemizygous: bool,
+}
+
+impl Analysis {
+    /// Every column of the phenotype files that is read.
+    pub fn columns(&self) -> impl Iterator<Item = &String> {
+        let levels = [&self.stratum, &self.males].into_iter().flatten().map(|level| &level.column);
+        [&self.phenotype].into_iter().chain(&self.covariates).chain(&self.categorical).chain(levels)
+    }
+
+    /// The place of the segment that holds `variant`.
+    pub fn segment_of(&self, variant: VariantIndex) -> Option<usize> {
+        self.segments.iter().position(|segment| segment.variants.contains(&variant))
+    }
+
+    pub fn is_hemizygous(&self, variant: VariantIndex) -> bool {
+        self.segment_of(variant).is_some_and(|place| self.segments[place].hemizygous)
+    }
+
+    /// The options that differ from their defaults, for an export's provenance.
+    pub fn options(&self) -> Vec<(&'static str, String)> {
+        let conditioning: Vec<&str> = self.conditioning.iter().map(|one| &one.name[..]).collect();
+        let level =
+            |level: &Option<Level>| level.as_ref().map(Level::to_string).unwrap_or_default();
+        let firth = match self.firth {
+            Firth::Fallback => String::new(),
+            Firth::Below(p) => format!("below p = {p}"),
+            Firth::All => "all".to_owned(),
+        };
+        let options = [
+            ("categorical_covariates", self.categorical.join(",")),
+            ("stratum", level(&self.stratum)),
+            ("conditioned_on", conditioning.join(",")),
+            ("firth", firth),
+            ("offsets", self.offsets.clone().unwrap_or_default()),
+            ("males_coded_0_1_on_x", level(&self.males)),
+        ];
+        options.into_iter().filter(|(_, value)| !value.is_empty()).collect()
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}={}", self.column, self.label)
+    }
 }

@@ -10,7 +10,7 @@ mod rules;
 mod sites;
 pub mod sum;
 
-pub use analysis::{Analysis, Family};
+pub use analysis::{Analysis, Family, Firth, Level, NamedVariant, Segment};
 pub use columns::{Columns, Covariate};
 pub use digest::Digest;
 pub use row::{Calls, Estimate, Method, Outcome, Row};
