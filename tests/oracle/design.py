@@ -43,6 +43,7 @@ class Design:
     sites      the site set
     analysed   for each site with anyone in the fit, which of its people
     y          their outcomes, site after site
+    offset     added to their log odds; zero unless a model option sets it
     x          one row for each intercept and each covariate that was kept, standardised
     basis      orthonormal rows that span the same space
     """
@@ -62,6 +63,7 @@ class Design:
                 self.analysed[site] = complete
         pooled = pd.concat([tables[site][chosen] for site, chosen in self.analysed.items()])
         self.y = pooled[scan.pheno].to_numpy(float)
+        self.offset = np.zeros(len(self.y))
 
         sizes = [chosen.sum() for chosen in self.analysed.values()]
         groups = sizes if scan.site_intercepts else [len(self.y)]

@@ -7,13 +7,14 @@ take <- function(count) readBin(given, "double", count)
 sizes <- take(3)
 start <- take(sizes[2] + 1)
 y <- take(sizes[1])
+offset <- take(sizes[1])
 x <- matrix(take(sizes[1] * sizes[2]), nrow = sizes[1])
 
 climb <- function(design, from, damping, rounds, epsilon) {
   control <- list(type = "MPL_Jeffreys", a = 0.5, epsilon = epsilon, maxit = rounds,
                   slowit = damping, max_step_factor = 1)
   suppressWarnings(brglmFit(design, y, start = from, family = binomial(), control = control,
-                            intercept = FALSE))
+                            offset = offset, intercept = FALSE))
 }
 
 # Full steps from the null fit can leap over the nearest peak, so the first ones are short.

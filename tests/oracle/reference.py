@@ -17,10 +17,19 @@ def fit_all(design, genotypes):
     centred = [g - g.mean() for g in genotypes]
     if not design.logistic:
         return [_least_squares(design, g) for g in centred]
-    start = np.append(_newton(design.y, design.x.T, None).params, 0)
+    start = _null_fit(design)
     fits = [_maximum_likelihood(design, g, start) for g in centred]
     penalised = iter(_firth(design, [g for g, fit in zip(centred, fits) if not fit], start))
     return [fit or next(penalised) for fit in fits]
+
+
+def firth_all(design, genotypes):
+    """Firth's fit of each genotype, whether or not it has a maximum likelihood."""
+    return _firth(design, [g - g.mean() for g in genotypes], _null_fit(design))
+
+
+def _null_fit(design):
+    return np.append(_newton(design, design.x.T, None).params, 0)
 
 
 def _least_squares(design, g):
@@ -28,17 +37,18 @@ def _least_squares(design, g):
     return Fit("OLS", result.params[-1], result.bse[-1])
 
 
-def _newton(y, x, start):
+def _newton(design, x, start):
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # Separation is expected, and judged by the result.
-        return Logit(y, x).fit(start, method="newton", tol=1e-10, maxiter=60, disp=False)
+        model = Logit(design.y, x, offset=design.offset)
+        return model.fit(start, method="newton", tol=1e-10, maxiter=60, disp=False)
 
 
 def _maximum_likelihood(design, g, start):
     # Undamped Newton can overshoot from the null fit when cases are rare, yet succeed from zero.
     for initial in (start, np.zeros_like(start)):
         try:
-            result = _newton(design.y, np.vstack([design.x, g]).T, initial)
+            result = _newton(design, np.vstack([design.x, g]).T, initial)
         except np.linalg.LinAlgError:
             continue
         if result.mle_retvals["converged"] and result.normalized_cov_params is not None:
@@ -55,7 +65,7 @@ def _firth(design, genotypes, start):
     with tempfile.TemporaryDirectory() as folder:
         given, found = Path(folder, "given"), Path(folder, "found")
         sizes = [len(design.y), len(design.x), len(genotypes)]
-        np.concatenate([sizes, start, design.y, *design.x, *genotypes]).tofile(given)
+        np.concatenate([sizes, start, design.y, design.offset, *design.x, *genotypes]).tofile(given)
         subprocess.run(["Rscript", Path(__file__).with_name("firth.R"), given, found], check=True)
         pairs = np.fromfile(found).reshape(-1, 2)
     return [None if np.isnan(beta) else Fit("FIRTH", beta, se) for beta, se in pairs]

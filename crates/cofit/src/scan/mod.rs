@@ -2,6 +2,7 @@
 
 mod export;
 mod follow;
+mod model;
 mod selection;
 mod submit;
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cofit_analyst::Analyst;
-use cofit_genotypes::{VariantList, chromosome_key};
+use cofit_genotypes::{Variant, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
 
@@ -40,6 +40,11 @@ fn parse_region(text: &str) -> Result<Region, String> {
     }
 }
 
+/// CHR:POS:REF:ALT.
+pub fn place_of(variant: &Variant) -> String {
+    format!("{}:{}:{}:{}", variant.chromosome, variant.position, variant.reference, variant.alternate)
+}
+
 impl SelectionArgs {
     pub async fn resolve(&self, analyst: &mut Analyst, freeze: FreezeSummary) -> Result<Selection> {
         if self.region.is_empty() && self.extract.is_none() {
@@ -54,10 +59,7 @@ impl SelectionArgs {
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {
                 let variant = list.get(index);
-                let place = format!(
-                    "{}:{}:{}:{}",
-                    variant.chromosome, variant.position, variant.reference, variant.alternate
-                );
+                let place = place_of(&variant);
                 let names = [variant.id, &place].into_iter().filter(|name| wanted.contains(name));
                 names.map(|name| unmatched.remove(name)).count() > 0
             });

@@ -5,10 +5,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use cofit_analyst::{Analyst, fresh_nonce};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
-use cofit_study::{Analysis, Family, SiteSet};
+use cofit_study::{Analysis, SiteSet};
 use serde_json::json;
 
 use super::follow;
+use super::model::ModelArgs;
 use super::selection::SelectionArgs;
 use crate::output::{Output, table};
 
@@ -20,18 +21,6 @@ pub struct SubmitArgs {
     /// A file of trait names instead: one scan for each, with the same options and one shared pass
     #[arg(long, value_name = "FILE", conflicts_with = "pheno")]
     traits: Option<PathBuf>,
-    /// Covariate columns
-    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
-    covar: Vec<String>,
-    /// By default logistic for a 0/1 trait, and linear for any other
-    #[arg(long, value_enum)]
-    model: Option<Model>,
-    /// Fit an intercept for each site. Most consortia need this
-    #[arg(long)]
-    site_intercepts: bool,
-    /// Fit every variant by full Newton rounds: the slow reference that the shortcuts are held to.
-    #[arg(long)]
-    plain: bool,
     /// Only these sites, which must make up whole privacy groups
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     sites: Vec<String>,
@@ -45,13 +34,9 @@ pub struct SubmitArgs {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
+    model: ModelArgs,
+    #[command(flatten)]
     selection: SelectionArgs,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Model {
-    Logistic,
-    Linear,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -120,10 +105,11 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
     let freeze = analyst.current_freeze().await?;
     let variants = args.selection.resolve(analyst, freeze).await?;
+    let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
     let request = |phenotype| ScanRequest {
         nonce: fresh_nonce(),
         freeze: freeze.digest,
-        analysis: args.analysis(phenotype),
+        analysis: Analysis { phenotype, ..analysis.clone() },
         sites: SiteSet::clone(&sites),
         variants: variants.clone(),
         on_site_loss: match args.on_site_loss {
@@ -146,18 +132,5 @@ impl SubmitArgs {
         let names: Vec<_> = names.map(String::from).collect();
         ensure!(!names.is_empty(), "{} names no trait; put one on each line", path.display());
         Ok(names)
-    }
-
-    fn analysis(&self, phenotype: String) -> Analysis {
-        Analysis {
-            phenotype,
-            covariates: self.covar.iter().filter(|name| !name.is_empty()).cloned().collect(),
-            family: self.model.map(|model| match model {
-                Model::Logistic => Family::Logistic,
-                Model::Linear => Family::Linear,
-            }),
-            site_intercepts: self.site_intercepts,
-            plain: self.plain,
-        }
     }
 }

@@ -1,0 +1,197 @@
+//! The options that choose a scan's model.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use cofit_analyst::Analyst;
+use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
+use cofit_protocol::Selection;
+use cofit_study::{Analysis, Digest, Family, Firth, Level, NamedVariant, Segment};
+
+use super::selection::place_of;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Model")]
+pub struct ModelArgs {
+    /// Covariate columns. PC1-PC10 stands for PC1,PC2,...,PC10
+    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    covar: Vec<String>,
+    /// Covariate columns that hold labels, such as a genotyping batch
+    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    cat_covar: Vec<String>,
+    /// By default logistic for a 0/1 trait, and linear for any other
+    #[arg(long, value_enum)]
+    model: Option<Model>,
+    /// Fit an intercept for each site. Most consortia need this
+    #[arg(long)]
+    site_intercepts: bool,
+    /// Analyse only the people who have this value, such as sex=2
+    #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
+    stratum: Option<Level>,
+    /// Variants to adjust for, by ID or as CHR:POS:REF:ALT
+    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    condition: Vec<String>,
+    /// Firth's fit for all variants, for those below a p-value, or only where ML fails
+    #[arg(long, value_parser = parse_firth, default_value = "fallback", value_name = "all|P|fallback")]
+    firth: Firth,
+    /// Take offsets from each site's REGENIE step 1 run, NAME_pred.list beside its phenotype file
+    #[arg(long, value_name = "NAME")]
+    offsets: Option<String>,
+    /// A male's dosage on X, outside the pseudoautosomal regions
+    #[arg(long, value_enum, default_value = "0/2", requires_ifs = [("0/1", "males"), ("0/1", "build")])]
+    x_males: MaleCoding,
+    /// Who is male, such as sex=1, for --x-males 0/1
+    #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
+    males: Option<Level>,
+    /// The genome build, which places the pseudoautosomal regions, for --x-males 0/1
+    #[arg(long, value_enum)]
+    build: Option<Build>,
+    /// Add a column INFO, the imputation quality over all analysed people
+    #[arg(long)]
+    info: bool,
+    /// Fit every variant by full Newton rounds: the slow reference that the shortcuts are held to
+    #[arg(long)]
+    plain: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Model {
+    Logistic,
+    Linear,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum MaleCoding {
+    /// As a homozygous female's
+    #[value(name = "0/2")]
+    Doubled,
+    /// One copy counts once
+    #[value(name = "0/1")]
+    Single,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Build {
+    #[value(alias = "GRCh37", alias = "hg19")]
+    B37,
+    #[value(alias = "GRCh38", alias = "hg38")]
+    B38,
+}
+
+impl Build {
+    /// The positions of X between its two pseudoautosomal regions.
+    fn hemizygous(self) -> Range<u32> {
+        match self {
+            Self::B37 => 2_699_521..154_931_044,
+            Self::B38 => 2_781_480..155_701_383,
+        }
+    }
+}
+
+fn parse_level(text: &str) -> Result<Level, String> {
+    let parts = text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
+    let (column, label) = parts.ok_or("write a column and a value, such as sex=2")?;
+    Ok(Level { column: column.into(), label: label.into() })
+}
+
+fn parse_firth(text: &str) -> Result<Firth, String> {
+    match (text, text.parse::<f64>()) {
+        ("all", _) => Ok(Firth::All),
+        ("fallback", _) => Ok(Firth::Fallback),
+        (_, Ok(p)) if 0.0 < p && p < 1.0 => Ok(Firth::Below(p)),
+        _ => Err("write all, fallback, or a p-value such as 0.01".into()),
+    }
+}
+
+impl ModelArgs {
+    /// The analysis, but for its phenotype.
+    pub async fn resolve(&self, analyst: &mut Analyst, freeze: Digest, variants: &Selection) -> Result<Analysis> {
+        let halves = self.x_males == MaleCoding::Single;
+        ensure!(halves || self.males.is_none(), "--males is only for --x-males 0/1; for a scan of males, use --stratum");
+        let mut analysis = Analysis {
+            phenotype: String::new(),
+            covariates: expand_ranges(&self.covar),
+            categorical: expand_ranges(&self.cat_covar),
+            family: self.model.map(|model| match model {
+                Model::Logistic => Family::Logistic,
+                Model::Linear => Family::Linear,
+            }),
+            site_intercepts: self.site_intercepts,
+            plain: self.plain,
+            stratum: self.stratum.clone(),
+            conditioning: Vec::new(),
+            firth: self.firth,
+            offsets: self.offsets.clone(),
+            males: self.males.clone(),
+            segments: Vec::new(),
+            info: self.info,
+        };
+        if halves || self.offsets.is_some() || !self.condition.is_empty() {
+            let list = analyst.variant_list(freeze).await?;
+            analysis.conditioning = self.condition.iter().map(|name| find(&list, name)).collect::<Result<_>>()?;
+            analysis.segments = self.segments(&list, self.build.filter(|_| halves));
+            analysis.segments.retain(|segment| segment.variants.clone().any(|v| variants.contains(v)));
+        }
+        let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
+        ensure!(has_hemizygous || !halves, "the scan has no variant on X outside the pseudoautosomal regions; leave out --x-males");
+        Ok(analysis)
+    }
+
+    fn segments(&self, list: &VariantList, halved_on: Option<Build>) -> Vec<Segment> {
+        let mut segments = Vec::new();
+        for (name, all) in list.chromosomes() {
+            let (chromosome, build) = match chromosome_key(&name) {
+                ChromosomeKey::Autosome(number @ 1..=22) => (number as u8, None),
+                ChromosomeKey::X => (23, halved_on),
+                _ => continue,
+            };
+            let first_from = |position| all.clone().find(|&v| list.get(v).position >= position).unwrap_or(all.end);
+            let middle = build.map(Build::hemizygous).map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
+            let parts = [(all.start..middle.start, false), (middle.clone(), true), (middle.end..all.end, false)];
+            let special = parts.into_iter().filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some());
+            segments.extend(special.map(|(variants, hemizygous)| Segment { variants, chromosome, hemizygous }));
+        }
+        segments
+    }
+}
+
+fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
+    let is_place = name.contains(':');
+    let mut matches = (0..).zip(list.iter()).filter(|(_, v)| v.id == name || (is_place && place_of(v) == name));
+    match (matches.next(), matches.next()) {
+        (Some((variant, found)), None) => Ok(NamedVariant { variant, name: place_of(&found) }),
+        (None, _) => bail!("--condition: the freeze has no variant {name}; name one as in the results"),
+        _ => bail!("--condition: several variants have the ID {name}; write CHR:POS:REF:ALT"),
+    }
+}
+
+fn expand_ranges(names: &[String]) -> Vec<String> {
+    let names = names.iter().filter(|name| !name.is_empty());
+    names.flat_map(|name| expand_range(name).unwrap_or_else(|| vec![name.clone()])).collect()
+}
+
+/// `None` unless both ends are one prefix and a number.
+fn expand_range(text: &str) -> Option<Vec<String>> {
+    text.match_indices('-').find_map(|(at, _)| {
+        let (first, last) = (&text[..at], &text[at + 1..]);
+        let prefix = first.trim_end_matches(|c: char| c.is_ascii_digit());
+        let digits = &first[prefix.len()..];
+        let (from, to): (u16, u16) = (digits.parse().ok()?, last.strip_prefix(prefix)?.parse().ok()?);
+        let name = |number| format!("{prefix}{number:0width$}", width = digits.len());
+        (!prefix.is_empty() && from < to).then(|| (from..=to).map(name).collect())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_true_ranges_are_expanded() {
+        let names = ["PC9-PC11", "x-09-x-10", "21022-0.0", "31-40", "PC3-PC1", "a1-b2", ""];
+        assert_eq!(
+            expand_ranges(&names.map(String::from)).join(" "),
+            "PC9 PC10 PC11 x-09 x-10 21022-0.0 31-40 PC3-PC1 a1-b2"
+        );
+    }
+}
