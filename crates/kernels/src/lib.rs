@@ -58,6 +58,7 @@ impl Prepared {
             (design.family, design.analysed.len(), design.columns.len());
         let form = match engine {
             _ if !design.is_whole() => Form::Malformed,
+            _ if design.males.is_some() => Form::Reference(design),
             Engine::Reference => Form::Reference(design),
             Engine::Tiled(level) => Form::Tiled(Box::new(Table::new(&design)), level),
         };

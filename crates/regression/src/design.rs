@@ -26,13 +26,28 @@ pub struct Design {
     /// have a null-weighted mean of zero at each site.
     #[serde(with = "raw::columns")]
     pub columns: Vec<Vec<f64>>,
+    pub males: Option<Males>,
+}
+
+/// On X, the people whose dosages are halved, after the mean fill.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Males {
+    /// One for a male.
+    #[serde(with = "raw")]
+    pub indicator: Vec<f64>,
+    /// Their pooled share of the analysed people.
+    pub share: f64,
 }
 
 impl Design {
     /// Whether the vectors' lengths agree, as they do unless the sender was faulty.
     pub fn is_whole(&self) -> bool {
         let people = self.analysed.iter().filter(|&&analysed| analysed).count();
-        let mut vectors = self.columns.iter().chain([&self.outcome, &self.predictor]);
+        let mut vectors = self
+            .columns
+            .iter()
+            .chain([&self.outcome, &self.predictor])
+            .chain(self.males.iter().map(|males| &males.indicator));
         let is_constant = |column: &Vec<f64>| column.iter().all(|&value| value == column[0]);
         self.columns.first().is_some_and(is_constant)
             && vectors.all(|vector| vector.len() == people)
@@ -88,7 +103,7 @@ pub struct SiteModel {
 impl SiteModel {
     /// `columns` must be those that `null` was fitted to.
     pub fn new(null: &NullModel, columns: &Columns) -> Self {
-        let sample = Sample::of(columns);
+        let sample = Sample::of(columns, null.offset);
         let people = sample.outcome.len();
         let mut shared = null.basis.columns(&sample);
         let (outcome, predictor) = match null.family {
@@ -121,9 +136,19 @@ impl SiteModel {
         }
         let column_means = shared.iter().map(|c| total(c) / people.max(1) as f64).collect();
         let analysed = columns.analysed.clone();
+        let males = columns.male.as_ref().zip(null.male_share);
+        let males =
+            males.map(|(male, share)| Males { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let design =
-            Design { family, site_intercepts, analysed, outcome, predictor, columns: shared };
+        let design = Design {
+            family,
+            site_intercepts,
+            analysed,
+            outcome,
+            predictor,
+            columns: shared,
+            males,
+        };
         Self { null: null.clone(), everyone: design.products_of_ones(), design, column_means }
     }
 

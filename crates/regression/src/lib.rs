@@ -5,6 +5,7 @@
 //! order of operations, so every site gets the same bits on any CPU.
 
 mod batch;
+mod conditioning;
 mod design;
 mod fixed;
 pub mod linalg;
@@ -14,7 +15,8 @@ pub mod tails;
 mod task;
 
 pub use batch::{Patience, fit_batch};
-pub use design::{Design, SiteModel};
+pub use conditioning::gated_mean;
+pub use design::{Design, Males, SiteModel};
 pub use null::{NullFitError, NullModel, fit_null};
 pub use task::{
     Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,

@@ -1,10 +1,10 @@
 //! What a gateway asks of its workers, and their plain answers. None of it leaves the site.
 
-use cofit_study::VariantIndex;
+use cofit_study::{Rules, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Design;
-use crate::linalg::{Lower, add_scaled};
+use crate::linalg::{Lower, add_scaled, total};
 
 /// A site's workers, as the statistics see them.
 pub trait Workers: Send {
@@ -24,6 +24,8 @@ pub struct Task {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Work {
     Count,
+    /// Only for a design that has males.
+    CountMales,
     /// Carriers need not be counted beyond `enough`.
     Survey {
         enough: u32,
@@ -141,6 +143,37 @@ pub struct Counts {
     pub away_from_two: u32,
 }
 
+impl Counts {
+    /// `dosages` are NaN where missing, and are left zero there.
+    pub fn of(dosages: &mut [f64]) -> Self {
+        let mut counts = Self::default();
+        for dosage in dosages.iter_mut() {
+            counts.called += u32::from(!dosage.is_nan());
+            counts.away_from_zero += u32::from(*dosage >= 0.5);
+            counts.away_from_two += u32::from(*dosage <= 1.5);
+            *dosage = if dosage.is_nan() { 0.0 } else { *dosage };
+        }
+        Self { dosage: total(dosages), ..counts }
+    }
+
+    /// The counts over the people who are not among `part`.
+    pub(crate) fn less(&self, part: &Self) -> Self {
+        Self {
+            called: self.called.saturating_sub(part.called),
+            dosage: self.dosage - part.dosage,
+            away_from_zero: self.away_from_zero.saturating_sub(part.away_from_zero),
+            away_from_two: self.away_from_two.saturating_sub(part.away_from_two),
+        }
+    }
+
+    /// What this site adds to the gate.
+    pub(crate) fn counted_carriers(&self, rules: &Rules) -> u32 {
+        let mostly_zero = self.dosage <= f64::from(self.called);
+        let carriers = if mostly_zero { self.away_from_zero } else { self.away_from_two };
+        carriers.min(rules.carriers_counted_per_site())
+    }
+}
+
 /// The products of a genotype column, unweighted unless they are a survey's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Products {
@@ -195,7 +228,7 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.order() == columns + 1)
         };
         match &self.work {
-            Work::Count | Work::Survey { .. } => true,
+            Work::Count | Work::CountMales | Work::Survey { .. } => true,
             Work::Multiply(genotypes) | Work::Expand(genotypes) => {
                 self.has_one_each(genotypes, genotype_suits)
             }
@@ -243,7 +276,7 @@ impl Partials {
         };
         let lengths = |one: &Shape| [one.pull.len(), one.tilt.len(), one.bend.len()];
         match (self, &task.work) {
-            (Self::Counts(all), Work::Count) => task.has_one_each(all, possible),
+            (Self::Counts(all), Work::Count | Work::CountMales) => task.has_one_each(all, possible),
             (Self::Surveys(all), Work::Survey { .. }) => task.has_one_each(all, |one| {
                 let mut both = one.missing.iter().chain([&one.departure]);
                 possible(&one.counts) && both.all(|each| each.with_columns.len() == columns)

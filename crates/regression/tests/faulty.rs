@@ -51,6 +51,7 @@ fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words:
         analysed: vec![true; 4],
         outcome: vec![1.0, 2.0, 4.0, 8.0],
         covariates: Vec::new(),
+        ..Columns::default()
     };
     let null = fit_null(&columns, &mut local_sums(1).remove(0)).now_or_never().unwrap().unwrap();
     let null = if shortcuts { null } else { null.without_shortcuts() };

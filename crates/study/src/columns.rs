@@ -31,6 +31,11 @@ impl Columns {
         self.analysed.iter().filter(|&&analysed| analysed).count()
     }
 
+    /// The analysed people's entries of a vector that has everybody's.
+    pub fn of_analysed(&self, values: &[f64]) -> Vec<f64> {
+        values.iter().zip(&self.analysed).filter_map(|(&value, &is)| is.then_some(value)).collect()
+    }
+
     /// Every vector of numbers.
     pub fn numbers(&self) -> impl Iterator<Item = &Vec<f64>> {
         let named = self.covariates.iter().chain(self.offsets.values());

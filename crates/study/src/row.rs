@@ -23,6 +23,8 @@ pub enum Outcome {
 pub struct Calls {
     pub people: u32,
     pub alt_frequency: f64,
+    /// The imputation quality, if the scan asked for it.
+    pub info: Option<f64>,
 }
 
 /// The effect of one copy of ALT.

@@ -89,7 +89,8 @@ impl Build {
 }
 
 fn parse_level(text: &str) -> Result<Level, String> {
-    let parts = text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
+    let parts =
+        text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
     let (column, label) = parts.ok_or("write a column and a value, such as sex=2")?;
     Ok(Level { column: column.into(), label: label.into() })
 }
@@ -105,9 +106,17 @@ fn parse_firth(text: &str) -> Result<Firth, String> {
 
 impl ModelArgs {
     /// The analysis, but for its phenotype.
-    pub async fn resolve(&self, analyst: &mut Analyst, freeze: Digest, variants: &Selection) -> Result<Analysis> {
+    pub async fn resolve(
+        &self,
+        analyst: &mut Analyst,
+        freeze: Digest,
+        variants: &Selection,
+    ) -> Result<Analysis> {
         let halves = self.x_males == MaleCoding::Single;
-        ensure!(halves || self.males.is_none(), "--males is only for --x-males 0/1; for a scan of males, use --stratum");
+        ensure!(
+            halves || self.males.is_none(),
+            "--males is only for --x-males 0/1; for a scan of males, use --stratum"
+        );
         let mut analysis = Analysis {
             phenotype: String::new(),
             covariates: expand_ranges(&self.covar),
@@ -128,12 +137,18 @@ impl ModelArgs {
         };
         if halves || self.offsets.is_some() || !self.condition.is_empty() {
             let list = analyst.variant_list(freeze).await?;
-            analysis.conditioning = self.condition.iter().map(|name| find(&list, name)).collect::<Result<_>>()?;
+            analysis.conditioning =
+                self.condition.iter().map(|name| find(&list, name)).collect::<Result<_>>()?;
             analysis.segments = self.segments(&list, self.build.filter(|_| halves));
-            analysis.segments.retain(|segment| segment.variants.clone().any(|v| variants.contains(v)));
+            analysis
+                .segments
+                .retain(|segment| segment.variants.clone().any(|v| variants.contains(v)));
         }
         let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
-        ensure!(has_hemizygous || !halves, "the scan has no variant on X outside the pseudoautosomal regions; leave out --x-males");
+        ensure!(
+            has_hemizygous || !halves,
+            "the scan has no variant on X outside the pseudoautosomal regions; leave out --x-males"
+        );
         Ok(analysis)
     }
 
@@ -145,11 +160,24 @@ impl ModelArgs {
                 ChromosomeKey::X => (23, halved_on),
                 _ => continue,
             };
-            let first_from = |position| all.clone().find(|&v| list.get(v).position >= position).unwrap_or(all.end);
-            let middle = build.map(Build::hemizygous).map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
-            let parts = [(all.start..middle.start, false), (middle.clone(), true), (middle.end..all.end, false)];
-            let special = parts.into_iter().filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some());
-            segments.extend(special.map(|(variants, hemizygous)| Segment { variants, chromosome, hemizygous }));
+            let first_from = |position| {
+                all.clone().find(|&v| list.get(v).position >= position).unwrap_or(all.end)
+            };
+            let middle = build
+                .map(Build::hemizygous)
+                .map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
+            let parts = [
+                (all.start..middle.start, false),
+                (middle.clone(), true),
+                (middle.end..all.end, false),
+            ];
+            let special =
+                parts.into_iter().filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some());
+            segments.extend(special.map(|(variants, hemizygous)| Segment {
+                variants,
+                chromosome,
+                hemizygous,
+            }));
         }
         segments
     }
@@ -157,10 +185,13 @@ impl ModelArgs {
 
 fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
     let is_place = name.contains(':');
-    let mut matches = (0..).zip(list.iter()).filter(|(_, v)| v.id == name || (is_place && place_of(v) == name));
+    let mut matches =
+        (0..).zip(list.iter()).filter(|(_, v)| v.id == name || (is_place && place_of(v) == name));
     match (matches.next(), matches.next()) {
         (Some((variant, found)), None) => Ok(NamedVariant { variant, name: place_of(&found) }),
-        (None, _) => bail!("--condition: the freeze has no variant {name}; name one as in the results"),
+        (None, _) => {
+            bail!("--condition: the freeze has no variant {name}; name one as in the results")
+        }
         _ => bail!("--condition: several variants have the ID {name}; write CHR:POS:REF:ALT"),
     }
 }
@@ -176,7 +207,8 @@ fn expand_range(text: &str) -> Option<Vec<String>> {
         let (first, last) = (&text[..at], &text[at + 1..]);
         let prefix = first.trim_end_matches(|c: char| c.is_ascii_digit());
         let digits = &first[prefix.len()..];
-        let (from, to): (u16, u16) = (digits.parse().ok()?, last.strip_prefix(prefix)?.parse().ok()?);
+        let (from, to): (u16, u16) =
+            (digits.parse().ok()?, last.strip_prefix(prefix)?.parse().ok()?);
         let name = |number| format!("{prefix}{number:0width$}", width = digits.len());
         (!prefix.is_empty() && from < to).then(|| (from..=to).map(name).collect())
     })

@@ -42,7 +42,10 @@ fn parse_region(text: &str) -> Result<Region, String> {
 
 /// CHR:POS:REF:ALT.
 pub fn place_of(variant: &Variant) -> String {
-    format!("{}:{}:{}:{}", variant.chromosome, variant.position, variant.reference, variant.alternate)
+    format!(
+        "{}:{}:{}:{}",
+        variant.chromosome, variant.position, variant.reference, variant.alternate
+    )
 }
 
 impl SelectionArgs {

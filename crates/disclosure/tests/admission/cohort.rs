@@ -135,6 +135,7 @@ impl Site {
                 .map(covariate)
                 .collect(),
             analysed,
+            ..Columns::default()
         }
     }
 }

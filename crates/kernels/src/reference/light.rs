@@ -2,10 +2,10 @@
 
 use cofit_regression::linalg::{add_scaled, dot, total};
 use cofit_regression::logistic::Terms;
-use cofit_regression::{Design, Genotype, Probe, Products, Shape, Survey};
+use cofit_regression::{Counts, Design, Genotype, Probe, Products, Shape, Survey};
 use cofit_study::Family;
 
-use super::sums::{count, into_column};
+use super::sums::into_column;
 
 /// Everyone's residual, and their weight with its first three derivatives.
 struct Fit {
@@ -61,7 +61,7 @@ fn with_columns(design: &Design, column: &[f64]) -> Vec<f64> {
 pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> Survey {
     let fit = Fit::at(design, &design.predictor);
     let marks: Vec<f64> = dosages.iter().map(|dosage| f64::from(dosage.is_nan())).collect();
-    let counts = count(&mut dosages.to_vec());
+    let counts = Counts::of(&mut dosages.to_vec());
     let column = into_column(design, &Genotype { mean: origin, explained: Vec::new() }, dosages);
     let (departure, missing) = (fit.products(design, column), Some(fit.products(design, &marks)));
     Survey { counts, origin, departure, cubes: total(&fit.weighted(1, column, 3)), missing }

@@ -4,13 +4,16 @@ mod light;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
-use cofit_regression::{Design, Partials, Task, Work};
+use cofit_regression::{Counts, Design, Partials, Task, Work};
 
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
     let variants = Variants { chunk, design, task };
     let origin = |at: usize| f64::from(chunk.commoner_homozygote(task.variants()[at]));
     Ok(match task.work() {
-        Work::Count => Partials::Counts(variants.map(|_, dosages| sums::count(dosages))?),
+        Work::Count => Partials::Counts(variants.map(|_, dosages| Counts::of(dosages))?),
+        Work::CountMales => {
+            Partials::Counts(variants.map(|_, dosages| sums::count_males(design, dosages))?)
+        }
         Work::Survey { .. } => Partials::Surveys(
             variants.map(|at, dosages| light::survey(design, origin(at), dosages))?,
         ),

@@ -1,18 +1,13 @@
 //! The sums of full rounds. Dosages are the analysed people's, NaN where missing.
 
-use cofit_regression::linalg::{BLOCK, Lower, add_scaled, dot, total};
+use cofit_regression::linalg::{BLOCK, Lower, add_scaled, dot};
 use cofit_regression::logistic::Terms;
 use cofit_regression::{Counts, Design, Evaluation, Genotype, Point, Products};
 
-pub fn count(dosages: &mut [f64]) -> Counts {
-    let mut counts = Counts::default();
-    for dosage in dosages.iter_mut() {
-        counts.called += u32::from(!dosage.is_nan());
-        counts.away_from_zero += u32::from(*dosage >= 0.5);
-        counts.away_from_two += u32::from(*dosage <= 1.5);
-        *dosage = if dosage.is_nan() { 0.0 } else { *dosage };
-    }
-    Counts { dosage: total(dosages), ..counts }
+pub fn count_males(design: &Design, dosages: &mut [f64]) -> Counts {
+    let indicator = design.males.iter().flat_map(|males| &males.indicator);
+    let males = dosages.iter().zip(indicator).filter(|(_, male)| **male == 1.0);
+    Counts::of(&mut males.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
 }
 
 pub fn multiply(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Products {
@@ -96,6 +91,12 @@ fn combine(coefficients: &[f64], columns: &[&[f64]]) -> [f64; BLOCK] {
 pub fn into_column<'a>(design: &Design, genotype: &Genotype, dosages: &'a mut [f64]) -> &'a [f64] {
     for dosage in dosages.iter_mut() {
         *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
+    }
+    if let Some(males) = &design.males {
+        // Halving moves the mean too, which is put back so that the column stays centred.
+        for (centred, male) in dosages.iter_mut().zip(&males.indicator) {
+            *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.mean);
+        }
     }
     for (coefficient, column) in genotype.explained.iter().zip(&design.columns) {
         add_scaled(dosages, -coefficient, column);

@@ -73,6 +73,7 @@ impl Vectorised for Job<'_> {
             Work::Count => Partials::Counts(
                 self.each(&origins(u32::MAX), survey)?.iter().map(|one| one.counts).collect(),
             ),
+            Work::CountMales => return Err(KernelError::Malformed),
             &Work::Survey { enough } => Partials::Surveys(self.each(&origins(enough), survey)?),
             Work::Multiply(all) => Partials::Products(self.each(all, multiply::run::<V::Wide>)?),
             Work::Expand(all) => Partials::Shapes(self.each(all, series::run::<V>)?),

@@ -132,6 +132,7 @@ fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
         analysed: people.iter().map(|&i| cohort.analysed[i]).collect(),
         outcome: mine(&cohort.outcome),
         covariates: cohort.covariates.iter().enumerate().map(covariate).collect(),
+        ..Columns::default()
     }
 }
 

@@ -40,11 +40,7 @@ pub(crate) async fn gate(
     counts: Vec<Counts>,
     rows: &mut Vec<Row>,
 ) -> Vec<(VariantIndex, Counts)> {
-    let counted = |counts: &Counts| {
-        let mostly_zero = counts.dosage <= f64::from(counts.called);
-        let carriers = if mostly_zero { counts.away_from_zero } else { counts.away_from_two };
-        i64::from(carriers.min(rules.carriers_counted_per_site()))
-    };
+    let counted = |counts: &Counts| i64::from(counts.counted_carriers(rules));
     let carriers = rounds.add_words(counts.iter().map(counted).collect()).await;
     let mut passed = Vec::new();
     for ((&variant, counts), carriers) in variants.iter().zip(counts).zip(carriers) {
@@ -66,14 +62,15 @@ pub(crate) async fn pool(
     let formats: Vec<Format> = passed.iter().map(format).collect();
     let mine = passed.iter().map(|(_, counts)| vec![f64::from(counts.called), counts.dosage]);
     let totals = rounds.add(&formats, mine.collect()).await;
+    let from_halving = rounds.model.null.male_share.map_or(0.0, |_| 0.25 * people.sqrt());
     let column = |(&(variant, _), totals): (&(VariantIndex, Counts), Vec<f64>)| {
         let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
         Column {
             variant,
-            calls: Calls { people: totals[0] as u32, alt_frequency: 0.5 * mean },
+            calls: Calls { people: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
             genotype: Genotype { mean, explained: Vec::new() },
             // Dosages in [0, 2] have a variance of at most mean (2 - mean).
-            length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt(),
+            length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt() + from_halving * mean,
         }
     };
     passed.iter().zip(totals).map(column).collect()

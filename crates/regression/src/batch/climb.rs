@@ -254,7 +254,7 @@ impl Climb {
         self.step.iter_mut().for_each(|part| *part *= shrink);
     }
 
-    fn restart_penalised(&mut self) {
+    pub fn restart_penalised(&mut self) {
         let restarted =
             Self::with(self.fidelity.afresh(), self.column.clone(), vec![0.0; self.base.len()]);
         let width = if restarted.is_far { Width::Narrow } else { self.width };

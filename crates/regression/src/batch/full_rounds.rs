@@ -1,6 +1,6 @@
 //! Newton rounds in which every site sends its whole score and information matrix.
 
-use cofit_study::{Row, SecureSum};
+use cofit_study::{Firth, Row, SecureSum};
 
 use super::climb::Climb;
 use super::rounds::Rounds;
@@ -11,6 +11,8 @@ use crate::fixed::Format;
 
 /// Ordinary variants need three or four.
 const FEW_ROUNDS: usize = 6;
+/// Where the analysis asks for Firth's fit, that is ordinary too, at two rounds a step.
+const FEW_FIRTH_ROUNDS: usize = 30;
 
 /// Takes the `climbs`, which are in the variants' order, as far as `patience` allows.
 pub(crate) async fn run(
@@ -22,7 +24,10 @@ pub(crate) async fn run(
     let (model, seats) = (rounds.model, rounds.sum.seats());
     for round in 1.. {
         if patience == Patience::FewRounds {
-            climbs.retain(|climb| round <= FEW_ROUNDS && !climb.is_penalised());
+            climbs.retain(|climb| match climb.is_penalised() {
+                true => round <= FEW_FIRTH_ROUNDS && model.null.firth != Firth::Fallback,
+                false => round <= FEW_ROUNDS,
+            });
         }
         if climbs.is_empty() {
             break;

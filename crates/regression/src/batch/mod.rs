@@ -8,14 +8,16 @@ mod climb;
 mod fidelity;
 mod full_rounds;
 mod light;
+mod options;
 mod projection;
 mod rounds;
 mod secant;
 mod surveys;
 mod system;
 
-use cofit_study::{Family, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_study::{Family, Firth, Outcome, Row, Rules, SecureSum, VariantIndex};
 
+use self::calls::Column;
 use self::climb::Climb;
 use self::light::Unfinished;
 use self::rounds::Rounds;
@@ -48,35 +50,54 @@ pub async fn fit_batch(
         None => calls::count(&mut rounds, variants).await,
     };
     let passed = calls::gate(&mut rounds, rules, variants, counts, &mut rows).await;
-    let called = calls::pool(&mut rounds, passed).await;
+    let passed = options::gate_each_sex(&mut rounds, rules, passed, &mut rows).await;
+    let mut called = calls::pool(&mut rounds, passed).await;
+    if null.info && null.male_share.is_none() {
+        options::add_info(&mut rounds, &mut called).await;
+    }
+    let surveys = surveys.as_ref();
     match null.family {
-        Family::Linear => {
-            let projected =
-                projection::project(&mut rounds, called, surveys.as_ref(), &mut rows).await;
-            rows.extend(projected.iter().map(|one| {
-                let failed = Outcome::NoConvergence(one.column.calls);
-                let outcome = one
-                    .least_squares(null)
-                    .map_or(failed, |e| Outcome::Fitted(one.column.calls, e));
-                Row { variant: one.column.variant, outcome }
-            }));
-        }
+        Family::Linear => fit_linear(&mut rounds, called, surveys, &mut rows).await,
         Family::Logistic => {
-            let Unfinished { doubtful, mut climbs } = match &surveys {
-                Some(surveys) => {
-                    light::run(&mut rounds, called, surveys, patience, &mut rows).await
-                }
-                None => Unfinished { doubtful: called, climbs: Vec::new() },
-            };
-            let projected = projection::project(&mut rounds, doubtful, None, &mut rows).await;
-            let null_fit = vec![0.0; model.design().columns.len() + 1];
-            climbs.extend(
-                projected.into_iter().map(|one| Climb::new(model, one.column, null_fit.clone())),
-            );
-            climbs.sort_by_key(|climb| climb.column.variant);
-            full_rounds::run(&mut rounds, climbs, patience, &mut rows).await;
+            if null.firth != Firth::All {
+                fit_logistic(&mut rounds, called.clone(), surveys, patience, &mut rows).await;
+                options::choose_for_firth(null.firth, &mut called, &mut rows);
+            }
+            options::fit_by_firth(&mut rounds, called, patience, &mut rows).await;
         }
     }
     rows.sort_by_key(|row| row.variant);
     rows
+}
+
+async fn fit_linear(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    columns: Vec<Column>,
+    surveys: Option<&Surveys<'_>>,
+    rows: &mut Vec<Row>,
+) {
+    for one in projection::project(rounds, columns, surveys, rows).await {
+        let (calls, estimate) = (one.column.calls, one.least_squares(&rounds.model.null));
+        let outcome = estimate.map_or(Outcome::NoConvergence(calls), |e| Outcome::Fitted(calls, e));
+        rows.push(Row { variant: one.column.variant, outcome });
+    }
+}
+
+/// Maximum likelihood, and Firth's fit where that fails.
+async fn fit_logistic(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    columns: Vec<Column>,
+    surveys: Option<&Surveys<'_>>,
+    patience: Patience,
+    rows: &mut Vec<Row>,
+) {
+    let Unfinished { doubtful, mut climbs } = match surveys {
+        Some(surveys) => light::run(rounds, columns, surveys, patience, rows).await,
+        None => Unfinished { doubtful: columns, climbs: Vec::new() },
+    };
+    let (model, order) = (rounds.model, rounds.model.design().columns.len() + 1);
+    let projected = projection::project(rounds, doubtful, None, rows).await;
+    climbs.extend(projected.into_iter().map(|one| Climb::new(model, one.column, vec![0.0; order])));
+    climbs.sort_by_key(|climb| climb.column.variant);
+    full_rounds::run(rounds, climbs, patience, rows).await;
 }

@@ -1,14 +1,17 @@
 //! The fit without any variant, once per scan. It fixes the basis and the ranges of all later sums.
 
 mod basis;
+mod case_rates;
 mod leverage;
 mod newton;
+mod segments;
 
-use cofit_study::{Columns, Family, SecureSum};
+use cofit_study::{Analysis, Columns, Family, Firth, SecureSum};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, Scale};
 use self::leverage::Leverage;
+use self::segments::Offset;
 use crate::linalg::{Lower, add_scaled, dot, total};
 use crate::logistic::solve_intercept;
 use crate::{SiteModel, stall};
@@ -36,6 +39,12 @@ pub struct NullModel {
     pub(crate) leverage: Leverage,
     /// Whether variants are fitted by light rounds and expansions where their errors allow.
     pub(crate) shortcuts: bool,
+    pub(crate) firth: Firth,
+    pub(crate) info: bool,
+    pub(crate) offset: Option<Offset>,
+    /// The share of males, where their dosages are halved.
+    pub(crate) male_share: Option<f64>,
+    case_rates_differ: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -73,6 +82,11 @@ impl NullModel {
         Self { shortcuts: false, ..self }
     }
 
+    /// Takes on the options that bear on the variants' fits only.
+    pub fn with_options(self, analysis: &Analysis) -> Self {
+        Self { shortcuts: !analysis.plain, firth: analysis.firth, info: analysis.info, ..self }
+    }
+
     pub fn notices(&self) -> Vec<String> {
         let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
         let notice = |name| {
@@ -80,7 +94,13 @@ impl NullModel {
                 "covariate {name} was dropped: it is collinear with {intercept} and the covariates before it"
             )
         };
-        self.dropped.iter().map(notice).collect()
+        let confounded = "the sites differ in their case rates, so any variant whose frequency differs \
+                          between them may look associated: pass --site-intercepts";
+        self.dropped
+            .iter()
+            .map(notice)
+            .chain(self.case_rates_differ.then(|| confounded.into()))
+            .collect()
     }
 
     /// The columns of a variant's fit, with the genotype and every intercept.
@@ -98,7 +118,15 @@ pub async fn fit_null(
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    let sample = Sample::of(columns);
+    fit_with(columns, None, sum).await
+}
+
+async fn fit_with(
+    columns: &Columns,
+    offset: Option<Offset>,
+    sum: &mut impl SecureSum,
+) -> Result<NullModel, NullFitError> {
+    let sample = Sample::of(columns, offset);
     let mine = sample.outcome.len() as f64;
     let counts = add(sum, vec![mine, mine.min(1.0)]).await;
     let people = counts[0];
@@ -131,6 +159,11 @@ pub async fn fit_null(
         lengths: vec![1.0; shared.len()],
         leverage: Leverage::default(),
         shortcuts: true,
+        firth: Firth::Fallback,
+        info: false,
+        offset,
+        male_share: None,
+        case_rates_differ: false,
     };
     if null.people <= null.rank() {
         return Err(NullFitError::TooFewPeople { people: null.people, terms: null.rank() });
@@ -147,6 +180,8 @@ pub async fn fit_null(
             let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
             null.lengths = squares.into_iter().map(f64::sqrt).collect();
             null.leverage = Leverage::pooled(&model, sum).await;
+            null.case_rates_differ = !null.site_intercepts
+                && case_rates::differ(&sample.outcome, outcome_scale.centre, counts[1], sum).await;
         }
     }
     Ok(null)
@@ -180,17 +215,28 @@ async fn fit_linear(
 pub(crate) struct Sample {
     pub outcome: Vec<f64>,
     covariates: Vec<Vec<f64>>,
+    /// For a linear trait it is taken off the outcome instead.
+    offset: Vec<f64>,
     site_intercepts: bool,
 }
 
 impl Sample {
-    pub fn of(columns: &Columns) -> Self {
-        let analysed = |values: &[f64]| -> Vec<f64> {
-            values.iter().zip(&columns.analysed).filter_map(|(&v, &is)| is.then_some(v)).collect()
-        };
+    pub fn of(columns: &Columns, offset: Option<Offset>) -> Self {
+        let mut outcome = columns.of_analysed(&columns.outcome);
+        let mut logits = vec![0.0; outcome.len()];
+        if let Some(Offset { chromosome, unit }) = offset
+            && let Some(column) = columns.offsets.get(&chromosome)
+        {
+            let values = columns.of_analysed(&column.values);
+            match columns.family {
+                Family::Logistic => add_scaled(&mut logits, unit, &values),
+                Family::Linear => add_scaled(&mut outcome, -unit, &values),
+            }
+        }
         Self {
-            outcome: analysed(&columns.outcome),
-            covariates: columns.covariates.iter().map(|c| analysed(&c.values)).collect(),
+            outcome,
+            covariates: columns.covariates.iter().map(|c| columns.of_analysed(&c.values)).collect(),
+            offset: logits,
             site_intercepts: columns.site_intercepts,
         }
     }
@@ -202,7 +248,7 @@ impl Sample {
         coefficients: &[f64],
         intercept: &mut f64,
     ) -> Vec<f64> {
-        let mut predictor = vec![0.0; self.outcome.len()];
+        let mut predictor = self.offset.clone();
         shared.iter().zip(coefficients).for_each(|(c, &b)| add_scaled(&mut predictor, b, c));
         if self.site_intercepts {
             *intercept = solve_intercept(&predictor, &self.outcome, *intercept);
@@ -220,7 +266,7 @@ pub(crate) fn centre(values: &mut [f64]) {
     }
 }
 
-async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
+pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     let length = mine.len();
     let totals = sum.reals(mine).await;
     if totals.len() == length { totals } else { stall("a total has the wrong length").await }
