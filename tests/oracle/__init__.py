@@ -3,6 +3,7 @@
 `readers` and `data` read a consortium's folder with other people's libraries. `design` pools the
 people. `reference` fits with statsmodels and R's brglm2; `fast` does the same in numpy, for sizes
 that those cannot reach. `rows` adds the gate, and `comparison` holds a results file against it all.
+`options` does the same for strata, conditioning, offsets and the other model options.
 
     from oracle import Data, Scan, compare
     compare(Data("DATA"), Scan("disease", ["age", "sex"]), "results.tsv").require()
@@ -13,15 +14,18 @@ or `python tests/oracle DATA results.tsv --pheno disease --covar age,sex`.
 from .comparison import Report, compare, read_results
 from .data import Data, Variant
 from .design import Design, Scan
+from .options import Model, compare_model
 from .rows import expected_rows
 
 __all__ = [
     "Data",
     "Design",
+    "Model",
     "Report",
     "Scan",
     "Variant",
     "compare",
+    "compare_model",
     "expected_rows",
     "read_results",
 ]

@@ -62,6 +62,9 @@ impl Analyst {
         results.provenance.fields.extend(model.map(|model| ("panel_model".into(), model)));
         results.has_had_refusals = snapshot.has_had_refusals;
         results.limit_to(request.variants.iter());
+        if request.analysis.info {
+            results.keep_info();
+        }
         let plans = self.plans(&snapshot, &mut results).await?;
 
         let mut after = 0;
@@ -146,9 +149,10 @@ impl Analyst {
             ("freeze", request.freeze.to_string()),
             ("version", env!("CARGO_PKG_VERSION").to_owned()),
         ];
+        let fields = fields.into_iter().chain(request.analysis.options());
         Provenance {
             scan: request.id().0,
-            fields: fields.map(|(name, value)| (name.into(), value)).into(),
+            fields: fields.map(|(name, value)| (name.into(), value)).collect(),
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Results {
     pub has_had_refusals: bool,
     cohorts: Vec<Cohort>,
     slots: Vec<Slot>,
+    /// Each variant's imputation quality or NaN, if the scan asked for them.
+    infos: Option<Vec<f64>>,
     published: u64,
     refused: u64,
 }
@@ -78,6 +80,7 @@ impl Results {
             has_had_refusals: false,
             cohorts: Vec::new(),
             slots,
+            infos: None,
             published: 0,
             refused: 0,
         }
@@ -94,6 +97,15 @@ impl Results {
                 slot.state = State::Pending;
             }
         }
+    }
+
+    /// Gives the exports an `INFO` column. Call it before inserting any row.
+    pub fn keep_info(&mut self) {
+        self.infos = Some(vec![f64::NAN; self.slots.len()]);
+    }
+
+    pub(crate) fn has_info(&self) -> bool {
+        self.infos.is_some()
     }
 
     /// Adding the same cohort again gives the same id.
@@ -125,6 +137,9 @@ impl Results {
         };
         if let Some(calls) = calls {
             (slot.called, slot.alt_frequency) = (calls.people, calls.alt_frequency);
+            if let Some((infos, info)) = self.infos.as_mut().zip(calls.info) {
+                infos[row.variant as usize] = info;
+            }
         }
         (slot.state, slot.cohort) = (state, cohort);
         self.cohorts[usize::from(cohort.0)].rows += 1;
@@ -146,7 +161,8 @@ impl Results {
     pub fn get(&self, variant: VariantIndex) -> Standing<'_> {
         let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =
             self.slots[variant as usize];
-        let calls = Calls { people: called, alt_frequency };
+        let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
+        let calls = Calls { people: called, alt_frequency, info };
         let outcome = match state {
             State::Unasked => return Standing::Unasked,
             State::Pending => return Standing::Pending,

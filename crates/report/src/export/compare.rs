@@ -11,7 +11,7 @@ use cofit_study::VariantIndex;
 use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 
-use super::layout::{Cell, Layout, Native};
+use super::layout::{Cell, Layout, Native, WithInfo};
 use super::ssf::Ssf;
 use super::{parquet, text};
 use crate::{Results, Standing};
@@ -55,10 +55,12 @@ fn compare_file(results: &Results, path: &Path, checked: &mut Checked) -> Result
     let mut file = BufReader::with_capacity(1 << 20, File::open(path).map_err(unreadable)?);
     let reader: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
         [b'P', b'A', b'R', b'1', ..] => {
-            let mut checker = Checker::<Native>::new(results, checked);
-            parquet::for_each_row(file.into_inner(), |cells| checker.check(cells))?;
-            checker.finish();
-            return Ok(());
+            let compare = if results.has_info() {
+                compare_table::<WithInfo>
+            } else {
+                compare_table::<Native>
+            };
+            return compare(results, file.into_inner(), checked);
         }
         [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(1 << 20, MultiGzDecoder::new(file))),
         _ => Box::new(file),
@@ -68,11 +70,25 @@ fn compare_file(results: &Results, path: &Path, checked: &mut Checked) -> Result
         Some(header) if header == text::header::<Native>().trim_end() => {
             compare_lines(Checker::<Native>::new(results, checked), lines)
         }
+        Some(header) if header == text::header::<WithInfo>().trim_end() => {
+            compare_lines(Checker::<WithInfo>::new(results, checked), lines)
+        }
         Some(header) if header == text::header::<Ssf>().trim_end() => {
             compare_lines(Checker::<Ssf>::new(results, checked), lines)
         }
         _ => Err("line 1 is not the header of a cofit export; export the scan again".into()),
     }
+}
+
+fn compare_table<L: Layout>(
+    results: &Results,
+    file: File,
+    checked: &mut Checked,
+) -> Result<(), String> {
+    let mut checker = Checker::<L>::new(results, checked);
+    parquet::for_each_row::<L>(file, |cells| checker.check(cells))?;
+    checker.finish();
+    Ok(())
 }
 
 pub(super) fn unreadable(error: impl std::fmt::Display) -> String {

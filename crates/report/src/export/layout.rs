@@ -103,6 +103,28 @@ impl Layout for Native {
     }
 }
 
+/// cofit's own columns, and the imputation quality last.
+pub struct WithInfo;
+
+impl Layout for WithInfo {
+    const COLUMNS: &[&str] = &{
+        let mut columns = ["INFO"; Native::COLUMNS.len() + 1];
+        columns.split_at_mut(Native::COLUMNS.len()).0.copy_from_slice(Native::COLUMNS);
+        columns
+    };
+    const ALLELES: [usize; 2] = Native::ALLELES;
+    const MISSING: &str = Native::MISSING;
+
+    fn includes(variant: &Variant, standing: &Standing) -> bool {
+        Native::includes(variant, standing)
+    }
+
+    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+        Native::cells(variant, standing, row);
+        row.push(standing.calls().and_then(|calls| calls.info).into());
+    }
+}
+
 pub fn method_name(method: Method) -> &'static str {
     match method {
         Method::MaximumLikelihood => "ML",

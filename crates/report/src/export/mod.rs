@@ -13,8 +13,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 pub use compare::{Checked, Mismatch, compare};
-use layout::Native;
 pub(crate) use layout::method_name;
+use layout::{Layout, Native, WithInfo};
 pub(crate) use output::write_whole;
 use output::{is_stream, with_suffix};
 pub use parquet::write_parquet;
@@ -28,13 +28,18 @@ const SIDECAR: &str = ".provenance.json";
 /// Writes every published or refused variant, and the provenance to `FILE.provenance.json`.
 /// A name that ends in `.gz` gets a bgzipped file and its tabix index.
 pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
+    let write = if results.has_info() { write_text::<WithInfo> } else { write_text::<Native> };
+    write(results, path)
+}
+
+fn write_text<L: Layout>(results: &Results, path: &Path) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == "gz") {
-        tabix::write::<Native>(results, path)?;
+        tabix::write::<L>(results, path)?;
     } else {
         write_whole(path, |file| {
-            file.write_all(text::header::<Native>().as_bytes())?;
+            file.write_all(text::header::<L>().as_bytes())?;
             let variants = 0..results.list.len();
-            text::for_each_line::<Native>(results, variants, |_, line| file.write_all(line))
+            text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))
         })?;
     }
     write_sidecar(results, path)

@@ -19,7 +19,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
 use super::compare::unreadable;
-use super::layout::{Cell, Layout, Native};
+use super::layout::{Cell, Layout, Native, WithInfo};
 use super::output::write_whole;
 use crate::Results;
 
@@ -108,21 +108,28 @@ impl Column {
     }
 }
 
-fn empty_columns() -> Vec<Column> {
-    Native::COLUMNS.iter().map(|name| Column::named(name)).collect()
+fn empty_columns<L: Layout>() -> Vec<Column> {
+    L::COLUMNS.iter().map(|name| Column::named(name)).collect()
 }
 
 pub fn write_parquet(results: &Results, path: &Path) -> io::Result<()> {
-    write_whole(path, |file| write(results, file).map_err(io::Error::other))
+    write_whole(path, |file| {
+        let written = if results.has_info() {
+            write::<WithInfo>(results, file)
+        } else {
+            write::<Native>(results, file)
+        };
+        written.map_err(io::Error::other)
+    })
 }
 
-fn write(results: &Results, file: impl Write + Send) -> Result<()> {
+fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
     let provenance = KeyValue::new(PROVENANCE_KEY.into(), results.provenance_json());
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_key_value_metadata(Some(vec![provenance]));
     let mut fields = String::new();
-    for &name in Native::COLUMNS {
+    for &name in L::COLUMNS {
         fields += &match Column::named(name).values {
             Values::Texts(_) => format!("optional binary {name} (STRING);"),
             Values::Counts(_) => format!("optional int64 {name};"),
@@ -136,9 +143,9 @@ fn write(results: &Results, file: impl Write + Send) -> Result<()> {
     let mut writer = SerializedFileWriter::new(file, schema, Arc::new(properties.build()))?;
     let (variants, mut row) = (results.list.len(), Vec::new());
     for start in (0..variants).step_by(GROUP_VARIANTS as usize) {
-        let mut columns = empty_columns();
+        let mut columns = empty_columns::<L>();
         for index in start..variants.min(start + GROUP_VARIANTS) {
-            Native::fill(results.list.get(index), results.get(index), &mut row);
+            L::fill(results.list.get(index), results.get(index), &mut row);
             columns.iter_mut().zip(&row).for_each(|(column, cell)| column.push(cell));
         }
         if !columns[0].present.is_empty() {
@@ -181,11 +188,12 @@ pub fn provenance(path: &Path) -> Option<String> {
     pairs.iter().find(|pair| pair.key == PROVENANCE_KEY)?.value.clone()
 }
 
-pub fn for_each_row(
+pub fn for_each_row<L: Layout>(
     file: File,
     take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
-    unless_damaged(|| read_rows(file, take)).unwrap_or_else(|| Err(unreadable("it is damaged")))
+    unless_damaged(|| read_rows::<L>(file, take))
+        .unwrap_or_else(|| Err(unreadable("it is damaged")))
 }
 
 /// The library's decoders panic on some damaged files. That is the file's fault, so it is caught,
@@ -207,16 +215,16 @@ fn unless_damaged<T>(read: impl FnOnce() -> T) -> Option<T> {
     outcome.ok()
 }
 
-fn read_rows(
+fn read_rows<L: Layout>(
     file: File,
     mut take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
     let file = SerializedFileReader::new(file).map_err(unreadable)?;
     let found = file.metadata().file_metadata().schema_descr().columns();
-    if !found.iter().map(|column| column.path().string()).eq(Native::COLUMNS.iter().copied()) {
+    if !found.iter().map(|column| column.path().string()).eq(L::COLUMNS.iter().copied()) {
         return Err("its columns are not those of a cofit export; export the scan again".into());
     }
-    let (mut columns, mut number) = (empty_columns(), 0u64);
+    let (mut columns, mut number) = (empty_columns::<L>(), 0u64);
     for group in 0..file.num_row_groups() {
         let group = file.get_row_group(group).map_err(unreadable)?;
         let readers = (0..columns.len()).map(|column| group.get_column_reader(column));

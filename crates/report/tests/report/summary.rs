@@ -21,7 +21,8 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
     let cohort = results.add_cohort(Default::default(), 10);
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
         let estimate = Estimate { beta: 1.0, se: 1.0, log10p, method: Method::LeastSquares };
-        let outcome = Outcome::Fitted(Calls { people: 10, alt_frequency: 0.3 }, estimate);
+        let outcome =
+            Outcome::Fitted(Calls { people: 10, alt_frequency: 0.3, info: None }, estimate);
         results.insert(cohort, Row { variant, outcome }).unwrap();
     }
     results
