@@ -16,20 +16,20 @@ VARIANTS = 160
 BASIC = ["age", "sex", "PC1"]
 
 
-def place(id_):
+def place(index):
     """Two autosomes, and X with both pseudoautosomal regions."""
-    index = int(id_.removeprefix("syn"))
     if index < 70:
-        return ("1" if index < 35 else "2"), 1000 + index
-    return "X", (2_781_400 + index if index < 140 else 155_701_233 + index)
+        return ("1" if index < 35 else "2"), str(1000 + index)
+    return "X", str(2_781_400 + index if index < 140 else 155_701_233 + index)
 
 
 def move_variants(folder):
+    moved = {}
     for path in [folder / "variants.tsv", *folder.glob("sites/*/*.pvar")]:
         rows = [line.split("\t") for line in path.read_text().splitlines()]
         for row in rows:
-            if len(row) > 2 and row[2].startswith("syn"):
-                row[:2] = map(str, place(row[2]))
+            if len(row) > 2 and row[1].isdigit():
+                row[:2] = moved.setdefault((row[0].removeprefix("chr"), row[1]), place(len(moved)))
         path.write_text("".join("\t".join(row) + "\n" for row in rows))
 
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cofit_study::{Columns, Digest, Family, SecureSum};
+use cofit_study::{Columns, Digest, SecureSum};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::agree;
@@ -83,25 +83,9 @@ pub fn leave_out(
             *blake3::keyed_hash(&key.0, people[row].as_bytes()).as_bytes()
         });
     }
-    let before = columns.analysed_count();
     rows[..companions].iter().for_each(|&row| columns.analysed[row] = false);
     for (analysed, person) in columns.analysed.iter_mut().zip(people) {
         *analysed &= !withdrawn.contains(person);
     }
-    if columns.analysed_count() == before {
-        return;
-    }
-    // A site's own intercept has no estimate once its last case or control has gone.
-    let has = |y: f64| columns.outcome.iter().zip(&columns.analysed).any(|(&o, &a)| a && o == y);
-    if columns.site_intercepts && columns.family == Family::Logistic && !(has(0.0) && has(1.0)) {
-        columns.analysed.fill(false);
-    }
-    let covariates = columns.covariates.iter_mut().map(|covariate| &mut covariate.values);
-    for values in covariates.chain([&mut columns.outcome]) {
-        values
-            .iter_mut()
-            .zip(&columns.analysed)
-            .filter(|(_, kept)| !**kept)
-            .for_each(|(x, _)| *x = 0.0);
-    }
+    columns.settle();
 }

@@ -10,7 +10,7 @@ pub mod site;
 
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member};
 pub use greeting::{GreetingError, PROTOCOL_VERSION, greet};
-pub use records::{Admitted, Batch, Freeze, Plan, Verdict, keys};
+pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, Forgery, Record, Signed, Statement};
 

@@ -52,8 +52,19 @@ pub struct Admitted {
     /// The sites that analyse anybody.
     pub contributing: SiteSet,
     pub withdrawals: Withdrawals,
-    pub admission: Admission,
+    pub admissions: Admissions,
+    /// What fills the missing dosages of each variant that the scan is conditioned on.
+    pub conditioning_means: Vec<f64>,
     pub null_model: NullModel,
+    /// One for each of the analysis's segments.
+    pub segment_models: Vec<NullModel>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Admissions {
+    pub scan: Admission,
+    /// Halving the males' dosages opens as much as a scan of the males would.
+    pub males: Option<Admission>,
 }
 
 impl Admitted {

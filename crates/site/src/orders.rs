@@ -40,6 +40,7 @@ pub enum ToWorker<D = Box<Design>> {
 pub enum Query {
     Summary,
     Uncalled(Vec<VariantIndex>),
+    Dosages(VariantIndex),
 }
 
 /// A worker's first message.
@@ -60,6 +61,8 @@ pub enum Output {
     Partials(Partials),
     Summary(Vec<VariantSummary>),
     Uncalled(Vec<Uncalled>),
+    /// Everybody's, NaN where missing.
+    Dosages(Vec<f64>),
 }
 
 /// Orders that a worker holds at once: one to compute and one to read ahead, for each thread.

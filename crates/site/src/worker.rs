@@ -123,6 +123,7 @@ impl Bench {
             }
             Order::Fit(work) => self.fit(chunk.number, work).await,
             Order::Describe(Query::Summary) => self.summarise(chunk.number).await,
+            Order::Describe(Query::Dosages(variant)) => self.dosages(chunk.number, variant).await,
             Order::Describe(Query::Uncalled(variants)) => {
                 self.uncalled(chunk.number, variants).await
             }
@@ -152,6 +153,21 @@ impl Bench {
                 .iter()
                 .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.uncalled()));
             Ok(vec![Output::Uncalled(sets.collect::<Result<_, _>>()?)])
+        })
+        .await
+    }
+
+    async fn dosages(
+        self: &Arc<Self>,
+        chunk: u32,
+        variant: VariantIndex,
+    ) -> Result<Vec<Output>, Trouble> {
+        let bench = self.clone();
+        offload(move || {
+            let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+            bench.store.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
+            decoded.to_f64(&mut dosages);
+            Ok(vec![Output::Dosages(dosages)])
         })
         .await
     }

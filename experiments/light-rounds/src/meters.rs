@@ -36,7 +36,7 @@ impl Worker {
         let started = Instant::now();
         let answers = cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch);
         let kind = match task.work() {
-            Work::Count => "count",
+            Work::Count | Work::CountMales => "count",
             Work::Survey { .. } => "survey",
             Work::Multiply(_) => "multiply",
             Work::Expand(_) => "series",

@@ -140,9 +140,10 @@ impl ModelArgs {
             analysis.conditioning =
                 self.condition.iter().map(|name| find(&list, name)).collect::<Result<_>>()?;
             analysis.segments = self.segments(&list, self.build.filter(|_| halves));
-            analysis
-                .segments
-                .retain(|segment| segment.variants.clone().any(|v| variants.contains(v)));
+            let is_used = |v| {
+                variants.contains(v) || analysis.conditioning.iter().any(|one| one.variant == v)
+            };
+            analysis.segments.retain(|segment| segment.variants.clone().any(is_used));
         }
         let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
         ensure!(

@@ -243,6 +243,14 @@ impl Foreman {
             (Some(Work::Describe(Query::Uncalled(variants))), Output::Uncalled(sets)) => {
                 sets.len() == variants.len()
             }
+            (Some(Work::Describe(Query::Dosages(_))), Output::Dosages(dosages)) => {
+                dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
+                    && self
+                        .catalog
+                        .borrow()
+                        .as_ref()
+                        .is_some_and(|c| c.people.len() == dosages.len())
+            }
             (Some(Work::Fit { model, task, .. }), Output::Partials(partials)) => {
                 partials.answers(task, model.model.design())
             }

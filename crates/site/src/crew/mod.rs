@@ -106,6 +106,16 @@ impl Crew {
         self.hand_in(self.next_serial(), work.collect()).await.into_iter().flat_map(sets).collect()
     }
 
+    /// Everybody's dosages of one variant, NaN where missing.
+    pub async fn dosages(&self, catalog: &Catalog, variant: VariantIndex) -> Vec<f64> {
+        let work =
+            (catalog.chunk(variant / CHUNK_VARIANTS), Work::Describe(Query::Dosages(variant)));
+        match self.hand_in(self.next_serial(), vec![work]).await.pop() {
+            Some(Output::Dosages(dosages)) => dosages,
+            _ => unreachable!("the foreman checks every output against its work"),
+        }
+    }
+
     async fn hand_in(&self, age: u64, work: Vec<(PinnedChunk, Work)>) -> Vec<Output> {
         let errand = |(chunk, work)| {
             let (reply, output) = oneshot::channel();

@@ -10,9 +10,8 @@ use cofit_study::{Digest, SiteSet};
 use tokio::sync::OnceCell;
 
 use super::Site;
-use super::jobs::Stop;
+use super::models::Models;
 use super::outlet::Outlet;
-use crate::crew::SharedModel;
 
 const MAX_BRIEFS: usize = 256;
 
@@ -70,10 +69,9 @@ pub struct KnownPlan {
     pub scan: Arc<KnownScan>,
     pub sites: SiteSet,
     pub admitted: Admitted,
-    /// Built by the first batch that needs it.
-    pub model: OnceCell<Result<Arc<SharedModel>, Stop>>,
-    /// Likewise, for variants with many missing calls.
-    pub watch: OnceCell<Watch>,
+    pub models: Models,
+    /// For variants with many missing calls: over everybody, and over the males alone.
+    pub watches: [OnceCell<Watch>; 2],
 }
 
 impl Briefs {
@@ -146,14 +144,14 @@ impl Briefs {
         let plan = certified.open(site.charter()).map_err(|e| e.to_string())?;
         match plan.verdict {
             Verdict::Admitted(admitted) if plan.scan == scan.digest && !scan.request.dry_run => {
-                let (digest, model, watch) = (certified.digest(), OnceCell::new(), OnceCell::new());
+                let digest = certified.digest();
                 let known = KnownPlan {
                     digest,
                     scan,
                     sites: plan.sites,
                     admitted: *admitted,
-                    model,
-                    watch,
+                    models: Models::default(),
+                    watches: Default::default(),
                 };
                 self.plans.share(digest, known).map(Known::Plan)
             }

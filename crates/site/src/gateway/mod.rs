@@ -3,6 +3,7 @@
 
 mod briefs;
 mod jobs;
+mod models;
 mod outlet;
 mod rounds;
 mod session;

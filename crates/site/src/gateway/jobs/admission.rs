@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use cofit_cohort::{Recipe, Table};
-use cofit_disclosure::{Admission, Refusal, Request, Withdrawals};
-use cofit_study::{Columns, SecureSum, SiteSet};
+use cofit_disclosure::{Refusal, Request, Withdrawals};
+use cofit_protocol::Admissions;
+use cofit_study::{Columns, SecureSum, SiteSet, VariantIndex};
 
 use super::{KnownScan, Site, Stop};
 
@@ -17,7 +18,7 @@ pub async fn of_scan(
     recipe: &Recipe,
     columns: &mut Columns,
     sum: &mut impl SecureSum,
-) -> Result<Result<(Withdrawals, Admission), Refusal>, Stop> {
+) -> Result<Result<(Withdrawals, Admissions), Refusal>, Stop> {
     let (consortium, withdrawn) = (&site.consortium(sites), &withdrawn(site)?);
     let secret = site.settings.disclosure_secret();
     let verdict = async {
@@ -26,19 +27,44 @@ pub async fn of_scan(
             cofit_disclosure::settle_withdrawals(consortium, history, people, withdrawn, sum)
                 .await?;
         cofit_disclosure::leave_out(columns, people, withdrawn, withdrawals, secret);
+        let id = scan.request.id();
+        let recipe_of = |males: bool| {
+            postcard::to_stdvec(&(recipe, withdrawals, males)).expect("our own types serialise")
+        };
         let request = Request {
-            name: &scan.request.id().0,
+            name: &id.0,
             outcome: &scan.request.analysis.phenotype,
             people,
-            columns,
-            recipe: &postcard::to_stdvec(&(recipe, withdrawals)).expect("our own types serialise"),
+            columns: &columns.as_weights(),
+            recipe: &recipe_of(false),
             rebuild: &|recipe| rebuild(site, people, recipe),
             census: &scan.freeze.record.census,
             dry_run: scan.request.dry_run,
         };
-        Ok((withdrawals, cofit_disclosure::admit(consortium, history, &request, sum).await?))
+        let mut males = None;
+        if let Some(columns) = &columns.as_males_weights() {
+            let (name, recipe) = (&format!("{id} (its males)"), &recipe_of(true));
+            let request = Request { name, columns, recipe, ..request };
+            males = Some(cofit_disclosure::admit(consortium, history, &request, sum).await?);
+        }
+        let scan = cofit_disclosure::admit(consortium, history, &request, sum).await?;
+        Ok((withdrawals, Admissions { scan, males }))
     };
     unless_archive_failed(site, verdict.await).await
+}
+
+/// Whether the variant may go on to the gate.
+pub fn allows(
+    site: &Site,
+    scan: &KnownScan,
+    sites: &SiteSet,
+    admissions: &Admissions,
+    variant: VariantIndex,
+) -> bool {
+    let census = &scan.freeze.record.census;
+    let males = admissions.males.iter().filter(|_| scan.request.analysis.is_hemizygous(variant));
+    males.chain([&admissions.scan]).all(|admission| admission.allows(census, variant))
+        && (!site.consortium(sites).is_reduced() || census.reducible(variant))
 }
 
 pub async fn of_freeze(
@@ -69,7 +95,8 @@ pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
 
 /// An earlier scan's columns, as today's files give them.
 fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
-    let (recipe, withdrawals): (Recipe, Withdrawals) = postcard::from_bytes(recipe).ok()?;
+    let (recipe, withdrawals, males): (Recipe, Withdrawals, bool) =
+        postcard::from_bytes(recipe).ok()?;
     let table = Table::read(&site.settings.phenotypes).ok()?;
     let mut columns = cofit_cohort::columns(&table, people, &recipe).ok()?;
     let mut withdrawn = withdrawn(site).ok()?;
@@ -78,7 +105,7 @@ fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
     }
     let secret = site.settings.disclosure_secret();
     cofit_disclosure::leave_out(&mut columns, people, &withdrawn, withdrawals, secret);
-    Some(columns)
+    if males { columns.as_males_weights() } else { Some(columns.as_weights()) }
 }
 
 /// A failed disk is no verdict on the scan, which can be resumed later. The site at fault stays

@@ -8,7 +8,7 @@ use cofit_study::defence::Defence;
 use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 
 use super::plan::{columns_digest, objection};
-use super::{KnownPlan, Site, Stop, admission, frozen_genotypes, gaps};
+use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
 use crate::blocking::heavy;
 use crate::crew::SharedModel;
 
@@ -37,28 +37,39 @@ pub async fn fit(
     if must_wait && Defence::Census.stands() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
-    let is_reduced = site.consortium(&sites).is_reduced();
-    let may_open = |&v: &VariantIndex| {
-        plan.admitted.admission.allows(census, v) && (!is_reduced || census.reducible(v))
+    let analysis = &request.analysis;
+    let admissions = &plan.admitted.admissions;
+    let may_open = |&variant: &VariantIndex| {
+        admission::allows(site, &plan.scan, &sites, admissions, variant)
             || !Defence::Census.stands()
     };
-    let (mut open, mut closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
+    let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 
-    let shared = plan.model.get_or_init(|| heavy(rebuild(site, plan))).await.clone()?;
-    let too_narrow = gaps::too_narrow(site, plan, &shared, &open, sum).await?;
-    closed.extend(open.extract_if(.., |variant| too_narrow.contains(variant)));
-    let mut shift = site.crew.shift(shared.clone());
-    let rules = &site.charter().rules;
-    let mut rows = fit_batch(&shared.model, rules, &open, patience, sum, &mut shift).await;
-    shift.finish();
-
-    rows.extend(closed.into_iter().map(|variant| Row { variant, outcome: Outcome::Withheld }));
+    let mut rows: Vec<Row> = closed.into_iter().map(withheld).collect();
+    for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
+        let segment = analysis.segment_of(part[0]);
+        let shared = plan.models.get(segment, heavy(rebuild(site, plan, segment))).await?;
+        let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
+        let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
+        rows.extend(narrow.into_iter().map(withheld));
+        let (rules, mut shift) = (&site.charter().rules, site.crew.shift(shared.clone()));
+        rows.extend(fit_batch(&shared.model, rules, &part, patience, sum, &mut shift).await);
+        shift.finish();
+    }
     rows.sort_by_key(|row| row.variant);
     Ok(Batch { plan: plan.digest, sites, rows })
 }
 
+fn withheld(variant: VariantIndex) -> Row {
+    Row { variant, outcome: Outcome::Withheld }
+}
+
 /// The site's model, from the signed plan and the site's own files alone.
-async fn rebuild(site: &Site, plan: &KnownPlan) -> Result<Arc<SharedModel>, Stop> {
+async fn rebuild(
+    site: &Site,
+    plan: &KnownPlan,
+    segment: Option<usize>,
+) -> Result<Arc<SharedModel>, Stop> {
     let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
     let mut columns = Table::read(&site.settings.phenotypes)
         .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
@@ -66,12 +77,18 @@ async fn rebuild(site: &Site, plan: &KnownPlan) -> Result<Arc<SharedModel>, Stop
     let withdrawn = admission::withdrawn(site)?;
     let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());
     leave_out(&mut columns, &catalog.people, &withdrawn, withdrawals, secret);
+    let (analysis, means) = (&plan.scan.request.analysis, &plan.admitted.conditioning_means);
+    conditioning::add_covariates(site, &catalog, analysis, means, &mut columns).await;
     let pinned = plan.sites.seat_of(&site.name).and_then(|seat| plan.admitted.columns.get(seat));
     if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
-        return Err("its phenotypes or withdrawals changed since the scan was admitted; \
+        return Err("its phenotypes, offsets or withdrawals changed since the scan was admitted; \
                     put the old file back, or submit the scan again"
             .into());
     }
-    let model = SiteModel::new(&plan.admitted.null_model, &columns);
+    let null_model = match segment {
+        None => &plan.admitted.null_model,
+        Some(place) => plan.admitted.segment_models.get(place).ok_or("the plan lacks a model")?,
+    };
+    let model = SiteModel::new(null_model, &columns);
     Ok(site.crew.share(plan.digest, catalog, model))
 }

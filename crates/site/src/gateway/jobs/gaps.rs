@@ -1,5 +1,7 @@
 //! The check on variants with many missing calls, which comes before the gate.
 
+use std::borrow::Cow;
+
 use cofit_study::{SecureSum, VariantIndex};
 
 use super::{KnownPlan, Site, Stop};
@@ -14,18 +16,31 @@ pub async fn too_narrow(
     variants: &[VariantIndex],
     sum: &mut impl SecureSum,
 ) -> Result<Vec<VariantIndex>, Stop> {
-    let (admission, census) = (&plan.admitted.admission, &plan.scan.freeze.record.census);
-    let mut suspects = variants.to_vec();
-    suspects.retain(|&variant| admission.has_wide_gaps(census, variant));
-    if suspects.is_empty() {
-        return Ok(suspects);
+    let (admissions, design) = (&plan.admitted.admissions, shared.model.design());
+    let mut scans = vec![(&admissions.scan, Cow::Borrowed(&design.analysed))];
+    if let Some((admission, males)) = admissions.males.as_ref().zip(design.males.as_ref()) {
+        let mut indicator = males.indicator.iter();
+        let analysed = design.analysed.iter().map(|&is| is && indicator.next() == Some(&1.0));
+        scans.push((admission, Cow::Owned(analysed.collect())));
     }
-    let (people, analysed) = (&shared.catalog.people, &shared.model.design().analysed);
-    let open = || heavy(async { site.lookout.watch(&site.name, admission, people, analysed) });
-    let watch = plan.watch.get_or_try_init(open).await.map_err(|error| {
-        format!("it cannot read its history of scans ({error}); restore the archive")
-    })?;
-    let uncalled = site.crew.uncalled(&shared.catalog, &suspects).await;
-    let suspects = suspects.into_iter().zip(uncalled).collect();
-    Ok(watch.too_narrow(&site.consortium(&plan.sites), admission, census, suspects, sum).await)
+    let (census, people) = (&plan.scan.freeze.record.census, &shared.catalog.people);
+    let mut narrow = Vec::new();
+    for ((admission, analysed), watch) in scans.into_iter().zip(&plan.watches) {
+        let mut suspects = variants.to_vec();
+        suspects.retain(|&variant| admission.has_wide_gaps(census, variant));
+        if suspects.is_empty() {
+            continue;
+        }
+        let open = || heavy(async { site.lookout.watch(&site.name, admission, people, &analysed) });
+        let watch = watch.get_or_try_init(open).await.map_err(|error| {
+            format!("it cannot read its history of scans ({error}); restore the archive")
+        })?;
+        let uncalled = site.crew.uncalled(&shared.catalog, &suspects).await;
+        let (consortium, suspects) =
+            (site.consortium(&plan.sites), suspects.into_iter().zip(uncalled));
+        narrow.extend(
+            watch.too_narrow(&consortium, admission, census, suspects.collect(), sum).await,
+        );
+    }
+    Ok(narrow)
 }

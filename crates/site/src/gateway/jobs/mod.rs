@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch;
+mod conditioning;
 mod freeze;
 mod gaps;
 mod plan;

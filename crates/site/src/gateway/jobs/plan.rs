@@ -1,12 +1,13 @@
 //! Once for each scan and site set: settle the columns, admit them, and fit the null model.
 
-use cofit_cohort::Table;
-use cofit_protocol::{Admitted, Plan, Verdict};
-use cofit_regression::fit_null;
+use cofit_cohort::{Recipe, Table};
+use cofit_disclosure::Withdrawals;
+use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
+use cofit_regression::{NullFitError, NullModel, fit_null};
 use cofit_study::defence::Defence;
-use cofit_study::{Analysis, Columns, Digest, SecureSum, SiteSet};
+use cofit_study::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 
-use super::{KnownScan, Site, Stop, admission, frozen_genotypes, gather_digests};
+use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather_digests};
 use crate::crew::Catalog;
 
 pub async fn make(
@@ -46,16 +47,16 @@ async fn judge(
     let columns = table.and_then(|table| cofit_cohort::columns(&table, &catalog.people, &recipe));
     let mut columns = columns.map_err(|e| e.to_string())?;
 
-    let verdict =
-        admission::of_scan(site, scan, &catalog.people, sites, &recipe, &mut columns, sum);
-    let (withdrawals, admission) = match verdict.await? {
-        Ok(_) if scan.request.dry_run => return Ok(Verdict::Admissible(recipe.notices().into())),
-        Ok(admitted) => admitted,
-        Err(refusal) => return Ok(Verdict::Refused(refusal.to_string())),
-    };
-    let null_model = match fit_null(&columns, sum).await {
-        Ok(null_model) if analysis.plain => null_model.without_shortcuts(),
-        Ok(null_model) => null_model,
+    let (withdrawals, admissions, conditioning_means) =
+        match admit(site, scan, catalog, sites, &recipe, &mut columns, sum).await? {
+            Ok(_) if scan.request.dry_run => {
+                return Ok(Verdict::Admissible(recipe.notices().into()));
+            }
+            Ok(admitted) => admitted,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
+    let (null_model, segment_models) = match fit_nulls(analysis, &columns, sum).await {
+        Ok(models) => models,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
     let mut analyses_anybody = vec![0; sum.seats()];
@@ -66,15 +67,75 @@ async fn judge(
         contributing: contributing.filter(|&(_, does)| does > 0).map(|(s, _)| s.clone()).collect(),
         columns: gather_digests(columns_digest(site, scan, &columns), sum).await,
         withdrawals,
-        admission,
+        admissions,
+        conditioning_means,
         null_model,
+        segment_models,
     })))
+}
+
+/// A conditioned scan is admitted twice: first without its variants, whose means it may then open,
+/// and again with them among the `columns`. A dry run opens nothing, so it stops after the first.
+async fn admit(
+    site: &Site,
+    scan: &KnownScan,
+    catalog: &Catalog,
+    sites: &SiteSet,
+    recipe: &Recipe,
+    columns: &mut Columns,
+    sum: &mut impl SecureSum,
+) -> Result<Result<(Withdrawals, Admissions, Vec<f64>), String>, Stop> {
+    let (analysis, people) = (&scan.request.analysis, &catalog.people);
+    let (withdrawals, admissions) =
+        match admission::of_scan(site, scan, people, sites, recipe, columns, sum).await? {
+            Ok(admitted) => admitted,
+            Err(refusal) => return Ok(Err(refusal.to_string())),
+        };
+    if analysis.conditioning.is_empty() || scan.request.dry_run {
+        return Ok(Ok((withdrawals, admissions, Vec::new())));
+    }
+    let is_closed = |&&NamedVariant { variant, .. }: &&NamedVariant| {
+        !admission::allows(site, scan, sites, &admissions, variant)
+            || admissions.scan.has_wide_gaps(&scan.freeze.record.census, variant)
+    };
+    let means = match analysis.conditioning.iter().find(is_closed) {
+        Some(closed) => Err(closed),
+        None => conditioning::pool_means(site, catalog, &analysis.conditioning, columns, sum).await,
+    };
+    let means = match means {
+        Ok(means) => means,
+        Err(NamedVariant { name, .. }) => {
+            return Ok(Err(format!(
+                "variant {name} has too few carriers or too many missing calls to be a covariate; \
+                 condition on a commoner one that is linked to it"
+            )));
+        }
+    };
+    conditioning::add_covariates(site, catalog, analysis, &means, columns).await;
+    Ok(match admission::of_scan(site, scan, people, sites, recipe, columns, sum).await? {
+        Ok((again, admissions)) if again == withdrawals => Ok((withdrawals, admissions, means)),
+        Ok(_) => Err("somebody withdrew while the scan was being admitted; submit it again".into()),
+        Err(refusal) => Err(refusal.to_string()),
+    })
+}
+
+async fn fit_nulls(
+    analysis: &Analysis,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
+    let whole = fit_null(columns, sum).await?.with_options(analysis);
+    let mut segments = Vec::new();
+    for segment in &analysis.segments {
+        segments.push(whole.for_segment(segment, columns, sum).await?);
+    }
+    Ok((whole, segments))
 }
 
 /// Empty, unless the scan uses a column that this site has not cleared.
 pub fn objection(site: &Site, analysis: &Analysis) -> String {
     let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
-    let mut used = std::iter::once(&analysis.phenotype).chain(&analysis.covariates);
+    let mut used = analysis.columns().chain(&analysis.offsets);
     used.find(|column| !allowed.contains(column)).map_or_else(String::new, |column| {
         format!(
             "site {} does not allow column {column}; ask it to, or leave its group out with --sites",
@@ -85,9 +146,8 @@ pub fn objection(site: &Site, analysis: &Analysis) -> String {
 
 /// Keyed and tied to the scan, so that it shows nobody what the columns are, or that they changed.
 pub fn columns_digest(site: &Site, scan: &KnownScan, columns: &Columns) -> Digest {
-    let numbers =
-        std::iter::once(&columns.outcome).chain(columns.covariates.iter().map(|c| &c.values));
-    let numbers: Vec<_> = numbers.map(|values| Digest::of("cofit column", values)).collect();
+    let numbers: Vec<_> =
+        columns.numbers().map(|values| Digest::of("cofit column", values)).collect();
     let plain = Digest::of("cofit columns", &(scan.digest, &columns.analysed, numbers));
     site.identity().keyed_digest("cofit columns", &plain.0)
 }
