@@ -2,6 +2,7 @@
 
 import gzip
 import json
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -120,10 +121,13 @@ MODELS = {
 @pytest.mark.parametrize("name", MODELS)
 def test_every_row_matches_the_pooled_fit(data, cluster, name):
     model = MODELS[name]
-    report = compare_model(data, model, cluster.scan(*model.arguments()))
-    print(report.require())
-    assert report.kinds.total() - report.kinds["WITHHELD"] > 90
-    assert (report.kinds["FIRTH"] > 15) == bool(model.firth)
+    rows = read_results(cluster.scan(*model.arguments()))
+    # brglm2 takes half a second a fit.
+    print(compare_model(data, model, rows, every={"all": 9, "0.2": 3, None: 1}[model.firth]).require())
+    methods = Counter(row["METHOD"] for row in rows)
+    assert methods.total() - methods["NA"] > 90
+    assert (methods["FIRTH"] > 15) == bool(model.firth)
+    assert (methods["ML"] + methods["OLS"] == 0) == (model.firth == "all")
 
 
 @pytest.mark.parametrize("pheno", ["disease", "height"])
@@ -140,7 +144,7 @@ def test_all_options_together_pass_the_default_rules(data, guarded, leads, tmp_p
     scan_id = guarded.submit(*model.arguments())
     guarded.wait(scan_id)
     results = guarded.results(scan_id)
-    compare_model(data, model, results).require()
+    compare_model(data, model, results, every=2).require()
     table = tmp_path / "results.parquet"
     guarded.run("scan", "results", scan_id, "--out", table, "--format", "parquet")
     for path in (results, table):

@@ -42,17 +42,17 @@ class Model(Scan):
         return super().arguments() + words + (["--info"] if self.info else [])
 
 
-def compare_model(data, model: Model, results):
-    """Like `compare`, for a complete scan on all sites."""
+def compare_model(data, model: Model, results, every=1):
+    """Like `compare`, for a complete scan on all sites. Refits one row in `every`."""
     rows = results if isinstance(results, list) else read_results(results)
     report = Report(problems=list(_list_problems(data, rows, partial=False)))
     fit = _PooledFit(data, model, {row["ID"]: _variant(row) for row in rows})
     with threadpool_limits(1):
-        for chromosome, part in groupby(rows, lambda row: _variant(row).chromosome):
+        for chromosome, part in groupby(rows[::every], lambda row: _variant(row).chromosome):
             part, design = list(part), fit.design_for(chromosome)
             for row, (expected, info) in zip(part, fit.rows(design, map(_variant, part))):
                 _check_row(row, expected, design, report)
-                if not _agrees(row.get("INFO", "absent"), info if model.info else "absent"):
+                if ("INFO" in row) != model.info or model.info and not _agrees(row["INFO"], info):
                     report.problems.append(f"{_name(row)}: INFO is {row.get('INFO')}, not {info}")
     return report
 
