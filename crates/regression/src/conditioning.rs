@@ -6,18 +6,32 @@ use crate::Counts;
 use crate::null::add;
 
 /// The pooled mean of the analysed people's `dosages`, unless the gate withholds the variant.
-/// `dosages` has everybody's, with NaN where one is missing.
+/// `dosages` has everybody's, with NaN where one is missing. If the males' will be `halved`, each
+/// sex that is analysed at all must pass the gate.
 pub async fn gated_mean(
     dosages: &[f64],
+    halved: bool,
     columns: &Columns,
     rules: &Rules,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
-    let counts = Counts::of(&mut columns.of_analysed(dosages));
-    let carriers = add(sum, vec![counts.counted_carriers(rules).into()]).await[0];
-    if carriers < f64::from(rules.min_carriers) {
-        return None;
+    let mut dosages = columns.of_analysed(dosages);
+    let mut parts = vec![dosages.clone()];
+    if let Some(male) = columns.male.as_ref().filter(|_| halved) {
+        let male = columns.of_analysed(male);
+        let of_sex = |sex| {
+            dosages.iter().zip(&male).filter_map(|(&d, &m)| (m == sex).then_some(d)).collect()
+        };
+        parts.extend([0.0, 1.0].map(of_sex));
     }
+    for mut part in parts {
+        let carriers = Counts::of(&mut part).counted_carriers(rules);
+        let totals = add(sum, vec![carriers.into(), part.len() as f64]).await;
+        if totals[0] < f64::from(rules.min_carriers) && totals[1] > 0.0 {
+            return None;
+        }
+    }
+    let counts = Counts::of(&mut dosages);
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
     Some(totals[0] / totals[1].max(1.0))
 }

@@ -204,8 +204,11 @@ fn collinear_covariates_are_dropped_in_order() {
             cohort.covariates.extend(extra);
         });
         let dropped = scans.map(|scan| {
-            let names =
-                scan.null.notices().into_iter().map(|n| n.split(' ').nth(1).unwrap().to_owned());
+            let names = scan
+                .null
+                .notices()
+                .into_iter()
+                .filter_map(|n| Some(n.strip_prefix("covariate ")?[..2].to_owned()));
             names.collect::<Vec<_>>().join(" ")
         });
         assert_eq!(dropped, ["x4 x5 x7 x8", "x4 x5 x7 x8 x9"]);

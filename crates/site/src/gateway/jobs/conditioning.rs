@@ -11,14 +11,15 @@ use crate::crew::Catalog;
 pub async fn pool_means<'a>(
     site: &Site,
     catalog: &Catalog,
-    variants: &'a [NamedVariant],
+    analysis: &'a Analysis,
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<f64>, &'a NamedVariant> {
     let mut means = Vec::new();
-    for named in variants {
+    for named in &analysis.conditioning {
         let dosages = site.crew.dosages(catalog, named.variant).await;
-        means.push(gated_mean(&dosages, columns, &site.charter().rules, sum).await.ok_or(named)?);
+        let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
+        means.push(gated_mean(&dosages, halved, columns, rules, sum).await.ok_or(named)?);
     }
     Ok(means)
 }

@@ -100,7 +100,7 @@ async fn admit(
     };
     let means = match analysis.conditioning.iter().find(is_closed) {
         Some(closed) => Err(closed),
-        None => conditioning::pool_means(site, catalog, &analysis.conditioning, columns, sum).await,
+        None => conditioning::pool_means(site, catalog, analysis, columns, sum).await,
     };
     let means = match means {
         Ok(means) => means,
