@@ -5,6 +5,7 @@ mod freezes;
 mod pass;
 mod plan;
 mod sweep;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,20 +3,15 @@
 //! An analyst's scans go round together, so that each chunk is read once for all of them. A scan
 //! that comes later joins wherever they are, and wraps round. Analysts get equal shares.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use cofit_study::SiteSet;
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::sync::{mpsc, watch};
 
+use super::window::Window;
 use crate::lock;
 
-/// By Little's law, keeping in flight what finishes in this long makes a batch take this long:
-/// enough to hide a dozen round trips, and little to lose in a crash.
-const HORIZON: Duration = Duration::from_secs(3);
-const MIN_POSITIONS: usize = 16;
 const MAX_JOBS: usize = 1024;
 
 /// One pass for each site set, so that one that waits for a site holds up no other.
@@ -24,15 +19,18 @@ const MAX_JOBS: usize = 1024;
 pub struct Passes(Mutex<BTreeMap<SiteSet, Weak<Pass>>>);
 
 #[derive(Default)]
-pub struct Pass(Mutex<State>);
+pub struct Pass {
+    state: Mutex<State>,
+    /// The newest position that is within the window.
+    frontier: watch::Sender<u64>,
+}
 
 #[derive(Default)]
 struct State {
     lanes: BTreeMap<String, Lane>,
     serial: u64,
-    /// Of the site with the most. A position's four chunks keep two of them fed.
-    worker_threads: usize,
-    finished: VecDeque<Instant>,
+    positions: BTreeSet<u64>,
+    window: Window,
 }
 
 /// One analyst's scans.
@@ -60,13 +58,15 @@ pub struct Place {
 
 /// Leave to run one batch. Its room in the window is free when every scan has dropped its turn.
 pub struct Turn {
-    pub batch: u32,
-    _position: Arc<Position>,
+    /// `None` for a batch of hard variants.
+    pub batch: Option<u32>,
+    position: Arc<Position>,
 }
 
 struct Position {
     pass: Arc<Pass>,
     analyst: String,
+    serial: u64,
     jobs: usize,
 }
 
@@ -84,7 +84,7 @@ impl Pass {
     /// An analyst's pass does not set out while a place in it is only reserved, so that scans that
     /// were submitted together stay together.
     pub fn reserve(self: &Arc<Self>, analyst: &str) -> Place {
-        let mut state = lock(&self.0);
+        let mut state = lock(&self.state);
         state.serial += 1;
         let id = state.serial;
         state.lanes.entry(analyst.to_owned()).or_default().members.insert(id, None);
@@ -95,19 +95,48 @@ impl Pass {
     fn update(self: &Arc<Self>, analyst: &str, change: impl FnOnce(&mut State, &str)) {
         let mut grants = Vec::new();
         {
-            let mut state = lock(&self.0);
+            let mut state = lock(&self.state);
             change(&mut state, analyst);
-            while let Some(grant) = state.next_position() {
-                grants.push(grant);
+            let window = state.window.size();
+            while state.positions.len() < window
+                && let Some((analyst, batch, takers)) = state.next_position()
+            {
+                grants.push((self.position(&mut state, analyst, takers.len()), batch, takers));
             }
+            let frontier = state.positions.iter().nth(window - 1).copied().unwrap_or(state.serial);
+            self.frontier.send_if_modified(|old| std::mem::replace(old, frontier) < frontier);
         }
         // Outside the lock, since a turn that cannot be delivered is dropped, and comes back here.
-        for (analyst, batch, takers) in grants {
-            let position = Arc::new(Position { pass: self.clone(), analyst, jobs: takers.len() });
-            takers
-                .iter()
-                .for_each(|taker| drop(taker.send(Turn { batch, _position: position.clone() })));
+        for (position, batch, takers) in grants {
+            let turn = || Turn { batch: Some(batch), position: position.clone() };
+            takers.iter().for_each(|taker| drop(taker.send(turn())));
         }
+    }
+
+    fn position(
+        self: &Arc<Self>,
+        state: &mut State,
+        analyst: String,
+        jobs: usize,
+    ) -> Arc<Position> {
+        state.serial += 1;
+        state.positions.insert(state.serial);
+        let lane = state.lane(&analyst);
+        lane.positions += 1;
+        lane.jobs += jobs;
+        Arc::new(Position { pass: self.clone(), analyst, serial: state.serial, jobs })
+    }
+}
+
+impl Turn {
+    /// Waits until the turn is within the window, so that after a break the oldest go first.
+    pub async fn come_up(&self) {
+        let mut frontier = self.position.pass.frontier.subscribe();
+        drop(frontier.wait_for(|&frontier| self.position.serial <= frontier).await);
+    }
+
+    pub fn count_break(&self) {
+        self.position.pass.update(&self.position.analyst, |state, _| state.window.count_break());
     }
 }
 
@@ -117,13 +146,7 @@ impl State {
     }
 
     fn next_position(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<Turn>>)> {
-        while self.finished.front().is_some_and(|at| at.elapsed() > HORIZON) {
-            self.finished.pop_front();
-        }
-        let window = self.finished.len().max(MIN_POSITIONS + self.worker_threads / 2);
-        let (positions, jobs) =
-            self.lanes.values().fold((0, 0), |(p, j), l| (p + l.positions, j + l.jobs));
-        if positions >= window || jobs >= MAX_JOBS {
+        if self.lanes.values().map(|lane| lane.jobs).sum::<usize>() >= MAX_JOBS {
             return None;
         }
         let lanes = self.lanes.iter_mut().filter(|(_, lane)| lane.wants_a_turn());
@@ -152,8 +175,6 @@ impl Lane {
             |member: &mut Member| member.batches.remove(&batch).then(|| member.turns.clone());
         let takers: Vec<_> = members.into_iter().filter_map(takes).collect();
         self.cursor = batch + 1;
-        self.positions += 1;
-        self.jobs += takers.len();
         Some((batch, takers))
     }
 }
@@ -168,9 +189,18 @@ impl Place {
         receiver
     }
 
+    /// A turn outside the pass's order, behind those already given.
+    pub fn extra_turn(&self) -> Turn {
+        let mut position = None;
+        self.pass.update(&self.analyst, |state, analyst| {
+            position = Some(self.pass.position(state, analyst.to_owned(), 1));
+        });
+        Turn { batch: None, position: position.expect("it was just made") }
+    }
+
     pub fn adjust(&self, priority: i32, worker_threads: u32) {
         self.pass.update(&self.analyst, |state, analyst| {
-            state.worker_threads = worker_threads as usize;
+            state.window.worker_threads = worker_threads as usize;
             if let Some(Some(member)) = state.lane(analyst).members.get_mut(&self.id) {
                 member.priority = priority;
             }
@@ -190,7 +220,8 @@ impl Drop for Place {
 impl Drop for Position {
     fn drop(&mut self) {
         self.pass.update(&self.analyst, |state, analyst| {
-            state.finished.push_back(Instant::now());
+            state.window.count_finished();
+            state.positions.remove(&self.serial);
             let lane = state.lane(analyst);
             lane.positions -= 1;
             lane.jobs -= self.jobs;
@@ -207,7 +238,7 @@ mod tests {
     }
 
     fn batches(turns: &[Turn]) -> Vec<u32> {
-        turns.iter().map(|turn| turn.batch).collect()
+        turns.iter().filter_map(|turn| turn.batch).collect()
     }
 
     #[tokio::test]

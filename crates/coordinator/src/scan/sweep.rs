@@ -16,7 +16,6 @@ use super::{Driver, Stop};
 use crate::lock;
 use crate::sites::{Attempts, Failure, Finished, SharedBrief};
 
-/// Hard batches need no turn in the pass, since they share chunks with nobody.
 const MAX_HARD_JOBS: usize = 32;
 const ADJUSTMENT: Duration = Duration::from_millis(500);
 
@@ -36,7 +35,7 @@ struct Fitted {
     done: Vec<VariantIndex>,
     hard: Vec<VariantIndex>,
     /// Held until the rows are in the ledger, so that a slow ledger slows the scan.
-    turn: Option<Turn>,
+    turn: Turn,
 }
 
 impl Published {
@@ -93,7 +92,8 @@ impl Sweep {
             let first = tokio::select! {
                 biased;
                 Some(turn) = turns.recv() => {
-                    jobs.spawn(self.clone().fit(self.variants_to_fit(turn.batch).collect(), Some(turn)));
+                    let variants = turn.batch.into_iter().flat_map(|batch| self.variants_to_fit(batch));
+                    jobs.spawn(self.clone().fit(variants.collect(), turn));
                     continue;
                 }
                 _ = adjustment.tick() => {
@@ -109,7 +109,8 @@ impl Sweep {
             let finished = finished.collect::<Result<Vec<_>, _>>()?;
             self.publish(&finished).await?;
             for fitted in finished {
-                *(if fitted.turn.is_some() { &mut batches_left } else { &mut hard_jobs }) -= 1;
+                *(if fitted.turn.batch.is_some() { &mut batches_left } else { &mut hard_jobs }) -=
+                    1;
                 hard.extend(fitted.hard);
             }
 
@@ -117,7 +118,7 @@ impl Sweep {
             while hard.len() >= enough && hard_jobs < MAX_HARD_JOBS {
                 let gathered =
                     std::iter::from_fn(|| hard.pop_first()).take(BATCH_VARIANTS as usize);
-                jobs.spawn(self.clone().fit(gathered.collect(), None));
+                jobs.spawn(self.clone().fit(gathered.collect(), place.extra_turn()));
                 hard_jobs += 1;
             }
         }
@@ -146,18 +147,23 @@ impl Sweep {
     async fn fit(
         self: Arc<Self>,
         variants: Vec<VariantIndex>,
-        turn: Option<Turn>,
+        turn: Turn,
     ) -> Result<Fitted, Failure> {
-        let patience = if turn.is_some() { Patience::FewRounds } else { Patience::ToTheEnd };
+        let patience = if turn.batch.is_some() { Patience::FewRounds } else { Patience::ToTheEnd };
         let job = Job::Batch { plan: self.plan.ticket, variants: variants.clone(), patience };
-        let attempts = Attempts::new(&self.sites, job, Some(&self.plan), &self.driver.meter);
-        let Finished::<Batch> { certified, record } =
-            self.driver.coordinator.epochs.complete(attempts).await?;
+        let mut attempts = Attempts::new(&self.sites, job, Some(&self.plan), &self.driver.meter);
+        let Finished::<Batch> { certified, record } = loop {
+            turn.come_up().await;
+            match self.driver.coordinator.epochs.attempt(&mut attempts).await? {
+                Some(finished) => break finished,
+                None => turn.count_break(),
+            }
+        };
 
         let done: Vec<_> = record.rows.iter().map(|row| row.variant).collect();
         let hard: Vec<_> =
             variants.iter().copied().filter(|v| done.binary_search(v).is_err()).collect();
-        if done.len() + hard.len() != variants.len() || (turn.is_none() && !hard.is_empty()) {
+        if done.len() + hard.len() != variants.len() || (turn.batch.is_none() && !hard.is_empty()) {
             return Err(Failure::Broken("the sites signed rows for other variants".into()));
         }
         Ok(Fitted { certified, done, hard, turn })

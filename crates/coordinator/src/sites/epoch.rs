@@ -79,19 +79,8 @@ impl Epochs {
         Self { switchboard, charter, current: Mutex::default() }
     }
 
-    /// Runs a job to its end, waiting for absent sites for as long as the caller does.
-    pub async fn complete<R: Record>(
-        &self,
-        mut attempts: Attempts<'_>,
-    ) -> Result<Finished<R>, Failure> {
-        loop {
-            if let Some(finished) = self.attempt(&mut attempts).await? {
-                return Ok(finished);
-            }
-        }
-    }
-
-    /// Runs a job in one epoch. `None` means that it is worth another attempt.
+    /// Runs a job in one epoch, waiting for absent sites for as long as the caller does.
+    /// `None` means that it is worth another attempt.
     pub async fn attempt<R: Record>(
         &self,
         attempts: &mut Attempts<'_>,
