@@ -113,7 +113,7 @@ impl Walk<'_, u16> {
         }
         let done = level.walk(self, codes);
         self.remaining -= done;
-        self.next_in_stages(&mut codes[done..])
+        if done == codes.len() { Some(()) } else { self.next_in_stages(&mut codes[done..]) }
     }
 }
 

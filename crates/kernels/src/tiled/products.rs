@@ -121,10 +121,10 @@ fn block<V: Lanes, const A: usize, const B: usize>(
             let (sums, right) = (&mut sums[..B], &right[..B]);
             let mut fresh = [[V::zeroed(); A]; B];
             for step in 0..steps.min(STEPS) {
-                for b in 0..B {
-                    for a in 0..A {
-                        fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
-                    }
+                // The fewer columns' terms are held in registers, while the others pass.
+                for term in 0..A * B {
+                    let (a, b) = if A < B { (term % A, term / A) } else { (term / B, term % B) };
+                    fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
                 }
             }
             for b in 0..B {

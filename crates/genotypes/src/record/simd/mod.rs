@@ -2,6 +2,8 @@
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "x86_64")]
+mod fused;
+#[cfg(target_arch = "x86_64")]
 mod x86;
 
 use std::sync::LazyLock;
@@ -17,7 +19,10 @@ pub(super) struct Level(Instructions);
 enum Instructions {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Avx2,
+    Avx2 {
+        /// Whether BMI2 is there, and quick.
+        deposits: bool,
+    },
     #[cfg(target_arch = "x86_64")]
     Avx512,
 }
@@ -28,7 +33,7 @@ impl Level {
         let mut levels = vec![Self(Instructions::Portable)];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
-            levels.push(Self(Instructions::Avx2));
+            levels.push(Self(Instructions::Avx2 { deposits: fused::deposits_quickly() }));
             if is_x86_feature_detected!("avx512vbmi2")
                 && is_x86_feature_detected!("avx512bw")
                 && is_x86_feature_detected!("bmi2")
@@ -60,7 +65,7 @@ impl Level {
         let (done, kept) = match self.0 {
             Instructions::Portable => (0, 0),
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 => (whole, unsafe { x86::peel_avx2(vectors, fill, bits) }),
+            Instructions::Avx2 { .. } => (whole, unsafe { x86::peel_avx2(vectors, fill, bits) }),
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx512 => (whole, unsafe { x86::peel_avx512(vectors, fill, bits) }),
         };
@@ -69,18 +74,25 @@ impl Level {
 
     /// Decodes as many of the first codes as it has a shortcut for, and gives their number.
     pub fn walk(self, walk: &mut Walk<u16>, codes: &mut [u16]) -> usize {
-        match self.0 {
-            // SAFETY: as in `peel`.
-            #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => unsafe {
-                match walk.depth {
-                    0 => 0,
-                    1 => x86::walk_avx512::<1>(walk, codes),
-                    2 => x86::walk_avx512::<2>(walk, codes),
-                    3 => x86::walk_avx512::<3>(walk, codes),
-                    _ => x86::walk_avx512::<4>(walk, codes),
+        macro_rules! by_depth {
+            ($walk:ident) => {
+                // SAFETY: as in `peel`.
+                unsafe {
+                    match walk.depth {
+                        0 => 0,
+                        1 => fused::$walk::<1>(walk, codes),
+                        2 => fused::$walk::<2>(walk, codes),
+                        3 => fused::$walk::<3>(walk, codes),
+                        _ => fused::$walk::<4>(walk, codes),
+                    }
                 }
-            },
+            };
+        }
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512 => by_depth!(walk_avx512),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2 { deposits: true } => by_depth!(walk_avx2),
             _ => 0,
         }
     }
@@ -94,7 +106,7 @@ impl Level {
         let left = match self.0 {
             Instructions::Portable => kept,
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 => unsafe { x86::restore_avx2(vectors, kept, fill, bits)? },
+            Instructions::Avx2 { .. } => unsafe { x86::restore_avx2(vectors, kept, fill, bits)? },
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx512 => unsafe { x86::restore_avx512(vectors, kept, fill, bits)? },
         };

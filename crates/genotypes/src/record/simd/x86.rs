@@ -4,9 +4,6 @@ use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast, cast_slice, cast_slice_mut, pod_read_unaligned};
 
-use crate::record::tail;
-use crate::record::walk::{Layer, Tail, Walk};
-
 fn load<V: Pod>(values: &[u16], at: usize) -> Option<V> {
     Some(pod_read_unaligned(cast_slice(values.get(at..at + size_of::<V>() / 2)?)))
 }
@@ -46,66 +43,6 @@ pub fn restore_avx512(
     Some(kept)
 }
 
-/// Restores all layers at once, 32 people a step, for as long as whole vectors can be loaded.
-/// Gives the number of people done.
-#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-pub fn walk_avx512<const DEPTH: usize>(walk: &mut Walk<u16>, codes: &mut [u16]) -> usize {
-    let layers = walk.layers.first_chunk_mut::<DEPTH>().expect("there are four layers");
-    match &mut walk.tail {
-        Tail::Uniform(fill) => {
-            let fill = _mm512_set1_epi16(*fill as i16);
-            steps(layers, codes, |vector, left| Some(_mm512_mask_mov_epi16(vector, left, fill)))
-        }
-        Tail::Listed(tail::WORDS, bytes) => steps(layers, codes, |vector, left| {
-            let words = cast(*bytes.first_chunk::<64>()?);
-            _mm_prefetch::<_MM_HINT_T1>(bytes.as_ptr().wrapping_add(1024).cast());
-            *bytes = &bytes[2 * left.count_ones() as usize..];
-            Some(_mm512_mask_expand_epi16(vector, left, words))
-        }),
-        Tail::Listed(tail::BYTES, bytes) => steps(layers, codes, |vector, left| {
-            let words = _mm512_cvtepu8_epi16(cast(*bytes.first_chunk::<32>()?));
-            let missing = _mm512_cmpeq_epi16_mask(words, _mm512_set1_epi16(0xff));
-            let words = _mm512_mask_mov_epi16(words, missing, _mm512_set1_epi16(-1));
-            *bytes = &bytes[left.count_ones() as usize..];
-            Some(_mm512_mask_expand_epi16(vector, left, words))
-        }),
-        Tail::Listed(..) => 0,
-    }
-}
-
-/// `add_tail` puts the tail's next values into the lanes that no layer took.
-#[inline]
-#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-fn steps<const DEPTH: usize>(
-    layers: &mut [Layer<u16>; DEPTH],
-    codes: &mut [u16],
-    mut add_tail: impl FnMut(__m512i, u32) -> Option<__m512i>,
-) -> usize {
-    let fills = layers.map(|layer| _mm512_set1_epi16(layer.fill as i16));
-    let (bits, mut positions) =
-        (layers.map(|layer| layer.bits), layers.map(|layer| layer.position));
-    let mut step = |codes: &mut [u16; 32]| {
-        let (mut vector, mut left, mut next) = (_mm512_setzero_si512(), u32::MAX, positions);
-        for depth in 0..DEPTH {
-            let at = positions[depth];
-            let word = u64::from_le_bytes(*bits[depth].get(at / 8..at / 8 + 8)?.first_chunk()?);
-            vector = _mm512_mask_mov_epi16(vector, left, fills[depth]);
-            next[depth] += left.count_ones() as usize;
-            let differ = (word >> (at % 8)) as u32;
-            left = if depth == 0 { differ } else { _pdep_u32(differ, left) };
-        }
-        *codes = cast(add_tail(vector, left)?);
-        positions = next;
-        Some(())
-    };
-    let done = codes.as_chunks_mut().0.iter_mut().map_while(&mut step).count();
-    for (layer, position) in layers.iter_mut().zip(positions) {
-        super::prefetch_after(layer.bits.get(layer.position / 8..position / 8).unwrap_or_default());
-        layer.position = position;
-    }
-    32 * done
-}
-
 #[target_feature(enable = "avx2,popcnt")]
 pub fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
     work()
@@ -142,7 +79,7 @@ pub fn restore_avx2(values: &mut [u16], mut kept: usize, fill: u16, mask: &[u8])
 
 /// For each mask of eight lanes, the byte shuffle that packs the set lanes, and its inverse.
 static GATHER: [[u16; 8]; 256] = shuffles(true);
-static SPREAD: [[u16; 8]; 256] = shuffles(false);
+pub static SPREAD: [[u16; 8]; 256] = shuffles(false);
 
 const fn shuffles(gather: bool) -> [[u16; 8]; 256] {
     let mut table = [[0x8080; 8]; 256];
