@@ -72,7 +72,7 @@ impl Analyst {
     }
 
     async fn dial(&self, coordinator: &Coordinator) -> Result<Link, Error> {
-        let Coordinator { name, address, key } = coordinator;
+        let Coordinator { name, address, key, .. } = coordinator;
         let describe = |error: &dyn std::error::Error| format!("{name} at {address}: {error}");
         let mut link =
             self.dialer.dial(address, *key).await.map_err(|error| match error.kind() {

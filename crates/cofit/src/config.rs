@@ -1,5 +1,6 @@
 //! Each role's settings, as a small TOML file. Relative paths start from the file's directory.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -28,6 +29,9 @@ pub struct CoordinatorConfig {
     pub listen: String,
     /// A directory for the embedded ledger, or a `postgres://` URL.
     pub ledger: String,
+    pub threads: Option<NonZeroUsize>,
+    /// Where to serve Prometheus metrics, as `host:port`.
+    pub metrics: Option<String>,
     /// Sites not to wait for after the whole consortium has restarted. If only they remember the
     /// newest entries, an old ledger goes unnoticed.
     pub absent_sites: Option<cofit_study::SiteSet>,
@@ -48,7 +52,13 @@ pub struct GatewayConfig {
     pub archive: PathBuf,
     /// The IIDs of people who have withdrawn their consent, one a line.
     pub withdrawn: Option<PathBuf>,
-    /// With this the gateway keeps `state_dir/store`, for workers that share its file system.
+    /// By default `state_dir/store`.
+    pub store: Option<PathBuf>,
+    /// For the gateway itself, and for importing.
+    pub threads: Option<NonZeroUsize>,
+    /// Where to serve Prometheus metrics, as `host:port`.
+    pub metrics: Option<String>,
+    /// With this the gateway keeps the store, for workers that share its file system.
     pub genotypes: Option<Genotypes>,
     /// With this instead, it has the workers impute that store.
     pub arrays: Option<Arrays>,
@@ -62,7 +72,9 @@ pub struct WorkerConfig {
     pub gateway_key: PublicKey,
     pub store: PathBuf,
     /// By default, all the cores that the process may use.
-    pub threads: Option<u32>,
+    pub threads: Option<NonZeroUsize>,
+    /// Where to serve Prometheus metrics, as `host:port`.
+    pub metrics: Option<String>,
     /// With this the worker keeps its store itself, on its own disk.
     pub genotypes: Option<Genotypes>,
     /// With this the worker also imputes, for a gateway that has the same table.
@@ -83,6 +95,7 @@ pub struct CustodianConfig {
     pub panel: PathBuf,
     pub map: PathBuf,
     pub min_pool: u32,
+    pub threads: Option<NonZeroUsize>,
 }
 
 /// What a store is imputed from.
@@ -121,7 +134,9 @@ impl<T: DeserializeOwned> Loaded<T> {
             .with_context(context)?;
         Ok(Self { settings, directory: path.parent().unwrap_or(Path::new("")).to_owned() })
     }
+}
 
+impl<T> Loaded<T> {
     pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
         self.directory.join(path)
     }
@@ -134,7 +149,12 @@ impl<T: DeserializeOwned> Loaded<T> {
         Ok(Arc::new(Charter::read(&self.path(charter))?))
     }
 
-    fn keeper(&self, genotypes: Option<&Genotypes>, store: PathBuf) -> Result<Option<Arc<Keeper>>> {
+    fn keeper(
+        &self,
+        genotypes: Option<&Genotypes>,
+        store: PathBuf,
+        threads: Option<NonZeroUsize>,
+    ) -> Result<Option<Arc<Keeper>>> {
         let Some(Genotypes { files, variants, shard }) = genotypes else { return Ok(None) };
         let (index, count) = shard.unwrap_or((0, 1));
         ensure!(
@@ -142,23 +162,29 @@ impl<T: DeserializeOwned> Loaded<T> {
             "shard = [{index}, {count}] must count from 0 and stay below {count}"
         );
         let files = files.iter().map(|file| self.path(file)).collect();
-        Ok(Some(Arc::new(Keeper::new(files, self.path(variants), store, Shard { index, count }))))
+        let keeper = Keeper::new(files, self.path(variants), store, Shard { index, count });
+        Ok(Some(Arc::new(keeper.with_threads(threads.map(usize::from)))))
     }
 }
 
 impl Loaded<GatewayConfig> {
     pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
-        self.keeper(self.settings.genotypes.as_ref(), self.store())
+        self.keeper(self.settings.genotypes.as_ref(), self.store(), self.settings.threads)
     }
 
     pub fn store(&self) -> PathBuf {
-        self.path(&self.settings.state_dir).join("store")
+        let GatewayConfig { store, state_dir, .. } = &self.settings;
+        self.path(store.clone().unwrap_or_else(|| state_dir.join("store")))
     }
 }
 
 impl Loaded<WorkerConfig> {
     pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
-        self.keeper(self.settings.genotypes.as_ref(), self.path(&self.settings.store))
+        self.keeper(
+            self.settings.genotypes.as_ref(),
+            self.path(&self.settings.store),
+            self.settings.threads,
+        )
     }
 }
 

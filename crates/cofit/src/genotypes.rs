@@ -1,5 +1,6 @@
 //! From the sites' genotype files to a freeze.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -27,8 +28,17 @@ pub struct ListArgs {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
 pub struct ImportArgs {
+    #[command(flatten)]
+    settings: ImportSettings,
+    /// Overrides the `threads` setting
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct ImportSettings {
     /// A gateway's settings, for a store that its workers share
     #[arg(long, value_name = "FILE")]
     gateway: Option<PathBuf>,
@@ -61,9 +71,15 @@ pub fn variants(command: VariantsCommand, output: &Output) -> Result<()> {
 }
 
 pub fn import(args: ImportArgs, output: &Output) -> Result<()> {
-    let keeper = match (args.gateway, args.worker) {
-        (Some(gateway), _) => Loaded::<GatewayConfig>::read(&gateway)?.store_keeper()?,
-        (_, worker) => Loaded::<WorkerConfig>::read(&worker.unwrap_or_default())?.store_keeper()?,
+    let ImportArgs { settings, threads } = args;
+    let keeper = if let Some(gateway) = settings.gateway {
+        let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
+        config.settings.threads = threads.or(config.settings.threads);
+        config.store_keeper()?
+    } else {
+        let mut config = Loaded::<WorkerConfig>::read(&settings.worker.unwrap_or_default())?;
+        config.settings.threads = threads.or(config.settings.threads);
+        config.store_keeper()?
     };
     match keeper
         .context("the settings have no [genotypes] table with `files` and `variants`")?

@@ -3,6 +3,8 @@
 mod charter;
 mod config;
 mod demo;
+mod doctor;
+mod exporter;
 mod genotypes;
 mod ledger;
 mod local;
@@ -22,7 +24,7 @@ use output::Output;
 
 /// Exact, private genome-wide association studies across a consortium's sites.
 #[derive(Parser)]
-#[command(version, after_help = "New here? Run `cofit demo`.")]
+#[command(version, long_version = long_version(), after_help = "New here? Run `cofit demo`.")]
 struct Cli {
     /// Print one JSON object on standard output
     #[arg(long, global = true)]
@@ -48,12 +50,14 @@ enum Command {
     Local(local::Command),
     /// Write synthetic cohorts
     Synth(cofit_synth::Args),
-    /// Make a key, or show the public half of one
+    /// Make or rotate a key, or show the public half of one
     #[command(subcommand)]
     Key(charter::KeyCommand),
-    /// Write or check the consortium's charter
+    /// Write, check or amend the consortium's charter
     #[command(subcommand)]
     Charter(charter::Command),
+    /// Check a node's or an analyst's settings, files, keys, clock, disk and connection
+    Doctor(doctor::Args),
     /// Make the consortium's variant list
     #[command(subcommand)]
     Variants(genotypes::VariantsCommand),
@@ -81,6 +85,11 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// Releases with the same protocol can work together.
+fn long_version() -> &'static str {
+    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), cofit_protocol::PROTOCOL_VERSION).leak()
+}
+
 fn main() -> ExitCode {
     cofit_ledger::run_keeper_if_asked();
     let cli = Cli::parse();
@@ -103,6 +112,7 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
         Command::Synth(args) => output.show(&cofit_synth::run(args)?),
         Command::Key(command) => charter::run_key(command, output),
         Command::Charter(command) => charter::run(command, output),
+        Command::Doctor(args) => block_on(doctor::run(args, profile, output)),
         Command::Variants(command) => genotypes::variants(command, output),
         Command::Import(args) => genotypes::import(args, output),
         Command::Panel(command) => output.show(&command.run()?),

@@ -1,6 +1,7 @@
 //! The long-lived roles. They are crash-only: to stop one, kill it.
 
 use std::io::IsTerminal;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
 use cofit_custodian::Custodian;
 use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::PROTOCOL_VERSION;
 use cofit_site::Keeper;
 use cofit_site::arrays::{Dispatcher, ImputingWorker};
 use cofit_site::gateway::Gateway;
@@ -20,6 +22,7 @@ use crate::config::{
     Arrays, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, WorkerConfig,
 };
 use crate::cores;
+use crate::exporter::Exporter;
 use crate::local::PidFile;
 
 #[derive(clap::Args)]
@@ -33,6 +36,15 @@ pub struct Args {
     /// Log JSON lines instead of text
     #[arg(long)]
     log_json: bool,
+    /// Overrides the `threads` setting
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl Args {
+    fn threads(&self, setting: Option<NonZeroUsize>, default: usize) -> usize {
+        self.threads.or(setting).map_or(default, usize::from)
+    }
 }
 
 pub fn runtime(threads: usize) -> Result<Runtime> {
@@ -43,19 +55,24 @@ pub fn coordinator(args: &Args) -> Result<()> {
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
     let (charter, identity) =
         (config.charter(&config.settings.charter)?, config.identity(&config.settings.key)?);
-    serve(args, cores().clamp(2, 8), async {
+    serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
+        let exporter = Exporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
         let ledger = cofit_ledger::open(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
         coordinator.do_without(config.settings.absent_sites.clone().unwrap_or_default());
-        let members =
-            charter.sites.iter().chain(&charter.analysts).map(|member| member.key).collect();
+        let observed = coordinator.clone();
+        exporter.serve(move || observed.set_gauges());
+        // Coordinators dial each other only to run `cofit doctor`.
+        let members = charter.sites.iter().chain(&charter.analysts).map(|member| member.key);
+        let members = members.chain(charter.coordinators.iter().map(|other| other.key)).collect();
         coordinator.run(listen(&config.settings.listen, identity, members).await?).await;
         Ok(())
     })
 }
 
 pub fn gateway(args: &Args) -> Result<()> {
-    let config = Loaded::<GatewayConfig>::read(&args.config)?;
+    let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
+    config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     let identity = config.identity(&settings.key)?;
     let mut gateway = Gateway {
@@ -68,7 +85,8 @@ pub fn gateway(args: &Args) -> Result<()> {
         withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
         keeper: config.store_keeper()?,
     };
-    serve(args, cores().clamp(2, 4), async {
+    serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
+        Exporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers =
             listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
         if let Some(arrays) = &settings.arrays {
@@ -99,7 +117,8 @@ async fn start_imputing(
 }
 
 pub fn worker(args: &Args) -> Result<()> {
-    let config = Loaded::<WorkerConfig>::read(&args.config)?;
+    let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
+    config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     let dialer = Arc::new(TlsDialer::new(config.identity(&settings.key)?));
     let worker = Worker {
@@ -107,7 +126,7 @@ pub fn worker(args: &Args) -> Result<()> {
         gateway_key: settings.gateway_key,
         store: config.path(&settings.store),
         keeper: config.store_keeper()?,
-        threads: settings.threads.unwrap_or(cores() as u32).max(1),
+        threads: args.threads(settings.threads, cores()) as u32,
     };
     let imputing = settings.arrays.as_ref().map(|arrays| ImputingWorker {
         gateway_address: arrays.address.clone(),
@@ -122,6 +141,7 @@ pub fn worker(args: &Args) -> Result<()> {
         threads: worker.threads,
     });
     serve(args, 1, async {
+        Exporter::bind(settings.metrics.as_deref(), "worker").await?.serve(|| ());
         if let Some(imputing) = imputing {
             tokio::spawn(imputing.run(dialer.clone()));
         }
@@ -138,6 +158,7 @@ pub fn custodian(args: &Args) -> Result<()> {
         panel: config.path(&settings.panel),
         map: config.path(&settings.map),
         min_pool: settings.min_pool.max(1),
+        threads: args.threads(settings.threads, cores()),
         custody: config.path(&settings.custody),
         state_dir: config.path(&settings.state_dir),
     };
@@ -166,7 +187,7 @@ fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) ->
         report_panic(panic);
         std::process::exit(101);
     }));
-    tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting");
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), protocol = PROTOCOL_VERSION, "starting");
     runtime(threads)?.block_on(node)
 }
 

@@ -119,6 +119,15 @@ impl Table {
         self.names.iter().any(|known| known == name)
     }
 
+    /// How many people the file has a line for.
+    pub fn people(&self) -> usize {
+        self.lines.len()
+    }
+
+    pub fn has_person(&self, id: &str) -> bool {
+        self.places.contains_key(id.as_bytes())
+    }
+
     /// One vector per name, in the order of `people`. NaN stands for a missing value, a person
     /// who is not in the file, or a column that is not.
     pub(crate) fn numbers(

@@ -8,13 +8,14 @@ mod notary;
 mod scan;
 mod sites;
 mod supervisor;
+mod vitals;
 
 use std::sync::Arc;
 
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::{Charter, greet};
+use cofit_protocol::{Charter, GreetingError, greet};
 use cofit_study::SiteSet;
 use cofit_transport::Link;
 use tokio::sync::mpsc;
@@ -95,11 +96,15 @@ impl Coordinator {
 
     async fn welcome(self: Arc<Self>, mut link: Link) {
         let site = self.charter.site_with_key(&link.peer);
-        if site.is_none() && self.charter.analyst_with_key(&link.peer).is_none() {
+        let is_member = site.is_some() || self.charter.analyst_with_key(&link.peer).is_some();
+        if !is_member && self.charter.coordinator_with_key(&link.peer).is_none() {
             return;
         }
-        if let Err(error) = greet(&mut link, Some(self.charter.digest())).await {
-            return tracing::warn!(peer = %link.peer, "turned a peer away: {error}");
+        match greet(&mut link, Some(self.charter.digest())).await {
+            Ok(()) if is_member => {}
+            Ok(()) => return,
+            Err(GreetingError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),
+            Err(error) => return tracing::warn!(peer = %link.peer, "turned a peer away: {error}"),
         }
         match site {
             Some(site) => self.switchboard.attend(site, link, &self.notary).await,

@@ -25,6 +25,8 @@ pub struct Custodian {
     pub panel: PathBuf,
     pub map: PathBuf,
     pub min_pool: u32,
+    /// For building the model.
+    pub threads: usize,
     /// The record of releases, which unlike the state directory cannot be made again.
     pub custody: PathBuf,
     /// Holds the model. It may be emptied, since the same panel always gives the same model.
@@ -78,7 +80,8 @@ impl Custodian {
             custody: &Custody::open(&self.custody)?,
             allow_second_release: false,
         };
-        let found = cofit_imputation::with_threads(0, || build.run())?.digest.to_string();
+        let found =
+            cofit_imputation::with_threads(self.threads, || build.run())?.digest.to_string();
         open_whole(&path, pinned).ok_or_else(|| Error::OtherModel { found, pinned: pinned.clone() })
     }
 }

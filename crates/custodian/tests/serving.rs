@@ -77,6 +77,7 @@ impl Setting {
             panel: self.path("panel/haplotypes.vcf.gz"),
             map: self.path("panel/genetic.map"),
             min_pool,
+            threads: 2,
             custody: self.path("custody"),
             state_dir: self.path("state"),
         }

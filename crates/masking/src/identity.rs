@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 use crate::secret::Secret;
 
 const SECRET_PREFIX: &str = "cofit-secret-key:";
+const LASTING_PREFIX: &str = "cofit-lasting-secret:";
 const PUBLIC_PREFIX: &str = "ed25519:";
 const MAX_KEY_FILE_BYTES: usize = 256;
 
@@ -24,7 +25,7 @@ pub enum KeyError {
     Read { path: PathBuf, cause: io::Error },
     #[error("cannot write the key file {}: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
-    #[error("{} is not a secret key: expected one line that starts with `{SECRET_PREFIX}`", path.display())]
+    #[error("{} is not a secret key: its first line must start with `{SECRET_PREFIX}`", path.display())]
     NotASecretKey { path: PathBuf },
     // The text is left out, since the usual mistake is to paste the secret key.
     #[error("not a public key: expected `{PUBLIC_PREFIX}` and the key's 64 hexadecimal digits")]
@@ -33,15 +34,25 @@ pub enum KeyError {
 
 /// The secret key of a site, worker, coordinator or analyst.
 #[derive(Clone)]
-pub struct Identity(SigningKey);
+pub struct Identity {
+    signing: SigningKey,
+    /// Behind every keyed digest. It outlasts rotations, and can sign nothing.
+    lasting: Zeroizing<[u8; 32]>,
+}
 
 impl Identity {
     pub fn generate() -> Self {
-        Self(SigningKey::from_bytes(Secret::random().expose()))
+        Self::from_seed(*Secret::random().expose())
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        let lasting = Zeroizing::new(blake3::derive_key("cofit lasting secret", &seed));
+        Self { signing: SigningKey::from_bytes(&seed), lasting }
+    }
+
+    /// A new key with the same keyed digests, so that a site's freeze, plans and history stand.
+    pub fn rotated(&self) -> Self {
+        Self { lasting: self.lasting.clone(), ..Self::generate() }
     }
 
     pub fn load(path: &Path) -> Result<Self, KeyError> {
@@ -49,23 +60,33 @@ impl Identity {
         File::open(path)
             .and_then(|file| file.take(MAX_KEY_FILE_BYTES as u64).read_to_end(&mut text))
             .map_err(|cause| KeyError::Read { path: path.into(), cause })?;
-        let mut seed = Secret::new([0; 32]);
-        let digits = text.trim_ascii().strip_prefix(SECRET_PREFIX.as_bytes());
-        digits
-            .and_then(|digits| hex::decode_to_slice(digits, seed.expose_mut()).ok())
-            .ok_or_else(|| KeyError::NotASecretKey { path: path.into() })?;
-        Ok(Self(SigningKey::from_bytes(seed.expose())))
+        let secret = |line: &[u8], prefix: &str| {
+            let mut bytes = Zeroizing::new([0; 32]);
+            line.trim_ascii()
+                .strip_prefix(prefix.as_bytes())
+                .and_then(|digits| hex::decode_to_slice(digits, &mut *bytes).ok())
+                .map(|()| bytes)
+                .ok_or_else(|| KeyError::NotASecretKey { path: path.into() })
+        };
+        let mut lines = text.trim_ascii().splitn(2, |&byte| byte == b'\n');
+        let seed = secret(lines.next().unwrap_or_default(), SECRET_PREFIX)?;
+        let mut identity = Self::from_seed(*seed);
+        if let Some(line) = lines.next() {
+            identity.lasting = secret(line, LASTING_PREFIX)?;
+        }
+        Ok(identity)
     }
 
     /// Writes a new file that only its owner can read. A key cannot be remade, so none is overwritten.
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
-        let digits = Zeroizing::new(hex::encode(self.0.as_bytes()));
+        let digits = Zeroizing::new(hex::encode(self.signing.as_bytes()));
+        let lasting = Zeroizing::new(hex::encode(self.lasting.as_slice()));
         let directory = path.parent().filter(|p| *p != Path::new("")).unwrap_or(Path::new("."));
         let write = || {
             fs::create_dir_all(directory)?;
             let mut file =
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            writeln!(file, "{SECRET_PREFIX}{}", *digits)?;
+            writeln!(file, "{SECRET_PREFIX}{}\n{LASTING_PREFIX}{}", *digits, *lasting)?;
             file.sync_all()?;
             File::open(directory)?.sync_all()
         };
@@ -73,22 +94,22 @@ impl Identity {
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.signing.verifying_key().to_bytes())
     }
 
     pub fn sign(&self, digest: &Digest) -> Signature {
-        Signature(self.0.sign(&digest.0).to_bytes())
+        Signature(self.signing.sign(&digest.0).to_bytes())
     }
 
     /// Signs a TLS 1.3 `CertificateVerify` message and nothing else. Those open with 64 spaces
     /// (RFC 8446, 4.4.3), so none can pass for a 32-byte digest.
     pub fn sign_tls(&self, message: &[u8]) -> Option<[u8; 64]> {
-        message.starts_with(&[b' '; 64]).then(|| self.0.sign(message).to_bytes())
+        message.starts_with(&[b' '; 64]).then(|| self.signing.sign(message).to_bytes())
     }
 
     /// A digest that only this identity can compute, so that nobody can test guesses at `bytes`.
     pub fn keyed_digest(&self, domain: &str, bytes: &[u8]) -> Digest {
-        let key = Secret::new(blake3::derive_key(domain, self.0.as_bytes()));
+        let key = Secret::new(blake3::derive_key(domain, &*self.lasting));
         Digest(blake3::keyed_hash(key.expose(), bytes).into())
     }
 }

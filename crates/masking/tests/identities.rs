@@ -44,3 +44,15 @@ fn debug_output_holds_no_secret() {
     let printed = format!("{:?}", Identity::from_seed([0xab; 32]));
     assert!(!printed.contains("abab") && !printed.contains("171"), "{printed}");
 }
+
+#[test]
+fn a_rotated_key_signs_as_another_and_keeps_its_keyed_digests() {
+    let directory = tempfile::tempdir().unwrap();
+    let (old, path) = (Identity::generate(), directory.path().join("site.key"));
+    old.rotated().rotated().save(&path).unwrap();
+    let new = Identity::load(&path).unwrap();
+    let digest = |identity: &Identity| identity.keyed_digest("test", b"genotypes");
+    assert_ne!(new.public(), old.public());
+    assert_eq!(digest(&new), digest(&old));
+    assert_ne!(digest(&Identity::generate()), digest(&old));
+}

@@ -28,7 +28,7 @@ pub struct Member {
     pub name: String,
     pub key: PublicKey,
     /// Rotated keys: they open no connection, but what they signed still counts.
-    /// A stolen key is revoked by leaving it out altogether.
+    /// An analyst's stolen key is left out altogether, or its requests would count too.
     #[serde(default)]
     pub former_keys: Vec<PublicKey>,
 }
@@ -40,6 +40,9 @@ pub struct Coordinator {
     /// Where sites and analysts dial it, as `host:port`.
     pub address: String,
     pub key: PublicKey,
+    /// Rotated keys. The ledger positions that they signed still count.
+    #[serde(default)]
+    pub former_keys: Vec<PublicKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +67,16 @@ pub enum CharterError {
 impl Member {
     pub fn new(name: &str, key: PublicKey) -> Self {
         Self { name: name.to_owned(), key, former_keys: Vec::new() }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        std::iter::once(&self.key).chain(&self.former_keys)
+    }
+}
+
+impl Coordinator {
+    pub fn new(name: &str, address: &str, key: PublicKey) -> Self {
+        Self { name: name.to_owned(), address: address.to_owned(), key, former_keys: Vec::new() }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
@@ -109,6 +122,13 @@ impl Charter {
             }
             if !keys.insert(key) {
                 return Err(format!("{role} {name} shares its key; give it one of its own"));
+            }
+        }
+        let members = self.sites.iter().chain(&self.analysts).map(|m| (&m.name, &m.former_keys));
+        let coordinators = self.coordinators.iter().map(|c| (&c.name, &c.former_keys));
+        for (name, former_keys) in members.chain(coordinators) {
+            if !former_keys.iter().all(|key| keys.insert(*key)) {
+                return Err(format!("a former key of {name} is listed again; make a new key"));
             }
         }
         Ok(())

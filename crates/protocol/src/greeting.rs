@@ -1,7 +1,11 @@
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cofit_study::Digest;
 use cofit_transport::{Link, LinkError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::analyst::{FreezeSummary, SiteHealth};
 
 /// Raise this with any change to a message, a record, or the arithmetic that sites share.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -20,24 +24,53 @@ pub enum GreetingError {
          give both the same file, and compare them with `cofit charter check`"
     )]
     Charter { ours: Digest, theirs: Digest },
+    #[error("the peer pins no charter, so it is a worker or `cofit doctor`")]
+    Unpinned,
     #[error("the peer did not answer")]
     Silent,
     #[error(transparent)]
     Link(#[from] LinkError),
 }
 
+/// A coordinator's whole answer to a member that greets it without a charter. Such a link is never
+/// taken for a site's, so it displaces no gateway.
+#[derive(Serialize, Deserialize)]
+pub struct Checkup {
+    pub clock: SystemTime,
+    /// The site that asks, or all of them for an analyst or a coordinator.
+    pub sites: Vec<SiteHealth>,
+    pub freeze: Option<FreezeSummary>,
+    /// Why the ledger is not being served or written, if it is not.
+    pub ledger_trouble: Option<String>,
+}
+
 /// The first frame each way on every link. Its form never changes, so that any two releases can
 /// at least tell each other that they differ. Workers pin no charter.
 pub async fn greet(link: &mut Link, charter: Option<Digest>) -> Result<(), GreetingError> {
-    link.sender.send(&(PROTOCOL_VERSION, charter));
+    compare(charter, exchange(link, charter).await?)
+}
+
+/// Asks a coordinator that should pin `charter` how things stand.
+pub async fn check_up(link: &mut Link, charter: Digest) -> Result<Checkup, GreetingError> {
+    compare(Some(charter), exchange(link, None).await?)?;
+    hear(link).await
+}
+
+async fn exchange(link: &mut Link, ours: Option<Digest>) -> Result<Option<Digest>, GreetingError> {
+    link.sender.send(&(PROTOCOL_VERSION, ours));
+    let (version, theirs): (u32, Option<Digest>) = hear(link).await?;
+    if version == PROTOCOL_VERSION { Ok(theirs) } else { Err(GreetingError::Version(version)) }
+}
+
+async fn hear<T: DeserializeOwned>(link: &mut Link) -> Result<T, GreetingError> {
     let answer = tokio::time::timeout(PATIENCE, link.receiver.recv()).await;
-    let (version, theirs): (u32, Option<Digest>) = answer.map_err(|_| GreetingError::Silent)??;
-    if version != PROTOCOL_VERSION {
-        return Err(GreetingError::Version(version));
+    Ok(answer.map_err(|_| GreetingError::Silent)??)
+}
+
+fn compare(ours: Option<Digest>, theirs: Option<Digest>) -> Result<(), GreetingError> {
+    match theirs {
+        _ if theirs == ours => Ok(()),
+        None => Err(GreetingError::Unpinned),
+        Some(theirs) => Err(GreetingError::Charter { ours: ours.unwrap_or_default(), theirs }),
     }
-    if theirs != charter {
-        let (ours, theirs) = (charter.unwrap_or_default(), theirs.unwrap_or_default());
-        return Err(GreetingError::Charter { ours, theirs });
-    }
-    Ok(())
 }

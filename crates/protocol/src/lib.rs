@@ -9,7 +9,7 @@ mod signed;
 pub mod site;
 
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member};
-pub use greeting::{GreetingError, PROTOCOL_VERSION, greet};
+pub use greeting::{Checkup, GreetingError, PROTOCOL_VERSION, check_up, greet};
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, Forgery, Record, Signed, Statement};

@@ -63,7 +63,8 @@ impl<T: Statement> Signed<T> {
     }
 
     pub fn is_from_coordinator(&self, charter: &Charter) -> bool {
-        charter.coordinator_with_key(&self.signer).is_some() && self.is_authentic()
+        let mut keys = charter.coordinators.iter().flat_map(|coordinator| coordinator.keys());
+        keys.any(|key| *key == self.signer) && self.is_authentic()
     }
 }
 

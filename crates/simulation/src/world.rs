@@ -101,6 +101,7 @@ impl World {
         let coordinator = |&name: &&str| Coordinator {
             name: name.into(),
             address: name.into(),
+            former_keys: Vec::new(),
             key: identity(name).public(),
         };
         Charter {

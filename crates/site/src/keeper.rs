@@ -13,6 +13,7 @@ pub struct Keeper {
     variant_list: PathBuf,
     store: PathBuf,
     shard: Shard,
+    threads: usize,
     /// With this the one file holds array genotypes, and the workers impute the store from them.
     imputing: Option<Arc<Dispatcher>>,
     importing: Mutex<()>,
@@ -28,7 +29,14 @@ fn failed(error: impl std::fmt::Display) -> KeeperError {
 
 impl Keeper {
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
-        Self { files, variant_list, store, shard, imputing: None, importing: Mutex::new(()) }
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let importing = Mutex::new(());
+        Self { files, variant_list, store, shard, threads, imputing: None, importing }
+    }
+
+    /// By default an import uses every core that the process may.
+    pub fn with_threads(self, threads: Option<usize>) -> Self {
+        Self { threads: threads.unwrap_or(self.threads), ..self }
     }
 
     pub fn imputing(
@@ -46,14 +54,8 @@ impl Keeper {
     /// Imports, unless the store already holds these very files.
     pub fn ensure(&self) -> Result<Option<ImportReport>, KeeperError> {
         let _alone = self.importing.lock().expect("no import panicked");
-        let stamp_path = self.store.join("imported-from");
         let stamp = self.stamp().map(|digest| digest.to_string());
-        // A site may put its input files away once they are imported. An array must stay, since
-        // without its stamp nothing says which model the store came from.
-        let is_current =
-            |stamp: &String| std::fs::read_to_string(&stamp_path).is_ok_and(|s| s == *stamp);
-        let is_current = stamp.as_ref().map_or(self.imputing.is_none(), is_current);
-        if Store::open(&self.store).is_ok() && is_current {
+        if self.is_current() {
             return Ok(None);
         }
         tracing::info!(store = %self.store.display(), "importing genotypes");
@@ -65,8 +67,21 @@ impl Keeper {
                 .map_err(failed)?,
             None => Some(self.import(&list).run().map_err(failed)?),
         };
-        durable::write(&stamp_path, stamp.unwrap_or_default().as_bytes()).map_err(failed)?;
+        durable::write(&self.stamp_path(), stamp.unwrap_or_default().as_bytes()).map_err(failed)?;
         Ok(report)
+    }
+
+    pub fn is_current(&self) -> bool {
+        let matches = |stamp: Digest| {
+            std::fs::read_to_string(self.stamp_path()).is_ok_and(|s| s == stamp.to_string())
+        };
+        // A site may put its input files away once they are imported. An array must stay, since
+        // without its stamp nothing says which model the store came from.
+        Store::open(&self.store).is_ok() && self.stamp().map_or(self.imputing.is_none(), matches)
+    }
+
+    fn stamp_path(&self) -> PathBuf {
+        self.store.join("imported-from")
     }
 
     /// Imports a chunk again, if it cannot be read.
@@ -91,7 +106,7 @@ impl Keeper {
     }
 
     fn import<'a>(&'a self, list: &'a VariantList) -> Import<'a> {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads;
         Import { files: &self.files, list, store: &self.store, shard: self.shard, threads }
     }
 

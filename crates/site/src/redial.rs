@@ -16,10 +16,12 @@ pub struct Redial {
 impl Redial {
     pub fn new(peer: &str) -> Self {
         let (peer, last_trouble) = (peer.to_owned(), String::new());
+        link_gauge(&peer).set(0);
         Self { peer, pause: FIRST_PAUSE, attempt_began: Instant::now(), last_trouble }
     }
 
     pub async fn after(&mut self, trouble: String) {
+        link_gauge(&self.peer).set(0);
         let held_for_a_while = self.attempt_began.elapsed() > LONGEST_PAUSE;
         if held_for_a_while || trouble != self.last_trouble {
             tracing::warn!(peer = %self.peer, "no link: {trouble}");
@@ -28,4 +30,9 @@ impl Redial {
         sleep(self.pause).await;
         (self.last_trouble, self.attempt_began) = (trouble, Instant::now());
     }
+}
+
+/// 1 while the link is up. The next [`Redial::after`] puts it back to 0.
+pub fn link_gauge(peer: &str) -> metrics::Gauge {
+    metrics::gauge!("cofit_link_up", "peer" => peer.to_owned())
 }

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use crate::Keeper;
 use crate::blocking::offload;
 use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
-use crate::redial::Redial;
+use crate::redial::{Redial, link_gauge};
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
@@ -50,6 +50,7 @@ impl Worker {
         receiver.set_frame_limit(FRAME_LIMIT);
         sender.send(&Joining { threads: self.threads, inventory: bench.store.inventory().clone() });
         tracing::info!(chunks = bench.store.inventory().chunks.len(), "joined the gateway");
+        link_gauge("gateway").set(1);
 
         let mut designs = BTreeMap::new();
         let mut orders = JoinSet::new();
@@ -128,6 +129,8 @@ impl Bench {
                 self.uncalled(chunk.number, variants).await
             }
         };
+        let outcome = if outputs.is_ok() { "done" } else { "failed" };
+        metrics::counter!("cofit_orders_total", "outcome" => outcome).increment(1);
         if let (Err(_), Some(keeper)) = (&outputs, self.keeper.clone()) {
             offload(move || keeper.repair(chunk.number)).await.map_err(|e| e.to_string())?;
         }

@@ -108,6 +108,7 @@ impl World {
                 name: "coordinator".into(),
                 address: "memory".into(),
                 key: identity("coordinator").public(),
+                former_keys: Vec::new(),
             }],
             custodian: None,
         };

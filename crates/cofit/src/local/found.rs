@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -184,11 +185,13 @@ impl Cluster {
             key: self.key_path(&name),
             listen: address.clone(),
             ledger: args.ledger.clone().unwrap_or_else(embedded),
+            threads: None,
+            metrics: None,
             absent_sites: None,
         };
         config::write(&self.config_path(&name), &settings)?;
         self.roster.nodes.push(Node { name: name.clone(), role: Role::Coordinator, site: None });
-        Ok(Coordinator { key: self.new_key(&name)?, name, address })
+        Ok(Coordinator::new(&name, &address, self.new_key(&name)?))
     }
 
     fn add_site(
@@ -215,6 +218,9 @@ impl Cluster {
             worker_keys: vec![self.new_key(&worker_key)?],
             phenotypes: site.phenotypes.clone(),
             allowed_columns: None,
+            store: None,
+            threads: None,
+            metrics: None,
             archive: self.directory.join("archive").join(site.name.as_str()),
             withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
             genotypes: arrays.is_none().then(|| Genotypes {
@@ -232,7 +238,8 @@ impl Cluster {
             gateway: address,
             gateway_key,
             store: self.store(site),
-            threads: Some(threads),
+            threads: NonZeroUsize::new(threads.max(1) as usize),
+            metrics: None,
             genotypes: None,
             arrays,
             scratch: None,

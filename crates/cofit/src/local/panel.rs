@@ -29,6 +29,7 @@ impl Cluster {
         let (node, key) =
             (Node { name: NAME.into(), role: Role::Custodian, site: None }, self.new_key(NAME)?);
         let settings = CustodianConfig {
+            threads: None,
             charter: self.charter_path(),
             key: self.key_path(NAME),
             listen: address.clone(),

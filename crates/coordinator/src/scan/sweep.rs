@@ -182,6 +182,8 @@ impl Sweep {
             finished.iter().filter(|fitted| !fitted.done.is_empty()).map(entry).collect();
         if !entries.is_empty() {
             coordinator.book.append(Some(lease), entries).await?;
+            let variants: usize = finished.iter().map(|fitted| fitted.done.len()).sum();
+            metrics::counter!("cofit_published_variants_total").increment(variants as u64);
         }
         Ok(())
     }

@@ -174,6 +174,8 @@ impl Foreman {
             is_readable = true;
         }
         let threads = self.hands.values().map(|hand| hand.threads).sum();
+        metrics::gauge!("cofit_workers").set(self.hands.len() as f64);
+        metrics::gauge!("cofit_worker_threads").set(if is_readable { threads } else { 0 });
         self.capacity.send_replace(if is_readable { threads } else { 0 });
     }
 
@@ -287,6 +289,7 @@ impl Foreman {
         for order in self.hands.values_mut().flat_map(|hand| hand.orders.values_mut()) {
             if !order.is_overdue && now - order.sent > GRACE + 3 * quickest {
                 order.is_overdue = true;
+                metrics::counter!("cofit_overdue_orders_total").increment(1);
                 self.queue.push(order.lot.clone(), now);
             }
         }
@@ -296,6 +299,8 @@ impl Foreman {
         let under_way: BTreeSet<_> = orders.flat_map(|order| &order.lot.errands).collect();
         self.errands.retain(|id, errand| !errand.reply.is_closed() || under_way.contains(id));
         self.queue.retain(|id| self.errands.contains_key(id));
+
+        metrics::gauge!("cofit_waiting_tasks").set(self.errands.len() as f64);
 
         self.models.retain(|_, model| model.strong_count() > 0);
         for hand in self.hands.values_mut() {

@@ -9,8 +9,9 @@ mod rounds;
 mod session;
 mod witness;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cofit_disclosure::{Consortium, History, Lookout};
@@ -114,6 +115,13 @@ impl Gateway {
     fn disclosure_secret(&self) -> Digest {
         self.identity.keyed_digest("cofit disclosure secret", &[])
     }
+}
+
+/// Reads the `withdrawn` file.
+pub fn read_withdrawn(path: &Path) -> std::io::Result<BTreeSet<String>> {
+    let text = std::fs::read_to_string(path)?;
+    let ids = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    Ok(ids.filter(|id| !id.is_empty()).map(String::from).collect())
 }
 
 impl Site {

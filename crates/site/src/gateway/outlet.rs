@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use cofit_protocol::site::{FromSite, Reply, Ticket};
 use cofit_transport::Sender;
 use jiff::Timestamp;
+use metrics::counter;
 
 use super::Site;
 
@@ -21,6 +22,7 @@ pub struct Outlet {
 impl Outlet {
     pub fn send(&self, message: &FromSite) {
         if self.note(&describe(message)) {
+            count(message);
             self.sender.send(message);
         }
     }
@@ -38,8 +40,25 @@ impl Outlet {
     pub fn hang_up(&self, error: &io::Error) {
         let directory = self.site.settings.state_dir.display();
         tracing::error!("cannot write in {directory}: {error}; make room there");
+        counter!("cofit_write_failures_total").increment(1);
         self.sender.send(&FromSite::DiskTrouble);
         self.sender.close();
+    }
+}
+
+/// Only what the coordinator could count too.
+fn count(message: &FromSite) {
+    let FromSite::Reply(_, reply) = message else { return };
+    match reply {
+        Reply::Upload { masked, .. } => {
+            counter!("cofit_uploads_total").increment(1);
+            counter!("cofit_upload_bytes_total").increment(masked.size_bytes() as u64);
+        }
+        Reply::Offer(_) => counter!("cofit_epochs_total").increment(1),
+        Reply::Finished { .. } => counter!("cofit_jobs_total", "outcome" => "signed").increment(1),
+        Reply::Declined(_) => counter!("cofit_jobs_total", "outcome" => "declined").increment(1),
+        Reply::Broken(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
+        Reply::Dealt(_) => {}
     }
 }
 

@@ -17,6 +17,7 @@ use super::briefs::Briefs;
 use super::jobs::Assignment;
 use super::outlet::Outlet;
 use super::rounds::{Awaited, LinkedSum};
+use crate::redial::link_gauge;
 
 /// Far above what an honest coordinator asks for. They only bound a dishonest one.
 const MAX_EPOCHS: usize = 256;
@@ -32,6 +33,7 @@ pub async fn serve(
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
     greet(&mut link, Some(site.charter().digest())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
+    link_gauge(&coordinator.name).set(1);
     let outlet = Outlet {
         site: site.clone(),
         coordinator: coordinator.name.as_str().into(),

@@ -8,6 +8,7 @@ use cofit_protocol::Admissions;
 use cofit_study::{Columns, SecureSum, SiteSet, VariantIndex};
 
 use super::{KnownScan, Site, Stop};
+use crate::gateway::read_withdrawn;
 
 /// Takes withdrawn people out of `columns`, and asks whether what is left may be scanned.
 pub async fn of_scan(
@@ -86,11 +87,10 @@ pub async fn of_freeze(
 /// The people who have withdrawn their consent.
 pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
     let Some(path) = &site.settings.withdrawn else { return Ok(BTreeSet::new()) };
-    let text = std::fs::read_to_string(path).map_err(|error| {
-        format!("it cannot read {}: {error}; an empty file means no withdrawals", path.display())
-    })?;
-    let ids = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    Ok(ids.filter(|id| !id.is_empty()).map(String::from).collect())
+    read_withdrawn(path).map_err(|error| {
+        let path = path.display();
+        format!("it cannot read {path}: {error}; an empty file means no withdrawals").into()
+    })
 }
 
 /// An earlier scan's columns, as today's files give them.

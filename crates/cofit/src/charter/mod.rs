@@ -1,11 +1,13 @@
 //! Keys and the charter.
 
+mod amend;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::{Charter, Coordinator, Custodian, Member};
+use cofit_protocol::{Charter, Custodian, Member};
 use cofit_study::{Rules, SiteName};
 use serde_json::json;
 
@@ -17,6 +19,8 @@ pub enum KeyCommand {
     New { file: PathBuf },
     /// Print the public key of a secret one
     Show { file: PathBuf },
+    /// Write a key to succeed another, and print its public key. A site's freeze and scans stand
+    Rotate { old: PathBuf, new: PathBuf },
 }
 
 #[derive(Subcommand)]
@@ -24,7 +28,18 @@ pub enum Command {
     /// Write a charter, with as many privacy groups as the rules allow
     Init(InitArgs),
     /// Check a charter, and print the fingerprint that members compare
-    Check { file: PathBuf },
+    Check {
+        file: PathBuf,
+        /// Also list how it differs from this earlier charter
+        #[arg(long, value_name = "FILE")]
+        against: Option<PathBuf>,
+    },
+    /// Add analysts or coordinators
+    Add(amend::AddArgs),
+    /// Give members new keys. The old ones open no connection, but what they signed still counts
+    Rotate(amend::RotateArgs),
+    /// Strike a key out, so that nothing it signed counts. An analyst's current key takes them along
+    Revoke(amend::RevokeArgs),
 }
 
 #[derive(clap::Args)]
@@ -57,27 +72,54 @@ pub fn run_key(command: KeyCommand, output: &Output) -> Result<()> {
             identity.save(&file)?;
             identity
         }
+        KeyCommand::Rotate { old, new } => {
+            let identity = Identity::load(&old)?.rotated();
+            identity.save(&new)?;
+            identity
+        }
     };
     output.either(&identity.public(), &json!({ "key": identity.public() }))
 }
 
 pub fn run(command: Command, output: &Output) -> Result<()> {
-    let charter = match command {
-        Command::Check { file } => Charter::read(&file)?,
-        Command::Init(args) => init(&args)?,
+    let amended = |(old, new)| (Some(old), new);
+    let (old, charter) = match command {
+        Command::Init(args) => (None, init(&args)?),
+        Command::Check { file, against } => {
+            (against.as_deref().map(Charter::read).transpose()?, Charter::read(&file)?)
+        }
+        Command::Add(args) => amended(amend::add(&args)?),
+        Command::Rotate(args) => amended(amend::rotate(&args)?),
+        Command::Revoke(args) => amended(amend::revoke(&args)?),
     };
     let groups: String =
         charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
     let fingerprint = charter.digest().to_string();
-    output.either(
-        &format!("consortium   {}\n{groups}fingerprint  {fingerprint}", charter.name),
-        &json!({ "name": charter.name, "groups": charter.groups, "fingerprint": fingerprint }),
-    )
+    let mut text = format!("consortium   {}\n{groups}fingerprint  {fingerprint}\n", charter.name);
+    let mut object =
+        json!({ "name": charter.name, "groups": charter.groups, "fingerprint": fingerprint });
+    if let Some(old) = old {
+        let (changes, refreeze) =
+            (amend::changes(&old, &charter), amend::needs_freeze(&old, &charter));
+        text += &format!(
+            "\n{}\n",
+            changes.iter().map(|change| format!("{change}\n")).collect::<String>()
+        );
+        text += match (old == charter, refreeze) {
+            (true, _) => "Nothing has changed.",
+            (_, false) => "Every member needs this file, and nodes a restart. The freeze stands.",
+            (_, true) => {
+                "Every member needs this file, and nodes a restart. Then run `cofit freeze`."
+            }
+        };
+        (object["changes"], object["needs_freeze"]) = (json!(changes), json!(refreeze));
+    }
+    output.either(&text, &object)
 }
 
 fn init(args: &InitArgs) -> Result<Charter> {
     ensure!(!args.out.exists(), "{} exists; edit it, or choose another --out", args.out.display());
-    let (mut sites, mut sizes, mut analysts, mut coordinators) = (vec![], vec![], vec![], vec![]);
+    let (mut sites, mut sizes) = (vec![], vec![]);
     for site in &args.site {
         let [name, key, people] = fields(site, "--site NAME,KEY,PEOPLE")?;
         sites.push(Member::new(name, public_key(key)?));
@@ -86,18 +128,10 @@ fn init(args: &InitArgs) -> Result<Charter> {
             people.parse().with_context(|| format!("the people of {name}"))?,
         ));
     }
-    for analyst in &args.analyst {
-        let [name, key] = fields(analyst, "--analyst NAME,KEY")?;
-        analysts.push(Member::new(name, public_key(key)?));
-    }
-    for coordinator in &args.coordinator {
-        let [name, key, address] = fields(coordinator, "--coordinator NAME,KEY,HOST:PORT")?;
-        coordinators.push(Coordinator {
-            name: name.into(),
-            key: public_key(key)?,
-            address: address.into(),
-        });
-    }
+    let analysts =
+        args.analyst.iter().map(|option| amend::analyst(option)).collect::<Result<_>>()?;
+    let coordinators = args.coordinator.iter().map(|option| amend::coordinator(option));
+    let coordinators = coordinators.collect::<Result<_>>()?;
     let custodian = args.custodian.as_deref().map(|custodian| -> Result<_> {
         let [name, key, address, model] =
             fields(custodian, "--custodian NAME,KEY,HOST:PORT,MODEL")?;
@@ -123,7 +157,7 @@ fn fields<'a, const N: usize>(value: &'a str, form: &str) -> Result<[&'a str; N]
 }
 
 fn public_key(text: &str) -> Result<PublicKey> {
-    text.parse().with_context(|| format!("{text:?} is not what `cofit key show` prints"))
+    text.parse().context("give a key as `cofit key show` prints it")
 }
 
 /// Applies `--rule NAME=VALUE` options.

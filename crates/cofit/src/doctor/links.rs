@@ -1,0 +1,160 @@
+//! Connections and clocks. No link made here is taken for a gateway's or a worker's.
+
+use std::io::ErrorKind;
+use std::time::{Duration, SystemTime};
+
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
+use cofit_protocol::{Checkup, Coordinator, GreetingError, check_up, greet};
+use cofit_transport::{Dial, Link, TlsDialer};
+
+use super::{Findings, Membership};
+
+/// No result depends on a clock, but audit logs and incident reports are compared by theirs.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+
+/// An address that this node listens on.
+pub async fn address(setting: &'static str, address: &str, findings: &mut Findings) {
+    match tokio::net::TcpListener::bind(address).await {
+        Ok(_) => findings.ok(setting, format!("{address} is free, so the node is not running")),
+        Err(error) if error.kind() == ErrorKind::AddrInUse => {
+            findings.ok(setting, format!("{address} is in use, as it is while the node runs"))
+        }
+        Err(error) => findings.fail(
+            setting,
+            format!("cannot listen on {address}: {error}"),
+            format!("set `{setting}` to one of this machine's addresses, such as 0.0.0.0:PORT"),
+        ),
+    }
+}
+
+/// Whom to dial, and what to do if either end does not know the other's key.
+struct Peer<'a> {
+    role: &'static str,
+    address: &'a str,
+    key: PublicKey,
+    if_unknown: &'a str,
+}
+
+const COMPARE_CHARTERS: &str = "the two ends pin different keys; compare fingerprints with \
+    `cofit charter check`, and restart the node that started before its charter changed";
+
+impl Peer<'_> {
+    async fn dial(&self, identity: &Identity, findings: &mut Findings) -> Option<Link> {
+        let link = TlsDialer::new(identity.clone()).dial(self.address, self.key).await;
+        let remedy = match link.as_ref().map_err(|error| error.kind()).err() {
+            Some(ErrorKind::PermissionDenied) => self.if_unknown.to_owned(),
+            Some(ErrorKind::ConnectionRefused) => format!("start the {}", self.role),
+            _ => format!("check the name, and let this machine open TCP to {}", self.address),
+        };
+        findings.require(self.role, link, remedy)
+    }
+
+    fn heard<T>(&self, answer: Result<T, GreetingError>, findings: &mut Findings) -> Option<T> {
+        let remedy = match &answer {
+            Err(GreetingError::Version(_)) => "see Upgrades in docs/operating.md",
+            Err(GreetingError::Charter { .. }) => "restart a node whose charter has been replaced",
+            _ => "try again, and read the other end's log",
+        };
+        findings.require(self.role, answer.map_err(|e| format!("{}: {e}", self.address)), remedy)
+    }
+}
+
+pub async fn gateway(identity: &Identity, address: &str, key: PublicKey, findings: &mut Findings) {
+    let if_unknown = "`gateway_key` must be the site's public key, and the gateway must have been \
+                      started with this worker's key in its `worker_keys`";
+    let peer = Peer { role: "gateway", address, key, if_unknown };
+    let Some(mut link) = peer.dial(identity, findings).await else { return };
+    if peer.heard(greet(&mut link, None).await, findings).is_some() {
+        findings.ok("gateway", format!("{address} accepts this worker"));
+    }
+}
+
+pub async fn custodian(Membership { charter, identity }: &Membership, findings: &mut Findings) {
+    let Some(custodian) = &charter.custodian else {
+        let remedy = "have the charter name one, or import [genotypes] instead of [arrays]";
+        return findings.fail("custodian", "the charter has none", remedy);
+    };
+    let (address, key) = (&custodian.address, custodian.key);
+    let peer = Peer { role: "custodian", address, key, if_unknown: COMPARE_CHARTERS };
+    let Some(mut link) = peer.dial(identity, findings).await else { return };
+    if peer.heard(greet(&mut link, Some(charter.digest())).await, findings).is_some() {
+        findings.ok("custodian", format!("{address} accepts this site"));
+    }
+}
+
+/// Tries every coordinator, and returns the newest freeze.
+pub async fn coordinators(member: &Membership, findings: &mut Findings) -> Option<FreezeSummary> {
+    let mut freezes = Vec::new();
+    for coordinator in &member.charter.coordinators {
+        let checkup = ask(member, coordinator, findings).await;
+        freezes.extend(checkup.filter(|c| c.ledger_trouble.is_none()).map(|c| c.freeze));
+    }
+    let freeze = *freezes.first()?;
+    match freeze {
+        Some(FreezeSummary { digest, variants }) => {
+            findings.ok("freeze", format!("{digest:.12} holds {variants} variants"))
+        }
+        None => findings.warn("freeze", "there is none yet", "an analyst runs `cofit freeze`"),
+    }
+    freeze
+}
+
+async fn ask(
+    Membership { charter, identity }: &Membership,
+    Coordinator { name, address, key, .. }: &Coordinator,
+    findings: &mut Findings,
+) -> Option<Checkup> {
+    let peer = Peer { role: "coordinator", address, key: *key, if_unknown: COMPARE_CHARTERS };
+    let asked = SystemTime::now();
+    let mut link = peer.dial(identity, findings).await?;
+    let checkup = peer.heard(check_up(&mut link, charter.digest()).await, findings)?;
+    clock(name, checkup.clock, [asked, SystemTime::now()], findings);
+    match &checkup.ledger_trouble {
+        None => findings.ok("coordinator", format!("{name} at {address} pins the same charter")),
+        Some(trouble) => findings.warn(
+            "coordinator",
+            format!("{name} pins the same charter, but takes no scans yet: {trouble}"),
+            "once every gateway runs, tell the coordinator's operator",
+        ),
+    }
+    checkup.sites.iter().for_each(|health| site(name, health, findings));
+    Some(checkup)
+}
+
+/// The coordinator read its clock between our two readings, however slow the link.
+fn clock(
+    name: &str,
+    theirs: SystemTime,
+    [before, after]: [SystemTime; 2],
+    findings: &mut Findings,
+) {
+    let ahead = before.duration_since(theirs).map(|by| (by, "ahead of"));
+    match ahead.or_else(|_| theirs.duration_since(after).map(|by| (by, "behind"))) {
+        Ok((by, way)) if by > CLOCK_TOLERANCE => findings.warn(
+            "clock",
+            format!("{} seconds {way} {name}'s, so logs will not line up", by.as_secs()),
+            "turn on NTP at both ends: timedatectl set-ntp true",
+        ),
+        _ => findings.ok("clock", format!("agrees with {name}'s")),
+    }
+}
+
+fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
+    let (state, remedy) = match health {
+        SiteHealth { has_disk_trouble: true, .. } => {
+            ("cannot write to its disk", "make room in its gateway's `state_dir`")
+        }
+        SiteHealth { reachable: false, .. } => {
+            ("is not connected", "start its gateway, or read that gateway's log")
+        }
+        SiteHealth { worker_threads: 0, .. } => {
+            ("lacks workers", "start workers that between them can read every chunk of its store")
+        }
+        SiteHealth { name, worker_threads, .. } => {
+            let threads = format!("worker threads: {worker_threads}");
+            return findings.ok("site", format!("{coordinator} sees {name} ready; {threads}"));
+        }
+    };
+    findings.warn("site", format!("{coordinator} sees that {} {state}", health.name), remedy);
+}

@@ -1,0 +1,64 @@
+//! Serves a node's metrics to Prometheus. Labels are constants or the charter's names, and values
+//! count work and never people. `docs/monitoring.md` lists them.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cofit_protocol::PROTOCOL_VERSION;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+/// Scrapes are answered one at a time, each within these bounds, so that nobody can use this
+/// port to take a node's memory or file descriptors.
+const SCRAPE_TIME: Duration = Duration::from_secs(2);
+const MAX_REQUEST_BYTES: u64 = 8192;
+
+/// Without an address nothing is recorded, and each count costs one test of a pointer.
+pub struct Exporter(Option<(TcpListener, PrometheusHandle)>);
+
+impl Exporter {
+    pub async fn bind(address: Option<&str>, role: &'static str) -> Result<Self> {
+        let Some(address) = address else { return Ok(Self(None)) };
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}; change the `metrics` setting"))?;
+        let recorded = PrometheusBuilder::new().install_recorder()?;
+        let (version, protocol) = (env!("CARGO_PKG_VERSION"), PROTOCOL_VERSION.to_string());
+        metrics::gauge!("cofit_info", "role" => role, "version" => version, "protocol" => protocol)
+            .set(1);
+        Ok(Self(Some((listener, recorded))))
+    }
+
+    /// `refresh` runs before each scrape.
+    pub fn serve(self, refresh: impl Fn() + Send + Sync + 'static) {
+        let Some((listener, recorded)) = self.0 else { return };
+        tokio::spawn(async move {
+            let render = || {
+                refresh();
+                recorded.render()
+            };
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => drop(timeout(SCRAPE_TIME, answer(stream, render)).await),
+                    Err(_out_of_descriptors) => sleep(SCRAPE_TIME).await,
+                }
+            }
+        });
+    }
+}
+
+/// Every path gives the metrics.
+async fn answer(mut stream: TcpStream, render: impl Fn() -> String) -> io::Result<()> {
+    let mut request = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
+    while request.next_line().await?.is_some_and(|line| !line.is_empty()) {}
+    let body = render();
+    let response = format!(
+        "HTTP/1.1 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(response.as_bytes()).await
+}
