@@ -91,7 +91,7 @@ pub(super) fn add_products<V: Lanes, const A: usize>(
     steps: usize,
 ) {
     let mut sums = sums.as_chunks_mut::<A>().0;
-    let widest = if A == 1 { 14 } else { V::SUMS / A };
+    let widest = if A == 1 { 14 } else { (V::SUMS / A).min(8) };
     while !right.is_empty() {
         let width = right.len().div_ceil(right.len().div_ceil(widest));
         macro_rules! blocks {
@@ -122,9 +122,18 @@ fn block<V: Lanes, const A: usize, const B: usize>(
             let mut fresh = [[V::zeroed(); A]; B];
             for step in 0..steps.min(STEPS) {
                 // The fewer columns' terms are held in registers, while the others pass.
-                for term in 0..A * B {
-                    let (a, b) = if A < B { (term % A, term / A) } else { (term / B, term % B) };
-                    fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                if A < B {
+                    for b in 0..B {
+                        for a in 0..A {
+                            fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                        }
+                    }
+                } else {
+                    for a in 0..A {
+                        for b in 0..B {
+                            fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                        }
+                    }
                 }
             }
             for b in 0..B {
