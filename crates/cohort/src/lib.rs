@@ -11,4 +11,4 @@ mod table;
 
 pub use agree::{Problem, agree};
 pub use recipe::{Recipe, columns};
-pub use table::{Table, TableError};
+pub use table::{LastTable, Table, TableError};

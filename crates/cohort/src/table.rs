@@ -1,8 +1,10 @@
 //! A tab-separated phenotype file. Only the cells that a scan asks for are ever parsed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use memchr::memchr_iter;
 
@@ -16,6 +18,28 @@ pub struct Table {
     lines: Vec<Line>,
     /// Each IID's place in `lines`.
     places: HashMap<Box<[u8]>, usize>,
+    /// Each column's numbers by line, once they have been asked for.
+    parsed: Vec<OnceLock<Vec<f64>>>,
+}
+
+/// The last table that was read. A scan reads its file several times, and so does the next.
+#[derive(Default)]
+pub struct LastTable(Mutex<Option<Arc<Table>>>);
+
+impl LastTable {
+    /// A larger file is not worth its memory between scans.
+    const MOST_BYTES: usize = 128 << 20;
+
+    /// Always reads the file, and spares the parsing only if every byte is as it was.
+    pub fn read(&self, path: &Path) -> Result<Arc<Table>, TableError> {
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let table = match last.take().filter(|table| table.is_in(path).unwrap_or(false)) {
+            Some(table) => table,
+            None => Arc::new(Table::read(path)?),
+        };
+        *last = Some(table.clone()).filter(|table| table.bytes.len() <= Self::MOST_BYTES);
+        Ok(table)
+    }
 }
 
 struct Line {
@@ -107,7 +131,21 @@ impl Table {
                 return fail(Fault::DuplicateId { line, first: lines[first].number });
             }
         }
-        Ok(Self { file, bytes, names, lines, places })
+        let parsed = vec![OnceLock::new(); names.len()];
+        Ok(Self { file, bytes, names, lines, places, parsed })
+    }
+
+    /// Whether this is the table that the file now holds.
+    fn is_in(&self, path: &Path) -> std::io::Result<bool> {
+        let (mut file, mut rest) = (std::fs::File::open(path)?, &self.bytes[..]);
+        let mut piece = vec![0; 1 << 17];
+        loop {
+            let read = file.read(&mut piece)?;
+            match rest.strip_prefix(&piece[..read]) {
+                Some(after) if read > 0 => rest = after,
+                _ => return Ok(read == 0 && rest.is_empty() && Path::new(&self.file) == path),
+            }
+        }
     }
 
     /// The names in the header.
@@ -135,34 +173,40 @@ impl Table {
         names: &[&str],
         people: &[String],
     ) -> Result<Vec<Vec<f64>>, TableError> {
-        let mut wanted = Vec::new();
-        for (slot, &name) in names.iter().enumerate() {
-            wanted.extend(self.column(name)?.map(|column| (column, slot)));
-        }
-        wanted.sort_unstable();
-        let mut by_line = vec![vec![f64::NAN; self.lines.len()]; names.len()];
-        for (place, line) in self.lines.iter().enumerate() {
+        let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>, _>>()?;
+        self.parse_columns(columns.iter().flatten().copied().collect())?;
+        let places: Vec<Option<usize>> =
+            people.iter().map(|id| self.places.get(id.as_bytes()).copied()).collect();
+        let reorder = |column: Option<usize>| {
+            let values = column.and_then(|column| self.parsed[column].get());
+            let value = |place: &Option<usize>| Some(values?[(*place)?]);
+            places.iter().map(|place| value(place).unwrap_or(f64::NAN)).collect()
+        };
+        Ok(columns.into_iter().map(reorder).collect())
+    }
+
+    /// Parses those of the `columns` that no scan has asked for yet, in one pass.
+    fn parse_columns(&self, mut columns: BTreeSet<usize>) -> Result<(), TableError> {
+        columns.retain(|&column| self.parsed[column].get().is_none());
+        let mut by_line = vec![Vec::with_capacity(self.lines.len()); columns.len()];
+        let columns: Vec<usize> = columns.into_iter().collect();
+        for line in self.lines.iter().filter(|_| !columns.is_empty()) {
             let mut cells = self.bytes[line.bytes.clone()].split(|&byte| byte == b'\t');
             let mut next = 0;
-            for slots in wanted.chunk_by(|a, b| a.0 == b.0) {
-                let column = slots[0].0;
+            for (&column, values) in columns.iter().zip(&mut by_line) {
                 let value =
                     cells.nth(column - next).map(bare).and_then(number).ok_or_else(|| {
-                        self.error(Fault::NotANumber {
-                            line: line.number,
-                            column: self.names[column].clone(),
-                        })
+                        let (line, column) = (line.number, self.names[column].clone());
+                        self.error(Fault::NotANumber { line, column })
                     })?;
-                slots.iter().for_each(|&(_, slot)| by_line[slot][place] = value);
+                values.push(value);
                 next = column + 1;
             }
         }
-        let places: Vec<Option<usize>> =
-            people.iter().map(|id| self.places.get(id.as_bytes()).copied()).collect();
-        let reorder = |values: Vec<f64>| {
-            places.iter().map(|place| place.map_or(f64::NAN, |place| values[place])).collect()
-        };
-        Ok(by_line.into_iter().map(reorder).collect())
+        for (column, values) in columns.into_iter().zip(by_line) {
+            self.parsed[column].get_or_init(|| values);
+        }
+        Ok(())
     }
 
     /// A column as text, in the order of `people`.
@@ -239,7 +283,25 @@ pub(crate) fn number(cell: &[u8]) -> Option<f64> {
     if is_missing(cell) {
         return Some(f64::NAN);
     }
-    str::from_utf8(cell).ok()?.parse().ok().filter(|value: &f64| value.abs() <= LARGEST_VALUE)
+    let parsed = || str::from_utf8(cell).ok()?.parse().ok();
+    short_decimal(cell).or_else(parsed).filter(|value: &f64| value.abs() <= LARGEST_VALUE)
+}
+
+/// Most cells. With at most 15 digits both sides of the division are exact, so it rounds rightly.
+fn short_decimal(cell: &[u8]) -> Option<f64> {
+    let (sign, text) = cell.strip_prefix(b"-").map_or((1.0, cell), |text| (-1.0, text));
+    if text.len() > 15 || !text.last()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut digits, mut divisor) = (0i64, 0i64);
+    for &byte in text {
+        match byte {
+            b'0'..=b'9' => (digits, divisor) = (10 * digits + i64::from(byte - b'0'), 10 * divisor),
+            b'.' if divisor == 0 => divisor = 1,
+            _ => return None,
+        }
+    }
+    Some(sign * digits as f64 / divisor.max(1) as f64)
 }
 
 #[cfg(test)]
@@ -262,6 +324,36 @@ mod tests {
             "\"age\"\t\"IID\"\n 1.5\t\"a\"\n",
         ] {
             assert_eq!(ages(text).as_deref(), Ok("[NaN, NaN, 1.5]"), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn short_decimals_are_read_as_any_other_number() {
+        for text in [
+            "0",
+            "-0",
+            "-.5",
+            "0.3",
+            "-0.0042712",
+            "999999999999999",
+            "1.0000000000001",
+            "1.2.3",
+            "-",
+            "5.",
+        ] {
+            let wanted = text.parse::<f64>().ok().map(f64::to_bits);
+            assert_eq!(number(text.as_bytes()).map(f64::to_bits), wanted, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_table_is_kept_only_while_its_file_is_unchanged() {
+        let (folder, last) = (tempfile::tempdir().unwrap(), LastTable::default());
+        let path = folder.path().join("p.tsv");
+        for (age, wanted) in [("12", 12.0), ("12", 12.0), ("13", 13.0), ("1", 1.0), ("14", 14.0)] {
+            std::fs::write(&path, format!("IID\tage\na\t{age}")).unwrap();
+            let numbers = last.read(&path).unwrap().numbers(&["age"], &["a".into()]);
+            assert_eq!(numbers.unwrap(), [[wanted]]);
         }
     }
 

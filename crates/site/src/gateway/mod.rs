@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use cofit_cohort::{LastTable, Table, TableError};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
 use cofit_protocol::Charter;
@@ -67,6 +68,7 @@ struct Site {
     audit: AuditLog,
     /// Scans are admitted one at a time, so that each is checked against all before it.
     history: Mutex<History>,
+    last_table: LastTable,
     lookout: Lookout,
 }
 
@@ -92,6 +94,7 @@ impl Gateway {
             witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
+            last_table: LastTable::default(),
             lookout: Lookout::new(self.archive.clone()),
             settings: self,
         });
@@ -127,6 +130,10 @@ pub fn read_withdrawn(path: &Path) -> std::io::Result<BTreeSet<String>> {
 impl Site {
     fn charter(&self) -> &Charter {
         &self.settings.charter
+    }
+
+    fn phenotypes(&self) -> Result<Arc<Table>, TableError> {
+        self.last_table.read(&self.settings.phenotypes)
     }
 
     fn identity(&self) -> &Identity {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cofit_cohort::{Recipe, Table};
+use cofit_cohort::Recipe;
 use cofit_disclosure::{Refusal, Request, Withdrawals};
 use cofit_protocol::Admissions;
 use cofit_study::{Columns, SecureSum, SiteSet, VariantIndex};
@@ -97,7 +97,7 @@ pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
 fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
     let (recipe, withdrawals, males): (Recipe, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
-    let table = Table::read(&site.settings.phenotypes).ok()?;
+    let table = site.phenotypes().ok()?;
     let mut columns = cofit_cohort::columns(&table, people, &recipe).ok()?;
     let mut withdrawn = withdrawn(site).ok()?;
     if withdrawals == Withdrawals::default() {

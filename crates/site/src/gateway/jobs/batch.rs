@@ -1,6 +1,5 @@
 use std::sync::Arc;
 
-use cofit_cohort::Table;
 use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{Patience, SiteModel, fit_batch};
@@ -71,7 +70,8 @@ async fn rebuild(
     segment: Option<usize>,
 ) -> Result<Arc<SharedModel>, Stop> {
     let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
-    let mut columns = Table::read(&site.settings.phenotypes)
+    let mut columns = site
+        .phenotypes()
         .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
         .map_err(|e| e.to_string())?;
     let withdrawn = admission::withdrawn(site)?;

@@ -1,6 +1,6 @@
 //! Once for each scan and site set: settle the columns, admit them, and fit the null model.
 
-use cofit_cohort::{Recipe, Table};
+use cofit_cohort::Recipe;
 use cofit_disclosure::Withdrawals;
 use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
 use cofit_regression::{NullFitError, NullModel, fit_null};
@@ -37,9 +37,10 @@ async fn judge(
         return Ok(Verdict::Refused(String::from_utf8_lossy(objection).into()));
     }
 
-    let table = Table::read(&site.settings.phenotypes);
+    let table = site.phenotypes();
     let recipe =
-        match cofit_cohort::agree(table.as_ref(), &site.name, &catalog.people, analysis, sum).await
+        match cofit_cohort::agree(table.as_deref(), &site.name, &catalog.people, analysis, sum)
+            .await
         {
             Ok(recipe) => recipe,
             Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
