@@ -36,6 +36,11 @@ opening inner products of per-site steps; we did not think the tail worth that.
   the pooled fit climbed on, by up to 2.9 in BETA. At a site with one case and one control,
   symmetry keeps the intercept's gradient at exactly zero while that point turns from a maximum into a
   minimum. Each step is now pushed aside by 1e-4 of its length, and none is left.
+- **BETA in the thousands.** If only cases carry a variant and some dosages are as faint as 1e-4, the
+  climb goes on until just those people have any weight. The genotype's information was then what the
+  non-carriers' sums left after cancelling, and SE was off by 1.1e-6 at 2,533. (This was first seen on a
+  cohort of 620,000, not by the hostile tests.) Each time the SE has grown thirtyfold, the column is now
+  replaced by its residual under the present weights, and the test's worst error is 7e-8 per 2,000 of SE.
 - **Several maxima.** Where a variant all but decides the trait, the penalised likelihood has several
   local maxima, and "the one reached by climbing from the null fit" depends on the stride. On one such
   variant plain Fisher scoring ends at 9.0007 with steps of up to 5, and at 8.5771 with steps of up
@@ -44,4 +49,4 @@ opening inner products of per-site steps; we did not think the tail worth that.
   rounds, and would disagree with a long-stepping one instead. We kept strides of 1, or half of BETA.
   On the hostile cohorts 246 of 19,221 Firth rows ended at another maximum than the test's oracle;
   the test checks that each is a true maximum. In the run where we tallied them by kind, all were
-  variants built to have a huge effect.
+  variants built to have a huge effect. The test also caps their number, and 2 of 16 other seeds exceed that cap.

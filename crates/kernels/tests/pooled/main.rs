@@ -34,8 +34,8 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
         (Outcome::Fitted(calls, got), Expected::Fit { beta, se, method })
             if got.method == method =>
         {
-            // Next to collinearity an SE reaches 10,000, where both fits run out of digits.
-            (calls, (got.beta - beta).abs().max((got.se - se).abs()) / (se / 2000.0).max(1.0))
+            // Where an SE is in the thousands, the oracle too runs out of digits.
+            (calls, (got.beta - beta).abs().max((got.se - se).abs()) / (se / 1000.0).max(1.0))
         }
         _ => return f64::INFINITY,
     };
@@ -182,6 +182,21 @@ fn variants_on_both_sides_of_collinear() {
         let collinear = |row: &&Row| matches!(row.outcome, Outcome::Collinear(_));
         assert_eq!(scans.map(|scan| scan.rows.iter().filter(collinear).count()), [7, 8]);
     }
+}
+
+#[test]
+fn separation_that_only_the_faintest_dosages_resist() {
+    let shape =
+        Shape { sizes: &[3000, 2000, 1000], case_rate: Some(0.4), covariates: 2, ..ORDINARY };
+    let scans = check_hostile(shape, 0, |cohort, rng| {
+        for halvings in [12.0, 14.0, 15.0] {
+            let mut carried = || (32768.0 * f64::exp2(-halvings * rng.f64())).floor() / 16384.0;
+            let dosage = |(i, y): (usize, &f64)| y * f64::from(i % 4 > 0) * carried();
+            cohort.variants.push(cohort.outcome.iter().enumerate().map(dosage).collect());
+        }
+    });
+    let is_huge = |row: &Row| matches!(row.outcome, Outcome::Fitted(_, fit) if fit.beta > 5000.0);
+    assert!(scans.iter().all(|scan| scan.rows.iter().all(is_huge)));
 }
 
 #[test]

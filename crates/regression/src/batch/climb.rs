@@ -32,6 +32,8 @@ const STALLED_ROUNDS: u32 = 40;
 const NOISE_FLOOR: f64 = 1e-12;
 /// How far each of Firth's steps is pushed aside, relative to its length.
 const NUDGE: f64 = 1e-4;
+/// An SE this many times its earlier self, and above this, is worth a change of column.
+const SE_GROWTH: f64 = 30.0;
 const MAX_ML_ROUNDS: u32 = 100;
 const MAX_FIRTH_ROUNDS: u32 = 6000;
 
@@ -53,6 +55,8 @@ pub(crate) struct Climb {
     /// The shortest of Firth's steps so far, and its round.
     least_decrement: f64,
     last_progress: u32,
+    /// The SE in Firth's climb when the column was last set.
+    column_se: Option<f64>,
 }
 
 enum Phase {
@@ -84,6 +88,7 @@ impl Climb {
             secants: Secants::default(),
             least_decrement: f64::INFINITY,
             last_progress: 0,
+            column_se: None,
         }
     }
 
@@ -112,7 +117,7 @@ impl Climb {
     }
 
     /// Takes in the round at [`Self::request`], and returns the outcome once there is one.
-    pub fn advance(&mut self, system: Option<System>) -> Option<Outcome> {
+    pub fn advance(&mut self, null: &NullModel, system: Option<System>) -> Option<Outcome> {
         self.rounds += 1;
         if self.refine(system.as_ref()) {
             return None;
@@ -128,7 +133,9 @@ impl Climb {
                 estimate
             }
             Phase::Penalty => {
-                if let Some(fisher) = self.accept(system, 0.5) {
+                if let Some(fisher) = self.accept(system, 0.5)
+                    && !self.recentre(null, &fisher)
+                {
                     self.phase = Phase::PenalisedScore(Box::new(fisher));
                 }
                 None
@@ -158,6 +165,29 @@ impl Climb {
             self.width = Width::Wide;
         }
         widens
+    }
+
+    /// Under separation the carriers lose their weight, and the information is the little that
+    /// the others' sums leave after cancelling. So once the SE has grown, the column is replaced by
+    /// its residual under the present weights. Says whether it was.
+    fn recentre(&mut self, null: &NullModel, fisher: &System) -> bool {
+        let before = *self.column_se.get_or_insert(fisher.se());
+        if self.fidelity.stage != Stage::Plain || fisher.se() < SE_GROWTH * before.max(1.0) {
+            return false;
+        }
+        let (more, beta) = (fisher.explained(), last(&self.base));
+        let explained = &mut self.column.genotype.explained;
+        explained.resize(more.len(), 0.0);
+        add_scaled(explained, 1.0, &more);
+        add_scaled(&mut self.base, beta, &more);
+        // A site's own part is a mean of what the shared parts leave, so no more than its largest.
+        let shared = explained[null.own_columns()..].iter().zip(&null.lengths);
+        let from_shared: f64 = shared.map(|(part, length)| part.abs() * length).sum();
+        self.column.length = (4.0 + 2.0 * from_shared) * f64::from(null.people()).sqrt();
+        (self.width, self.height, self.secants) =
+            (Width::Wide, f64::NEG_INFINITY, Secants::default());
+        (self.column_se, self.least_decrement) = (Some(fisher.se()), f64::INFINITY);
+        true
     }
 
     /// Goes on from here, with an objective that differs a little from the rough one.

@@ -43,7 +43,8 @@ pub(crate) async fn run(
         let mut opened = owns.into_iter().zip(totals).zip(&formats);
         climbs.retain_mut(|climb| {
             let ((own, totals), format) = opened.next().expect("one total per variant");
-            let outcome = climb.advance(System::open(&model.null, own, totals, format, seats));
+            let outcome =
+                climb.advance(&model.null, System::open(&model.null, own, totals, format, seats));
             rows.extend(outcome.map(|outcome| Row { variant: climb.column.variant, outcome }));
             outcome.is_none()
         });

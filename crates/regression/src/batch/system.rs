@@ -164,6 +164,18 @@ impl System {
         }
     }
 
+    /// The genotype's weighted regression on the design's columns, for this site's coefficients.
+    pub fn explained(&self) -> Vec<f64> {
+        let last = self.score.len() - 1;
+        let residual: Vec<f64> = self.root.row(last).iter().map(|part| part / self.se()).collect();
+        let own = match &self.own {
+            Own::Nothing => None,
+            Own::Idle => Some(0.0),
+            Own::Intercept { weighted_means, .. } => Some(dot(weighted_means, &residual)),
+        };
+        own.into_iter().chain(residual[..last].iter().map(|part| -part)).collect()
+    }
+
     /// A step of one standard error along every axis, for all of this site's coefficients.
     pub fn askew(&self) -> Vec<f64> {
         let shared = self.root.transposed_times(&vec![1.0; self.score.len()]);
