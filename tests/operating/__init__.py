@@ -1,0 +1,1 @@
+"""What operators do: the guide, keys, `cofit doctor`, monitoring, Slurm and systemd."""

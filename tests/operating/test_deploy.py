@@ -1,0 +1,79 @@
+"""The Slurm scripts under a real Slurm, and the units under systemd's own checker."""
+
+import re
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
+from oracle import Data, Scan, compare
+
+from .slurm import Slurm
+from .support import ROOT, config_of, doctor, hold_midway
+
+UNITS = sorted((ROOT / "deploy/systemd").glob("*.service"))
+
+
+@pytest.fixture
+def slurm():
+    # A socket's path must be short, and pytest's folders are not.
+    with (
+        tempfile.TemporaryDirectory(prefix="slurm", dir="/tmp") as folder,
+        Slurm(Path(folder)) as slurm,
+    ):
+        slurm.env["COFIT"] = str(COFIT)
+        yield slurm
+
+
+def test_a_scan_outlives_its_slurm_jobs(tmp_path, slurm):
+    synth(tmp_path / "data", sites=3, people=900, variants=30000)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        cluster.kill("site01-worker-1")
+        script, settings = ROOT / "deploy/slurm/keep-workers", config_of(cluster, "site01-worker-1")
+        keep = lambda count: slurm.run(script, count, settings, "--cpus-per-task=2")
+        site = lambda: doctor(config_of(cluster, "site01-gateway"))["site"]
+        first, second = keep(2)
+        slurm.wait_for(lambda: "worker threads: 4" in site(), "both jobs to join")
+        assert keep(2) == []
+
+        # Another site's worker is the brake, so that each fault falls in the middle of the scan.
+        brake = "site02-worker-1"
+        cluster.signal(brake, signal.SIGSTOP)
+        scan_id = cluster.submit("--pheno", "disease", "--covar", "age,sex")
+        hold_midway(cluster, scan_id, brake)
+        slurm.run("scancel", first)
+        slurm.wait_for(lambda: "worker threads: 2" in site(), "the first job to leave")
+
+        # The last job is frozen while orders pile up on it, and is cancelled holding them.
+        slurm.run("scancel", "--batch", "--signal=STOP", second)
+        cluster.signal(brake, signal.SIGCONT)
+        until(lambda: cluster.scan_status(scan_id)["waiting_for"] == "site01", "the scan to stall")
+        slurm.run("scancel", second)
+        slurm.wait_for(lambda: "lacks workers" in site(), "the second job to leave")
+        assert cluster.scan_status(scan_id)["state"] == "running"
+
+        (third,) = keep(1)
+        cluster.wait(scan_id)
+        assert "joined the gateway" in slurm.log(third)
+        results = cluster.results(scan_id)
+        compare(Data(cluster.data), Scan("disease", ["age", "sex"]), results, sample=500).require()
+
+
+def complaints(folder, name, text):
+    (folder / name).write_text(text.replace("/usr/local/bin/cofit", str(COFIT)))
+    command = ["systemd-analyze", "verify", "--man=no", "--recursive-errors=no", folder / name]
+    done = subprocess.run(command, capture_output=True, text=True)
+    return [line for line in done.stderr.splitlines() if name in line] or done.returncode
+
+
+@pytest.mark.parametrize("unit", UNITS, ids=lambda unit: unit.stem)
+def test_a_unit_is_valid_and_limited(tmp_path, unit):
+    text = unit.read_text()
+    assert not complaints(tmp_path, unit.name, text)
+    for limit in ("CPUQuota=", "MemoryMax="):
+        assert complaints(tmp_path, unit.name, text.replace(limit, limit + "much"))
+    # cofit understands its command line, and gets as far as the settings.
+    words = re.search(r"(?m)^ExecStart=\S+ (.*)", text)[1].split()
+    assert f"cannot read {words[0]}.toml" in cofit(*words, cwd=tmp_path, check=False).stderr

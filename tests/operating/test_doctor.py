@@ -1,0 +1,146 @@
+"""`cofit doctor` finds each planted mistake, and leaves a running consortium alone."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
+
+from .support import amend, config_of, doctor, free_port, log_of, settings_of
+
+GATEWAY, WORKER, COORDINATOR = "site01-gateway", "site01-worker-1", "coordinator-1"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("doctor")
+    synth(folder / "data", sites=3, people=600, variants=300)
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION, workers=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def examine(cluster, tmp_path):
+    """Runs the doctor on a copy of a node's settings, with some changed."""
+
+    def examine(node, **settings):
+        copy = Path(shutil.copy(config_of(cluster, node), tmp_path))
+        amend(copy, **settings)
+        return doctor(copy)
+
+    return examine
+
+
+def says(finding, level, *phrases):
+    lines = [line for line in finding.split("\n") if line.startswith(level)]
+    return lines and all(phrase in finding for phrase in phrases)
+
+
+def test_a_sound_consortium_has_no_findings_and_keeps_its_links(cluster):
+    for config in [
+        cluster.profile,
+        *(config_of(cluster, node["name"]) for node in cluster.nodes()),
+    ]:
+        # A busy machine can make a site seem silent for a moment.
+        until(lambda: "warn" not in doctor(config).get("site", ""), "the sites to be ready")
+        findings = doctor(config)
+        assert not any("fail:" in finding for finding in findings.values()), findings
+        assert all(
+            "warn:" not in text or subject == "site" or "free" in text
+            for subject, text in findings.items()
+        )
+    assert "site02" not in doctor(config_of(cluster, GATEWAY))["site"]
+    assert log_of(cluster, GATEWAY).count("connected") == 1
+    assert "lost its link" not in log_of(cluster, COORDINATOR)
+
+
+def test_settings(examine, tmp_path):
+    assert says(examine(GATEWAY, phenotype="x")["settings"], "fail", "unknown field `phenotype`")
+    assert says(doctor(tmp_path / "none.toml")["settings"], "fail", "none.toml")
+    assert says(examine(GATEWAY, worker_keys=[])["worker_keys"], "fail")
+    assert says(examine(COORDINATOR, listen="7400")["listen"], "fail", "0.0.0.0:PORT")
+    assert says(examine(WORKER, threads=9999)["threads"], "warn")
+
+
+def test_keys(cluster, examine, tmp_path):
+    key = tmp_path / "new.key"
+    assert says(examine(GATEWAY, key=key)["key"], "fail", "cofit key new")
+    public = cofit("key", "new", key).stdout.strip()
+    key.chmod(0o644)
+    findings = examine(GATEWAY, key=key)
+    assert says(findings["key"], "warn", "chmod 600", public)
+    assert says(findings["charter"], "fail", "no site")
+    assert says(examine(WORKER, key=key)["gateway"], "fail", "worker_keys")
+    assert says(examine(WORKER, gateway_key=public)["gateway"], "fail", "gateway_key")
+
+
+def test_connections(cluster, examine, tmp_path):
+    text, other = (cluster.state / "charter.toml").read_text(), tmp_path / "charter.toml"
+    other.write_text(text.replace("min_carriers = 20", "min_carriers = 6"))
+    assert says(examine(GATEWAY, charter=other)["coordinator"], "fail", "cofit charter check")
+    nobody = f"127.0.0.1:{free_port()}"
+    other.write_text(text.replace(settings_of(config_of(cluster, COORDINATOR))["listen"], nobody))
+    assert says(examine(GATEWAY, charter=other)["coordinator"], "fail", nobody, "start the")
+    assert says(examine(WORKER, gateway=nobody)["gateway"], "fail", "start the gateway")
+
+
+@pytest.mark.parametrize("offset, way", [("+90", "ahead of"), ("-90", "behind")])
+def test_a_wrong_clock(cluster, offset, way):
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    env = {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    assert says(doctor(cluster.profile, env=env)["clock"], "warn", way, "NTP")
+
+
+def test_phenotypes_of_other_people(cluster, examine, tmp_path):
+    text, table = (cluster.data / "sites/site01/phenotypes.tsv").read_text(), tmp_path / "p.tsv"
+    table.write_text(text.replace("\ns1p", "\nFAM_s1p"))
+    findings = examine(GATEWAY, phenotypes=table, allowed_columns=["age", "Height"])
+    assert says(findings["people"], "fail", "0 of") and "s1p" not in str(findings)
+    assert says(findings["allowed_columns"], "warn", "no Height")
+    table.write_text(text.replace("\ns1p1", "\ns1p01"))
+    assert says(examine(GATEWAY, phenotypes=table)["people"], "warn", "leading zeros")
+    table.write_text(text.replace("\t", ","))
+    assert says(examine(GATEWAY, phenotypes=table)["phenotypes"], "fail", "IID")
+
+
+def test_withdrawals_that_would_not_work(examine, tmp_path):
+    withdrawn = tmp_path / "withdrawn.txt"
+    assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "fail", "empty")
+    withdrawn.write_text("s1p1\nS1P2\n")
+    assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "warn", "1 of its 2")
+
+
+def test_stores(cluster, examine, tmp_path):
+    store = tmp_path / "store"
+    assert says(examine(GATEWAY, store=store)["store"], "warn", "cofit import")
+    assert says(examine(WORKER, store=store)["store"], "fail", "shares")
+    assert says(
+        examine(GATEWAY, store=store, files=["none.pgen"])["genotypes"], "fail", "none.pgen"
+    )
+    assert not store.exists()
+
+    shutil.copytree(settings_of(config_of(cluster, WORKER))["store"], store)
+    assert says(examine(GATEWAY, store=store, files=["none.pgen"])["genotypes"], "warn", "mend")
+    largest = max(store.rglob("*"), key=lambda path: path.stat().st_size)
+    with largest.open("r+b") as file:
+        file.seek(largest.stat().st_size // 2)
+        file.write(b"damage" * 10)
+    assert says(examine(WORKER, store=store)["store"], "fail", "disk")
+
+
+def test_disks(cluster, examine, tmp_path):
+    findings = examine(GATEWAY, state_dir="/dev/null/state", archive="/dev/null/state/archive")
+    assert says(findings["state_dir"], "fail", "cannot write")
+    assert says(findings["archive"], "warn", "back it up")
+    assert says(examine(COORDINATOR, ledger=tmp_path / "new")["ledger"], "warn", "restore")
+    assert not (tmp_path / "new").exists()
+
+    small = tmp_path / "small"
+    small.mkdir()
+    config = Path(shutil.copy(config_of(cluster, GATEWAY), tmp_path))
+    amend(config, archive=small)
+    mount = f'mount -t tmpfs -o size=1m none {small} && exec "$@"'
+    words = ["--map-root-user"] * (os.geteuid() != 0) + ["--mount", "sh", "-c", mount, "sh"]
+    done = cofit(*words, COFIT, "doctor", config, program="unshare")
+    assert "make room for 2.00 GB, or change `archive`" in done.stdout
