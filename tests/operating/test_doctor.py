@@ -63,6 +63,14 @@ def test_settings(examine, tmp_path):
     assert says(examine(WORKER, threads=9999)["threads"], "warn")
 
 
+def test_a_secret_is_not_echoed(cluster):
+    key = Path(settings_of(cluster.profile)["key"])
+    secret = key.read_text().split()[0].partition(":")[2]
+    for words in [("doctor",), ("charter", "check"), ("gateway", "--config")]:
+        done = cofit(*words, key, check=False)
+        assert "line 1" in done.stdout + done.stderr and secret not in done.stdout + done.stderr
+
+
 def test_keys(cluster, examine, tmp_path):
     key = tmp_path / "new.key"
     assert says(examine(GATEWAY, key=key)["key"], "fail", "cofit key new")

@@ -28,10 +28,12 @@ def test_the_guide_from_keys_to_upgrades(tmp_path):
         # The withdrawal took effect, and the rotated site and the sharded one both took part.
         rows = [line.split("\t") for line in (ben / "height.tsv").read_text().splitlines()]
         people, sites = rows[1][rows[0].index("N")], rows[1][rows[0].index("SITES")]
-        assert 19000 < int(people) < 20000 and sites == ",".join(SITES)
+        tables = [path.read_text().splitlines()[1:] for path in data.glob("sites/*/phenotypes.tsv")]
+        measured = sum(line.split("\t")[3] != "NA" for lines in tables for line in lines)
+        assert int(people) < measured and sites == ",".join(SITES)
 
         (requests,) = (output for command, output in printed if command.startswith("cut -f3"))
-        assert "by ada" in requests and "disease" in requests
+        assert "by ada on north,south,west: trait disease; covariates age,sex,PC1,PC2" in requests
         revoked = cofit("scan", "list", "--profile", ben / "analyst.toml", check=False)
         assert revoked.returncode != 0 and "key" in revoked.stderr
 

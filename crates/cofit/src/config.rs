@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use cofit_analyst::Analyst;
 use cofit_genotypes::Shard;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::Charter;
+use cofit_protocol::{Charter, parse_toml};
 use cofit_site::Keeper;
 use cofit_transport::TlsDialer;
 use serde::de::DeserializeOwned;
@@ -130,8 +130,8 @@ pub struct Loaded<T> {
 impl<T: DeserializeOwned> Loaded<T> {
     pub fn read(path: &Path) -> Result<Self> {
         let context = || format!("cannot read {}", path.display());
-        let settings = toml::from_str(&std::fs::read_to_string(path).with_context(context)?)
-            .with_context(context)?;
+        let text = std::fs::read_to_string(path).with_context(context)?;
+        let settings = parse_toml(&text).map_err(anyhow::Error::msg).with_context(context)?;
         Ok(Self { settings, directory: path.parent().unwrap_or(Path::new("")).to_owned() })
     }
 }

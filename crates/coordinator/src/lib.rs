@@ -10,6 +10,7 @@ mod sites;
 mod supervisor;
 mod vitals;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cofit_ledger::Ledger;
@@ -41,6 +42,8 @@ pub struct Coordinator {
     passes: Passes,
     /// Sites admit one scan at a time, so scans queue here for their turn.
     admission: tokio::sync::Mutex<()>,
+    /// Why, by member. A gateway tries again every second, and is logged only once.
+    turned_away: std::sync::Mutex<BTreeMap<PublicKey, String>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +73,7 @@ impl Coordinator {
             freezes: Freezes::default(),
             passes: Passes::default(),
             admission: tokio::sync::Mutex::default(),
+            turned_away: std::sync::Mutex::default(),
         }))
     }
 
@@ -96,15 +100,19 @@ impl Coordinator {
 
     async fn welcome(self: Arc<Self>, mut link: Link) {
         let site = self.charter.site_with_key(&link.peer);
-        let is_member = site.is_some() || self.charter.analyst_with_key(&link.peer).is_some();
-        if !is_member && self.charter.coordinator_with_key(&link.peer).is_none() {
-            return;
-        }
+        let holder = self.charter.holder_of(&link.peer);
+        let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
         match greet(&mut link, Some(self.charter.digest())).await {
-            Ok(()) if is_member => {}
-            Ok(()) => return,
+            Ok(()) if role == "coordinator" => return,
+            Ok(()) => drop(lock(&self.turned_away).remove(&link.peer)),
             Err(GreetingError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),
-            Err(error) => return tracing::warn!(peer = %link.peer, "turned a peer away: {error}"),
+            Err(error) => {
+                let before = lock(&self.turned_away).insert(link.peer, error.to_string());
+                if before != Some(error.to_string()) {
+                    tracing::warn!("turned {role} {name} away: {error}");
+                }
+                return;
+            }
         }
         match site {
             Some(site) => self.switchboard.attend(site, link, &self.notary).await,

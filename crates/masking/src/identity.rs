@@ -25,6 +25,8 @@ pub enum KeyError {
     Read { path: PathBuf, cause: io::Error },
     #[error("cannot write the key file {}: {cause}", path.display())]
     Write { path: PathBuf, cause: io::Error },
+    #[error("{} exists, and no key is ever overwritten; `cofit key show` prints its public key", path.display())]
+    Exists { path: PathBuf },
     #[error("{} is not a secret key: its first line must start with `{SECRET_PREFIX}`", path.display())]
     NotASecretKey { path: PathBuf },
     // The text is left out, since the usual mistake is to paste the secret key.
@@ -90,7 +92,10 @@ impl Identity {
             file.sync_all()?;
             File::open(directory)?.sync_all()
         };
-        write().map_err(|cause| KeyError::Write { path: path.into(), cause })
+        write().map_err(|cause| match cause.kind() {
+            io::ErrorKind::AlreadyExists if path.exists() => KeyError::Exists { path: path.into() },
+            _ => KeyError::Write { path: path.into(), cause },
+        })
     }
 
     pub fn public(&self) -> PublicKey {

@@ -4,6 +4,7 @@ use std::path::Path;
 use cofit_masking::PublicKey;
 use cofit_study::defence::Defence;
 use cofit_study::{Digest, Rules, SiteName, SiteSet};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The one file that every member pins: who takes part, and on what terms.
@@ -64,6 +65,14 @@ pub enum CharterError {
     Invalid(String),
 }
 
+/// The error gives the line's number and not its text, which may be a password or a secret key.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    toml::from_str(text).map_err(|error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        format!("line {}: {}", 1 + before.filter(|&byte| byte == b'\n').count(), error.message())
+    })
+}
+
 impl Member {
     pub fn new(name: &str, key: PublicKey) -> Self {
         Self { name: name.to_owned(), key, former_keys: Vec::new() }
@@ -91,7 +100,7 @@ impl Charter {
             problem,
         };
         let text = std::fs::read_to_string(path).map_err(|e| unreadable(e.to_string()))?;
-        let charter: Self = toml::from_str(&text).map_err(|e| unreadable(e.to_string()))?;
+        let charter: Self = parse_toml(&text).map_err(unreadable)?;
         charter.check().map_err(|e| unreadable(e.to_string()))?;
         Ok(charter)
     }
@@ -108,12 +117,8 @@ impl Charter {
         if self.coordinators.is_empty() || self.analysts.is_empty() {
             return Err("it needs at least one coordinator and one analyst".into());
         }
-        let sites = self.sites.iter().map(|m| ("site", &m.name, m.key));
-        let analysts = self.analysts.iter().map(|m| ("analyst", &m.name, m.key));
-        let coordinators = self.coordinators.iter().map(|c| ("coordinator", &c.name, c.key));
-        let custodian = self.custodian.iter().map(|c| ("custodian", &c.name, c.key));
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for (role, name, key) in sites.chain(analysts).chain(coordinators).chain(custodian) {
+        for (role, name, key) in self.holders() {
             if name.is_empty() || name.contains([',', '/']) || name.contains(char::is_control) {
                 return Err(format!("{role} {name:?} needs a name without commas or slashes"));
             }
@@ -184,6 +189,19 @@ impl Charter {
 
     pub fn coordinator_with_key(&self, key: &PublicKey) -> Option<&Coordinator> {
         self.coordinators.iter().find(|coordinator| coordinator.key == *key)
+    }
+
+    /// The role and name of whoever has this key now.
+    pub fn holder_of(&self, key: &PublicKey) -> Option<(&'static str, &str)> {
+        self.holders().find(|(.., held)| held == key).map(|(role, name, _)| (role, name.as_str()))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (&'static str, &String, PublicKey)> {
+        let sites = self.sites.iter().map(|m| ("site", &m.name, m.key));
+        let analysts = self.analysts.iter().map(|m| ("analyst", &m.name, m.key));
+        let coordinators = self.coordinators.iter().map(|c| ("coordinator", &c.name, c.key));
+        let custodian = self.custodian.iter().map(|c| ("custodian", &c.name, c.key));
+        sites.chain(analysts).chain(coordinators).chain(custodian)
     }
 
     /// The whole groups within `sites` that hold none of the sites that `is_lost` picks.

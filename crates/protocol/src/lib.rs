@@ -8,7 +8,7 @@ mod request;
 mod signed;
 pub mod site;
 
-pub use charter::{Charter, CharterError, Coordinator, Custodian, Member};
+pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use greeting::{Checkup, GreetingError, PROTOCOL_VERSION, check_up, greet};
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};

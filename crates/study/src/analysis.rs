@@ -109,6 +109,23 @@ impl Analysis {
     }
 }
 
+/// For a site's audit log, so it names every column that is used.
+impl fmt::Display for Analysis {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "trait {}", self.phenotype)?;
+        let model = self.family.map(|family| format!("{family:?}").to_lowercase());
+        let basics =
+            [("covariates", self.covariates.join(",")), ("model", model.unwrap_or_default())];
+        for (name, value) in basics.into_iter().filter(|(_, v)| !v.is_empty()).chain(self.options())
+        {
+            write!(f, "; {name} {value}")?;
+        }
+        let flags =
+            [("site_intercepts", self.site_intercepts), ("plain", self.plain), ("info", self.info)];
+        flags.iter().filter(|(_, is_set)| *is_set).try_for_each(|(name, _)| write!(f, "; {name}"))
+    }
+}
+
 impl fmt::Display for Level {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}={}", self.column, self.label)

@@ -148,6 +148,10 @@ fn init(args: &InitArgs) -> Result<Charter> {
     let charter = Charter { name, groups, rules, sites, analysts, coordinators, custodian };
     charter.check()?;
     crate::config::write(&args.out, &charter)?;
+    let everyone = sizes.iter().map(|&(_, people)| people as f64).sum::<f64>();
+    if let Some((site, _)) = sizes.iter().find(|&&(_, people)| people as f64 > 0.8 * everyone) {
+        eprintln!("warning: {site} has over 80% of the people, so sums say much about it alone");
+    }
     Ok(charter)
 }
 

@@ -1,4 +1,4 @@
-//! `cofit doctor`: all that can be checked about one node, whether it runs or not. It changes
+//! `cofit doctor`: all that can be checked about one node, whether it runs or not. It disturbs
 //! nothing, and its findings give counts of people, never their ids.
 
 mod files;
@@ -48,6 +48,9 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
         custodian(&settings(path, "a custodian", findings)?, findings).await
     } else if has(&["ledger", "listen"]) {
         coordinator(&settings(path, "a coordinator", findings)?, findings).await
+    } else if has(&["groups"]) {
+        findings.fail("settings", "this is a charter", "run `cofit charter check` on it instead");
+        None
     } else {
         analyst(&settings(path, "an analyst", findings)?, findings).await
     }
@@ -81,13 +84,7 @@ fn membership(
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
     let charter = findings.require("charter", Charter::read(charter), remedy)?;
     let (key, fingerprint) = (identity.as_ref()?.public(), charter.digest());
-    let name = match role {
-        "site" => charter.site_with_key(&key).map(|site| site.to_string()),
-        "analyst" => charter.analyst_with_key(&key).map(|analyst| analyst.name.clone()),
-        "coordinator" => charter.coordinator_with_key(&key).map(|found| found.name.clone()),
-        _ => charter.custodian.clone().filter(|found| found.key == key).map(|found| found.name),
-    };
-    let Some(name) = name else {
+    let Some((_, name)) = charter.holder_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(
             "charter",
             format!("no {role} of {} has this key now", charter.name),

@@ -161,7 +161,7 @@ fn sample(store: &Store, findings: &mut Findings) {
     let remedy = "the node with the [genotypes] table mends it in the next scan; check the disk";
     if findings.require("store", checked, remedy).is_some() {
         let (all, read) = (chunks.len(), sampled.count());
-        findings.ok("store", format!("{all} chunks, of which {read} were read and are sound"));
+        findings.ok("store", format!("read {read} of its {all} chunks, and found no damage"));
     }
 }
 
@@ -204,7 +204,7 @@ fn withdrawn(path: &Path, people: Option<&BTreeSet<String>>, findings: &mut Find
     let remedy = "make the file; an empty one means no withdrawals";
     let Some(ids) = findings.require("withdrawn", ids, remedy) else { return };
     match people.map_or(0, |people| ids.difference(people).count()) {
-        0 => findings.ok("withdrawn", format!("{} people", ids.len())),
+        0 => findings.ok("withdrawn", format!("people to leave out: {}", ids.len())),
         unknown => findings.warn(
             "withdrawn",
             format!("{unknown} of its {} lines name nobody who is genotyped here", ids.len()),
