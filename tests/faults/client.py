@@ -1,0 +1,186 @@
+"""Analysts at work. They use only the `cofit` command, and record all that they send and get.
+
+    cd tests && python3 -m faults.client PROFILE RECORD --seconds 300
+
+Needs nothing but Python 3.11, so it runs beside any consortium made by `cofit synth`.
+"""
+
+import argparse
+import os
+import random
+import subprocess
+import tempfile
+import threading
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from e2e.cluster import COFIT, PATIENCE_S
+
+from .record import Call, Record
+
+ANALYSES = [
+    ["--pheno", "disease", "--covar", "age,sex,PC1,PC2", "--site-intercepts"],
+    ["--pheno", "height", "--covar", "age,sex,PC1,PC2", "--site-intercepts"],
+    ["--pheno", "disease", "--covar", "age,sex"],
+]
+UNDER_WAY = ("queued", "running")
+
+
+class Client:
+    """Single commands. None of them raises if it fails: failures are part of the record."""
+
+    def __init__(self, profile, record, program=COFIT, patience_s=PATIENCE_S):
+        self.profile, self.record = profile, record
+        self.program, self.patience_s = program, patience_s
+        self._running, self._closed = set(), False
+
+    def _call(self, words, patience_s=None):
+        words, start = [*map(str, words), "--json"], time.time()
+        process = subprocess.Popen(
+            [self.program, *words],
+            env={**os.environ, "COFIT_PROFILE": str(self.profile)},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        self._running.add(process)
+        try:
+            output = process.communicate(timeout=patience_s or self.patience_s)
+            code = process.returncode
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output, code = process.communicate(), None
+        self._running.discard(process)
+        return Call(words, start, time.time(), None if self._closed else code, *output)
+
+    def run(self, *words, patience_s=None):
+        call = self._call(words, patience_s)
+        self.record.add(call)
+        return call
+
+    def close(self):
+        """Ends the commands that are still waiting."""
+        self._closed = True
+        for process in list(self._running):
+            process.kill()
+
+    def submit(self, *arguments):
+        call = self.run("scan", "submit", *arguments)
+        return call.answer["id"] if call.ok else None
+
+    def status(self, scan, patience_s=None):
+        call = self.run("scan", "status", scan, patience_s=patience_s)
+        return call.answer if call.ok else None
+
+    def wait(self, scan, patience_s=None):
+        return self.run("scan", "wait", scan, patience_s=patience_s).ok
+
+    def resume(self, scan):
+        return self.run("scan", "resume", scan).ok
+
+    def export(self, scan, patience_s=None):
+        """Exports and verifies what is published. Returns the export's name in the record."""
+        with tempfile.TemporaryDirectory() as folder:
+            out = Path(folder) / "results.tsv"
+            call = self._call(["scan", "results", scan, "--out", out], patience_s)
+            call.export = self.record.add_export(out.read_bytes()) if call.ok else None
+        self.record.add(call)
+        if call.ok:
+            self.verify(scan, call.export)
+        return call.export
+
+    def verify(self, scan, export):
+        with tempfile.NamedTemporaryFile(suffix=".tsv") as file:
+            Path(file.name).write_bytes(self.record.export(export))
+            call = self._call(["verify", file.name, "--scan", scan])
+        call.export = export
+        self.record.add(call)
+        return call.ok
+
+    def finish(self):
+        """Once all is mended: sees every scan to its end, and asks for everything once more."""
+        calls = self.record.calls()
+        for scan in (call.answer["id"] for call in calls if call.verb == "submit" and call.ok):
+            if not self.wait(scan) and self.resume(scan):
+                self.wait(scan)
+            self.status(scan)
+            self.export(scan)
+        verified = {(c.option("--scan"), c.export): c.ok for c in calls if c.verb == "verify"}
+        for (scan, export), ok in verified.items():
+            if not ok:
+                self.verify(scan, export)
+        self.run("scan", "list")
+
+
+class Workload:
+    """Several analysts, each with one scan in flight at all times, until `stop`."""
+
+    def __init__(self, client, seed, analysts=3, short_timeout_s=10, look_every_s=1.0):
+        self.client, self.short_timeout_s, self.look_every_s = client, short_timeout_s, look_every_s
+        self._stopped = threading.Event()
+        self._pool = ThreadPoolExecutor(analysts)
+        self._analysts = [
+            self._pool.submit(self._work, number, random.Random(f"{seed}/{number}"))
+            for number in range(analysts)
+        ]
+
+    def stop(self):
+        self._stopped.set()
+        for analyst in self._analysts:
+            analyst.result()
+        self._pool.shutdown()
+
+    def _work(self, number, draw):
+        short = ["--site-timeout", f"{self.short_timeout_s}s"]
+        on_loss = [[], [*short, "--on-site-loss", "reduce"], [*short, "--on-site-loss", "refuse"]]
+        while not self._stopped.is_set():
+            if scan := self.client.submit(*draw.choice(ANALYSES), *on_loss[number % 3]):
+                self._follow(scan, draw)
+            else:
+                self._stopped.wait(self.look_every_s)
+
+    def _follow(self, scan, draw):
+        threading.Thread(target=self.client.wait, args=[scan], daemon=True).start()
+        exported = None
+        while not self._stopped.wait(self.look_every_s * draw.uniform(0.5, 1.5)):
+            if not (status := self.client.status(scan)):
+                continue
+            progress = (status["published"], status["refused"])
+            ended = status["state"] not in UNDER_WAY
+            if ended or draw.random() < (0.1 if progress == exported else 0.5):
+                exported = progress if self.client.export(scan) else None
+            if status["state"] == "incomplete":
+                self.client.resume(scan)
+            elif ended:
+                return
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("profile", type=Path, help="the analyst's profile")
+    parser.add_argument("record", type=Path, help="the folder to write")
+    parser.add_argument("--seconds", type=float, default=300, help="how long to submit scans for")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--analysts", type=int, default=3)
+    parser.add_argument("--short-timeout", type=int, default=10, metavar="SECONDS")
+    parser.add_argument("--look-every", type=float, default=1, metavar="SECONDS")
+    options = parser.parse_args()
+
+    charter_path = options.profile.parent / tomllib.loads(options.profile.read_text())["charter"]
+    charter = tomllib.loads(charter_path.read_text())
+    record = Record.create(options.record, charter["groups"], charter["rules"]["min_carriers"])
+    client = Client(options.profile, record)
+    workload = Workload(
+        client, options.seed, options.analysts, options.short_timeout, options.look_every
+    )
+    time.sleep(options.seconds)
+    workload.stop()
+    client.finish()
+    client.close()
+
+
+if __name__ == "__main__":
+    main()

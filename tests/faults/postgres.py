@@ -1,0 +1,60 @@
+"""The replicated ledger of deploy/ledger.sh, on this machine."""
+
+import random
+import shutil
+import socket
+import subprocess
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from e2e.cluster import PATIENCE_S, until
+
+SCRIPT = Path(__file__).parents[2] / "deploy/ledger.sh"
+
+
+class Postgres:
+    def __enter__(self):
+        # Not under pytest's folders, which PostgreSQL's own user may not enter.
+        self.folder = Path(tempfile.mkdtemp(prefix="cofit-ledger-"))
+        self.folder.chmod(0o755)
+        try:
+            self.url = self.run("up", "--port", _free_ports(12))
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for member in range(3):
+            self.run("kill", member, check=False)
+        shutil.rmtree(self.folder)
+
+    def run(self, *words, check=True):
+        command = [str(word) for word in (SCRIPT, *words, "--dir", self.folder)]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        assert done.returncode == 0 or not check, f"{' '.join(command)}: {done.stderr}"
+        return done.stdout.strip()
+
+    def disk(self, member):
+        return self.folder / f"member{member}"
+
+    def primary(self):
+        return int(until(lambda: self.run("primary", check=False), "a primary"))
+
+    def settle(self):
+        """Waits until the ledger can afford to lose a member again."""
+        until(lambda: self.run("status", check=False).count("streaming") == 2, "two replicas")
+
+
+def _free_ports(count):
+    while True:
+        # Below the ports that the kernel and `cofit local up` hand out.
+        first = random.SystemRandom().randrange(6000, 10_000 - count)
+        try:
+            with ExitStack() as taken:
+                for port in range(first, first + count):
+                    taken.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+        except OSError:
+            continue
