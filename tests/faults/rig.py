@@ -334,7 +334,8 @@ def repeating(action):
 
 def signal_all(pids, number):
     for pid in pids:
-        os.kill(pid, number)
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def copy_into(source, target):

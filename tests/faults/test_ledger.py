@@ -1,0 +1,113 @@
+"""The ledger loses its primary, goes back in time, or runs out of room."""
+
+import shutil
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from e2e.cluster import until
+
+from .rig import copy_into, empty
+from .stages import LINEAR, LOGISTIC, ended, export, half_done, submit
+
+
+@contextmanager
+def ledger_stopped(rig):
+    """Gives the folders that hold the whole ledger."""
+    if not rig.postgres:
+        with rig.dead(*rig.named("coordinator")):
+            yield [rig.disk("ledger")]
+        return
+    with rig.fault("ledger stopped"):
+        for member in range(3):
+            rig.postgres.run("kill", member)
+        yield [rig.postgres.disk(member) for member in range(3)]
+        rig.postgres.run("up")
+
+
+def save(rig, name):
+    with ledger_stopped(rig) as disks:
+        for disk in disks:
+            copy_into(disk, rig.folder / name / disk.name)
+
+
+def put_back(rig, name, save_as=None):
+    with ledger_stopped(rig) as disks:
+        for disk in disks:
+            if save_as:
+                copy_into(disk, rig.folder / save_as / disk.name)
+            empty(disk)
+            copy_into(rig.folder / name / disk.name, disk)
+    shutil.rmtree(rig.folder / name)
+
+
+def assert_not_served(rig, scan):
+    for _ in range(3):
+        for verb in (["status", scan], ["results", scan, "--out", rig.folder / "stale.tsv"], ["list"]):
+            call = rig.client.run("scan", *verb, patience_s=5)
+            assert not call.ok, f"{verb[0]} answered from an old ledger: {call.stdout}"
+
+
+def goes_back_in_time(rig):
+    with half_done(rig, "site05", *LOGISTIC) as scan:
+        save(rig, "earlier")
+    assert rig.client.wait(scan) and export(rig, scan)
+
+    put_back(rig, "earlier", save_as="latest")
+    assert_not_served(rig, scan)
+    until(lambda: any("back in time" in rig.log(n) for n in rig.named("coordinator")), "word of it")
+
+    put_back(rig, "latest")
+    for node in rig.cluster.nodes(pid=None):
+        rig.start(node["name"])
+    rig.restart(*rig.named("coordinator"))
+    submit(rig, *LINEAR)
+    rig.check()
+
+
+class TestEmbedded:
+    def test_gone_back_in_time_it_is_not_served(self, rig):
+        goes_back_in_time(rig)
+
+    @pytest.mark.parametrize("disk", ["old", "empty"])
+    def test_sites_that_forgot_do_not_vouch_for_it(self, rig, disk):
+        """Four sites have lost their memory of the ledger, and the other two are asleep."""
+        with half_done(rig, "site05", *LOGISTIC) as scan:
+            save(rig, "earlier")
+        assert rig.client.wait(scan) and export(rig, scan)
+        gateways = rig.named("gateway")
+        with rig.paused(*gateways[4:]):
+            with rig.dead(*gateways[:4], disk=disk):
+                put_back(rig, "earlier")
+            assert_not_served(rig, scan)
+
+    def test_a_full_disk_is_named_and_the_scan_goes_on_once_there_is_room(self, new_rig):
+        rig = new_rig(small_disks=["ledger"])
+        with ExitStack() as fault:
+            with half_done(rig, "site05", *LOGISTIC) as scan:
+                fault.enter_context(rig.full("ledger"))
+
+            def refused():
+                call = rig.client.run("scan", "submit", *LINEAR)
+                return not call.ok and call.stderr
+
+            assert "full" in until(refused, "the ledger to run out of room")
+            time.sleep(5)
+        assert ended(rig, scan)["state"] == "complete"
+        rig.check()
+
+
+class TestDestroyedPrimary:
+    def test_nothing_is_lost(self, postgres, new_rig):
+        rig = new_rig(postgres=postgres, coordinators=2)
+        with ExitStack() as outage:
+            with half_done(rig, "site05", *LOGISTIC) as scan:
+                outage.enter_context(rig.primary_lost(disk="empty"))
+            assert rig.client.wait(scan)
+        rig.check()
+
+
+class TestPostgresBackInTime:
+    def test_it_is_not_served(self, postgres, new_rig):
+        goes_back_in_time(new_rig(postgres=postgres, coordinators=2))

@@ -1,0 +1,59 @@
+"""A worker's chunks go to others. In each test the scan must end while the fault still lasts."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from e2e.cluster import until
+
+from .stages import LOGISTIC, half_done, status, submit
+
+
+@pytest.fixture
+def rig(new_rig):
+    return new_rig(workers=2)
+
+
+def started(rig):
+    scan = submit(rig, *LOGISTIC)
+    until(lambda: status(rig, scan)["bytes_up"].get("site06", 0) > 20_000, "the first rounds")
+    return scan
+
+
+def test_one_hangs_with_work_in_hand(rig):
+    with rig.paused("site01-worker-1"):
+        with rig.paused("site01-worker-2"):
+            scan = started(rig)
+        assert rig.client.wait(scan)
+    assert rig.client.wait(submit(rig, *LOGISTIC))
+    rig.check()
+
+
+def test_one_dies_with_work_in_hand(rig):
+    with ExitStack() as lasting:
+        with rig.paused(*rig.named("worker", "site01")):
+            scan = started(rig)
+            lasting.enter_context(rig.dead("site01-worker-1", disk="empty"))
+        assert rig.client.wait(scan)
+    rig.check()
+
+
+def test_one_crawls(rig):
+    with rig.crawling("site01-worker-1", share=0.002, period_s=1):
+        assert rig.client.wait(submit(rig, *LOGISTIC))
+    rig.check()
+
+
+def test_a_newcomer_does_all_that_is_left(rig):
+    with rig.paused(*rig.named("worker", "site01")):
+        scan = started(rig)
+        with rig.extra_worker("site01"):
+            assert rig.client.wait(scan)
+    rig.check()
+
+
+def test_all_leave_and_come_back(rig):
+    with half_done(rig, "site04", *LOGISTIC) as scan:
+        rig.restart(*rig.named("worker"), disk="empty")
+    assert rig.client.wait(scan)
+    rig.check()
