@@ -60,24 +60,30 @@ def exports_are_signed(history, data):
 # Promise 2: every estimate matches the pooled fit on its site set.
 
 
+# Rows that have matched before, for each data folder and analysis. Many tests share their data.
+_matched = defaultdict(set)
+
+
 def rows_match_the_pooled_fit(history, data):
     """Every distinct row of every export, on the sites that the row itself declares."""
     rows = defaultdict(dict)
     for scan in history.scans:
+        known, matched = rows[scan.analysis], _matched[data.folder, scan.analysis]
         for export in {export for _, export in scan.exports}:
-            known = rows[scan.analysis]
-            known.update((line, export.row(line)) for line in export.published - known.keys())
+            new = export.published - known.keys() - matched
+            known.update((line, export.row(line)) for line in new)
     place = {name: number for number, name in enumerate(data.listed.values())}
     for analysis, known in rows.items():
         # The oracle takes each variant once, in genome order, so other forms go in further layers.
-        layers, seen = defaultdict(list), Counter()
-        for row in sorted(known.values(), key=lambda row: place.get(row["ID"], -1)):
-            layers[seen[row["ID"]]].append(row)
+        layers, seen = defaultdict(dict), Counter()
+        for line, row in sorted(known.items(), key=lambda item: place.get(item[1]["ID"], -1)):
+            layers[seen[row["ID"]]][line] = row
             seen[row["ID"]] += 1
         for layer in layers.values():
-            report = compare(data, analysis, layer, site_sets="any", partial=True)
+            report = compare(data, analysis, [*layer.values()], site_sets="any", partial=True, jobs=4)
             history.refitted += report.kinds.total()
             history.worst_error = max(history.worst_error, report.worst)
+            _matched[data.folder, analysis].update([] if report.problems else layer)
             yield from (f"{analysis.pheno}: {problem}" for problem in report.problems)
 
 

@@ -9,7 +9,6 @@ from .client import ANALYSES, UNDER_WAY
 from .history import Export
 
 LOGISTIC, LINEAR = ANALYSES[:2]
-DRIP_BYTES = 8000
 
 # For scans that must give up on a site. The others wait for six hours.
 TIMEOUT_S = 10
@@ -58,9 +57,10 @@ def half_done(rig, site, *arguments):
         # The last uploads of several batches can pass in one drip. That scan is no use, then.
         for _ in range(10):
             scan = submit(rig, *arguments)
-            now = let_through(rig, scan, link, DRIP_BYTES)
+            first_byte, now = link.sent_bytes, status(rig, scan)
             while now["state"] in UNDER_WAY and not now["published"]:
-                now = let_through(rig, scan, link, DRIP_BYTES)
+                drip_bytes = max(8000, (link.sent_bytes - first_byte) // 30)
+                now = let_through(rig, scan, link, drip_bytes)
             if _settled(rig, scan)["state"] in UNDER_WAY:
                 break
         else:
