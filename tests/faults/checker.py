@@ -33,7 +33,7 @@ def published_rows_are_never_lost(history, data):
         for call, export in scan.exports:
             for earlier in {e for c, e in scan.exports if c.end < call.start}:
                 if lost := earlier.published - export.published:
-                    yield f"{scan.id}: the export at {call.start:.1f} lacks {len(lost)} earlier rows"
+                    yield f"{scan.id}: the export at {call.start:.1f} has lost {len(lost)} rows"
 
 
 def accepted_scans_are_kept_once(history, data):
@@ -80,7 +80,9 @@ def rows_match_the_pooled_fit(history, data):
             layers[seen[row["ID"]]][line] = row
             seen[row["ID"]] += 1
         for layer in layers.values():
-            report = compare(data, analysis, [*layer.values()], site_sets="any", partial=True, jobs=4)
+            report = compare(
+                data, analysis, [*layer.values()], site_sets="any", partial=True, jobs=4
+            )
             history.refitted += report.kinds.total()
             history.worst_error = max(history.worst_error, report.worst)
             _matched[data.folder, analysis].update([] if report.problems else layer)
@@ -135,7 +137,9 @@ def each_variant_has_one_row(history, data):
 
 def complete_means_complete(history, data):
     for scan in history.scans:
-        said = [call for call, s in scan.statuses if s["state"] == "complete" or call.verb == "wait"]
+        said = [
+            call for call, s in scan.statuses if s["state"] == "complete" or call.verb == "wait"
+        ]
         since = min((call.end for call in said), default=float("inf"))
         for call, status in scan.statuses:
             whole = (status["state"], status["published"]) == ("complete", len(data.listed))

@@ -11,9 +11,9 @@ from .rig import CannotMount, Rig
 
 @pytest.fixture(scope="session")
 def data(tmp_path_factory):
-    """Six sites in two groups: site01 to site03, and site04 to site06."""
+    """Groups site01 to site03 and site04 to site06, and more variants than are ever in flight."""
     folder = tmp_path_factory.mktemp("faults") / "data"
-    return synth(folder, sites=6, people=3000, variants=6000, seed=11)
+    return synth(folder, sites=6, people=2000, variants=12_000, seed=11)
 
 
 @pytest.fixture

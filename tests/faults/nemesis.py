@@ -2,7 +2,7 @@
 
     cd tests && python -m faults.nemesis FOLDER --seed 7 --faults 60 --postgres
 
-The seed fixes the data, the faults, their order and their lengths; not how the processes interleave.
+The seed fixes the data, the faults and their lengths, but not how processes interleave.
 """
 
 import argparse
@@ -164,7 +164,7 @@ def main():
     options = parser.parse_args()
 
     folder, seed = options.folder.resolve(), options.seed
-    data = synth(folder / "data", sites=options.sites, people=3000, variants=6000, seed=seed)
+    data = synth(folder / "data", sites=options.sites, people=2000, variants=12_000, seed=seed)
     disks = ["site02-gateway", *([] if options.postgres else ["ledger"])] * options.fill_disks
     with Postgres() if options.postgres else nullcontext() as postgres:
         with Rig(data, folder, postgres, disks, workers=2, coordinators=2) as rig:

@@ -90,7 +90,9 @@ class Rig:
             raise CannotMount
         self._mounts.callback(subprocess.run, ["umount", "--lazy", path])
         copy_into(aside, path)
-        shutil.rmtree(aside)
+        if (path / "node.log").exists():  # The log must have room to say that the disk has none.
+            (path / "node.log").unlink()
+            (path / "node.log").symlink_to(aside / "node.log")
 
     # Looking
 

@@ -66,7 +66,9 @@ class Forgery:
         """Changes one estimate. Each change is a function of the old text."""
 
         def change(rows):
-            row = next(r for r in rows if r["STATUS"] == "OK" and (not scan or "5" not in r["SITES"]))
+            row = next(
+                r for r in rows if r["STATUS"] == "OK" and (not scan or "5" not in r["SITES"])
+            )
             row.update({column: str(new(row[column])) for column, new in changes.items()})
 
         self.rows(change, scan)

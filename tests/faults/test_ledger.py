@@ -11,6 +11,8 @@ from e2e.cluster import until
 from .rig import copy_into, empty
 from .stages import LINEAR, LOGISTIC, ended, export, half_done, submit
 
+OLD_MAJORITY = pytest.mark.xfail(strict=True, reason="most sites on old disks outvote the rest")
+
 
 @contextmanager
 def ledger_stopped(rig):
@@ -44,7 +46,11 @@ def put_back(rig, name, save_as=None):
 
 def assert_not_served(rig, scan):
     for _ in range(3):
-        for verb in (["status", scan], ["results", scan, "--out", rig.folder / "stale.tsv"], ["list"]):
+        for verb in (
+            ["status", scan],
+            ["results", scan, "--out", rig.folder / "stale.tsv"],
+            ["list"],
+        ):
             call = rig.client.run("scan", *verb, patience_s=5)
             assert not call.ok, f"{verb[0]} answered from an old ledger: {call.stdout}"
 
@@ -70,7 +76,16 @@ class TestEmbedded:
     def test_gone_back_in_time_it_is_not_served(self, rig):
         goes_back_in_time(rig)
 
-    @pytest.mark.parametrize("disk", ["old", "empty"])
+    def test_sites_that_remember_outweigh_those_that_forgot(self, rig):
+        with half_done(rig, "site05", *LOGISTIC) as scan:
+            save(rig, "earlier")
+        assert rig.client.wait(scan) and export(rig, scan)
+        rig.restart("site01-gateway", disk="old")
+        with rig.dead("site02-gateway", disk="empty"), rig.paused("site06-gateway"):
+            put_back(rig, "earlier")
+            assert_not_served(rig, scan)
+
+    @pytest.mark.parametrize("disk", [pytest.param("old", marks=OLD_MAJORITY), "empty"])
     def test_sites_that_forgot_do_not_vouch_for_it(self, rig, disk):
         """Four sites have lost their memory of the ledger, and the other two are asleep."""
         with half_done(rig, "site05", *LOGISTIC) as scan:

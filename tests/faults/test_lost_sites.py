@@ -31,7 +31,10 @@ class TestRefuse:
             assert not rig.client.wait(scan)
             stopped, rows = ended(rig, scan), export(rig, scan)
         assert stopped["state"] == "incomplete" and "site05" in stopped["reason"]
-        assert (stopped["published"], stopped["refused"]) == (len(rows.published), len(rows.refused))
+        assert (stopped["published"], stopped["refused"]) == (
+            len(rows.published),
+            len(rows.refused),
+        )
         assert rows.published and rows.refused and len(rows.lines) == stopped["variants"]
 
         assert rig.client.resume(scan) and rig.client.wait(scan)

@@ -6,7 +6,7 @@ import pytest
 
 from e2e.cluster import until
 
-from .stages import LOGISTIC, half_done, status, submit
+from .stages import LOGISTIC, half_done, submit
 
 
 @pytest.fixture
@@ -15,8 +15,10 @@ def rig(new_rig):
 
 
 def started(rig):
-    scan = submit(rig, *LOGISTIC)
-    until(lambda: status(rig, scan)["bytes_up"].get("site06", 0) > 20_000, "the first rounds")
+    """A scan that has got as far as it can without site01's workers."""
+    scan, other = submit(rig, *LOGISTIC), rig.network.links["site06"]
+    before = other.sent_bytes
+    until(lambda: other.sent_bytes > before + 20_000, "the first rounds")
     return scan
 
 
