@@ -37,14 +37,18 @@ class CannotMount(Exception):
 
 
 class Rig:
-    """`small_disks` names nodes, or "ledger", whose disks `full` can fill."""
+    """
+    small_disks  the nodes, or "ledger", whose disks `full` can fill
+    old_disks    whether to keep a copy of each disk as it is at the start
+    options      go to `local up`
+    """
 
-    def __init__(self, data, folder, postgres=None, small_disks=(), rules=None, **options):
+    def __init__(self, data, folder, postgres=None, small_disks=(), old_disks=True, **options):
         self.data, self.folder, self.postgres = data, Path(folder), postgres
-        rules = {"min_carriers": MIN_CARRIERS, **(rules or {})}
+        rules = {"min_carriers": MIN_CARRIERS}
         ledger = postgres.url if postgres else None
         self.cluster = Cluster(data, self.folder / "state", rules, ledger=ledger, **options)
-        self.small_disks, self._serial = small_disks, itertools.count()
+        self.small_disks, self.old_disks, self._serial = small_disks, old_disks, itertools.count()
 
     def __enter__(self):
         with ExitStack() as undo:
@@ -54,8 +58,7 @@ class Rig:
             self.groups = status["groups"]
             self.sites = [site for group in self.groups for site in group]
             self.nodes = {node["name"]: node for node in status["nodes"]}
-            min_carriers = self.cluster.rules["min_carriers"]
-            self.record = Record.create(self.folder / "record", self.groups, min_carriers)
+            self.record = Record.create(self.folder / "record", self.groups, MIN_CARRIERS)
             undo.callback(self.keep_evidence)
             self.client = Client(self.cluster.profile, self.record)
             undo.callback(self.client.close)
@@ -78,7 +81,7 @@ class Rig:
             port = int(re.search(r'^listen = "127.0.0.1:(\d+)"', settings, re.M)[1])
             self._settings(name).write_text(settings.replace(f'0.1:{port}"', f'0.2:{port}"'))
             self.network.relay(name, ("127.0.0.1", port), ("127.0.0.2", port))
-        for name in self.nodes:
+        for name in self.nodes if self.old_disks else ():
             self.keep_disk(name)
         for name in self.nodes:
             self.start(name)

@@ -11,8 +11,6 @@ from e2e.cluster import until
 from .rig import copy_into, empty
 from .stages import LINEAR, LOGISTIC, ended, export, half_done, submit
 
-OLD_MAJORITY = pytest.mark.xfail(strict=True, reason="most sites on old disks outvote the rest")
-
 
 @contextmanager
 def ledger_stopped(rig):
@@ -85,7 +83,7 @@ class TestEmbedded:
             put_back(rig, "earlier")
             assert_not_served(rig, scan)
 
-    @pytest.mark.parametrize("disk", [pytest.param("old", marks=OLD_MAJORITY), "empty"])
+    @pytest.mark.parametrize("disk", ["old", "empty"])
     def test_sites_that_forgot_do_not_vouch_for_it(self, rig, disk):
         """Four sites have lost their memory of the ledger, and the other two are asleep."""
         with half_done(rig, "site05", *LOGISTIC) as scan:

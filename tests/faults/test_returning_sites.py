@@ -87,7 +87,6 @@ class TestDisks:
         assert ended(rig, scan)["state"] == "complete"
         rig.check()
 
-    @pytest.mark.xfail(strict=True, reason="the status names the site, but not its trouble")
     def test_the_analyst_hears_of_a_full_disk(self, new_rig):
         rig = new_rig(small_disks=["site02-gateway"])
         with rig.full("site02-gateway"):
