@@ -3,17 +3,16 @@ from contextlib import ExitStack
 
 import pytest
 
-from e2e.cluster import synth
-
+from .cohorts import draw_cohorts
 from .postgres import Postgres
 from .rig import CannotMount, Rig
 
 
 @pytest.fixture(scope="session")
 def data(tmp_path_factory):
-    """Groups site01 to site03 and site04 to site06, and more variants than are ever in flight."""
+    """Groups site01 to site03 and site04 to site06."""
     folder = tmp_path_factory.mktemp("faults") / "data"
-    return synth(folder, sites=6, people=2000, variants=12_000, seed=11)
+    return draw_cohorts(folder, seed=11)
 
 
 @pytest.fixture

@@ -15,9 +15,8 @@ from functools import partial
 from pathlib import Path
 from typing import Callable, NamedTuple
 
-from e2e.cluster import synth
-
 from .client import Workload
+from .cohorts import draw_cohorts
 from .postgres import Postgres
 from .rig import Rig
 
@@ -164,7 +163,7 @@ def main():
     options = parser.parse_args()
 
     folder, seed = options.folder.resolve(), options.seed
-    data = synth(folder / "data", sites=options.sites, people=2000, variants=12_000, seed=seed)
+    data = draw_cohorts(folder / "data", seed, options.sites)
     disks = ["site02-gateway", *([] if options.postgres else ["ledger"])] * options.fill_disks
     with Postgres() if options.postgres else nullcontext() as postgres:
         with Rig(data, folder, postgres, disks, workers=2, coordinators=2) as rig:

@@ -6,10 +6,9 @@ from dataclasses import replace
 
 import pytest
 
-from e2e.cluster import synth
-
 from . import checker
 from .checker import CHECKS, Verdict
+from .cohorts import draw_cohorts
 from .record import Record
 from .rig import Rig
 from .stages import LINEAR, REDUCE, ended, export, submit
@@ -19,7 +18,7 @@ from .stages import LINEAR, REDUCE, ended, export, submit
 def truth(tmp_path_factory):
     """Two scans. The first is ordinary; the second is reduced, and resumed."""
     folder = tmp_path_factory.mktemp("truth")
-    data = synth(folder / "data", sites=6, people=3000, variants=300, seed=5)
+    data = draw_cohorts(folder / "data", seed=5, people=3000, variants=300)
     with Rig(data, folder) as rig:
         ordinary = submit(rig, *LINEAR)
         assert rig.client.wait(ordinary) and export(rig, ordinary)

@@ -1,0 +1,20 @@
+"""Small cohorts on which the sites admit the client's scans, on either privacy group alone too."""
+
+from e2e.cluster import synth
+
+
+def draw_cohorts(folder, seed, sites=6, people=2000, variants=12_000, **options):
+    """Everyone has `disease`, and every third person lacks `height`.
+
+    The few gaps that `cofit synth` leaves in a small group would be refused under `min_difference`.
+    The default number of variants is more than a scan ever has in flight.
+    """
+    synth(folder, seed=seed, sites=sites, people=people, variants=variants, **options)
+    for path in folder.glob("sites/*/phenotypes.tsv"):
+        header, *rows = (line.split("\t") for line in path.read_text().splitlines())
+        disease, height = header.index("disease"), header.index("height")
+        for number, row in enumerate(rows):
+            row[disease] = row[disease].replace("NA", "0")
+            row[height] = row[height] if number % 3 else "NA"
+        path.write_text("".join("\t".join(row) + "\n" for row in [header, *rows]))
+    return folder
