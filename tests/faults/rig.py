@@ -85,6 +85,8 @@ class Rig:
             self.keep_disk(name)
         for name in self.nodes:
             self.start(name)
+        # A consortium that has restarted whole answers only once it has heard every site.
+        until(lambda: self.client.run("scan", "list").ok, "the cluster to answer")
 
     def _mount_small(self, path):
         aside = path.rename(path.with_suffix(".aside"))
