@@ -153,7 +153,9 @@ def main():
             for case in ["no_fault", "no_fault", *(options.cases or Bench.CASES), "no_fault"]:
                 time.sleep(2)
                 seconds, allowed = getattr(bench, case)()
-                verdict = allowed and f"{'met' if seconds <= allowed else 'MISSED'}: {allowed:.1f} s"
+                verdict = (
+                    allowed and f"{'met' if seconds <= allowed else 'MISSED'}: {allowed:.1f} s"
+                )
                 print(f"{case:26}{seconds:6.1f} s  {verdict or ''}", flush=True)
             check_answers(rig, bench.scans, options.check)
 

@@ -12,7 +12,7 @@ import sys
 from collections import Counter, defaultdict
 from itertools import islice
 
-from oracle import Data, compare
+from oracle import Data, Variant, compare
 
 from .history import History, variant_of
 from .record import Record
@@ -71,7 +71,8 @@ def rows_match_the_pooled_fit(history, data):
         known, matched = rows[scan.analysis], _matched[data.folder, scan.analysis]
         for export in {export for _, export in scan.exports}:
             new = export.published - known.keys() - matched
-            known.update((line, export.row(line)) for line in new)
+            rows_of = ((line, export.row(line)) for line in new)
+            known.update((line, row) for line, row in rows_of if not _shut_out(history, data, row))
     place = {name: number for number, name in enumerate(data.listed.values())}
     for analysis, known in rows.items():
         # The oracle takes each variant once, in genome order, so other forms go in further layers.
@@ -87,6 +88,16 @@ def rows_match_the_pooled_fit(history, data):
             history.worst_error = max(history.worst_error, report.worst)
             _matched[data.folder, analysis].update([] if report.problems else layer)
             yield from (f"{analysis.pheno}: {problem}" for problem in report.problems)
+
+
+def _shut_out(history, data, row):
+    """A variant that a site lacks has people of its own, who must differ enough from those of
+    every earlier scan, reduced ones too (docs/disclosure.md). The oracle knows no history."""
+    if row["STATUS"] != "WITHHELD" or row["BETA"] != "NA" or not history.may_have_reduced:
+        return False
+    variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
+    places = (site.places for site in data.sites.values())
+    return any(variant not in held and variant.swapped() not in held for held in places)
 
 
 # Promise 3, as far as it shows outside: no difference of results isolates a site, and nothing that

@@ -106,9 +106,9 @@ class Rig:
         return [k for k, n in nodes if role in (None, n["role"]) and site in (None, n["site"])]
 
     def disk(self, name):
-        if name == "ledger":
-            return self.cluster.state / "ledger"
-        return Path(self.nodes[name]["state_dir"])
+        """A node's state directory, or "ledger", or "archive/SITE"."""
+        node = self.nodes.get(name)
+        return Path(node["state_dir"]) if node else self.cluster.state / name
 
     def log(self, name):
         path = self.disk(name) / "node.log"

@@ -110,6 +110,7 @@ PLANTS = {
         "an SE off by 2e-6": lambda f: f.row(SE=plus(2e-6)),
         "a BETA off by 2e-6": lambda f: f.row(BETA=plus(2e-6)),
         "a person too many": lambda f: f.row(N=lambda text: int(text) + 1),
+        "an estimate withheld": lambda f: f.row(STATUS=lambda _: "WITHHELD", BETA=lambda _: "NA"),
         "a reduced fit declared full": lambda f: f.row(f.reduced, SITES=lambda _: EVERYONE),
     },
     checker.only_whole_groups_are_opened: {

@@ -96,6 +96,24 @@ class TestDisks:
         rig.check()
 
 
+class TestArchive:
+    """The whole machine's disk goes, and with it the history of scans kept beside the state."""
+
+    @pytest.mark.xfail(strict=True, reason="a planned scan does not wait for the archive's mending")
+    @pytest.mark.parametrize("disk", ["old", "empty"])
+    @pytest.mark.parametrize("count", [1, 6])
+    def test_it_is_mended_and_the_scan_goes_on(self, rig, count, disk):
+        assert rig.client.wait(submit(rig, *LINEAR))
+        for site in rig.sites[:count]:
+            rig.keep_disk(f"archive/{site}")
+        with half_done(rig, "site05", *LOGISTIC) as scan:
+            with rig.dead(*rig.named("gateway")[:count], disk=disk):
+                for site in rig.sites[:count]:
+                    rig.swap_disk(f"archive/{site}", disk)
+        assert rig.client.wait(scan), status(rig, scan)
+        rig.check()
+
+
 def _says_full(status, site):
     said = str([status.get(key) for key in ("reason", "waiting_for", "notices")]).lower()
     return site in said and ("full" in said or "no space" in said)
