@@ -15,7 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
-sys.path[0] = str(Path(__file__).resolve().parents[1] / "tests")  # This file hides tests/faults.
+# First, or this file would hide the package tests/faults.
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from e2e.cluster import synth  # noqa: E402
 from e2e.cohorts import COVARIATES  # noqa: E402
@@ -23,6 +24,7 @@ from faults import checker  # noqa: E402
 from faults.postgres import Postgres  # noqa: E402
 from faults.rig import Rig  # noqa: E402
 from faults.stages import export, submit  # noqa: E402
+from meter import cpu_seconds  # noqa: E402
 from oracle import Data, Scan, compare  # noqa: E402
 
 SCAN = Scan("disease", COVARIATES, site_intercepts=True)
@@ -54,13 +56,13 @@ class Bench:
         return time.monotonic() - self.began
 
     def cpu_s(self, name):
-        pid = self.rig.cluster.node(name=name)["pid"]
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds(self.rig.cluster.node(name=name)["pid"])
 
     def no_fault(self):
+        before = self.cpu_s(WORKER)
         self.begin()
         self.plain_s = self.end()
+        print(f"({WORKER} computed for {self.cpu_s(WORKER) - before:.1f} s)")
         return self.plain_s, None
 
     def outage(self, fault):
@@ -114,16 +116,23 @@ class Bench:
         return self.failover(self.rig.primary_lost)
 
 
+def judge(seconds, allowed):
+    if allowed is None:
+        return ""
+    return f"{'within' if seconds <= allowed else 'MISSED'} the target of {allowed:.1f} s"
+
+
 def check_answers(rig, scans, sample):
-    """Refits a sample of the first scan. Any row of a later one that differs is refitted too."""
+    """Refits a sample of the first scan. So too of any rows of a later one that differ."""
     data, first = Data(rig.data), export(rig, scans[0])
     print(compare(data, SCAN, [first.row(line) for line in first.lines], sample=sample).require())
     for scan in scans[1:]:
         later = export(rig, scan)
         assert len(later.published) == len(first.lines), f"{scan} is not complete"
         other = [later.row(line) for line in later.lines if line not in first.published]
-        print(f"{len(other)} rows differ; ", end="")
-        print(compare(data, SCAN, other, partial=True, sample=sample).require().worst, end="; ")
+        if other:
+            print(f"{len(other)} rows of {scan} differ from the first scan's:", end=" ")
+            print(compare(data, SCAN, other, partial=True, sample=sample).require())
     checks = [check for check in checker.CHECKS if check is not checker.rows_match_the_pooled_fit]
     checker.Verdict(rig.data, rig.record, checks).require()
     print("the record holds")
@@ -153,10 +162,7 @@ def main():
             for case in ["no_fault", "no_fault", *(options.cases or Bench.CASES), "no_fault"]:
                 time.sleep(2)
                 seconds, allowed = getattr(bench, case)()
-                verdict = (
-                    allowed and f"{'met' if seconds <= allowed else 'MISSED'}: {allowed:.1f} s"
-                )
-                print(f"{case:26}{seconds:6.1f} s  {verdict or ''}", flush=True)
+                print(f"{case:26}{seconds:6.1f} s  {judge(seconds, allowed)}", flush=True)
             check_answers(rig, bench.scans, options.check)
 
 
