@@ -21,14 +21,14 @@ const RARITY: usize = 8;
 const RUN: usize = 8;
 
 // The sums. After them come the three products with each column of the design in turn.
-const NULL_SCORE: usize = 0;
-const SCORE_CHANGE: usize = 1;
-const INFORMATION: usize = 2;
+/// The score is in three parts: two for the null fit's residuals, and one for their change.
+const SCORE: usize = 0;
+const INFORMATION: usize = 3;
 /// The sums of absolute values, for the error bound, start here.
-const TAIL: usize = 5;
-const SPREAD: usize = 6;
-const DRIFT: usize = 7;
-const SCALARS: usize = 8;
+const TAIL: usize = 6;
+const SPREAD: usize = 7;
+const DRIFT: usize = 8;
+const SCALARS: usize = 9;
 
 pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Probe>]) -> Option<Vec<Shape>> {
     let (doubles, singles): (Vec<_>, Vec<_>) =
@@ -45,7 +45,8 @@ fn run_at<V: Lanes>(table: &Table, requests: &[&Request<&Probe>]) -> Option<Vec<
     if requests.is_empty() {
         return Some(Vec::new());
     }
-    let mut walker = Walker::new(table, Prober::<V> { table, columns: spare() });
+    let mut walker =
+        Walker::new(table, Prober::<V> { table, columns: spare(), residuals: spare() });
     let (mut shapes, mut common) = (Vec::with_capacity(requests.len()), Vec::new());
     for &request @ (stream, probe) in requests {
         let found = rare(&mut walker, table, request);
@@ -77,7 +78,7 @@ fn rare<'a, V: Lanes>(
 fn shape(sums: &[f64]) -> Shape {
     let vector = |which: usize| sums[SCALARS + which..].iter().step_by(3).copied().collect();
     Shape {
-        score: sums[NULL_SCORE] + sums[SCORE_CHANGE],
+        score: sums[SCORE..INFORMATION].iter().sum(),
         information: [sums[INFORMATION], sums[INFORMATION + 1], sums[INFORMATION + 2], 0.0],
         tail: sums[TAIL],
         spread: sums[SPREAD],
@@ -105,6 +106,7 @@ struct Prober<'a, V> {
     table: &'a Table,
     /// Each person's leverage, their departure, and the three columns to multiply the design by.
     columns: Box<[Column<V>; 5]>,
+    residuals: Box<[Column<V>; 2]>,
 }
 
 impl<V: Lanes> Prober<'_, V> {
@@ -126,8 +128,9 @@ impl<V: Lanes> Prober<'_, V> {
             bend[step] = weighted * (pull[step] + pull[step] - sign);
             let (square, size) = (h * h, tilt[step].abs());
             fresh = [
-                residual.mul_add(h, fresh[NULL_SCORE]),
-                change.mul_add(h, fresh[SCORE_CHANGE]),
+                self.residuals[0][step].mul_add(h, fresh[SCORE]),
+                self.residuals[1][step].mul_add(h, fresh[SCORE + 1]),
+                change.mul_add(h, fresh[SCORE + 2]),
                 weighted + fresh[INFORMATION],
                 bend[step].mul_add(h, fresh[INFORMATION + 1]),
                 (weighted * square)
@@ -149,6 +152,7 @@ impl<'a, V: Lanes> Kernel<V> for Prober<'a, V> {
     }
 
     fn begin(&mut self, tile: &Tile<V>) {
+        tile.split_residuals(self.residuals.each_mut());
         V::enabled(
             #[inline(always)]
             move || {

@@ -16,7 +16,7 @@ const SCALARS: usize = 6;
 
 pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Genotype>]) -> Option<Vec<Shape>> {
     let mut groups: Vec<_> = requests.chunks(GROUP).map(|all| Group::of(table, all)).collect();
-    let kernel = Expander::<V> { table, derivatives: spare(), genotypes: spare() };
+    let kernel = Expander::<V> { table, factors: spare(), genotypes: spare() };
     let totals = Walker::new(table, kernel).walk(People::All, &mut groups)?;
     let shape = |place: usize| {
         let (scalars, bends) = totals[place / GROUP].split_at(GROUP * SCALARS);
@@ -53,8 +53,8 @@ impl<'a, V: Lanes> Group<'a, V> {
 
 struct Expander<'a, V> {
     table: &'a Table,
-    /// The null weights' first three.
-    derivatives: Box<[Column<V>; 3]>,
+    /// The null weights' first three derivatives, and the residuals in two parts.
+    factors: Box<[Column<V>; 5]>,
     genotypes: Box<[Column<V>; GROUP]>,
 }
 
@@ -62,18 +62,19 @@ struct Expander<'a, V> {
 #[inline(always)]
 fn powers<V: Lanes>(
     tile: &Tile<V>,
-    derivatives: &[Column<V>; 3],
+    factors: &[Column<V>; 5],
     genotype: &mut Column<V>,
 ) -> [V; SCALARS] {
-    let ([first, second, third], residual, weight) = (derivatives, tile.residual(), &*tile.weight);
-    let mut sums = [V::zeroed(); SCALARS];
+    let ([first, second, third, larger, smaller], weight) = (factors, &*tile.weight);
+    let (mut sums, mut rest_of_score) = ([V::zeroed(); SCALARS], V::zeroed());
     for step in 0..tile.steps.min(STEPS) {
         let (h, square) = (genotype[step], genotype[step] * genotype[step]);
         let (weighted, fourth, bent) =
             (weight[step] * square, square * square, first[step] * square);
         genotype[step] = bent;
+        rest_of_score = smaller[step].mul_add(h, rest_of_score);
         sums = [
-            residual[step].mul_add(h, sums[0]),
+            larger[step].mul_add(h, sums[0]),
             weighted + sums[1],
             bent.mul_add(h, sums[2]),
             second[step].mul_add(fourth, sums[3]),
@@ -81,6 +82,7 @@ fn powers<V: Lanes>(
             weighted.mul_add(fourth, sums[5]),
         ];
     }
+    sums[0] = sums[0] + rest_of_score;
     sums
 }
 
@@ -92,7 +94,8 @@ impl<'a, V: Lanes> Kernel<V> for Expander<'a, V> {
     }
 
     fn begin(&mut self, tile: &Tile<V>) {
-        let [first, second, third] = &mut *self.derivatives;
+        let [first, second, third, larger, smaller] = &mut *self.factors;
+        tile.split_residuals([larger, smaller]);
         tile.write_slopes(first);
         V::enabled(
             #[inline(always)]
@@ -116,7 +119,7 @@ impl<'a, V: Lanes> Kernel<V> for Expander<'a, V> {
             || {
                 let used = &mut self.genotypes[..group.variants.len()];
                 for (genotype, sums) in used.iter_mut().zip(scalars.chunks_mut(SCALARS)) {
-                    add_each(sums, powers(tile, &self.derivatives, genotype));
+                    add_each(sums, powers(tile, &self.factors, genotype));
                 }
             },
         );

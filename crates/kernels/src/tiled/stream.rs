@@ -182,11 +182,15 @@ fn centre_codes<V: Lanes>(
     centre: f64,
     to: &mut Column<V>,
 ) -> bool {
-    let (scale, shift) = (V::of(1.0 / f64::from(denominator)), V::of(-centre));
+    // The nearest code is taken off exactly. A centre near 2 rounded to float32 would shift this
+    // site's column by 1e-7, which is much beside a rare allele's frequency.
+    let (denominator, nearest) =
+        (f64::from(denominator), (centre * f64::from(denominator) + 0.5).floor());
+    let (scale, shift) = (V::of(1.0 / denominator), V::of(nearest / denominator - centre));
     let any_missing = codes.iter().fold(0, |most, &code| code.max(most)) == MISSING;
     for (slot, codes) in to.iter_mut().zip(codes.chunks_exact(V::COUNT)) {
         let codes = V::from_codes(codes);
-        *slot = codes.mul_add(scale, shift);
+        *slot = (codes - V::of(nearest)).mul_add(scale, shift);
         if any_missing {
             *slot = *slot * (V::of(1.0) - is_missing(codes));
         }

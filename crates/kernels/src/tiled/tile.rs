@@ -13,6 +13,16 @@ pub(super) const MOST_PEOPLE: usize = MOST_LANES * STEPS;
 /// So many people ahead, rows are asked for early enough to cover the wait for memory.
 const AHEAD: usize = 32;
 
+/// Multiples of the golden ratio, which fall evenly and never repeat.
+static SCATTERED: [u16; MOST_PEOPLE] = {
+    let (mut codes, mut place) = ([0; MOST_PEOPLE], 0);
+    while place < MOST_PEOPLE {
+        codes[place] = (place as u16).wrapping_mul(40_503);
+        place += 1;
+    }
+    codes
+};
+
 /// Whom a kernel visits.
 #[derive(Clone, Copy)]
 pub(super) enum People<'a> {
@@ -113,6 +123,23 @@ impl<V: Lanes> Tile<V> {
             move || {
                 for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
                     to[step] = self.weight[step] * (residual + residual - residual.sign());
+                }
+            },
+        );
+    }
+
+    /// Writes two parts that add up to each residual, in a proportion that differs by person.
+    ///
+    /// Without continuous covariates most terms of a score are equal. In float32 they would all be
+    /// rounded the same way, which has moved BETA by 3e-7.
+    pub fn split_residuals(&self, [larger, smaller]: [&mut Column<V>; 2]) {
+        V::enabled(
+            #[inline(always)]
+            move || {
+                for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
+                    let shares = V::from_codes(&SCATTERED[step * V::COUNT..]);
+                    larger[step] = residual * shares.mul_add(V::of(0.5 / 65_537.0), V::of(0.5));
+                    smaller[step] = residual - larger[step];
                 }
             },
         );

@@ -19,7 +19,9 @@ const FEW_PEOPLE: f64 = 0.2;
 const EXPANSION_ERROR: f64 = 3e-8;
 /// The relative error of float32 sums, and the largest |BETA| + SE at which it is put up with.
 const SINGLE_ERROR: f64 = 3e-7;
-const SINGLE_LIMIT: f64 = 0.4;
+const SINGLE_LIMIT: f64 = 0.45;
+/// Rounding that goes by the size of the residuals and not by BETA, as a multiple of that error.
+const FLOOR: f64 = 0.05;
 /// Near the limits of maximum likelihood, full rounds decide the method.
 const LIMIT: f64 = 4.5;
 /// Kernels know the null fit's probabilities to 1e-16, which serves for departures up to this.
@@ -95,7 +97,7 @@ impl Approach {
     }
 
     fn is_precise(&self) -> bool {
-        self.single_error() * (self.beta.abs() + self.se) > SINGLE_ERROR * SINGLE_LIMIT
+        self.single_error() * (self.beta.abs() + self.se + FLOOR) > SINGLE_ERROR * SINGLE_LIMIT
     }
 
     pub fn probe(&self, seats: usize) -> Probe {
@@ -160,7 +162,7 @@ impl Approach {
         } else {
             0.0
         };
-        let in_beta = in_slope / information + rounding * (beta.abs() + se) + expansion;
+        let in_beta = in_slope / information + rounding * (beta.abs() + se + FLOOR) + expansion;
         let steepness = shape.information[1].abs() + 1.0;
         let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
         let is_exact = in_beta < TOLERANCE && in_se < TOLERANCE && extent.departure < FARTHEST;
