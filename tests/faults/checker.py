@@ -93,7 +93,7 @@ def rows_match_the_pooled_fit(history, data):
 def _shut_out(history, data, row):
     """A variant that a site lacks has people of its own, who must differ enough from those of
     every earlier scan, reduced ones too (docs/disclosure.md). The oracle knows no history."""
-    if row["STATUS"] != "WITHHELD" or row["BETA"] != "NA" or not history.may_have_reduced:
+    if row["STATUS"] != "WITHHELD" or not history.may_have_reduced:
         return False
     variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
     places = (site.places for site in data.sites.values())

@@ -66,7 +66,7 @@ class History:
 
         submits = (call for call in self.calls if call.verb == "submit" and call.ok)
         self.scans = [ScanHistory(c.answer["id"], c, self._analysis(c)) for c in submits]
-        self.may_have_reduced = any(scan.may_reduce for scan in self.scans)
+        self.may_have_reduced = any(scan.may_reduce or scan.analysis.sites for scan in self.scans)
         exports = {name: Export(record.export(name)) for name in self._export_names()}
         for scan in self.scans:
             scan.calls = [call for call in self.calls if scan.id in call.words]

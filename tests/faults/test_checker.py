@@ -6,6 +6,8 @@ from dataclasses import replace
 
 import pytest
 
+from oracle.comparison import COLUMNS
+
 from . import checker
 from .checker import CHECKS, Verdict
 from .cohorts import draw_cohorts
@@ -62,12 +64,11 @@ class Forgery:
         self.calls.append(replace(verify, export=call.export))
 
     def row(self, scan=None, **changes):
-        """Changes one estimate. Each change is a function of the old text."""
+        """Changes one estimate of a variant that nobody lacks. Changes map the old text."""
 
         def change(rows):
-            row = next(
-                r for r in rows if r["STATUS"] == "OK" and (not scan or "5" not in r["SITES"])
-            )
+            whole = (r for r in rows if r["STATUS"] == "OK" and r["N_CALLED"] == r["N"])
+            row = next(r for r in whole if not scan or "site05" not in r["SITES"])
             row.update({column: str(new(row[column])) for column, new in changes.items()})
 
         self.rows(change, scan)
@@ -89,6 +90,7 @@ def plus(amount):
 
 
 EVERYONE = "site01,site02,site03,site04,site05,site06"
+WITHHELD = dict.fromkeys(COLUMNS[6:13], lambda _: "NA") | {"STATUS": lambda _: "WITHHELD"}
 
 # For each check, the errors that it must catch.
 PLANTS = {
@@ -110,7 +112,7 @@ PLANTS = {
         "an SE off by 2e-6": lambda f: f.row(SE=plus(2e-6)),
         "a BETA off by 2e-6": lambda f: f.row(BETA=plus(2e-6)),
         "a person too many": lambda f: f.row(N=lambda text: int(text) + 1),
-        "an estimate withheld": lambda f: f.row(STATUS=lambda _: "WITHHELD", BETA=lambda _: "NA"),
+        "an estimate withheld": lambda f: f.row(**WITHHELD),
         "a reduced fit declared full": lambda f: f.row(f.reduced, SITES=lambda _: EVERYONE),
     },
     checker.only_whole_groups_are_opened: {
