@@ -193,3 +193,24 @@ fn a_freeze_with_one_more_person() {
     let refusal = sites.admit(&Scan::of("old_but_one")).unwrap_err();
     assert!(matches!(refusal, Refusal::FewPeopleDiffer { .. }), "{refusal}");
 }
+
+#[test]
+fn with_more_patterns_than_numbers_the_rest_pass_only_if_any_such_set_would() {
+    let mut cohort = Cohort::new(&[400; 16], 4);
+    cohort.add("y", |r, _, _| r.normal());
+    let mut sites = Sites::new(cohort, Rules::default());
+    // Every set of sites, so those that lack few come after the numbers have run out.
+    let lacking = |held: u32| (0..16).filter(|site| held >> site & 1 == 0).collect();
+    sites.freeze(&(0..1 << 16).map(lacking).collect::<Vec<_>>()).unwrap();
+    let allowed = |sites: &mut Sites, outcome: &str| {
+        let admission = sites.admit(&Scan { covariates: Vec::new(), ..Scan::of(outcome) }).unwrap();
+        [0xffff, 0xfffe, 0xffe0].map(|held| admission.allows(sites.census.as_ref().unwrap(), held))
+    };
+    assert_eq!(allowed(&mut sites, "y"), [true; 3]);
+    sites.copy(
+        "y",
+        "fewer",
+        |site, person| if site < 5 { person < 100 } else { site + person == 5 },
+    );
+    assert_eq!(allowed(&mut sites, "fewer"), [true, true, false]);
+}
