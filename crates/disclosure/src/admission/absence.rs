@@ -7,16 +7,18 @@
 //! There may be thousands of patterns and of earlier scans. A site says once per case how much
 //! cover it gives and needs, which settles nearly all of them without another sum.
 
-use cofit_study::{SecureSum, VariantIndex};
+use std::collections::BTreeMap;
+
+use cofit_study::{Digest, SecureSum, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
-use super::narrowing::{Question, is_safe};
+use super::narrowing::{ABSENT, Question, is_safe};
 use super::weights::Examined;
 use crate::bits::Bits;
 use crate::census::Holders;
-use crate::geometry::is_positive;
+use crate::geometry::{Order, eliminate, is_positive};
 use crate::{Census, Consortium, Refusal};
 
 /// Cover and need are given as powers of a half, down to this one.
@@ -63,6 +65,9 @@ struct Standing {
     cover: f64,
     /// The least of every combination's weight that must remain, to hide this site's people.
     need: f64,
+    /// At a site where the two scans have the same people, its cover of the combinations that do
+    /// not vanish at such sites. Otherwise zero.
+    shared: f64,
 }
 
 impl Absences {
@@ -106,7 +111,9 @@ impl Absences {
         let withheld = &mut inquiry.record.withheld;
         withheld.lacking = spare.iter().map(|spare| spare + 1).chain(withheld.lacking).min();
 
-        let (mut asked, mut words) = (Vec::new(), 0);
+        // By case and the seats to sum over, the patterns that the answer stands for.
+        let mut asked: BTreeMap<(usize, Vec<usize>), Vec<usize>> = BTreeMap::new();
+        let mut words = 0;
         for pattern in &self.patterns {
             if withheld.patterns.contains(pattern.number as u32) {
                 continue;
@@ -116,36 +123,50 @@ impl Absences {
                     && !was_withheld(&cases[at].0.case, inquiry.record.census, pattern)
                     && !suffices(pattern.seats.iter().map(|&seat| standings[at][seat]), &limits)
             });
-            let unsettled: Vec<usize> = unsettled.collect();
-            let size: usize =
-                unsettled.iter().map(|&at| cases[at].0.basis.columns().pow(2) / 2).sum();
-            if asked.len() + unsettled.len() > MAX_QUESTIONS || words + size > MAX_WORDS {
+            let keys: Vec<_> =
+                unsettled.map(|at| (at, seats_to_ask(pattern, &standings[at], &limits))).collect();
+            let new = keys.iter().filter(|key| !asked.contains_key(key));
+            let size: usize = new.map(|(at, _)| cases[*at].0.basis.columns().pow(2) / 2).sum();
+            if asked.len() >= MAX_QUESTIONS || words + size > MAX_WORDS {
                 withheld.patterns.insert(pattern.number as u32);
             } else {
                 words += size;
-                asked.extend(unsettled.into_iter().map(|at| (at, pattern)));
+                keys.into_iter().for_each(|key| asked.entry(key).or_default().push(pattern.number));
             }
         }
         if asked.is_empty() {
             return Ok(());
         }
-        asked.sort_by_key(|&(at, _)| at);
-        let question = |&(at, pattern): &(usize, &Pattern)| {
-            let (examined, people, _) = cases[at];
-            let inside = pattern.seats.contains(&sum.seat());
-            Question { examined, subset: pattern.number, inside, people }
+        let question = |((at, seats), patterns): (&(usize, Vec<usize>), &Vec<usize>)| {
+            let (examined, people, _) = cases[*at];
+            Question { examined, subset: patterns[0], inside: seats.contains(&sum.seat()), people }
         };
         let questions: Vec<Question> = asked.iter().map(question).collect();
         let safe = is_safe(inquiry, "pattern", &questions, sum).await?;
-        for (question, _) in questions.iter().zip(safe).filter(|(_, safe)| !safe) {
-            inquiry.record.withheld.patterns.insert(question.subset as u32);
+        for (patterns, _) in asked.values().zip(safe).filter(|(_, safe)| !safe) {
+            patterns
+                .iter()
+                .for_each(|&number| inquiry.record.withheld.patterns.insert(number as u32));
         }
         Ok(())
     }
 }
 
+/// Two complete traits differ only at the sites that lack one, so no site covers every direction.
+/// But the sites where they agree stand in for each other. Patterns that have enough of those are
+/// asked about as if they had all, which turns hundreds of questions into a few.
+fn seats_to_ask(pattern: &Pattern, standings: &[Standing], limits: &Limits) -> Vec<usize> {
+    let as_bystander =
+        |&seat: &usize| Standing { cover: standings[seat].shared, ..standings[seat] };
+    if !suffices(pattern.seats.iter().map(as_bystander), limits) {
+        return pattern.seats.clone();
+    }
+    let is_asked = |seat: &usize| standings[*seat].shared > 0.0 || pattern.seats.contains(seat);
+    (0..standings.len()).filter(is_asked).collect()
+}
+
 /// What an earlier scan never opened cannot be subtracted from anything.
-fn was_withheld(case: &Case, census: cofit_study::Digest, pattern: &Pattern) -> bool {
+fn was_withheld(case: &Case, census: Digest, pattern: &Pattern) -> bool {
     matches!(case, Case::With(earlier)
         if earlier.census == census && earlier.withheld.patterns.contains(pattern.number as u32))
 }
@@ -163,16 +184,27 @@ async fn gather_standings(
         let enough_people = !differs || people >= limits.people.div_ceil(limits.sites);
         let cover = levels.partition_point(|level| !(enough_people && covers(level)));
         let need = levels[1..].partition_point(|&l| half_to_the(l) * limits.leverage >= *leverage);
-        (cover << 4 | need) as u8
+        let own = eliminate(&view.own, &vec![1.0; view.own.rows()], ABSENT, Order::LargestFirst);
+        let rank = u8::try_from(own.pivots.len()).ok().filter(|_| people == 0).unwrap_or(0);
+        let stretch = own.basis.stretch();
+        let shared =
+            levels.partition_point(|&level| rank == 0 || half_to_the(level) * stretch > 1.0);
+        [cover as u8, need as u8, shared as u8, rank]
     };
-    let said = sum.gather(cases.iter().map(say).collect()).await;
-    let standing = |byte: u8| Standing {
-        cover: if byte >> 4 <= LEVELS { half_to_the(byte >> 4) } else { 0.0 },
-        need: half_to_the(byte & 15),
+    let said = sum.gather(cases.iter().flat_map(say).collect()).await;
+    let of_case = |at: usize| {
+        let silent = [u8::MAX, 0, u8::MAX, 0];
+        let said = said.iter().map(|bytes| bytes.as_chunks().0.get(at).copied().unwrap_or(silent));
+        let full_rank = said.clone().map(|[.., rank]| rank).max();
+        let weight = |level: u8| if level <= LEVELS { half_to_the(level) } else { 0.0 };
+        let standing = |[cover, need, shared, rank]: [u8; 4]| Standing {
+            cover: weight(cover),
+            need: weight(need),
+            shared: if Some(rank) == full_rank { weight(shared) } else { 0.0 },
+        };
+        said.map(standing).collect()
     };
-    let of_case =
-        |at| said.iter().map(move |bytes| standing(bytes.get(at).copied().unwrap_or(0xf0)));
-    (0..cases.len()).map(|at| of_case(at).collect()).collect()
+    (0..cases.len()).map(of_case).collect()
 }
 
 /// Whether these sites surely hide each other, and each other's people.

@@ -11,7 +11,7 @@ use crate::geometry::{Matrix, Order, Span, eliminate};
 /// In an orthonormal basis no entry is much above 1, so words will do.
 const ONE: f64 = (1u64 << 52) as f64;
 /// A direction with less than this of its weight at the chosen sites has none there.
-const ABSENT: f64 = 1e-7;
+pub(super) const ABSENT: f64 = 1e-7;
 
 /// Whether a case is still safe over some of its sites.
 pub(super) struct Question<'a> {

@@ -214,3 +214,17 @@ fn with_more_patterns_than_numbers_the_rest_pass_only_if_any_such_set_would() {
     );
     assert_eq!(allowed(&mut sites, "fewer"), [true, true, false]);
 }
+
+#[test]
+fn a_complete_trait_that_three_sites_lack_needs_all_three_to_hold_a_variant() {
+    let mut cohort = Cohort::new(&[1500; 9], 5);
+    cohort.add("y", |r, _, _| r.normal());
+    cohort.blank("y", |_, site, _| site < 3);
+    let mut sites = Sites::new(cohort, Rules::default());
+    sites
+        .freeze(&[vec![3], vec![4, 5], vec![6, 7, 8], vec![0], vec![1, 8], vec![0, 1, 2]])
+        .unwrap();
+    let admission = sites.admit(&Scan::of("y")).unwrap();
+    let allowed = [0, 1, 2, 3, 4, 5].map(|v| admission.allows(sites.census.as_ref().unwrap(), v));
+    assert_eq!(allowed, [true, true, true, false, false, true]);
+}

@@ -1,0 +1,71 @@
+# Admission
+
+## The problem
+
+Two ordinary scans can differ by one person, and their difference is that person's genome. The prototype had three rules:
+counts of who differs; share and leverage for each pair of scans; and near-exact isolation over the whole history. All were
+computed from exact, securely summed Gram matrices. It refused 1 of 60 ordinary scans at 620,000 people and about 10% at
+20,000 (prototype figures). It left open how to keep those matrices from leaking, and how to do it for 1,500 scans.
+
+## Exact Gram matrices leak, even in stages
+
+Opening counts first is not enough. If scan A has one person that B lacks, and B has 500 that A lacks, rule 1 passes, and two
+blocks of the pair's Gram matrix differ by that one record. Two dry runs are never held against each other at all: in
+`tests/admission/leaks.rs` their exact matrices give a person's height to better than 1e-6.
+
+| option | verdict |
+|---|---|
+| judge locally, and open nothing | a share depends on the other sites; local leverage alone refuses whenever a small site has few people in the difference (reasoned) |
+| leave small cells out of the sum | a cell of 200 with one case still gives that case's covariates (reasoned) |
+| add noise of a fixed size | it fills the empty directions, which are just what the rules look for (reasoned) |
+| **stretch each site's matrix by `L (I + E) L'`, with `E` about 10%** | chosen: the same attack misses by over ten standard deviations of height |
+
+Empty directions stay empty, and each site takes its own noise out again, so only the others' part is soft. The noise is seeded by the
+site's key and the data: a repeat cannot average it away, and an admission that is run again reaches the same verdict. For the same
+reason a dry run stops before the null fit, whose sums are exact.
+
+## A Gram matrix cannot see a small edit
+
+Changing one height by 0.001 leaves about 1e-12 of the column unexplained among 8,800 people, and less in a real cohort. That is
+within the matrix's rounding, yet an edit of 1e-4 gives every genotype from the published rows (`tests/disclosure`). With such columns
+simply dropped as collinear, the 0.001 edit was admitted. Now what is left of a faint column is magnified a million times and measured again
+from the people. Edits of 1e-6 are refused, under the same name or another, and the same column in other units passes.
+
+## The whole history, without its Gram matrix
+
+A matrix of 3,000 columns would have to be kept in step across site sets, and its exact counts would leak. Greedy search for related scans
+cannot tell a stratum from the same stratum of another trait (reasoned, not built). But a combination that isolates somebody cancels *exactly*
+at every other site. So each site solves for the new columns among its own sketches of the old ones (4,608 buckets) and names the scans involved, and
+only those are examined together. With this step removed, three tests fail: strata, subtypes, and traits whose lacking sites leave one over.
+
+The prototype's thresholds miss men + women - everyone when ten people are neither, as each has a leverage of 0.1. So rule 1 is also applied to
+a whole and its parts. It is not applied to relations with two terms on each side: two traits with and without a covariate leave few people in any small cohort.
+
+## With and without site intercepts
+
+The two models differ by the sites' means, so each such pair gives one equation in the sites' allele counts. Eight traits gave all nine
+sites' counts to 0.01, from published rows and the sites' means. Rule 2 would see this, but then one scan that forgot the option would bar
+it for ever. So pairs are compared as if both had site intercepts, and the charter gained `require_site_intercepts`. `local up` leaves it off.
+
+## Refusals and time
+
+`examples/admission.rs`: 14 sites from 33% to 0.7% of the people, 12 covariates, site intercepts, default thresholds. Scans are 60% new traits, 10% repeats,
+15% changed covariates and 15% one sex. A quarter of the traits are complete, the rest miss 0.5-30%, and one in seven is lacked by one to four sites.
+Times leave out the network. **The machine was overloaded throughout (load 20-300 on 32 cores)**, so wall times are high.
+
+| people | earlier scans | refused | median wall | median CPU, all sites | most sent by a site |
+|---|---|---|---|---|---|
+| 620,000 | none (5 weeks of 30) | 1 of 150 | 0.3-0.5 s | 0.6-1.0 s | 8.6 MB in 25 rounds |
+| 620,000 | 1,500 | 1 of 60 | 15 s (worst 106) | 45 s (worst 118) | 77 MB in 42 rounds |
+| 20,000 | none (3 runs of 60) | 16 of 180 | 0.1-0.8 s | 0.3-0.9 s | 19 MB |
+
+The 1,500 faced rule 1 alone, which refused 26 (1.7%); judging them all would take hours. Every refusal in the table was by rule 1: at 620,000 people a complete
+trait that one site lacks, and at 20,000 mostly a column that is missing for too few people. The very first scan costs 0.3-0.5 s of CPU, and the cheapest (a repeat) 0.1 s,
+or 0.6 s after 1,500. The first admission after a restart sketches the history again: 118 s of CPU, and 40 s of wall time. The largest site's archive was then 0.5 GB, and
+all 14 sites together held 6.3 GB of memory.
+
+A wrong turn: my first long run recorded the 1,500 with every rule off, and then 6 of 20 were refused. Four were because of one earlier scan that rule 1 would have stopped.
+One bad scan in the history bars every complete trait, so turning the rules on later does not give a clean start.
+
+Pairs are summed by cell (both scans, or just one), over 15 sources instead of 28 columns. Masking dense cells instead of gathering them did little: median CPU went from
+2.17, 2.28 and 2.17 s to 1.94, 2.02 and 2.31 s, after 40 scans. The loop waits on memory. Admission uses one thread at each site.
