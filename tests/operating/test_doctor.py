@@ -152,3 +152,21 @@ def test_disks(cluster, examine, tmp_path):
     words = ["--map-root-user"] * (os.geteuid() != 0) + ["--mount", "sh", "-c", mount, "sh"]
     done = cofit(*words, COFIT, "doctor", config, program="unshare")
     assert "make room for 2.00 GB, or change `archive`" in done.stdout
+
+
+def test_a_consortium_that_imputes(tmp_path):
+    cofit(
+        "synth",
+        "--out",
+        tmp_path / "data",
+        "--sites=3",
+        "--people=900",
+        "--variants=1500",
+        "--arrays",
+    )
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        gateway = config_of(cluster, "site03-gateway")
+        for config in (gateway, config_of(cluster, "custodian")):
+            assert "fail:" not in str(doctor(config))
+        cluster.kill("custodian")
+        assert says(doctor(gateway)["custodian"], "fail", "start the custodian")

@@ -160,17 +160,21 @@ def test_a_revoked_analyst_opens_nothing_and_their_scans_stop(tmp_path):
             assert done.returncode != 0 and "key" in done.stderr
 
 
-def test_an_old_ledger_is_noticed_across_a_coordinators_rotation(tmp_path):
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_an_old_ledger_is_noticed_unless_the_key_that_signed_it_is_revoked(tmp_path, is_revoked):
     with consortium(tmp_path) as cluster:
         ledger = cluster.state / "ledger"
         cofit("ledger", "backup", tmp_path / "old", "--ledger", ledger)
         cluster.scan("--pheno", "height")
         cluster.kill(COORDINATOR)
-        replace_key(cluster, config_of(cluster, COORDINATOR), "coordinator", COORDINATOR)
+        stale, _ = replace_key(cluster, config_of(cluster, COORDINATOR), "coordinator", COORDINATOR)
+        if is_revoked:
+            charter(cluster, "revoke", public_key(stale))
         amend(config_of(cluster, COORDINATOR), ledger=tmp_path / "old")
         restart(cluster, *names(cluster, "gateway"))
         cluster.start(COORDINATOR)
-        assert "gone back in time" in cluster.run("scan", "list", check=False).stderr
+        said = cluster.run("scan", "list", check=False).stderr
+        assert ("gone back in time" in said) != is_revoked
 
 
 def test_a_member_is_shown_what_a_new_charter_changes(tmp_path):
