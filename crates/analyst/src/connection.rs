@@ -2,23 +2,27 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use cofit_protocol::analyst::{Answer, Denial, Reply, Request};
-use cofit_protocol::{Coordinator, GreetingError, greet};
+use cofit_protocol::{Charter, Coordinator, GreetingError, greet};
 use cofit_transport::Link;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use crate::{Analyst, Error};
+use crate::{Analyst, Error, Source};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A paused coordinator accepts and then says nothing, so the next is tried meanwhile.
 const HEAD_START: Duration = Duration::from_millis(300);
 
-impl Analyst {
-    pub(crate) async fn ask(&mut self, request: &Request) -> Result<Reply, Error> {
+impl Source for Analyst {
+    fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
         let began = Instant::now();
         loop {
-            match self.ask_once(request).await {
+            match self.ask_once(&request).await {
                 Err(Error::Unavailable(_)) if began.elapsed() < self.patience => {
                     sleep(RETRY_PAUSE).await
                 }
@@ -26,7 +30,9 @@ impl Analyst {
             }
         }
     }
+}
 
+impl Analyst {
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
         // Taken out meanwhile, so that a cancelled request's answer is never read as the next one's.
         let mut link = match self.link.take() {

@@ -1,6 +1,8 @@
 //! An analyst's client. It rides out restarts, and believes only what the sites have signed.
 
 mod connection;
+mod provenance;
+mod reader;
 mod results;
 
 use std::sync::Arc;
@@ -11,6 +13,8 @@ use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanStatus, Steer};
 use cofit_protocol::{Charter, Forgery, FreezeRequest, ScanId, ScanRequest, Signed, keys};
 use cofit_transport::{Dial, Link};
+
+pub use reader::{CheckedBatch, Frozen, Reader, Source, frozen, snapshot};
 
 /// Well under a frame's limit, and a few seconds on a slow link.
 const PIECE_BYTES: usize = 16 << 20;
@@ -47,13 +51,17 @@ impl From<Forgery> for Error {
 /// Asks, and takes the one kind of reply that answers the request.
 macro_rules! ask {
     ($analyst:expr, $request:expr, $kind:ident) => {
-        match $analyst.ask(&$request).await? {
+        match $crate::Source::ask($analyst, $request).await? {
             cofit_protocol::analyst::Reply::$kind(reply) => reply,
             _ => return Err($crate::Error::Untrusted("it answers another question".into())),
         }
     };
 }
 use ask;
+
+fn untrusted(what: impl ToString) -> Error {
+    Error::Untrusted(what.to_string())
+}
 
 pub fn fresh_nonce() -> [u8; 16] {
     let mut nonce = [0; 16];
@@ -112,6 +120,17 @@ impl Analyst {
         self.tell(Request::Steer(id.clone(), steer)).await
     }
 
+    /// A link to the web page of the first coordinator that serves one.
+    pub async fn invitation(&mut self) -> Result<Option<String>, Error> {
+        for coordinator in 0..self.charter.coordinators.len() {
+            (self.link, self.preferred) = (None, coordinator);
+            if let Some(link) = ask!(self, Request::Invitation, Invitation) {
+                return Ok(Some(link));
+            }
+        }
+        Ok(None)
+    }
+
     /// Waits for a scan to end, for as long as that takes, and tells `follow` how it goes.
     pub async fn wait(
         &mut self,
@@ -132,7 +151,7 @@ impl Analyst {
     }
 
     async fn tell(&mut self, request: Request) -> Result<(), Error> {
-        match self.ask(&request).await? {
+        match self.ask(request).await? {
             Reply::Done => Ok(()),
             _ => Err(Error::Untrusted("it answers another question".into())),
         }

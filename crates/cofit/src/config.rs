@@ -35,6 +35,13 @@ pub struct CoordinatorConfig {
     /// Sites not to wait for after the whole consortium has restarted. If only they remember the
     /// newest entries, an old ledger goes unnoticed.
     pub absent_sites: Option<cofit_study::SiteSet>,
+    /// Where to serve the analysts' web page, as `host:port`.
+    pub web: Option<String>,
+    /// The page's address as browsers know it, if that is not `web`.
+    pub web_url: Option<String>,
+    /// The page's certificate chain and its key, as PEM. Needed unless `web` is on loopback.
+    pub web_certificate: Option<PathBuf>,
+    pub web_key: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]

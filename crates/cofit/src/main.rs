@@ -12,6 +12,7 @@ mod node;
 mod output;
 mod scan;
 mod verify;
+mod web;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -43,6 +44,8 @@ enum Command {
     /// Submit scans, follow them and export their results
     #[command(subcommand)]
     Scan(scan::Command),
+    /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
+    Web(web::Args),
     /// Check exported rows against the sites' signatures
     Verify(verify::Args),
     /// Run a whole consortium on this machine, one process for each node
@@ -107,6 +110,7 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
     match command {
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
+        Command::Web(args) => block_on(web::run(args, profile, output)),
         Command::Verify(args) => block_on(verify::run(args, profile, output)),
         Command::Local(command) => block_on(local::run(command, output)),
         Command::Synth(args) => output.show(&cofit_synth::run(args)?),

@@ -65,6 +65,14 @@ pub fn coordinator(args: &Args) -> Result<()> {
         // Coordinators dial each other only to run `cofit doctor`.
         let members = charter.sites.iter().chain(&charter.analysts).map(|member| member.key);
         let members = members.chain(charter.coordinators.iter().map(|other| other.key)).collect();
+        if let Some(listener) = crate::web::listener(&config)? {
+            tokio::spawn(cofit_web::serve(
+                listener,
+                coordinator.clone(),
+                charter,
+                identity.clone(),
+            ));
+        }
         coordinator.run(listen(&config.settings.listen, identity, members).await?).await;
         Ok(())
     })

@@ -13,6 +13,7 @@ use cofit_study::{SiteName, SiteSet};
 
 use crate::Coordinator;
 use crate::book::{Event, Scan, Trust};
+use crate::scan::Note;
 use crate::sites::{Attempts, Finished, Meter};
 
 const PAGE_BYTES: usize = 8 << 20;
@@ -20,7 +21,7 @@ const PAGE_BYTES: usize = 8 << 20;
 pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Answer {
     let analyst =
         coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
-    let desk = Desk { coordinator, analyst: &analyst.name };
+    let desk = Desk { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
         desk.check_trust()?;
         tolerate_full_disk(coordinator.book.catch_up().await)?;
@@ -34,6 +35,7 @@ pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Req
 struct Desk<'a> {
     coordinator: &'a Coordinator,
     analyst: &'a str,
+    key: &'a PublicKey,
 }
 
 fn rejected(reason: impl ToString) -> Denial {
@@ -90,6 +92,9 @@ impl Desk<'_> {
             }
             Request::Document(key) => {
                 Reply::Document(self.coordinator.document(&key).await?.into())
+            }
+            Request::Invitation => {
+                Reply::Invitation(self.coordinator.invite.get().map(|invite| invite(self.key)))
             }
         })
     }
@@ -213,7 +218,12 @@ impl Desk<'_> {
         };
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
-        bytes_up.append(&mut postcard::from_bytes(&progress.note).unwrap_or_default());
+        let mut note = Note::read(&progress.note);
+        bytes_up.append(&mut note.bytes_up);
+        let is_moving = state == ScanState::Running
+            && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
+        let pace = note.variants_per_second.filter(|_| is_moving);
+        let left = variants.saturating_sub(progress.published) as f64;
         Ok(ScanStatus {
             state,
             reason: scan
@@ -233,6 +243,8 @@ impl Desk<'_> {
             analyst: scan.analyst,
             priority: scan.priority,
             notices: scan.notices,
+            variants_per_second: pace,
+            seconds_left: pace.map(|pace| (left / pace).ceil() as u64),
         })
     }
 

@@ -11,7 +11,7 @@ mod supervisor;
 mod vitals;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
@@ -30,6 +30,9 @@ use sites::{Epochs, Switchboard};
 /// Room for a piece of a variant list, or for a scan of six million scattered variants.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 
+/// Makes a link to the web page for the analyst with this key.
+type Invite = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
+
 pub struct Coordinator {
     name: String,
     charter: Arc<Charter>,
@@ -44,6 +47,7 @@ pub struct Coordinator {
     admission: tokio::sync::Mutex<()>,
     /// Why, by member. A gateway tries again every second, and is logged only once.
     turned_away: std::sync::Mutex<BTreeMap<PublicKey, String>>,
+    invite: OnceLock<Invite>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,12 +78,18 @@ impl Coordinator {
             passes: Passes::default(),
             admission: tokio::sync::Mutex::default(),
             turned_away: std::sync::Mutex::default(),
+            invite: OnceLock::new(),
         }))
     }
 
     /// Lets the coordinator start without hearing what these sites remember of the ledger.
     pub fn do_without(&self, absent_sites: SiteSet) {
         *lock(&self.notary.absent_sites) = absent_sites;
+    }
+
+    /// Says that a web page is being served, and how to let an analyst in.
+    pub fn offer_page(&self, invite: Invite) {
+        self.invite.get_or_init(|| invite);
     }
 
     /// Serves the links that sites and analysts open, until `arrivals` closes.

@@ -27,6 +27,8 @@ pub enum Request {
         upto: u64,
     },
     Document(String),
+    /// A link that lets a browser into this coordinator's web page, once.
+    Invitation,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum Reply {
     /// Certified batches, each with its place in the ledger.
     Batches(Vec<(u64, ByteBuf)>),
     Document(ByteBuf),
+    /// None from a coordinator that serves no page.
+    Invitation(Option<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -144,6 +148,10 @@ pub struct ScanStatus {
     /// The site that a running scan is waiting for most.
     pub waiting_for: Option<SiteName>,
     pub notices: Vec<String>,
+    /// The pace over the last minute or so of publishing, while all of its sites are at work.
+    pub variants_per_second: Option<f64>,
+    /// At that pace.
+    pub seconds_left: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

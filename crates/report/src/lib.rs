@@ -8,7 +8,8 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Mismatch, compare, read_provenance, write_parquet, write_ssf, write_tsv,
+    Checked, Mismatch, compare, read_provenance, stream_bgzipped_tsv, write_parquet, write_ssf,
+    write_tsv,
 };
 pub use page::Report;
 pub use provenance::Provenance;

@@ -157,6 +157,14 @@ impl Results {
         }
     }
 
+    /// For a scan that was resumed.
+    pub fn forget_refusals(&mut self) {
+        if std::mem::take(&mut self.refused) > 0 {
+            let refused = self.slots.iter_mut().filter(|slot| slot.state == State::Refused);
+            refused.for_each(|slot| slot.state = State::Pending);
+        }
+    }
+
     /// Panics beyond the end of the list.
     pub fn get(&self, variant: VariantIndex) -> Standing<'_> {
         let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =

@@ -76,7 +76,7 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
         custodian,
     };
     for number in 1..=args.coordinators {
-        charter.coordinators.push(cluster.add_coordinator(number, ports.address()?, args)?);
+        charter.coordinators.push(cluster.add_coordinator(number, &mut ports, args)?);
     }
     for (site, its_people) in sites.iter().zip(&people) {
         let share = crate::cores() as u64 * its_people;
@@ -175,10 +175,10 @@ impl Cluster {
     fn add_coordinator(
         &mut self,
         number: u32,
-        address: String,
+        ports: &mut Ports,
         args: &UpArgs,
     ) -> Result<Coordinator> {
-        let name = format!("coordinator-{number}");
+        let (name, address) = (format!("coordinator-{number}"), ports.address()?);
         let embedded = || self.directory.join("ledger").display().to_string();
         let settings = CoordinatorConfig {
             charter: self.charter_path(),
@@ -188,6 +188,10 @@ impl Cluster {
             threads: None,
             metrics: None,
             absent_sites: None,
+            web: Some(ports.address()?),
+            web_url: None,
+            web_certificate: None,
+            web_key: None,
         };
         config::write(&self.config_path(&name), &settings)?;
         self.roster.nodes.push(Node { name: name.clone(), role: Role::Coordinator, site: None });

@@ -2,6 +2,7 @@
 
 mod absence;
 mod freezes;
+mod pace;
 mod pass;
 mod plan;
 mod sweep;
@@ -19,6 +20,7 @@ use cofit_study::SiteSet;
 use absence::Absence;
 pub use freezes::Freezes;
 use freezes::KnownFreeze;
+pub use pace::Note;
 pub use pass::Passes;
 
 use crate::Coordinator;
@@ -84,7 +86,7 @@ async fn drive_from_ledger(
             let brief =
                 SharedBrief::new(&coordinator.switchboard, brief, Some(freeze.brief.clone()));
             let note = book.ledger.progress(&id.0, u64::MAX).await?.note;
-            let meter = Meter::new(postcard::from_bytes(&note).unwrap_or_default());
+            let meter = Meter::new(Note::read(&note).bytes_up);
             let (coordinator, lease) = (coordinator.clone(), lease.clone());
             Arc::new(Driver { coordinator, scan, lease, freeze, brief, meter }).run().await?
         }

@@ -11,6 +11,7 @@ use cofit_study::{SiteSet, VariantIndex};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::pace::{Note, Pace};
 use super::pass::{Place, Turn};
 use super::{Driver, Stop};
 use crate::lock;
@@ -88,6 +89,7 @@ impl Sweep {
         adjustment.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
         let (mut jobs, mut hard, mut hard_jobs) = (JoinSet::new(), BTreeSet::new(), 0);
+        let mut pace = Pace::start();
         while batches_left > 0 || hard_jobs > 0 {
             let first = tokio::select! {
                 biased;
@@ -107,7 +109,7 @@ impl Sweep {
             let finished =
                 finished.map(|job| job.unwrap_or_else(|e| Err(Failure::Broken(e.to_string()))));
             let finished = finished.collect::<Result<Vec<_>, _>>()?;
-            self.publish(&finished).await?;
+            self.publish(&finished, &mut pace).await?;
             for fitted in finished {
                 *(if fitted.turn.batch.is_some() { &mut batches_left } else { &mut hard_jobs }) -=
                     1;
@@ -169,9 +171,10 @@ impl Sweep {
         Ok(Fitted { certified, done, hard, turn })
     }
 
-    async fn publish(&self, finished: &[Fitted]) -> Result<(), LedgerError> {
+    async fn publish(&self, finished: &[Fitted], pace: &mut Pace) -> Result<(), LedgerError> {
         let Driver { coordinator, scan, lease, meter, .. } = &*self.driver;
-        let note = postcard::to_stdvec(&*lock(meter)).expect("counts serialise");
+        let variants_per_second = pace.count(finished.iter().map(|job| job.done.len()).sum());
+        let note = Note { bytes_up: lock(meter).clone(), variants_per_second }.to_bytes();
         let entry = |fitted: &Fitted| Entry::Batch {
             scan: scan.id.0.clone(),
             variants: fitted.done.clone(),

@@ -32,6 +32,15 @@ pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
     write(results, path)
 }
 
+/// The bytes that [`write_tsv`] would put in a `.gz` file.
+pub fn stream_bgzipped_tsv(results: &Results, out: &mut impl Write) -> io::Result<()> {
+    let written = match results.has_info() {
+        true => tabix::write_blocks::<WithInfo>(results, out),
+        false => tabix::write_blocks::<Native>(results, out),
+    };
+    written.map(drop)
+}
+
 fn write_text<L: Layout>(results: &Results, path: &Path) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == "gz") {
         tabix::write::<L>(results, path)?;

@@ -51,7 +51,7 @@ pub fn write<L: Layout>(results: &Results, path: &Path) -> io::Result<Written> {
     Ok(written)
 }
 
-fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::Result<Written> {
+pub fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::Result<Written> {
     let mut header = noodles_bgzf::io::Writer::new(Vec::new());
     header.write_all(text::header::<L>().as_bytes())?;
     header.flush()?;

@@ -1,0 +1,23 @@
+use cofit_protocol::Charter;
+use cofit_protocol::analyst::Snapshot;
+use cofit_report::Provenance;
+
+pub fn provenance(charter: &Charter, snapshot: &Snapshot) -> Provenance {
+    let request = &snapshot.request.body;
+    let analyst = snapshot.request.analyst(charter).unwrap_or("(revoked)").to_owned();
+    let fields = [
+        ("consortium", charter.name.clone()),
+        ("analyst", analyst),
+        ("state", snapshot.status.state.to_string()),
+        ("phenotype", request.analysis.phenotype.clone()),
+        ("covariates", request.analysis.covariates.join(",")),
+        ("site_intercepts", request.analysis.site_intercepts.to_string()),
+        ("freeze", request.freeze.to_string()),
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+    ];
+    let fields = fields.into_iter().chain(request.analysis.options());
+    Provenance {
+        scan: request.id().0,
+        fields: fields.map(|(name, value)| (name.into(), value)).collect(),
+    }
+}

@@ -1,0 +1,68 @@
+// Signs in, and refreshes the page every second while it is in sight.
+
+import * as api from "./api.js";
+import { inQueueOrder, showScans, showSites } from "./consortium.js";
+import { showScan } from "./scan.js";
+import { byId, fill } from "./text.js";
+
+const REFRESH_MS = 1000;
+
+const fragment = () => new URLSearchParams(location.hash.slice(1));
+const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
+let scans = [];
+
+async function redeemTicket() {
+  const given = fragment();
+  const ticket = given.get("ticket");
+  if (!ticket) return;
+  given.delete("ticket");
+  history.replaceState(null, "", `#${given}`);
+  // A used link still opens the page in a browser that has its pass.
+  await api.signIn(ticket).catch(() => {});
+}
+
+function showAccess(isGranted) {
+  byId("denied").hidden = isGranted;
+  byId("app").hidden = byId("account").hidden = !isGranted;
+}
+
+function showChosenScan() {
+  const chosen = scans.find((scan) => scan.id === fragment().get("scan")) ?? scans[0];
+  if (chosen) history.replaceState(null, "", `#scan=${chosen.id}`);
+  byId("empty").hidden = Boolean(chosen);
+  showScans(scans, chosen);
+  return chosen && showScan(chosen);
+}
+
+async function refresh() {
+  let outage = "";
+  try {
+    await redeemTicket();
+    const consortium = await api.consortium();
+    showAccess(true);
+    fill("consortium", consortium.name);
+    fill("analyst", consortium.analyst);
+    showSites(consortium.sites);
+    scans = inQueueOrder(consortium.scans);
+    // A link may have been pasted meanwhile, and its ticket must not be lost.
+    if (!fragment().has("ticket")) await showChosenScan();
+  } catch (error) {
+    const isSilent = error.name === "TimeoutError" || error instanceof TypeError;
+    if (error instanceof api.Denied) showAccess(false);
+    else outage = `Not up to date: ${isSilent ? "the coordinator does not answer" : error.message}. Still trying.`;
+  }
+  byId("outage").hidden = !outage;
+  fill("outage", outage);
+}
+
+byId("sign-out").onclick = () => {
+  api.signOut();
+  location.reload();
+};
+window.onhashchange = refresh;
+
+for (;;) {
+  await refresh();
+  do await pause(REFRESH_MS);
+  while (document.hidden);
+}

@@ -1,0 +1,164 @@
+// The chosen scan: its progress, its plot, search and downloads.
+
+import * as api from "./api.js";
+import { holdUp, isOpen } from "./consortium.js";
+import { Plot } from "./plot.js";
+import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
+
+const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
+/** How much to show on either side of a variant, in bases. */
+const FLANK = 500_000;
+
+/** The scan on show: its `id`, and its `results` once the coordinator has begun to load them. */
+let shown = {};
+
+const plot = new Plot(byId("plot"), {
+  points: (view) => api.points(shown.id, view),
+  onMove: (place) => fill("place", place),
+  onHover: showTip,
+  onPick: (number) => lookUp(number, choose),
+});
+
+export async function showScan(status) {
+  if (status.id !== shown.id) {
+    shown = { id: status.id };
+    plot.clear();
+    ["chosen", "miss", "loci", "legend"].forEach((id) => fill(id));
+  }
+  const scan = shown;
+  showStatus(status);
+  if (!status.published && !status.refused) return;
+  Object.assign(scan, await api.scan(scan.id));
+  if (scan !== shown) return;
+  showStatus(status);
+  if (scan.results) showResults(scan.results);
+}
+
+function showStatus(status) {
+  const { results, trouble } = shown;
+  const hasRows = status.published + status.refused > 0;
+  document.title = `${status.phenotype} · cofit`;
+  byId("scan").hidden = false;
+  byId("explorer").hidden = byId("downloads").hidden = !hasRows;
+  byId("leads").hidden = !results;
+  fill("phenotype", status.phenotype);
+  fill("state", badge(status.state));
+  fill("model", describe(status, Object.fromEntries(results?.provenance ?? [])));
+  Object.assign(byId("progress"), { max: status.variants || 1, value: status.published });
+  const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
+  fill("figures", figures(status, results).filter(Boolean).map(figure));
+  const notices = [status.reason, trouble && `The plot is not up to date: ${trouble}`, ...status.notices];
+  fill("notices", notices.filter(Boolean).map((notice) => element("p", {}, notice)));
+
+  // A running scan is always a little ahead of its plot.
+  const share = (results?.loaded ?? 0) / status.published;
+  byId("loading").hidden = Boolean(results) && !(share < (isOpen(status) ? 0.7 : 1));
+  fill("loading", `Checking the sites' signatures: ${Math.floor(100 * (share || 0))}%`);
+}
+
+function describe(status, { model, covariates, site_intercepts }) {
+  const parts = [
+    model && `${model} model`,
+    covariates?.replaceAll(",", ", "),
+    site_intercepts === "true" && "site intercepts",
+    `scan ${status.id} by ${status.analyst}`,
+  ];
+  return parts.filter(Boolean).join(" · ");
+}
+
+function figures(status, results) {
+  const { published, variants, refused, seconds_left, variants_per_second } = status;
+  return [
+    ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
+    seconds_left != null && ["Time left", duration(seconds_left)],
+    variants_per_second && ["Variants a second", count(variants_per_second)],
+    isOpen(status) && holdUp(status),
+    refused && ["Refused", count(refused)],
+    results?.people && ["People", count(results.people)],
+    !isOpen(status) && results?.tally.withheld && ["Withheld", count(results.tally.withheld)],
+    results?.inflation && ["Inflation λ", results.inflation.toFixed(3)],
+  ];
+}
+
+const VARIANT = [
+  ["Variant", (row) => row.id],
+  ["Position", (row) => `${row.chromosome}:${count(row.position)}`],
+  ["Ref/Alt", (row) => `${row.reference}/${row.alternate}`],
+  ["Alt freq.", (row) => real(row.calls?.alt_frequency), "number"],
+  ["Beta", (row) => real(row.estimate?.beta), "number"],
+  ["p", (row) => pValue(row.estimate?.log10p), "number"],
+];
+const METHODS = { MaximumLikelihood: "ML", Firth: "FIRTH", LeastSquares: "OLS" };
+const WHOLE_ROW = VARIANT.toSpliced(5, 0, ["SE", (row) => real(row.estimate?.se), "number"]).concat([
+  ["Called", (row) => (row.calls ? count(row.calls.people) : "NA"), "number"],
+  ["Sites", (row) => element("span", { title: row.sites?.join(", ") }, row.sites?.length ?? "NA"), "number"],
+  ["Method", (row) => METHODS[row.estimate?.method] ?? "NA"],
+  ["Status", (row) => row.status],
+]);
+
+function showResults(results) {
+  const leads = results.loci.map((locus) => locus.lead);
+  plot.show(results.genome, results.bands, leads, results.loaded);
+  const caveats = [...new Set(results.bands.map((band) => band.caveat))];
+  fill("legend", caveats.map((caveat) => element("span", { className: `swatch ${caveat}` }, CAVEATS[caveat])));
+
+  const loci = results.locus_count;
+  const cut = loci > leads.length ? `the strongest ${leads.length} of ` : "";
+  fill("lead-note", `${cut}${count(loci)} ${loci === 1 ? "locus" : "loci"} with p < 5×10`, element("sup", {}, "−8"));
+  const opens = (lead) => ({
+    tabIndex: 0,
+    onclick: () => goTo(lead),
+    onkeydown: (event) => event.key === "Enter" && goTo(lead),
+  });
+  fill("loci", leads.length ? table(VARIANT, leads, opens) : element("p", { className: "muted" }, "None."));
+}
+
+function choose(row) {
+  plot.mark(row);
+  fill("chosen", table(WHOLE_ROW, [row]));
+}
+
+function goTo(row) {
+  choose(row);
+  plot.moveTo(plot.placeOf(row) - FLANK, plot.placeOf(row) + FLANK);
+  byId("plot").scrollIntoView({ block: "nearest", behavior: "smooth" });
+}
+
+async function lookUp(number, use) {
+  const scan = shown;
+  const row = await api.variant(scan.id, number).catch(() => null);
+  if (row && scan === shown) use(row);
+}
+
+let hovered = null;
+
+function showTip(dot) {
+  if (dot?.number === hovered) return;
+  hovered = dot?.number ?? null;
+  const tip = byId("tip");
+  tip.hidden = true;
+  if (!dot) return;
+  lookUp(dot.number, (row) => {
+    if (hovered !== row.number) return;
+    const place = ` ${row.chromosome}:${count(row.position)}, p = `;
+    fill("tip", element("b", {}, row.id), place, pValue(row.estimate?.log10p));
+    tip.hidden = false;
+    const half = tip.offsetWidth / 2;
+    const left = Math.max(half, Math.min(dot.x, byId("plot").clientWidth - half));
+    Object.assign(tip.style, { left: `${left}px`, top: `${dot.y}px` });
+  });
+}
+
+byId("search").onsubmit = async (event) => {
+  event.preventDefault();
+  const [scan, query] = [shown, byId("query").value];
+  const { variant, region, message } = await api.search(scan.id, query).catch((error) => error);
+  if (scan !== shown || !scan.results) return;
+  fill("miss", variant || region ? "" : (message ?? "No such variant or region"));
+  if (variant) goTo(variant);
+  if (region) plot.moveTo(...region);
+};
+byId("zoom-in").onclick = () => plot.zoom(1 / 3);
+byId("zoom-out").onclick = () => plot.zoom(3);
+byId("zoom-all").onclick = () => plot.moveTo(-Infinity, Infinity);
+byId("downloads").onclick = ({ target: { dataset } }) => dataset.file && api.download(shown.id, dataset.file);

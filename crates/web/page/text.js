@@ -1,0 +1,49 @@
+// Elements and numbers. Names come from sites and analysts, so nothing is ever parsed as HTML.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children.flat().filter((child) => child || child === 0));
+  return made;
+}
+
+/** Leaves what has not changed alone, so that a refresh takes no click, focus or selection away. */
+export function fill(id, ...children) {
+  const [old, fresh] = [byId(id), element("div", {}, ...children)];
+  if (old.innerHTML !== fresh.innerHTML) old.replaceChildren(...fresh.childNodes);
+}
+
+/** `columns` are [heading, item => cell, className]. */
+export function table(columns, items, rowProperties = () => ({})) {
+  const cells = (tag, content) =>
+    columns.map((column) => element(tag, { className: column[2] ?? "" }, content(column)));
+  const row = (item) => element("tr", rowProperties(item), cells("td", ([, cell]) => cell(item)));
+  return element("table", {}, element("tr", {}, cells("th", ([heading]) => heading)), items.map(row));
+}
+
+export const badge = (text, kind = text) => element("span", { className: `badge ${kind}` }, text);
+export const count = (number) => Math.round(number).toLocaleString("en");
+export const real = (number) => number?.toPrecision(3).replace("-", "−") ?? "NA";
+
+export function duration(seconds) {
+  const minutes = Math.round(seconds / 60);
+  if (seconds < 90) return `${seconds} s`;
+  return minutes < 90 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+export function bytes(number) {
+  const power = Math.max(0, Math.min(4, Math.floor(Math.log10(number) / 3)));
+  const scaled = number / 1000 ** power;
+  return `${scaled.toFixed(power && scaled < 10 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** From -log10 p, so that it is right where p itself underflows. */
+export function pValue(log10p) {
+  if (log10p == null) return "NA";
+  if (log10p < 3) return (10 ** -log10p).toPrecision(2);
+  let exponent = Math.ceil(log10p);
+  let digits = (10 ** (exponent - log10p)).toFixed(1);
+  if (digits === "10.0") [digits, exponent] = ["1.0", exponent - 1];
+  return [`${digits}×10`, element("sup", {}, `−${exponent}`)];
+}

@@ -1,0 +1,57 @@
+//! The plot's horizontal axis: the chromosomes end to end, in bases.
+
+use std::ops::Range;
+
+use cofit_genotypes::VariantList;
+use cofit_study::VariantIndex;
+use serde::Serialize;
+
+/// The gap between chromosomes, as a share of all their lengths.
+const GAP: f64 = 0.003;
+
+#[derive(Serialize)]
+pub struct Chromosome {
+    pub name: String,
+    pub variants: Range<VariantIndex>,
+    /// Added to a position, it gives the place on the axis.
+    pub offset: f64,
+    /// The places of the first and the last variant.
+    pub from: f64,
+    pub to: f64,
+}
+
+pub fn lay_out(list: &VariantList) -> Vec<Chromosome> {
+    let mut chromosomes = list.chromosomes();
+    chromosomes.retain(|(_, variants)| !variants.is_empty());
+    let ends = |variants: &Range<u32>| {
+        [variants.start, variants.end - 1].map(|variant| f64::from(list.position(variant)))
+    };
+    let lengths = chromosomes.iter().map(|(_, variants)| ends(variants));
+    let gap = (GAP * lengths.map(|[first, last]| last - first).sum::<f64>()).ceil().max(1.0);
+    let mut next = 0.0;
+    let place = |(name, variants)| {
+        let ([first, last], from) = (ends(&variants), next);
+        let to = from + last - first;
+        next = to + gap;
+        Chromosome { name, variants, offset: from - first, from, to }
+    };
+    chromosomes.into_iter().map(place).collect()
+}
+
+impl Chromosome {
+    /// Its variants from one position to another, ends included.
+    pub fn between(&self, list: &VariantList, first: f64, last: f64) -> Range<VariantIndex> {
+        let first_that_is_not = |is_before: &dyn Fn(f64) -> bool| {
+            let Range { mut start, mut end } = self.variants;
+            while start < end {
+                let middle = start.midpoint(end);
+                match is_before(list.position(middle).into()) {
+                    true => start = middle + 1,
+                    false => end = middle,
+                }
+            }
+            start
+        };
+        first_that_is_not(&|at| at < first)..first_that_is_not(&|at| at <= last)
+    }
+}

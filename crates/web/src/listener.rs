@@ -1,0 +1,149 @@
+//! The page's port: plain HTTP on loopback, and TLS anywhere else.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+/// With these bounds strangers can crowd the page, but not take what the sites' links need.
+const MAX_CONNECTIONS: usize = 128;
+const MAX_HEAD_BYTES: usize = 64 << 10;
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// PEM files.
+pub struct Certificate {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+pub struct Listener {
+    address: SocketAddr,
+    pub(crate) url: String,
+    tls: Option<TlsAcceptor>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    #[error("web = {0:?} is no address of this machine; write it as host:port")]
+    Address(String),
+    #[error(
+        "web = {0:?} would send results over the network unencrypted; set `web_certificate` and \
+         `web_key`, or listen on 127.0.0.1 behind an SSH tunnel or a proxy"
+    )]
+    Unencrypted(String),
+    #[error("set `web_url` to the https:// address at which analysts reach the page")]
+    Url,
+    #[error("cannot use {0} for the web page: {1}; check `web_certificate` and `web_key`")]
+    Certificate(PathBuf, String),
+}
+
+impl Listener {
+    pub fn new(
+        address: &str,
+        url: Option<&str>,
+        certificate: Option<Certificate>,
+    ) -> Result<Self, SettingsError> {
+        let resolved = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+        let resolved = resolved.filter(|resolved| resolved.port() != 0);
+        let resolved = resolved.ok_or_else(|| SettingsError::Address(address.into()))?;
+        if certificate.is_none() && !resolved.ip().is_loopback() {
+            return Err(SettingsError::Unencrypted(address.into()));
+        }
+        let url = match url {
+            Some(url) if url.starts_with("https://") => url.trim_end_matches('/').to_owned(),
+            None if certificate.is_none() => format!("http://{resolved}"),
+            None if !resolved.ip().is_unspecified() => format!("https://{address}"),
+            _ => return Err(SettingsError::Url),
+        };
+        Ok(Self { address: resolved, url, tls: certificate.map(acceptor).transpose()? })
+    }
+
+    /// A port that is taken costs the page, and not the coordinator.
+    pub(crate) async fn bind(&self) -> TcpListener {
+        let mut has_warned = false;
+        loop {
+            match TcpListener::bind(self.address).await {
+                Ok(socket) => return socket,
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!("no web page until {} can be listened on: {error}", self.address)
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    pub(crate) async fn run(self, socket: TcpListener, router: Router) {
+        tracing::info!(url = self.url, "serving the web page");
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Ok((stream, _)) = socket.accept().await else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let (tls, router) = (self.tls.clone(), router.clone());
+            tokio::spawn(async move {
+                attend(stream, tls, router).await;
+                drop(place);
+            });
+        }
+    }
+}
+
+async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+    stream.set_nodelay(true).ok();
+    let Some(tls) = tls else { return speak_http(stream, router).await };
+    if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(stream)).await {
+        speak_http(stream, router).await
+    }
+}
+
+async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await.ok();
+}
+
+fn acceptor(Certificate { chain, key }: Certificate) -> Result<TlsAcceptor, SettingsError> {
+    fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> SettingsError {
+        |error| SettingsError::Certificate(path.to_owned(), error.to_string())
+    }
+    let certificates = CertificateDer::pem_file_iter(&chain).and_then(Iterator::collect);
+    let certificates = certificates.map_err(blame(&chain))?;
+    let secret = PrivateKeyDer::from_pem_file(&key).map_err(blame(&key))?;
+    #[allow(deprecated, reason = "it has no post-quantum exchange, and nor have the other links")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
+    Ok(Arc::new(config.map_err(blame(&chain))?).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_stays_on_loopback() {
+        let url = |address, url| Listener::new(address, url, None).map(|listener| listener.url);
+        assert_eq!(url("127.0.0.1:80", None).unwrap(), "http://127.0.0.1:80");
+        assert_eq!(url("[::1]:80", Some("https://a.org/gwas/")).unwrap(), "https://a.org/gwas");
+        assert!(matches!(url("127.0.0.1:80", Some("http://a.org")), Err(SettingsError::Url)));
+        for address in ["0.0.0.0:80", "[::]:80", "192.0.2.1:80"] {
+            let refusal = url(address, Some("https://a.org"));
+            assert!(matches!(refusal, Err(SettingsError::Unencrypted(_))));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Finds a variant by its ID or place, or a region.
+
+use cofit_genotypes::{VariantList, chromosome_key};
+use cofit_study::VariantIndex;
+use rayon::prelude::*;
+
+use crate::genome::Chromosome;
+
+#[derive(Debug, PartialEq)]
+pub enum Found {
+    Variant(VariantIndex),
+    /// Places on the axis.
+    Region {
+        from: f64,
+        to: f64,
+    },
+}
+
+/// `rs123`, `6`, `chr6:25,000,000-35,000,000`, `6:31000000` or `6:31000000:A:G`.
+pub fn search(list: &VariantList, genome: &[Chromosome], query: &str) -> Option<Found> {
+    let query = query.trim();
+    by_place(list, genome, query).or_else(|| {
+        let is_named = |&variant: &VariantIndex| list.get(variant).id.eq_ignore_ascii_case(query);
+        (0..list.len()).into_par_iter().find_first(is_named).map(Found::Variant)
+    })
+}
+
+fn by_place(list: &VariantList, genome: &[Chromosome], query: &str) -> Option<Found> {
+    let mut parts = query.split(':');
+    let key = chromosome_key(parts.next()?);
+    let chromosome = genome.iter().find(|chromosome| chromosome_key(&chromosome.name) == key)?;
+    let position = |text: &str| text.trim().replace(',', "").parse::<u32>().ok().map(f64::from);
+    let region = |first: f64, last: f64| Found::Region {
+        from: chromosome.offset + first.min(last),
+        to: chromosome.offset + first.max(last),
+    };
+    match parts.collect::<Vec<_>>()[..] {
+        [] => Some(Found::Region { from: chromosome.from, to: chromosome.to }),
+        [span] => match span.split_once(['-', '–']) {
+            Some((first, last)) => Some(region(position(first)?, position(last)?)),
+            None => {
+                let at = position(span)?;
+                let variant = chromosome.between(list, at, at).next();
+                Some(variant.map_or(region(at, at), Found::Variant))
+            }
+        },
+        [at, one, other] => {
+            let has_alleles = |&variant: &VariantIndex| {
+                let variant = list.get(variant);
+                [(one, other), (other, one)].iter().any(|(reference, alternate)| {
+                    variant.reference.eq_ignore_ascii_case(reference)
+                        && variant.alternate.eq_ignore_ascii_case(alternate)
+                })
+            };
+            let at = position(at)?;
+            chromosome.between(list, at, at).find(has_alleles).map(Found::Variant)
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_genotypes::Variant;
+
+    use super::*;
+    use crate::genome::lay_out;
+
+    #[test]
+    fn names_places_and_regions_are_found() {
+        let variants = [
+            ("1", 100, "rs1", "C"),
+            ("1", 1100, "rs2", "C"),
+            ("1", 1100, "1:x", "T"),
+            ("X", 5, "rs4", "G"),
+        ];
+        let variant = |(chromosome, position, id, alternate)| Variant {
+            chromosome,
+            position,
+            id,
+            reference: "A",
+            alternate,
+        };
+        let list: VariantList = variants.into_iter().map(variant).collect();
+        let find = |query| search(&list, &lay_out(&list), query);
+        for (query, variant) in
+            [(" RS2", 1), ("1:x", 2), ("chr1:1,100", 1), ("1:1100:t:a", 2), ("X:5", 3)]
+        {
+            assert_eq!(find(query), Some(Found::Variant(variant)), "{query}");
+        }
+        assert_eq!(find("chr1"), Some(Found::Region { from: 0.0, to: 1000.0 }));
+        assert_eq!(find("1:700-200"), Some(Found::Region { from: 100.0, to: 600.0 }));
+        for query in ["", "rs9", "2:5", "1:1100:A:G", ":::", "1:-", "chr", "é", "chré"] {
+            assert_eq!(find(query), None, "{query}");
+        }
+    }
+}
