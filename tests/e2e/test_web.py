@@ -1,0 +1,247 @@
+"""The web page, in a real browser, and what it refuses."""
+
+import gzip
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import tomllib
+
+import pandas as pd
+import pytest
+
+from .browser import Browser, fetch, invitation, sign_in
+from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from .test_publishing import hold_half_done
+
+VARIANTS = 30_000
+HOSTILE = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("web")
+    synth(folder / "data", sites=3, people=4000, variants=VARIANTS)
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def finished(cluster):
+    scan_id = cluster.submit("--pheno", "height", "--covar", "age,sex,PC1-PC4")
+    cluster.wait(scan_id)
+    return scan_id
+
+
+@pytest.fixture(scope="module")
+def rows(cluster, finished):
+    return pd.read_csv(cluster.results(finished), sep="\t").sort_values("LOG10P", ascending=False)
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    with Browser(tmp_path_factory.mktemp("downloads")) as browser:
+        yield browser
+
+
+def visit(browser, url):
+    browser.driver.get("about:blank")
+    browser.complaints()
+    browser.driver.get(url)
+
+
+@pytest.fixture
+def page(browser, cluster, finished):
+    visit(browser, invitation(cluster, finished))
+    browser.wait_for_plot()
+    yield browser
+    assert browser.complaints() == []
+
+
+def test_the_overview(page, rows):
+    assert page.text("#phenotype") == "height" and page.text("#state") == "complete"
+    assert f"{VARIANTS:,}" in page.text("#figures")
+    assert page.text("#site-note") == "3 of 3 ready"
+    page.wait_for("#loci tr:nth-child(2)", rows.ID.iloc[0])
+    assert "ticket" not in page.driver.current_url
+
+
+def test_the_highest_dot_is_the_strongest_variant_and_the_wheel_zooms_in_on_it(page, rows):
+    top = rows.iloc[0]
+    x, y = until(page.significant_pixels, "the dots")[0]
+    page.point_at(x, y).perform()
+    page.wait_for("#tip", top.ID)
+    page.point_at(x, y).click().perform()
+    cells = page.wait_for("#chosen tr:nth-child(2)", top.ID).split("\t")
+    assert float(cells[4].replace("−", "-")) == pytest.approx(top.BETA, rel=5e-3)
+
+    page.scroll_at(x, y, -1500)
+    place = page.wait_for("#place", f"{top.CHROM}:").partition(":")[2]
+    first, last = map(int, place.replace(",", "").split("–"))
+    assert first < top.POS < last < first + 50_000_000
+    page.find("#zoom-all").click()
+    assert page.text("#place") == ""
+
+
+def test_search(page, rows):
+    null = rows[rows.STATUS == "OK"].iloc[-1]
+    page.search(null.ID)
+    page.wait_for("#chosen", f"{null.CHROM}:{null.POS:,}")
+    page.search(rows[rows.STATUS == "WITHHELD"].ID.iloc[0])
+    page.wait_for("#chosen", "WITHHELD")
+    page.search("chr2:20,000,000-30000000")
+    page.wait_for("#place", "2:20,000,000–30,000,000")
+    page.search("rs0")
+    page.wait_for("#miss", "No such variant")
+
+
+def test_downloads_are_the_commands_own_files(page, cluster, finished):
+    results, report = (page.downloads / f"{finished}-{n}" for n in ("results.tsv.gz", "report.html"))
+    for button, file in [(":first-child", results), (":last-child", report)]:
+        page.find(f"#downloads {button}").click()
+        until(file.exists, file.name)
+    assert gzip.decompress(results.read_bytes()) == cluster.results(finished).read_bytes()
+    cluster.run("verify", results)
+    assert "<svg" in report.read_text()
+
+
+def test_names_are_never_markup_and_nothing_loads_from_elsewhere(page, cluster):
+    scan_id = cluster.submit("--pheno", HOSTILE)
+    page.wait_for("#scans", HOSTILE)
+    page.driver.execute_script("location.hash = arguments[0]", f"scan={scan_id}")
+    assert page.wait_for("#notices", HOSTILE) and page.text("#phenotype") == HOSTILE
+    assert page.complaints() == []
+    page.driver.execute_script("new Image().src = 'http://127.0.0.1:1/x.png'")
+    assert "Content Security Policy" in until(page.complaints, "the policy to object")[0]
+    page.driver.get("about:blank")
+    page.complaints()
+
+
+def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluster, finished):
+    gateway = cluster.node(role="gateway", site="site02")["pid"]
+    os.kill(gateway, signal.SIGSTOP)
+    try:
+        scan_id = cluster.submit("--pheno", "disease")
+        hold_half_done(cluster, scan_id, gateway)
+        visit(browser, invitation(cluster, scan_id))
+        browser.wait_for("#figures", "site02, unreachable")
+        browser.wait_for("#legend", "Not in yet")
+        assert browser.text("#site-note") == "2 of 3 ready"
+        assert cluster.scan_status(scan_id)["seconds_left"] is None
+    finally:
+        os.kill(gateway, signal.SIGCONT)
+    until(lambda: browser.text("#state") == "complete" and not browser.text("#legend"), "all rows")
+    address, secret = sign_in(cluster)
+    assert download(address, secret, scan_id) == cluster.results(scan_id).read_bytes()
+
+    cluster.kill("coordinator-1")
+    browser.wait_for("#outage", "does not answer")
+    cluster.start("coordinator-1")
+    until(lambda: not browser.text("#outage"), "the page to come back")
+    assert browser.text("#phenotype") == "disease"
+
+
+def download(address, secret, scan_id):
+    ticket = fetch(f"{address}/api/ticket", secret, "POST")[1].decode()
+    url = f"{address}/download/{scan_id}/results.tsv.gz?ticket={ticket}"
+    status, body = fetch(url)
+    assert (status, fetch(url)[0]) == (200, 401)
+    return gzip.decompress(body)
+
+
+def test_refused_rows_show_until_the_scan_is_resumed(browser, cluster):
+    gateway = cluster.node(role="gateway", site="site02")["pid"]
+    os.kill(gateway, signal.SIGSTOP)
+    try:
+        scan_id = cluster.submit("--pheno", "height", "--site-timeout", "2s")
+        assert cluster.wait(scan_id, check=False).returncode != 0
+        visit(browser, invitation(cluster, scan_id))
+        browser.wait_for("#legend", "Refused")
+        address, secret = sign_in(cluster)
+        assert download(address, secret, scan_id) == cluster.results(scan_id).read_bytes()
+    finally:
+        os.kill(gateway, signal.SIGCONT)
+    browser.wait_for("#site-note", "3 of 3")
+    cluster.run("scan", "resume", scan_id)
+    cluster.wait(scan_id)
+    until(lambda: not browser.text("#legend"), "the rows")
+    assert download(address, secret, scan_id) == cluster.results(scan_id).read_bytes()
+
+
+def test_a_used_link_lets_no_other_browser_in(browser, cluster, finished):
+    link = invitation(cluster, finished)
+    visit(browser, link)
+    browser.wait_for("#phenotype", "height")
+    browser.find("#sign-out").click()
+    browser.wait_for("#denied", "cofit web")
+    visit(browser, link)
+    browser.wait_for("#denied", "cofit web")
+    assert browser.find("#scans").get_attribute("textContent") == ""
+
+
+def test_nothing_is_served_without_a_pass(cluster, finished):
+    address, secret = sign_in(cluster)
+    altered = secret[:-1] + ("0" if secret[-1] != "0" else "1")
+    unused_ticket = invitation(cluster).partition("=")[2]
+    scan = f"api/scans/{finished}"
+    download(address, secret, finished)
+    for path, method in [
+        ("api/consortium", "GET"),
+        ("api/ticket", "POST"),
+        (scan, "GET"),
+        (f"{scan}/points?from=0&to=1e9&columns=9", "GET"),
+        (f"{scan}/variant?number=1", "GET"),
+        (f"{scan}/search?query=1", "GET"),
+    ]:
+        assert fetch(f"{address}/{path}", secret, method)[0] == 200
+        for wrong in (None, altered, unused_ticket):
+            assert fetch(f"{address}/{path}", wrong, method)[0] == 401
+    assert fetch(f"{address}/download/{finished}/results.tsv.gz")[0] == 401
+    assert fetch(f"{address}/api/pass", secret, "POST")[0] == 401, "a pass renews itself"
+    assert fetch(f"{address}/{scan}/variant?number={VARIANTS}", secret)[0] == 404
+
+
+@pytest.fixture
+def small(tmp_path):
+    synth(tmp_path / "data", sites=3, people=300, variants=20)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+def test_a_revoked_key_loses_its_pass(small):
+    address, secret = sign_in(small)
+    small.down()
+    charter, new_key = small.state / "charter.toml", small.state / "new.key"
+    old_key = small.state / "keys/analyst.key"
+    cofit("key", "new", new_key)
+    old, new = (cofit("key", "show", key).stdout.strip() for key in (old_key, new_key))
+    cofit("charter", "add", charter, "--analyst", f"other,{new}")
+    cofit("charter", "revoke", charter, old)
+    new_key.replace(old_key)
+    small.up()
+    assert fetch(f"{address}/api/consortium", secret)[0] == 401
+    assert fetch(f"{address}/api/consortium", sign_in(small)[1])[0] == 200
+
+
+def test_tls_and_a_port_that_is_taken(small, tmp_path):
+    config = small.state / "config/coordinator-1.toml"
+    settings = config.read_text()
+    host, port = tomllib.loads(settings)["web"].split(":")
+    small.kill("coordinator-1")
+    config.write_text(settings.replace(f"{host}:{port}", f"0.0.0.0:{port}"))
+    assert "unencrypted" in cofit("coordinator", "--config", config, check=False).stderr
+
+    chain, key = tmp_path / "web.pem", tmp_path / "web.key"
+    make = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN=web -addext subjectAltName=IP:{host}"
+    subprocess.run([*make.split(), "-out", chain, "-keyout", key], check=True, capture_output=True)
+    config.write_text(f'{settings}web_certificate = "{chain}"\nweb_key = "{key}"\n')
+    with socket.create_server((host, int(port))):
+        small.start("coordinator-1")
+        small.run("scan", "list")
+        assert "no coordinator serves" in small.run("web", check=False).stderr
+    until(lambda: small.run("web", check=False).returncode == 0, "the page")
+    context = ssl.create_default_context(cafile=chain)
+    address, secret = sign_in(small, context)
+    assert address.startswith("https://")
+    assert fetch(f"{address}/api/consortium", secret, context=context)[0] == 200
