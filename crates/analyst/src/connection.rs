@@ -31,6 +31,8 @@ impl Source for Analyst {
         }
     }
 }
+/// A coordinator that is cut off from the ledger takes much longer to say so.
+const SMALL_ANSWER: Duration = Duration::from_secs(6);
 
 impl Analyst {
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
@@ -40,7 +42,16 @@ impl Analyst {
             None => self.connect().await?,
         };
         link.sender.send(request);
-        let reason = match link.receiver.recv::<Answer>().await {
+        let is_small = matches!(request, Request::Overview | Request::Status(_));
+        let has_other = self.charter.coordinators.len() > 1;
+        let answer = tokio::select! {
+            biased;
+            answer = link.receiver.recv::<Answer>() => answer,
+            () = sleep(SMALL_ANSWER), if is_small && has_other => {
+                Ok(Err(Denial::Unavailable("a coordinator is slow to answer".into())))
+            }
+        };
+        let reason = match answer {
             Ok(Ok(reply)) => {
                 self.link = Some(link);
                 return Ok(reply);
