@@ -4,6 +4,7 @@ import json
 import statistics
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from bundle import Bundle
 
@@ -44,8 +45,10 @@ def run(bundle, load, region, scans, interloper):
     only = ["--region", region] if region else []
     began, waiting, waits = time.monotonic(), {}, []
     print(json.dumps({"began": time.time(), "load": load, "region": region}), flush=True)
-    for scan in wanted[load]:
-        waiting[bundle.ask("scan", "submit", *scan, *only)["id"]] = (began, scan)
+    # Several at a time, since each fetches the variant list to find its region.
+    with ThreadPoolExecutor(8) as pool:
+        ids = pool.map(lambda scan: bundle.ask("scan", "submit", *scan, *only)["id"], wanted[load])
+        waiting |= {scan_id: (began, scan) for scan_id, scan in zip(ids, wanted[load])}
     while waiting:
         if interloper and time.monotonic() - began > interloper:
             scan, interloper, now = options("common09"), 0, time.monotonic()
