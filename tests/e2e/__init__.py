@@ -1,1 +1,1 @@
-"""Tests that drive real clusters through the `cofit` command, and their helpers."""
+"""Tests that drive real clusters through the `cofit` command, and what they have in common."""

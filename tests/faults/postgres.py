@@ -1,14 +1,12 @@
 """The replicated ledger of deploy/ledger.sh, on this machine."""
 
-import random
 import shutil
-import socket
 import subprocess
 import tempfile
-from contextlib import ExitStack
 from pathlib import Path
 
 from e2e.cluster import PATIENCE_S, until
+from e2e.ports import free_port
 
 SCRIPT = Path(__file__).parents[2] / "deploy/ledger.sh"
 
@@ -19,7 +17,7 @@ class Postgres:
         self.folder = Path(tempfile.mkdtemp(prefix="cofit-ledger-"))
         self.folder.chmod(0o755)
         try:
-            self.url = self.run("up", "--port", _free_ports(12))
+            self.url = self.run("up", "--port", free_port(12))
         except BaseException:
             self.__exit__()
             raise
@@ -45,16 +43,3 @@ class Postgres:
     def settle(self):
         """Waits until the ledger can afford to lose a member again."""
         until(lambda: self.run("status", check=False).count("streaming") == 2, "two replicas")
-
-
-def _free_ports(count):
-    while True:
-        # Below the ports that the kernel and `cofit local up` hand out.
-        first = random.SystemRandom().randrange(6000, 10_000 - count)
-        try:
-            with ExitStack() as taken:
-                for port in range(first, first + count):
-                    taken.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
-        except OSError:
-            continue

@@ -11,8 +11,9 @@ import subprocess
 from contextlib import suppress
 
 from e2e.cluster import COFIT, PATIENCE_S, until
+from e2e.ports import free_port
 
-from .support import ROOT, free_port, is_listening, settings_of
+from .support import ROOT, is_listening, settings_of
 
 SITES = ["north", "south", "west"]
 

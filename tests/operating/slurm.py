@@ -7,8 +7,7 @@ import subprocess
 from contextlib import suppress
 
 from e2e.cluster import PATIENCE_S, until
-
-from .support import free_port
+from e2e.ports import free_port
 
 # `config_overrides` lets the node claim cores and memory that a small machine lacks.
 CONFIG = """

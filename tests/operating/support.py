@@ -1,30 +1,15 @@
 import json
 import os
-import random
 import re
 import signal
 import socket
 import time
 import tomllib
-from contextlib import suppress
 from pathlib import Path
 
 from e2e.cluster import cofit, until
 
 ROOT = Path(__file__).parents[2]
-
-_given_out = set()
-
-
-def free_port():
-    """Below the ports of outgoing connections, and those of `local up`, which both come and go."""
-    while True:
-        port = random.SystemRandom().randrange(7000, 12000)
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            if port not in _given_out:
-                _given_out.add(port)
-                return port
 
 
 def is_listening(port):

@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.ports import free_port
 
-from .support import amend, config_of, doctor, free_port, log_of, settings_of
+from .support import amend, config_of, doctor, log_of, settings_of
 
 GATEWAY, WORKER, COORDINATOR = "site01-gateway", "site01-worker-1", "coordinator-1"
 

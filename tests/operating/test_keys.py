@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.ports import free_port
 from oracle import Data, Scan, compare
 
 from .support import (
     amend,
     config_of,
     doctor,
-    free_port,
     hold_midway,
     log_of,
     names,

@@ -10,9 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, PATIENCE_S, Cluster, cofit, synth, until
+from e2e.ports import free_port
 from prometheus_client.parser import text_string_to_metric_families
 
-from .support import ROOT, amend, config_of, free_port, is_listening, names
+from .support import ROOT, amend, config_of, is_listening, names
 
 VARIANTS = 1000
 # Every id, every age and one word in a column of numbers hold one of these.

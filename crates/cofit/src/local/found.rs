@@ -1,12 +1,10 @@
 //! Does for a local cluster what a consortium's operators would: lists, imports, keys, settings.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_analyst::fresh_nonce;
 use cofit_cohort::Table;
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
@@ -17,6 +15,7 @@ use cofit_study::{Rules, SiteName};
 use rayon::prelude::*;
 
 use super::panel::find_haplotypes;
+use super::ports::Ports;
 use super::{Cluster, Node, Role, Roster, UpArgs};
 use crate::charter::with_rules;
 use crate::config::{
@@ -57,7 +56,7 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
     let mut cluster = Cluster { directory, roster: Roster { data, nodes: Vec::new() } };
-    let mut ports = Ports::default();
+    let mut ports = Ports::within(args.ports.clone());
     let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
     variant_list(&cluster.roster.data, &sites, model.as_ref())?
         .write_tsv(&cluster.directory.join("variants.tsv"))?;
@@ -256,23 +255,5 @@ impl Cluster {
             self.roster.nodes.push(worker);
         }
         Ok(Member::new(&site.name, gateway_key))
-    }
-}
-
-/// Free loopback ports, held until the nodes start. They lie below the range that outgoing
-/// connections use, so that a node finds its port still free when it restarts.
-#[derive(Default)]
-struct Ports(Vec<TcpListener>);
-
-impl Ports {
-    fn address(&mut self) -> Result<String> {
-        let random_port =
-            |[low, high, ..]: [u8; 16]| 12_000 + u16::from_le_bytes([low, high]) % 20_000;
-        let listener = (0..1000)
-            .find_map(|_| TcpListener::bind(("127.0.0.1", random_port(fresh_nonce()))).ok());
-        let listener = listener.context("no loopback port is free")?;
-        let address = listener.local_addr()?.to_string();
-        self.0.push(listener);
-        Ok(address)
     }
 }

@@ -8,8 +8,10 @@
 
 mod found;
 mod panel;
+mod ports;
 mod process;
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -67,6 +69,10 @@ pub struct UpArgs {
     /// A postgres:// URL [default: an embedded ledger in DIR/ledger]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,
+    /// The loopback ports that a new cluster's nodes may listen on
+    #[arg(long, value_name = "FIRST-LAST", env = "COFIT_PORTS")]
+    #[arg(default_value = ports::DEFAULT_RANGE, value_parser = ports::parse_range)]
+    ports: RangeInclusive<u16>,
     /// min_carriers (20 here), min_difference, max_site_share, max_leverage or
     /// require_site_intercepts (false here)
     #[arg(long, value_name = "NAME=VALUE")]
