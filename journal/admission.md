@@ -11,7 +11,7 @@ computed from exact, securely summed Gram matrices. It refused 1 of 60 ordinary 
 
 Opening counts first is not enough. If scan A has one person that B lacks, and B has 500 that A lacks, rule 1 passes, and two
 blocks of the pair's Gram matrix differ by that one record. Two dry runs are never held against each other at all: in
-`tests/admission/leaks.rs` their exact matrices give a person's height to better than 1e-6.
+`crates/disclosure/tests/admission/leaks.rs` their exact matrices give a person's height to better than 1e-6.
 
 | option | verdict |
 |---|---|

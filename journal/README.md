@@ -1,0 +1,45 @@
+# The journal
+
+One entry for each design decision: the problem, what was tried and measured, what failed, and what
+was chosen. Entries record what was true when they were written; [`docs/`](../docs) says what is true
+now. "Prototype figures" come from earlier throwaway code, and not from this repository. The designs
+that lost are in [`experiments/`](../experiments/README.md).
+
+| entry | question |
+|---|---|
+| **Running a scan** | |
+| [jobs-and-epochs](jobs-and-epochs.md) | How can one mechanism recover every joint computation? |
+| [shared-pass](shared-pass.md) | How do scans share their reading, and how much is in flight? |
+| [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
+| [transport](transport.md) | Why frames over TLS, and not gRPC? |
+| [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
+| **Secure sums** | |
+| [blind-coordinator](blind-coordinator.md) | Why does the coordinator see no total? |
+| [mask-recovery](mask-recovery.md) | When a site is lost in mid-round: fresh masks, or shares? |
+| [masking-cost](masking-cost.md) | What do masks cost? |
+| [attacks-and-fuzzing](attacks-and-fuzzing.md) | Does each defence stop its attack, and what did fuzzing find? |
+| **Disclosure** | |
+| [admission](admission.md) | How are scans that would single somebody out recognised? |
+| [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
+| [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
+| **Fitting** | |
+| [fit-numerics](fit-numerics.md) | How do normal equations stay within 1e-6 of the pooled fit? |
+| [firth](firth.md) | When and how is Firth's penalty applied? |
+| [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
+| [kernels](kernels.md) | Where does a worker's time go? |
+| **Genotypes** | |
+| [store-format](store-format.md) | How are dosages held, without loss, small and quick to decode? |
+| [import](import.md) | How are files in any order matched to the list in bounded memory? |
+| **Results** | |
+| [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |
+| [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
+| [witnesses](witnesses.md) | Who notices a ledger that has gone back in time? |
+| [exports](exports.md) | How are nine million rows exported, verified and plotted? |
+| **Imputation** | |
+| [imputation-split](imputation-split.md) | Who computes what, when neither side may see the other's haplotypes? |
+| [panel-clustering](panel-clustering.md) | How are the panel's haplotypes pooled? |
+| [imputation-results](imputation-results.md) | How accurate is it, and what can be learnt about the panel? |
+| **Measuring** | |
+| [baseline](baseline.md) | What did the first complete version cost? |
+| [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |
+| [synthetic-cohorts](synthetic-cohorts.md) | How are realistic cohorts drawn at full size? |
