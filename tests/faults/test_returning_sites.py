@@ -105,7 +105,6 @@ class TestArchive:
         """A batch needs the history only for variants with missing calls, after a scan of a subset."""
         return draw_cohorts(tmp_path / "data", seed=20270104, people=8000, format="mixed")
 
-    @pytest.mark.xfail(reason="a planned scan does not wait for the archive's mending")
     @pytest.mark.parametrize("disk", ["old", "empty"])
     @pytest.mark.parametrize("count", [1, 6])
     def test_it_is_mended_and_the_scan_goes_on(self, rig, count, disk):

@@ -10,14 +10,14 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 
-use cofit_study::{Digest, SecureSum, SiteName, VariantIndex};
+use cofit_study::{Columns, Digest, SecureSum, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::Admission;
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
 use crate::bits::Bits;
-use crate::history::Snapshot;
+use crate::history::{Rebuild, Record, Snapshot, fingerprint};
 use crate::tally::tally;
 use crate::{Census, Consortium, Refusal};
 
@@ -26,7 +26,24 @@ use crate::{Census, Consortium, Refusal};
 pub(super) struct Neighbour {
     /// A variant with fewer uncalled people than this leaves the two far enough apart.
     margin: u64,
-    record: Option<Digest>,
+    /// `None` is everyone.
+    earlier: Option<Earlier>,
+}
+
+/// Enough of a record to find its people again, so that a plan outlasts every archive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Earlier {
+    id: Digest,
+    sites: SiteSet,
+    fingerprints: Vec<Digest>,
+    recipe: Vec<u8>,
+}
+
+impl From<&Record> for Earlier {
+    fn from(record: &Record) -> Self {
+        let Record { id, sites, fingerprints, recipe, .. } = record.clone();
+        Self { id, sites, fingerprints, recipe }
+    }
 }
 
 /// The new scan's neighbours, nearest first.
@@ -46,7 +63,7 @@ pub(super) async fn find_neighbours(
     let totals = inquiry.count(mine, u32::MAX.into(), sum).await?;
     let neighbour = |(case, people): (&Case, u64)| Neighbour {
         margin: (people + 1).saturating_sub(limits.people).max(1),
-        record: if let Case::With(record) = case { Some(record.id) } else { None },
+        earlier: if let Case::With(record) = case { Some((&**record).into()) } else { None },
     };
     let apart = cases.iter().zip(totals).filter(|&(_, people)| people > 0);
     let mut neighbours: Vec<_> =
@@ -69,6 +86,7 @@ impl Admission {
 /// Reads who was in earlier scans, without waiting for an admission that is under way.
 pub struct Lookout {
     archive: PathBuf,
+    secret: Digest,
     /// Scans that run together have mostly the same neighbours.
     shared: Mutex<BTreeMap<Digest, Weak<Bits>>>,
 }
@@ -84,36 +102,57 @@ pub struct Watch {
 pub type Uncalled = Vec<u64>;
 
 impl Lookout {
-    pub fn new(archive: PathBuf) -> Self {
-        Self { archive, shared: Mutex::default() }
+    pub fn new(archive: PathBuf, secret: Digest) -> Self {
+        Self { archive, secret, shared: Mutex::default() }
     }
 
-    /// Takes no rounds, so a restarted site can go on with a signed plan.
+    /// Takes no rounds, so a restarted site can go on with a signed plan. What its archive has
+    /// lost comes from `rebuild`, and the archive itself is mended at the next admission.
     pub fn watch(
         &self,
         me: &SiteName,
         admission: &Admission,
         people: &[String],
         analysed: &[bool],
+        rebuild: Rebuild,
     ) -> io::Result<Watch> {
         let snapshot = Snapshot::open(&self.archive);
-        let places = snapshot.places(people)?;
-        let mut shared = self.shared.lock().expect("no reader panicked");
-        let mut load = |neighbour: &Neighbour| -> io::Result<Arc<Bits>> {
-            let Some(id) = neighbour.record else {
+        let enrolled = snapshot.places(people).ok();
+        let has_roster = enrolled.is_some();
+        let places = enrolled.unwrap_or_else(|| (0..people.len() as u32).collect());
+        let placed = |flags: &[bool]| -> Bits {
+            places.iter().zip(flags).filter(|(_, is)| **is).map(|(&at, _)| at).collect()
+        };
+        let load = |neighbour: &Neighbour| -> io::Result<Arc<Bits>> {
+            let Some(earlier) = &neighbour.earlier else {
                 return Ok(Arc::new(places.iter().copied().collect()));
             };
-            if let Some(people) = shared.get(&id).and_then(Weak::upgrade) {
-                return Ok(people);
-            }
-            let people = Arc::new(snapshot.analysed(id, me)?);
-            shared.insert(id, Arc::downgrade(&people));
-            Ok(people)
+            let Some(seat) = earlier.sites.seat_of(me) else { return Ok(Arc::default()) };
+            let archived = match has_roster {
+                true => self.archived(&snapshot, earlier.id),
+                false => Err(io::Error::other("its roster is lost")),
+            };
+            archived.or_else(|error| {
+                let is_same = |columns: &Columns| {
+                    earlier.fingerprints.get(seat)
+                        == Some(&fingerprint(self.secret, people, columns))
+                };
+                let columns = rebuild(&earlier.recipe).filter(is_same).ok_or(error)?;
+                Ok(Arc::new(placed(&columns.analysed)))
+            })
         };
-        let neighbours = admission.neighbours.iter().map(&mut load).collect::<io::Result<_>>()?;
-        let analysed =
-            places.iter().zip(analysed).filter(|(_, is)| **is).map(|(&at, _)| at).collect();
-        Ok(Watch { places, analysed, neighbours })
+        let neighbours = admission.neighbours.iter().map(load).collect::<io::Result<_>>()?;
+        Ok(Watch { analysed: placed(analysed), places, neighbours })
+    }
+
+    fn archived(&self, snapshot: &Snapshot, id: Digest) -> io::Result<Arc<Bits>> {
+        let mut shared = self.shared.lock().expect("no reader panicked");
+        if let Some(people) = shared.get(&id).and_then(Weak::upgrade) {
+            return Ok(people);
+        }
+        let people = Arc::new(snapshot.analysed(id)?);
+        shared.insert(id, Arc::downgrade(&people));
+        Ok(people)
     }
 }
 

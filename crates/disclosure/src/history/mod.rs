@@ -23,7 +23,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_study::{Columns, Digest, SiteName};
+use cofit_study::{Columns, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -138,8 +138,8 @@ impl<'a> Snapshot<'a> {
         self.archive.places(people)
     }
 
-    pub fn analysed(&self, id: Digest, me: &SiteName) -> io::Result<Bits> {
+    pub fn analysed(&self, id: Digest) -> io::Result<Bits> {
         let record: Record = files::read(&self.directory.join("records").join(id.to_string()))?;
-        if record.sites.contains(me) { self.archive.analysed(&record) } else { Ok(Bits::default()) }
+        self.archive.analysed(&record)
     }
 }

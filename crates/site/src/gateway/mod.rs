@@ -95,7 +95,7 @@ impl Gateway {
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
             last_table: LastTable::default(),
-            lookout: Lookout::new(self.archive.clone()),
+            lookout: Lookout::new(self.archive.clone(), secret),
             settings: self,
         });
 

@@ -94,7 +94,7 @@ pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
 }
 
 /// An earlier scan's columns, as today's files give them.
-fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
+pub fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
     let (recipe, withdrawals, males): (Recipe, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
     let table = site.phenotypes().ok()?;

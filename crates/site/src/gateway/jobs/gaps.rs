@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use cofit_study::{SecureSum, VariantIndex};
 
-use super::{KnownPlan, Site, Stop};
+use super::{KnownPlan, Site, Stop, admission};
 use crate::blocking::heavy;
 use crate::crew::SharedModel;
 
@@ -31,7 +31,10 @@ pub async fn too_narrow(
         if suspects.is_empty() {
             continue;
         }
-        let open = || heavy(async { site.lookout.watch(&site.name, admission, people, &analysed) });
+        let rebuild = |recipe: &[u8]| admission::rebuild(site, people, recipe);
+        let open = || {
+            heavy(async { site.lookout.watch(&site.name, admission, people, &analysed, &rebuild) })
+        };
         let watch = watch.get_or_try_init(open).await.map_err(|error| {
             format!("it cannot read its history of scans ({error}); restore the archive")
         })?;
