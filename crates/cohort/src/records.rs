@@ -1,10 +1,12 @@
 //! What a site's files say about its people, for one analysis.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use cofit_study::defence::Defence;
 use cofit_study::{Analysis, Level};
 
-use crate::table::label_of;
+use crate::levels::MAX_LEVELS;
+use crate::table::{Fault, label_of};
 use crate::{Table, TableError, offsets};
 
 /// Each vector has one entry per person in the store's order. NaN and `None` are missing values.
@@ -32,7 +34,13 @@ impl Records {
             let is = |label: Option<String>| {
                 if label.is_some() { f64::from(label == wanted) } else { f64::NAN }
             };
-            Ok(table.labels(&level.column, people)?.into_iter().map(is).collect())
+            let labels = table.labels(&level.column, people)?;
+            // A level of such a column is one person, and how the scan fails would show who is here.
+            let different = labels.iter().flatten().collect::<BTreeSet<_>>().len();
+            if different > MAX_LEVELS && Defence::BroadStrata.stands() {
+                return Err(table.error(Fault::Identifying(level.column.clone())));
+            }
+            Ok(labels.into_iter().map(is).collect())
         };
         let male = analysis.males.as_ref().map(indicator).transpose()?;
 

@@ -77,6 +77,10 @@ pub(crate) enum Fault {
     NotANumber { line: usize, column: String },
     #[error("column {0} is no longer coded 0/1. Restore the file, or submit a new scan")]
     NotBinary(String),
+    #[error(
+        "column {0} has too many different values to pick people by. Add a column of broad classes"
+    )]
+    Identifying(String),
     #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
     NoOffsets(String),
     #[error("does not list the trait {0}. Run REGENIE's step 1 for it")]

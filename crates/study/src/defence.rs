@@ -36,6 +36,8 @@ pub enum Defence {
     Census,
     /// A batch uses only columns that the site still allows.
     AllowedColumns,
+    /// A stratum is a level of a column that has few.
+    BroadStrata,
     /// A store's record matches its checksum. The fuzzer removes this to reach the decoders.
     RecordChecksums,
     /// Admission's Gram matrices carry noise.

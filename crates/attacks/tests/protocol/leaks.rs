@@ -67,6 +67,12 @@ async fn troubled_run(file_name: &str) -> Recording {
         assert_ne!(ending(analyst, &id).await, ScanState::Complete, "{phenotype}");
     }
 
+    for column in ["IID", "height"] {
+        let mut request = world.request(freeze, "disease");
+        request.analysis.categorical = vec![column.into()];
+        let id = analyst.submit(request).await.unwrap();
+        assert_eq!(ending(analyst, &id).await, ScanState::Failed, "{column}");
+    }
     Recording { streams: streams(&world), plain: take_overheard() }
 }
 

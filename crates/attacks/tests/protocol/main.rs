@@ -9,6 +9,7 @@ mod exhaustion;
 mod forgeries;
 mod keys;
 mod leaks;
+mod oracles;
 mod scope;
 mod totals;
 
