@@ -3,7 +3,8 @@
 #
 #   fuzz/run.sh [SECONDS [TARGET...]]      600 seconds and every target by default
 #
-# It starts from fuzz/corpus and works in fuzz/work/TARGET, where `log` has the fuzzer's output.
+# It starts from fuzz/corpus and fuzz/cover.tar.gz (which fuzz/pack.sh renews), and works
+# in fuzz/work/TARGET, where `log` has the fuzzer's output.
 # An input that fails is left there too: mend the fault, and add the input to the corpus.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -14,12 +15,14 @@ targets=("${@:2}")
 cp ../Cargo.lock .
 cargo fuzz build --fuzz-dir . --sanitizer none --debug-assertions --codegen-units 16
 program=$PWD/target/$(rustc --print host-tuple)/release/fuzz
+mkdir -p work/cover
+tar -xzf cover.tar.gz -C work/cover
 
 fuzz() {
   local work=work/$1 verdict=clean
-  mkdir -p "$work/corpus"
+  mkdir -p "$work/corpus" "work/cover/$1"
   COFIT_FUZZ=$1 RAYON_NUM_THREADS=1 nice "$program" "$work/corpus" "corpus/$1" \
-    -max_total_time="$seconds" -max_len=4096 -len_control=10 -timeout=30 -rss_limit_mb=2048 \
+    "work/cover/$1" -max_total_time="$seconds" -max_len=4096 -len_control=10 -timeout=30 -rss_limit_mb=2048 \
     -artifact_prefix="$work/" >"$work/log" 2>&1 || verdict="FAILED, see fuzz/$work/log"
   echo "$1: $verdict: $(grep '^#[0-9]' "$work/log" | tail -1)"
   [[ $verdict == clean ]]

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use cofit_cohort::Table;
+use cofit_cohort::{Table, TableError};
 use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
 use cofit_masking::Identity;
 use cofit_protocol::Charter;
 use cofit_report::{Provenance, Results};
 use cofit_study::sum::local_sums;
-use cofit_study::{Analysis, Calls, Estimate, Method, Outcome, Row};
+use cofit_study::{Analysis, Calls, Columns, Estimate, Level, Method, Outcome, Row, Segment};
 use futures::executor::block_on;
 use tempfile::NamedTempFile;
 
@@ -64,16 +64,15 @@ pub fn vcf(input: &[u8]) {
 
 /// Phenotypes, a variant list as text or as it travels, or results for `cofit verify`.
 pub fn tables(input: &[u8]) {
-    let (table, people) = (Table::parse("phenotypes.tsv", input), fixture::people());
-    let analysis = Analysis {
+    let numeric = Analysis {
         phenotype: "disease".into(),
         covariates: vec!["age".into()],
         ..Analysis::default()
     };
-    let (site, sum) = ("a".into(), &mut local_sums(1)[0]);
-    let recipe = block_on(cofit_cohort::agree(table.as_ref(), &site, &people, &analysis, sum));
-    if let (Ok(table), Ok(recipe)) = (table, recipe) {
-        let _ = cofit_cohort::columns(&table, &people, &recipe);
+    let stratum = Some(Level { column: "age".into(), label: "0".into() });
+    let labelled = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
+    for analysis in [numeric, labelled] {
+        make_columns(Table::parse("phenotypes.tsv", input), &analysis);
     }
 
     let file = file_of(input, ".tsv");
@@ -104,6 +103,35 @@ fn results() -> Results {
     }
     results.mark_refused(2);
     results
+}
+
+/// REGENIE's list of predictions and one of its files, read for a model with every kind of column.
+pub fn offsets(input: &[u8]) {
+    let (folder, (list, predictions)) = (fixture::scratch(), split(input));
+    let phenotypes = b"IID\theight\tsex\n1\t1.5\tm\n2\t2\tf\n3\tNA\tf\n";
+    let files =
+        [("phenotypes.tsv", &phenotypes[..]), ("run_pred.list", list), ("1.loco", predictions)];
+    // A list may name any file on the machine, and some of those never end.
+    if list.contains(&b'/') {
+        return;
+    }
+    for (name, bytes) in files {
+        std::fs::write(folder.path().join(name), bytes).expect("room for it");
+    }
+    let analysis = Analysis {
+        phenotype: "height".into(),
+        offsets: Some("run".into()),
+        males: Some(Level { column: "sex".into(), label: "m".into() }),
+        segments: vec![Segment { variants: 0..1, chromosome: 23, hemizygous: true }],
+        ..Analysis::default()
+    };
+    make_columns(Table::read(&folder.path().join("phenotypes.tsv")), &analysis);
+}
+
+fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option<Columns> {
+    let (site, people, sum) = ("a".into(), fixture::people(), &mut local_sums(1)[0]);
+    let recipe = block_on(cofit_cohort::agree(table.as_ref(), &site, &people, analysis, sum));
+    cofit_cohort::columns(&table.ok()?, &people, &recipe.ok()?).ok()
 }
 
 /// A charter or a key file.

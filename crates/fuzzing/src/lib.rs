@@ -10,14 +10,17 @@ mod panel;
 mod totals;
 mod worker;
 
+pub use fixture::scratch;
+
 pub type Target = fn(&[u8]);
 
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 12] = [
     ("plink", files::plink),
     ("bgen", files::bgen),
     ("vcf", files::vcf),
     ("bcf", files::vcf),
     ("tables", files::tables),
+    ("offsets", files::offsets),
     ("settings", files::settings),
     ("model", panel::model),
     ("store", worker::store),

@@ -1,24 +1,34 @@
-//! Replays what the fuzzer has kept in `fuzz/corpus`, and every input that once found a fault.
+//! Replays the fuzzer's seeds, every input that once found a fault, and its last run's cover.
 
-use std::fs;
+use std::fs::{self, File};
 use std::panic::catch_unwind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::thread;
 
-use cofit_fuzzing::TARGETS;
-use rayon::prelude::*;
+use cofit_fuzzing::{TARGETS, Target, scratch};
+use flate2::read::GzDecoder;
 
 #[test]
 fn no_input_of_the_corpus_panics() {
-    for (name, target) in TARGETS {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus").join(name);
-        let inputs: Vec<_> =
-            fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()).collect();
-        assert!(!inputs.is_empty(), "{name} has no corpus");
-        inputs.par_iter().for_each(|path| {
-            #[cfg(debug_assertions)]
-            cofit_study::defence::remove(Some(cofit_study::defence::Defence::RecordChecksums));
-            let input = fs::read(path).unwrap();
-            assert!(catch_unwind(|| target(&input)).is_ok(), "{} panics", path.display());
-        });
+    let (fuzz, cover) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz"), scratch());
+    let packed = File::open(fuzz.join("cover.tar.gz")).unwrap();
+    tar::Archive::new(GzDecoder::new(packed)).unpack(&cover).unwrap();
+    // Not rayon: a worker that waits while it builds a fixture steals a job that needs the fixture.
+    thread::scope(|scope| {
+        for (name, target) in TARGETS {
+            let folders = [fuzz.join("corpus").join(name), cover.path().join(name)];
+            scope.spawn(move || folders.into_iter().for_each(|folder| replay(target, folder)));
+        }
+    });
+}
+
+fn replay(target: Target, folder: PathBuf) {
+    #[cfg(debug_assertions)]
+    cofit_study::defence::remove(Some(cofit_study::defence::Defence::RecordChecksums));
+    let inputs =
+        fs::read_dir(&folder).unwrap_or_else(|_| panic!("{} is missing", folder.display()));
+    for path in inputs.map(|entry| entry.unwrap().path()) {
+        let input = fs::read(&path).unwrap();
+        assert!(catch_unwind(|| target(&input)).is_ok(), "{} panics", path.display());
     }
 }

@@ -1,0 +1,67 @@
+# Attacking the protocol, and fuzzing it
+
+## Removing a defence
+
+An attack that fails proves little: it may be broken. So each one in `crates/attacks` runs twice, and must succeed with
+one defence removed. With the defence it must fail *for the expected reason*.
+
+| way to remove one | why not |
+|---|---|
+| patch a copy of the source | a rebuild for each attack, and the patches rot |
+| a model of the protocol | it would not be the real code |
+| a cargo feature | `--all-features` would put it in a release |
+| a feature *and* debug assertions (chosen) | a line in the product for each defence |
+
+The switches are thread-local, so attacks run side by side. With the feature forced on, a release build of
+`cofit-study` has none of their symbols, and a debug build has three.
+
+One attack has no single defence to remove: telling different sites different site sets. With the offers' signatures
+ignored it still fails, since the epoch's id differs and the group key does not open.
+
+## What reading the code as an adversary found
+
+| found | gave | now |
+|---|---|---|
+| records were decoded before their signatures were checked | 320 MiB unpacked from a few unsigned bytes of census | signatures first |
+| each of 8,192 jobs queued two totals of any size | terabytes parked at a gateway | only the awaited total is kept |
+| a signed freeze request could be started 8,192 times at once, and a plan shown as often | a table or a model for each | 16 such jobs; briefs are shared |
+| a site's allowed columns were checked only when planning | an old plan ran on after the site withdrew a column | checked for each batch |
+| a stratum could be any value of any column | `age=43.1234` failed differently from a stratum of nobody, before admission: who takes part | columns of over 100 values are refused |
+
+The last is narrowed, not closed. A rare label in a column of few values can still pick one person, and whether the scan
+then fails at the levels or at admission shows whether that person has a value in another column.
+
+## Fuzzing
+
+The readers and decoders were the expected place for faults, and had one. The target that paid was the least conventional: `totals`
+plays a site that lies. It has the group key, so any total passes the tag, and the statistics had been written for sums
+that are true.
+
+| target | found |
+|---|---|
+| `totals` | a Gram matrix in which the intercept has no length left no columns, and crashed every other gateway in two places; a count of intercepts overflowed |
+| `tables` | a control character in a chromosome's name was replaced after sorting, so the list could be frozen and never read back |
+
+Under coverage instrumentation `totals` makes only about 50 runs a second. Plain random lies made 1,800 a second on six
+cores, and it was they that found the two crashes.
+
+Targets for our own formats take *edits* to a sound message, not raw bytes, so the corpus outlives changes of format.
+Record checksums are switched off for `store`, or no edit would reach a decoder. There is no address sanitiser on the
+stable toolchain, so a stray read in the vector kernels shows only if it crashes.
+
+## The last runs
+
+None had a finding. The machine was very busy, so ten minutes on the clock were 4 to 8 minutes of processor time.
+
+| target | seconds | inputs | | target | seconds | inputs |
+|---|---|---|---|---|---|---|
+| `plink` | 611 | 5,072,149 | | `offsets` | 602 | 2,764,864 |
+| `bgen` | 611 | 8,308,043 | | `model` | 611 | 198,491 |
+| `vcf` | 611 | 3,103,371 | | `store` | 606 | 838,965 |
+| `bcf` | 611 | 3,428,728 | | `orders` | 606 | 6,430,850 |
+| `tables` | 611 | 1,329,607 | | `messages` | 606 | 7,385,119 |
+| `settings` | 611 | 3,401,067 | | `totals` | 841, and 3 × 541 | 122,442 |
+
+All but `offsets` ran on code from before strata, categories, conditioning and the X options. Not fuzzed: the nodes' own
+settings files, the readers of GWAS-SSF and Parquet behind `cofit verify`, the ledger's and the archive's files, and the
+envelopes of a worker's messages (their designs, tasks and answers are).
