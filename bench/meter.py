@@ -50,7 +50,7 @@ class Meter:
             used[role] = used.get(role, 0) + sum(map(cpu_seconds, with_children(root)))
         return used
 
-    def _read(self):
+    def read_so_far(self):
         workers = [pid for role, pid in self.nodes if role == "worker"]
         return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in workers)
 
@@ -65,7 +65,7 @@ class Meter:
         for pid in self.pids:
             Path(f"/proc/{pid}/clear_refs").write_text("5")  # Forgets the peak so far.
         self._sampler.start()
-        self._before = self._cpu(), self._read(), time.monotonic()
+        self._before = self._cpu(), self.read_so_far(), time.monotonic()
         return self
 
     def __exit__(self, failure, *_):
@@ -76,7 +76,7 @@ class Meter:
         if failure:
             return
         self.cpu = {role: used - cpu[role] for role, used in self._cpu().items()}
-        self.read, self.peak = self._read() - read, {}
+        self.read, self.peak = self.read_so_far() - read, {}
         for role, root in self.nodes:
             peak = sum(status_bytes(pid, "VmHWM") for pid in with_children(root))
             self.peak[role] = max(self.peak.get(role, 0), peak)
