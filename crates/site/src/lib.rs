@@ -7,6 +7,7 @@ pub mod gateway;
 mod keeper;
 mod orders;
 mod redial;
+mod shelf;
 pub mod worker;
 
 pub use keeper::{Keeper, KeeperError};

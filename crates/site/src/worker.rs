@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use cofit_genotypes::{Dosages, Store};
+use cofit_genotypes::{Chunk, Dosages, Store};
 use cofit_kernels::{Prepared, Scratch};
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
@@ -21,6 +21,7 @@ use crate::Keeper;
 use crate::blocking::offload;
 use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
 use crate::redial::{Redial, link_gauge};
+use crate::shelf::Shelf;
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
@@ -58,10 +59,12 @@ impl Worker {
             let (order, chunk, work) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::Design(id, design) => {
                     designs.insert(id, Arc::new(offload(|| Prepared::new(*design)).await));
+                    *bench.shelf() = Shelf::new(self.threads, designs.len());
                     continue;
                 }
                 ToWorker::Forget(id) => {
                     designs.remove(&id);
+                    *bench.shelf() = Shelf::new(self.threads, designs.len());
                     continue;
                 }
                 ToWorker::Describe(order, chunk, query) => (order, chunk, Order::Describe(query)),
@@ -93,6 +96,7 @@ impl Worker {
             keeper: self.keeper.clone(),
             threads: Semaphore::new(self.threads as usize),
             scratches: Mutex::default(),
+            shelf: Mutex::default(),
         })
     }
 }
@@ -103,6 +107,7 @@ struct Bench {
     keeper: Option<Arc<Keeper>>,
     threads: Semaphore,
     scratches: Mutex<Vec<Scratch>>,
+    shelf: Mutex<Shelf>,
 }
 
 type Work = Vec<(Arc<Prepared>, Task)>;
@@ -113,6 +118,25 @@ enum Order {
 }
 
 impl Bench {
+    fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.shelf.lock().expect("no holder panicked")
+    }
+
+    /// Reading takes no turn on a thread, so the disk works while the cores do.
+    async fn fetch(
+        self: &Arc<Self>,
+        number: u32,
+        wanted: Vec<VariantIndex>,
+    ) -> Result<Arc<Chunk>, Trouble> {
+        if let Some(chunk) = self.shelf().find(number, &wanted) {
+            return Ok(chunk);
+        }
+        let (bench, variants) = (self.clone(), wanted.len());
+        let chunk = Arc::new(offload(move || bench.store.read(number, &wanted)).await?);
+        self.shelf().keep(&chunk, variants);
+        Ok(chunk)
+    }
+
     async fn carry_out(
         self: Arc<Self>,
         chunk: PinnedChunk,
@@ -180,9 +204,7 @@ impl Bench {
             work.iter().flat_map(|(_, task)| task.variants()).copied().collect();
         wanted.sort_unstable();
         wanted.dedup();
-        // Reading takes no turn on a thread, so the disk works while the cores do.
-        let bench = self.clone();
-        let chunk = offload(move || bench.store.read(chunk, &wanted)).await?;
+        let chunk = self.fetch(chunk, wanted).await?;
 
         let _turn = self.threads.acquire().await?;
         let bench = self.clone();

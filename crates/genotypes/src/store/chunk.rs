@@ -195,6 +195,15 @@ impl Chunk {
         self.spans.iter().flatten().map(Range::len).sum()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether the variant's record was read.
+    pub fn holds(&self, variant: VariantIndex) -> bool {
+        self.slot(variant).is_some_and(|slot| self.spans[slot].is_some())
+    }
+
     /// Reuses the memory of `into`.
     pub fn decode(&self, variant: VariantIndex, into: &mut Dosages) -> Result<(), StoreError> {
         let bytes =

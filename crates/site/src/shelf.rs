@@ -1,0 +1,50 @@
+//! The chunks that a worker has lately read, for the other scans of a pass and their later rounds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cofit_genotypes::Chunk;
+use cofit_study::{CHUNK_VARIANTS, VariantIndex};
+
+/// Several scans go slowly enough that this holds the chunks of all batches under way.
+const BYTES_PER_THREAD: usize = 160 << 20;
+
+#[derive(Default)]
+pub struct Shelf {
+    most_bytes: usize,
+    /// The least lately used first.
+    chunks: VecDeque<Arc<Chunk>>,
+}
+
+impl Shelf {
+    /// A lone scan has more chunks under way than would fit, so it keeps none.
+    pub fn new(threads: u32, scans: usize) -> Self {
+        let most_bytes = if scans > 1 { threads as usize * BYTES_PER_THREAD } else { 0 };
+        Self { most_bytes, chunks: VecDeque::new() }
+    }
+
+    pub fn find(&mut self, number: u32, wanted: &[VariantIndex]) -> Option<Arc<Chunk>> {
+        let serves = |chunk: &Arc<Chunk>| {
+            chunk.number() == number && wanted.iter().all(|&variant| chunk.holds(variant))
+        };
+        let chunk = self.chunks.remove(self.chunks.iter().rposition(serves)?)?;
+        self.chunks.push_back(chunk.clone());
+        Some(chunk)
+    }
+
+    /// A few stragglers' records are not worth a place.
+    pub fn keep(&mut self, chunk: &Arc<Chunk>, variants: usize) {
+        /// Finding a chunk takes a look at each.
+        const MOST_CHUNKS: usize = 1024;
+        if variants < CHUNK_VARIANTS as usize / 4 {
+            return;
+        }
+        self.chunks.push_back(chunk.clone());
+        let mut bytes: usize = self.chunks.iter().map(|chunk| chunk.memory_bytes()).sum();
+        while (bytes > self.most_bytes || self.chunks.len() > MOST_CHUNKS)
+            && let Some(oldest) = self.chunks.pop_front()
+        {
+            bytes -= oldest.memory_bytes();
+        }
+    }
+}
