@@ -1,4 +1,4 @@
-"""Holds the fast path against the pooled fit on 102,000 variants chosen to hurt it.
+"""Holds the fast path against the pooled fit on 120,000 variants chosen to hurt it.
 
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/accuracy.py
@@ -21,11 +21,11 @@ from oracle import Data, Scan, compare, read_results  # noqa: E402
 
 # Each is drawn twice: for a scan with site intercepts, and for one without.
 VARIANTS = {
-    Setting(600, 0.3, 3): 14_000,
-    Setting(5_000, 0.1, 0): 9_000,
-    Setting(5_000, None, 6, outliers=True): 6_000,
+    Setting(600, 0.3, 3): 18_000,
+    Setting(5_000, 0.1, 0): 11_000,
+    Setting(5_000, None, 6, outliers=True): 7_000,
     Setting(3_000, 0.4, 40): 2_000,
-    Setting(20_000, 0.1, 11): 8_000,
+    Setting(20_000, 0.1, 11): 10_000,
     Setting(20_000, 0.5, 5, outliers=True): 7_000,
     Setting(40_000, 0.002, 4): 3_000,
     Setting(150_000, 0.1, 5): 2_000,

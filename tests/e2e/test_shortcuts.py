@@ -1,5 +1,5 @@
 """The fast path against the pooled fit, on variants chosen to hurt it. `bench/accuracy.py` does the
-same on 100,000."""
+same on 120,000."""
 
 import pytest
 from oracle import Data, Scan, compare
