@@ -31,7 +31,9 @@ pub fn orders(input: &[u8]) {
             let prepared = Prepared::new(design.clone());
             let sound = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
             let partials = edited(&sound.expect("the task is sound")[0], edits);
-            partials.map(|partials| _ = (partials.size_bytes(), partials.answers(task, design)))
+            partials.map(|partials| {
+                _ = (partials.size_bytes(), partials.answers(task, design.outline()))
+            })
         }
     };
 }

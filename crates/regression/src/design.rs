@@ -53,6 +53,14 @@ impl Design {
             && vectors.all(|vector| vector.len() == people)
     }
 
+    pub fn outline(&self) -> Outline {
+        Outline {
+            people: self.outcome.len(),
+            columns: self.columns.len(),
+            constant: self.constant(),
+        }
+    }
+
     /// The value of the first column.
     pub fn constant(&self) -> f64 {
         self.columns[0].first().copied().unwrap_or(1.0)
@@ -90,10 +98,21 @@ impl Design {
     }
 }
 
+/// All that a gateway needs of a design once its workers can be sent it.
+#[derive(Clone, Copy)]
+pub struct Outline {
+    /// Those who are analysed.
+    pub people: usize,
+    pub columns: usize,
+    /// The value of the first column.
+    pub constant: f64,
+}
+
 /// The null model together with this site's people.
 pub struct SiteModel {
     pub(crate) null: NullModel,
     design: Design,
+    outline: Outline,
     /// The unweighted means of the design's columns at this site.
     pub(crate) column_means: Vec<f64>,
     /// The products of a column of ones, weighted as a survey's are.
@@ -149,7 +168,8 @@ impl SiteModel {
             columns: shared,
             males,
         };
-        Self { null: null.clone(), everyone: design.products_of_ones(), design, column_means }
+        let (outline, everyone) = (design.outline(), design.products_of_ones());
+        Self { null: null.clone(), design, outline, column_means, everyone }
     }
 
     /// The factor that whitens this site's own intercept, or zero if it has none.
@@ -162,9 +182,19 @@ impl SiteModel {
         &self.design
     }
 
+    pub fn outline(&self) -> Outline {
+        self.outline
+    }
+
+    /// Frees the design's numbers, which fitting a batch does not read.
+    pub fn shed_numbers(&mut self) {
+        let Design { outcome, predictor, columns, .. } = &mut self.design;
+        (*outcome, *predictor, *columns) = Default::default();
+    }
+
     /// The people analysed at this site.
     pub(crate) fn people(&self) -> usize {
-        self.design.outcome.len()
+        self.outline.people
     }
 }
 

@@ -16,7 +16,7 @@ mod task;
 
 pub use batch::{Patience, fit_batch};
 pub use conditioning::gated_mean;
-pub use design::{Design, Males, SiteModel};
+pub use design::{Design, Males, Outline, SiteModel};
 pub use null::{NullFitError, NullModel, fit_null};
 pub use task::{
     Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,

@@ -3,7 +3,7 @@
 use cofit_study::{Rules, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::Design;
+use crate::Outline;
 use crate::linalg::{Lower, add_scaled, total};
 
 /// A site's workers, as the statistics see them.
@@ -267,10 +267,10 @@ impl Partials {
     }
 
     /// Whether this has the shape of an answer to `task`.
-    pub fn answers(&self, task: &Task, design: &Design) -> bool {
-        let columns = design.columns.len();
+    pub fn answers(&self, task: &Task, design: Outline) -> bool {
+        let columns = design.columns;
         let possible = |one: &Counts| {
-            one.called as usize <= design.outcome.len()
+            one.called as usize <= design.people
                 && one.away_from_zero.max(one.away_from_two) <= one.called
                 && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
         };

@@ -67,7 +67,7 @@ impl Request<'_> {
         // A bound on the size of a combination of the design's columns, for anybody.
         let largest = |coefficients: &[f64]| {
             let covariates = &coefficients[1..coefficients.len() - 1];
-            (coefficients[0] * model.design().constant()).abs()
+            (coefficients[0] * model.outline().constant).abs()
                 + dot(covariates, covariates).sqrt() * model.null.leverage.longest
         };
         let departure = largest(&self.point.coefficients);

@@ -41,7 +41,7 @@ impl Fidelity {
             return Self { stage: Stage::Plain, kurtosis: 0.0 };
         }
         let shift =
-            (column.genotype.mean.round() - column.genotype.mean) / model.design().constant();
+            (column.genotype.mean.round() - column.genotype.mean) / model.outline().constant;
         column.genotype.explained = vec![0.0; start.len() - 1];
         column.genotype.explained[0] = shift;
         column.length += minor * f64::from(null.people()).sqrt();

@@ -95,7 +95,7 @@ async fn fit_logistic(
         Some(surveys) => light::run(rounds, columns, surveys, patience, rows).await,
         None => Unfinished { doubtful: columns, climbs: Vec::new() },
     };
-    let (model, order) = (rounds.model, rounds.model.design().columns.len() + 1);
+    let (model, order) = (rounds.model, rounds.model.outline().columns + 1);
     let projected = projection::project(rounds, doubtful, None, rows).await;
     climbs.extend(projected.into_iter().map(|one| Climb::new(model, one.column, vec![0.0; order])));
     climbs.sort_by_key(|climb| climb.column.variant);

@@ -72,7 +72,7 @@ pub(super) async fn fit_by_firth(
     patience: Patience,
     rows: &mut Vec<Row>,
 ) {
-    let (model, order) = (rounds.model, rounds.model.design().columns.len() + 1);
+    let (model, order) = (rounds.model, rounds.model.outline().columns + 1);
     let projected = projection::project(rounds, columns, None, rows).await;
     let climb = |one: projection::Projected| {
         let mut climb = Climb::new(model, one.column, vec![0.0; order]);

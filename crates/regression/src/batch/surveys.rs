@@ -42,7 +42,7 @@ impl Survey {
     /// The products of `dosage - mean`.
     pub(crate) fn centred(&self, mean: f64, model: &SiteModel) -> Products {
         let (shift, mut products) = (self.origin - mean, self.departure.clone());
-        products.with_itself += 2.0 * shift * products.with_columns[0] / model.design().constant();
+        products.with_itself += 2.0 * shift * products.with_columns[0] / model.outline().constant;
         let everyone = (self.counts.called > 0).then_some((1.0, &model.everyone));
         let missing = everyone.and(self.missing.as_ref()).map(|missing| (-1.0, missing));
         for (sign, ones) in everyone.into_iter().chain(missing) {

@@ -254,7 +254,7 @@ impl Foreman {
                         .is_some_and(|c| c.people.len() == dosages.len())
             }
             (Some(Work::Fit { model, task, .. }), Output::Partials(partials)) => {
-                partials.answers(task, model.model.design())
+                partials.answers(task, model.model.outline())
             }
             _ => false,
         };

@@ -68,9 +68,15 @@ impl Crew {
         or_wait(known).await
     }
 
-    pub fn share(&self, plan: Digest, catalog: Arc<Catalog>, model: SiteModel) -> Arc<SharedModel> {
+    pub fn share(
+        &self,
+        plan: Digest,
+        catalog: Arc<Catalog>,
+        mut model: SiteModel,
+    ) -> Arc<SharedModel> {
         let id = self.next_serial();
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
+        model.shed_numbers();
         Arc::new(SharedModel { model, catalog, plan, id, frame })
     }
 

@@ -69,6 +69,8 @@ struct Site {
     /// Scans are admitted one at a time, so that each is checked against all before it.
     history: Mutex<History>,
     last_table: LastTable,
+    /// A model takes several times its size while it is made, so they are made one at a time.
+    modelling: Mutex<()>,
     lookout: Lookout,
 }
 
@@ -96,6 +98,7 @@ impl Gateway {
             history: Mutex::new(history),
             last_table: LastTable::default(),
             lookout: Lookout::new(self.archive.clone(), secret),
+            modelling: Mutex::default(),
             settings: self,
         });
 

@@ -70,6 +70,7 @@ async fn rebuild(
     segment: Option<usize>,
 ) -> Result<Arc<SharedModel>, Stop> {
     let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
+    let _one_at_a_time = site.modelling.lock().await;
     let mut columns = site
         .phenotypes()
         .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
