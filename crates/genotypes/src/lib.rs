@@ -16,6 +16,7 @@ pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files};
 pub use import::{Import, ImportReport};
+pub use input::bgzf;
 pub use record::CodeWalk;
 pub use store::{
     Chunk, EncodedChunk, Inventory, Mender, Shard, Store, StoreWriter, VariantSummary,

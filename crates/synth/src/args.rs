@@ -1,8 +1,9 @@
 //! The options of `cofit synth`.
 
+use std::path::PathBuf;
+
 use clap::ValueEnum;
 use cofit_genotypes::Shard;
-use std::path::PathBuf;
 
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct Args {

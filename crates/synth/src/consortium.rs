@@ -1,11 +1,12 @@
 //! A whole synthetic consortium, as a function of its seed and its dimensions.
 
+use rayon::prelude::*;
+
 use crate::dosages::{self, Draw, ONE};
 use crate::genome::{Carriers, Genome, Variant};
 use crate::people::{self, Column, People};
 use crate::random::{Purpose, Random};
 use crate::traits::{self, Trait};
-use rayon::prelude::*;
 
 pub struct Consortium {
     pub seed: u64,

@@ -18,11 +18,12 @@ pub use args::{Args, Format, Preset};
 pub use traits::DISEASE;
 pub use write::arrays::{ARRAY_COVARIATES, ARRAY_TRAITS};
 
+use std::path::{Path, PathBuf};
+use std::{fmt, fs, io};
+
 use cofit_genotypes::{Shard, StoreError};
 use consortium::Consortium;
 use rayon::prelude::*;
-use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
 
 /// The usual model's covariates: twelve columns with the intercept.
 pub const COVARIATES: [&str; 11] =

@@ -12,8 +12,10 @@ use crate::error::Problem;
 
 pub(super) const HEADER_BYTES: u64 = 18;
 const MAX_BLOCK_BYTES: usize = 1 << 16;
+/// What goes into a block. It leaves room for text that grows when it is compressed.
+const PIECE_BYTES: usize = 48 << 10;
 /// The empty block that ends every whole file.
-pub(super) const END: &[u8; 28] =
+pub const END: &[u8; 28] =
     b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0";
 
 /// The size of the block that starts with `header`, if it is one.
@@ -36,22 +38,25 @@ pub(super) fn inflate(block: &[u8]) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn deflate(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    let mut encoder =
-        GzBuilder::new().extra(*b"BC\x02\0\0\0").write(Vec::new(), Compression::fast());
-    encoder.write_all(bytes)?;
-    let mut block = encoder.finish()?;
-    let size = u16::try_from(block.len() - 1).map_err(io::Error::other)?;
-    block[16..18].copy_from_slice(&size.to_le_bytes());
-    Ok(block)
+/// Whole blocks, at one of gzip's levels. A file is any number of these, and then [`END`].
+pub fn compress(bytes: &[u8], level: u32) -> io::Result<Vec<u8>> {
+    let mut blocks = Vec::new();
+    for piece in bytes.chunks(PIECE_BYTES) {
+        let header = GzBuilder::new().extra(*b"BC\x02\0\0\0");
+        let mut encoder = header.write(Vec::new(), Compression::new(level));
+        encoder.write_all(piece)?;
+        let mut block = encoder.finish()?;
+        let size = u16::try_from(block.len() - 1).map_err(io::Error::other)?;
+        block[16..18].copy_from_slice(&size.to_le_bytes());
+        blocks.append(&mut block);
+    }
+    Ok(blocks)
 }
 
 impl Input {
     /// A BGZF copy of a file that can only be read from its start. The copy takes room in
     /// `scratch`, but has no name there, so not even a crash leaves it behind.
     pub fn copy_as_bgzf(&self, packing: Packing, scratch: &Path) -> Result<Input, InputError> {
-        /// Leaves room for text that grows when it is compressed.
-        const PIECE_BYTES: usize = 48 << 10;
         let no_room = |error: io::Error| {
             let problem = format!("cannot be unpacked in {} ({error})", scratch.display());
             InputError::new(&self.path, problem + "; make room there, or compress it with bgzip")
@@ -70,7 +75,8 @@ impl Input {
             if batch.is_empty() {
                 break;
             }
-            for block in batch.par_chunks(PIECE_BYTES).map(deflate).collect::<Vec<_>>() {
+            let blocks = batch.par_chunks(PIECE_BYTES).map(|piece| compress(piece, 1));
+            for block in blocks.collect::<Vec<_>>() {
                 block.and_then(|block| copy.write_all(&block)).map_err(no_room)?;
             }
         }

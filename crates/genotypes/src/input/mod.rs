@@ -1,6 +1,6 @@
 //! The bytes of input files: at an offset, as a stream, by the line and by the field.
 
-mod bgzf;
+pub mod bgzf;
 mod cursor;
 mod stream;
 

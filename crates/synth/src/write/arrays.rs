@@ -8,10 +8,12 @@ use std::fmt::Write as _;
 use std::io::Write;
 use std::path::Path;
 
-use super::{bgzf, create};
+use cofit_genotypes::bgzf;
+use rayon::prelude::*;
+
+use super::{GZIP_LEVEL, create};
 use crate::random::{Purpose, Random};
 use crate::{DISEASE, SiteSummary, SynthError, make_dir};
-use rayon::prelude::*;
 
 pub const ARRAY_TRAITS: [&str; 2] = [DISEASE, "height"];
 pub const ARRAY_COVARIATES: [&str; 2] = ["age", "sex"];
@@ -171,11 +173,11 @@ impl Population {
                     text.push(b'\n');
                 }
                 if text.len() > 1 << 20 {
-                    out.write_all(&bgzf::compress(std::mem::take(&mut text))?)?;
+                    out.write_all(&bgzf::compress(&std::mem::take(&mut text), GZIP_LEVEL)?)?;
                 }
             }
-            out.write_all(&bgzf::compress(text)?)?;
-            out.write_all(&bgzf::END)
+            out.write_all(&bgzf::compress(&text, GZIP_LEVEL)?)?;
+            out.write_all(bgzf::END)
         })?;
         Ok(planted)
     }

@@ -1,10 +1,11 @@
 //! PLINK 1: `.bed`, `.bim` and `.fam`, with whole calls only.
 
+use std::io::Write;
+use std::path::Path;
+
 use super::{Source, create, pack_pairs};
 use crate::SynthError;
 use crate::dosages::{ONE, call};
-use std::io::Write;
-use std::path::Path;
 
 /// A dosage further than this from a whole number is left uncalled.
 const TOLERANCE: u16 = 2 * ONE / 5;

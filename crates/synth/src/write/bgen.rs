@@ -1,11 +1,13 @@
 //! BGEN, layout 2. Sites take turns: version 1.2 with zlib and 8 bits, or 1.3 with zstd and 16.
 
+use std::io::{self, Write};
+use std::path::Path;
+
+use flate2::{Compression, write::ZlibEncoder};
+
 use super::{Label, Source, create, regrid};
 use crate::SynthError;
 use crate::dosages::MISSING;
-use flate2::{Compression, write::ZlibEncoder};
-use std::io::{self, Write};
-use std::path::Path;
 
 const LAYOUT_TWO: u32 = 2 << 2;
 const HEADER_BYTES: u32 = 20;

@@ -3,7 +3,6 @@
 pub mod arrays;
 mod bed;
 mod bgen;
-mod bgzf;
 mod pgen;
 mod store;
 pub mod tables;
@@ -11,13 +10,18 @@ mod vcf;
 
 pub use store::store;
 
-use crate::consortium::{Listing, Site};
-use crate::genome::{self, Locus};
-use crate::{Format, SynthError, dosages};
-use rayon::prelude::*;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
+
+use rayon::prelude::*;
+
+use crate::consortium::{Listing, Site};
+use crate::genome::{self, Locus};
+use crate::{Format, SynthError, dosages};
+
+/// Digits gain little from more effort.
+const GZIP_LEVEL: u32 = 2;
 
 type Out = BufWriter<File>;
 

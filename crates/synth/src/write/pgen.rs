@@ -1,10 +1,11 @@
 //! PLINK 2: `.pgen` with variable-width records and dosages, `.pvar` and `.psam`.
 
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::Path;
+
 use super::{Label, Source, create, pack_pairs};
 use crate::SynthError;
 use crate::dosages::{MISSING, ONE, call};
-use std::io::{self, Seek, SeekFrom, Write};
-use std::path::Path;
 
 const BLOCK_VARIANTS: usize = 1 << 16;
 /// A byte of type and four of length for each record; every REF allele is trusted.

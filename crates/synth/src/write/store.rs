@@ -1,12 +1,14 @@
 //! A worker's store, written directly: what importing the site's PGEN would give, with no PGEN.
 
-use crate::consortium::{Listing, Site};
-use crate::dosages::ONE;
-use crate::genome::{Genome, variant_id};
+use std::path::Path;
+
 use cofit_genotypes::{Dosages, Shard, StoreError, StoreWriter, Variant, VariantListBuilder};
 use cofit_study::{CHUNK_VARIANTS, Digest};
 use rayon::prelude::*;
-use std::path::Path;
+
+use crate::consortium::{Listing, Site};
+use crate::dosages::ONE;
+use crate::genome::{Genome, variant_id};
 
 /// Carries on from where an interrupted run with the same arguments last saved.
 pub fn store(site: &Site, shard: Shard, dir: &Path) -> Result<(), StoreError> {

@@ -1,12 +1,14 @@
 //! The tab-separated files: the variant list, the true loci and each site's phenotypes.
 
+use std::io::{self, Write};
+use std::path::Path;
+
+use rayon::prelude::*;
+
 use super::create;
 use crate::SynthError;
 use crate::consortium::{Consortium, Site};
 use crate::genome::{Genome, variant_id};
-use rayon::prelude::*;
-use std::io::{self, Write};
-use std::path::Path;
 
 pub fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), SynthError> {
     create(path, |out| {

@@ -1,11 +1,14 @@
 //! VCF 4.2 and BCF 2.2, as an imputation server gives them: GT, and DS to three decimals.
 //! A variant whose dosages are all whole has GT alone.
 
-use super::{Label, Source, bgzf, create, regrid};
-use crate::SynthError;
-use crate::dosages::{MISSING, ONE, call};
 use std::io::{self, Write};
 use std::path::Path;
+
+use cofit_genotypes::bgzf;
+
+use super::{GZIP_LEVEL, Label, Source, create, regrid};
+use crate::SynthError;
+use crate::dosages::{MISSING, ONE, call};
 
 // BCF's types, and the places of our keys in the header's dictionary.
 const INT8: u8 = 1;
@@ -33,9 +36,10 @@ fn write(
     record: fn(&Label, &[u16], &mut Vec<u8>) -> io::Result<()>,
 ) -> Result<(), SynthError> {
     create(path, |out| {
-        out.write_all(&bgzf::compress(header)?)?;
-        source.stream(record, bgzf::compress, |run| out.write_all(&run))?;
-        out.write_all(&bgzf::END)
+        out.write_all(&bgzf::compress(&header, GZIP_LEVEL)?)?;
+        let compress = |run: Vec<u8>| bgzf::compress(&run, GZIP_LEVEL);
+        source.stream(record, compress, |run| out.write_all(&run))?;
+        out.write_all(bgzf::END)
     })
 }
 
