@@ -134,6 +134,12 @@ class Cluster:
         (node,) = self.nodes(**wanted)
         return node
 
+    def config(self, name):
+        return self.state / "config" / f"{name}.toml"
+
+    def log(self, name):
+        return Path(self.node(name=name)["state_dir"], "node.log").read_text()
+
     def signal(self, name, number):
         os.kill(self.node(name=name)["pid"], number)
 

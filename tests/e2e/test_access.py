@@ -3,12 +3,12 @@
 import shutil
 import subprocess
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
 from .cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
-from .test_wrong_credentials import analyst_is_told, change, new_key, setting
+from .settings import amend
+from .test_wrong_credentials import analyst_is_told, new_key, setting
 
 
 @pytest.fixture(scope="module")
@@ -20,11 +20,11 @@ def cluster(tmp_path_factory):
 
 
 def config_of(cluster, **node):
-    return cluster.state / "config" / f"{cluster.node(**node)['name']}.toml"
+    return cluster.config(cluster.node(**node)["name"])
 
 
 def log_of(cluster, **node):
-    return Path(cluster.node(**node)["state_dir"], "node.log").read_text()
+    return cluster.log(cluster.node(**node)["name"])
 
 
 def public(key):
@@ -36,8 +36,7 @@ def intruder(cluster, role, like, **settings):
     """Runs one more node, with some of another's settings changed. Gives a reader of its log."""
     config, log = cluster.state / "intruder.toml", cluster.state / "intruder.log"
     shutil.copy(like, config)
-    for name, value in settings.items():
-        change(config, name, value)
+    amend(config, **settings)
     with log.open("w") as output:
         process = subprocess.Popen([COFIT, role, "--config", config], stderr=output)
     try:

@@ -1,13 +1,12 @@
 """A node or an analyst with the wrong key or charter is turned away, and told why."""
 
-import re
 import shutil
-import tomllib
 from pathlib import Path
 
 import pytest
 
 from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from .settings import amend, settings_of
 
 
 @pytest.fixture
@@ -18,11 +17,7 @@ def cluster(tmp_path):
 
 
 def setting(config: Path, name):
-    return Path(tomllib.loads(config.read_text())[name])
-
-
-def change(config: Path, name, value):
-    config.write_text(re.sub(f"(?m)^{name} = .*", f'{name} = "{value}"', config.read_text()))
+    return Path(settings_of(config)[name])
 
 
 def laxer_charter(cluster):
@@ -40,8 +35,7 @@ def new_key(cluster):
 
 def analyst_is_told(cluster, **settings):
     profile = shutil.copy(cluster.profile, cluster.state / "other.toml")
-    for name, value in settings.items():
-        change(profile, name, value)
+    amend(profile, **settings)
     done = cluster.run("scan", "submit", "--pheno", "height", "--profile", profile, check=False)
     assert done.returncode != 0
     return done.stderr
@@ -72,10 +66,10 @@ def test_an_analyst_with_another_charter(cluster):
 )
 def test_a_gateway_stays_out_until_it_is_mended(cluster, name, wrong, phrase):
     gateway = cluster.node(role="gateway", site="site02")
-    config = cluster.state / "config" / f"{gateway['name']}.toml"
+    config = cluster.config(gateway["name"])
     log, right = Path(gateway["state_dir"], "node.log"), setting(config, name)
     cluster.kill(gateway["name"])
-    change(config, name, wrong(cluster))
+    amend(config, **{name: wrong(cluster)})
     cluster.run("local", "start", "--state", cluster.state, gateway["name"], check=False)
     scan_id = cluster.submit("--pheno", "height")
     until(lambda: phrase in log.read_text(), "the gateway to say what is wrong")
@@ -83,6 +77,6 @@ def test_a_gateway_stays_out_until_it_is_mended(cluster, name, wrong, phrase):
 
     if cluster.node(name=gateway["name"])["pid"]:
         cluster.kill(gateway["name"])
-    change(config, name, right)
+    amend(config, **{name: right})
     cluster.start(gateway["name"])
     cluster.wait(scan_id)

@@ -12,8 +12,9 @@ from contextlib import suppress
 
 from e2e.cluster import COFIT, PATIENCE_S, until
 from e2e.ports import free_port
+from e2e.settings import settings_of
 
-from .support import ROOT, is_listening, settings_of
+from .support import ROOT, is_listening
 
 SITES = ["north", "south", "west"]
 

@@ -1,10 +1,8 @@
 import json
 import os
-import re
 import signal
 import socket
 import time
-import tomllib
 from pathlib import Path
 
 from e2e.cluster import cofit, until
@@ -17,24 +15,6 @@ def is_listening(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def config_of(cluster, name):
-    return cluster.state / "config" / f"{name}.toml"
-
-
-def settings_of(config):
-    return tomllib.loads(config.read_text())
-
-
-def amend(config, **settings):
-    """Sets top-level settings, and those in tables that are there already."""
-    text = config.read_text()
-    for name, value in settings.items():
-        line = f"{name} = {json.dumps(value, default=str)}"
-        text, count = re.subn(f"(?m)^{name} = .*", lambda _: line, text)
-        text = text if count else f"{line}\n{text}"
-    config.write_text(text)
-
-
 def restart(cluster, *names):
     for name in names:
         cluster.kill(name)
@@ -43,10 +23,6 @@ def restart(cluster, *names):
 
 def names(cluster, *roles):
     return [node["name"] for node in cluster.nodes() if node["role"] in roles]
-
-
-def log_of(cluster, name):
-    return Path(cluster.node(name=name)["state_dir"], "node.log").read_text()
 
 
 def doctor(config, **options):

@@ -11,7 +11,7 @@ from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from oracle import Data, Scan, compare
 
 from .slurm import Slurm
-from .support import ROOT, config_of, doctor, hold_midway
+from .support import ROOT, doctor, hold_midway
 
 UNITS = sorted((ROOT / "deploy/systemd").glob("*.service"))
 
@@ -31,9 +31,9 @@ def test_a_scan_outlives_its_slurm_jobs(tmp_path, slurm):
     synth(tmp_path / "data", sites=3, people=900, variants=30000)
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
         cluster.kill("site01-worker-1")
-        script, settings = ROOT / "deploy/slurm/keep-workers", config_of(cluster, "site01-worker-1")
+        script, settings = ROOT / "deploy/slurm/keep-workers", cluster.config("site01-worker-1")
         keep = lambda count: slurm.run(script, count, settings, "--cpus-per-task=2")
-        site = lambda: doctor(config_of(cluster, "site01-gateway"))["site"]
+        site = lambda: doctor(cluster.config("site01-gateway"))["site"]
         first, second = keep(2)
         slurm.wait_for(lambda: "worker threads: 4" in site(), "both jobs to join")
         assert keep(2) == []

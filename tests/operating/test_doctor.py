@@ -2,13 +2,15 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from e2e.ports import free_port
+from e2e.settings import amend, settings_of
 
-from .support import amend, config_of, doctor, log_of, settings_of
+from .support import doctor
 
 GATEWAY, WORKER, COORDINATOR = "site01-gateway", "site01-worker-1", "coordinator-1"
 
@@ -26,7 +28,7 @@ def examine(cluster, tmp_path):
     """Runs the doctor on a copy of a node's settings, with some changed."""
 
     def examine(node, **settings):
-        copy = Path(shutil.copy(config_of(cluster, node), tmp_path))
+        copy = Path(shutil.copy(cluster.config(node), tmp_path))
         amend(copy, **settings)
         return doctor(copy)
 
@@ -41,7 +43,7 @@ def says(finding, level, *phrases):
 def test_a_sound_consortium_has_no_findings_and_keeps_its_links(cluster):
     for config in [
         cluster.profile,
-        *(config_of(cluster, node["name"]) for node in cluster.nodes()),
+        *(cluster.config(node["name"]) for node in cluster.nodes()),
     ]:
         # A busy machine can make a site seem silent for a moment.
         until(lambda: "warn" not in doctor(config).get("site", ""), "the sites to be ready")
@@ -51,9 +53,9 @@ def test_a_sound_consortium_has_no_findings_and_keeps_its_links(cluster):
             "warn:" not in text or subject == "site" or "free" in text
             for subject, text in findings.items()
         )
-    assert "site02" not in doctor(config_of(cluster, GATEWAY))["site"]
-    assert log_of(cluster, GATEWAY).count("connected") == 1
-    assert "lost its link" not in log_of(cluster, COORDINATOR)
+    assert "site02" not in doctor(cluster.config(GATEWAY))["site"]
+    assert cluster.log(GATEWAY).count("connected") == 1
+    assert "lost its link" not in cluster.log(COORDINATOR)
 
 
 def test_settings(examine, tmp_path):
@@ -89,7 +91,7 @@ def test_connections(cluster, examine, tmp_path):
     other.write_text(text.replace("min_carriers = 20", "min_carriers = 6"))
     assert says(examine(GATEWAY, charter=other)["coordinator"], "fail", "cofit charter check")
     nobody = f"127.0.0.1:{free_port()}"
-    other.write_text(text.replace(settings_of(config_of(cluster, COORDINATOR))["listen"], nobody))
+    other.write_text(text.replace(settings_of(cluster.config(COORDINATOR))["listen"], nobody))
     assert says(examine(GATEWAY, charter=other)["coordinator"], "fail", nobody, "start the")
     assert says(examine(WORKER, gateway=nobody)["gateway"], "fail", "start the gateway")
 
@@ -129,7 +131,7 @@ def test_stores(cluster, examine, tmp_path):
     )
     assert not store.exists()
 
-    shutil.copytree(settings_of(config_of(cluster, WORKER))["store"], store)
+    shutil.copytree(settings_of(cluster.config(WORKER))["store"], store)
     assert says(examine(GATEWAY, store=store, files=["none.pgen"])["genotypes"], "warn", "mend")
     largest = max(store.rglob("*"), key=lambda path: path.stat().st_size)
     with largest.open("r+b") as file:
@@ -145,12 +147,16 @@ def test_disks(cluster, examine, tmp_path):
     assert says(examine(COORDINATOR, ledger=tmp_path / "new")["ledger"], "warn", "restore")
     assert not (tmp_path / "new").exists()
 
+
+def test_a_disk_that_is_too_small(cluster, tmp_path):
     small = tmp_path / "small"
     small.mkdir()
-    config = Path(shutil.copy(config_of(cluster, GATEWAY), tmp_path))
+    config = Path(shutil.copy(cluster.config(GATEWAY), tmp_path))
     amend(config, archive=small)
     mount = f'mount -t tmpfs -o size=1m none {small} && exec "$@"'
     words = ["--map-root-user"] * (os.geteuid() != 0) + ["--mount", "sh", "-c", mount, "sh"]
+    if subprocess.run(["unshare", *words, "true"]).returncode:
+        pytest.skip("this needs the right to mount a small disk")
     done = cofit(*words, COFIT, "doctor", config, program="unshare")
     assert "make room for 2.00 GB, or change `archive`" in done.stdout
 
@@ -166,8 +172,8 @@ def test_a_consortium_that_imputes(tmp_path):
         "--arrays",
     )
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
-        gateway = config_of(cluster, "site03-gateway")
-        for config in (gateway, config_of(cluster, "custodian")):
+        gateway = cluster.config("site03-gateway")
+        for config in (gateway, cluster.config("custodian")):
             assert "fail:" not in str(doctor(config))
         cluster.kill("custodian")
         assert says(doctor(gateway)["custodian"], "fail", "start the custodian")

@@ -10,18 +10,10 @@ from pathlib import Path
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from e2e.ports import free_port
+from e2e.settings import amend, settings_of
 from oracle import Data, Scan, compare
 
-from .support import (
-    amend,
-    config_of,
-    doctor,
-    hold_midway,
-    log_of,
-    names,
-    restart,
-    settings_of,
-)
+from .support import doctor, hold_midway, names, restart
 
 GATEWAY, WORKER, COORDINATOR = "site02-gateway", "site02-worker-1", "coordinator-1"
 
@@ -46,7 +38,7 @@ def replace_key(cluster, config, role, name, how="rotate"):
     stale = Path(shutil.copy(config, cluster.state / f"{name}-stale.toml"))
     amend(config, key=new)
     if role == "site":
-        amend(config_of(cluster, WORKER), gateway_key=public)
+        amend(cluster.config(WORKER), gateway_key=public)
     return stale, charter(cluster, "rotate", f"--{role}", f"{name},{public}")
 
 
@@ -66,8 +58,8 @@ def test_a_scan_goes_on_across_a_rotation_of_every_role(tmp_path):
         early = cluster.results(scan_id, tmp_path / "early.tsv")
 
         for config, role, name in [
-            (config_of(cluster, GATEWAY), "site", "site02"),
-            (config_of(cluster, COORDINATOR), "coordinator", COORDINATOR),
+            (cluster.config(GATEWAY), "site", "site02"),
+            (cluster.config(COORDINATOR), "coordinator", COORDINATOR),
             (cluster.profile, "analyst", "analyst"),
         ]:
             assert not replace_key(cluster, config, role, name)[1]["needs_freeze"]
@@ -93,7 +85,7 @@ def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
             table.write_text("\n".join([f"{header}\tfirst\ttwin", *lines, ""]))
         before = cluster.scan("--pheno", "first")
 
-        replace_key(cluster, config_of(cluster, GATEWAY), "site", "site02", how)
+        replace_key(cluster, cluster.config(GATEWAY), "site", "site02", how)
         restart_all(cluster)
         cluster.run("verify", before)
         if how == "new":
@@ -112,7 +104,7 @@ def test_a_sites_old_key_opens_nothing(tmp_path):
     with consortium(tmp_path) as cluster:
         before = cluster.scan("--pheno", "height")
         old_charter = shutil.copy(cluster.state / "charter.toml", tmp_path / "old.toml")
-        stale, _ = replace_key(cluster, config_of(cluster, GATEWAY), "site", "site02")
+        stale, _ = replace_key(cluster, cluster.config(GATEWAY), "site", "site02")
         restart_all(cluster)
 
         assert "no site's key" in cofit("gateway", "--config", amended(stale), check=False).stderr
@@ -120,7 +112,7 @@ def test_a_sites_old_key_opens_nothing(tmp_path):
         with subprocess.Popen(thief, stderr=subprocess.DEVNULL) as process:
             try:
                 until(
-                    lambda: "no link with" in log_of(cluster, COORDINATOR), "it to be turned away"
+                    lambda: "no link with" in cluster.log(COORDINATOR), "it to be turned away"
                 )
                 assert doctor(stale)["coordinator"].startswith("fail")
                 cluster.scan("--pheno", "height")
@@ -167,10 +159,10 @@ def test_an_old_ledger_is_noticed_unless_the_key_that_signed_it_is_revoked(tmp_p
         cofit("ledger", "backup", tmp_path / "old", "--ledger", ledger)
         cluster.scan("--pheno", "height")
         cluster.kill(COORDINATOR)
-        stale, _ = replace_key(cluster, config_of(cluster, COORDINATOR), "coordinator", COORDINATOR)
+        stale, _ = replace_key(cluster, cluster.config(COORDINATOR), "coordinator", COORDINATOR)
         if is_revoked:
             charter(cluster, "revoke", public_key(stale))
-        amend(config_of(cluster, COORDINATOR), ledger=tmp_path / "old")
+        amend(cluster.config(COORDINATOR), ledger=tmp_path / "old")
         restart(cluster, *names(cluster, "gateway"))
         cluster.start(COORDINATOR)
         said = cluster.run("scan", "list", check=False).stderr

@@ -11,9 +11,10 @@ from types import SimpleNamespace
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, PATIENCE_S, Cluster, cofit, synth, until
 from e2e.ports import free_port
+from e2e.settings import amend
 from prometheus_client.parser import text_string_to_metric_families
 
-from .support import ROOT, amend, config_of, is_listening, names
+from .support import ROOT, is_listening, names
 
 VARIANTS = 1000
 # Every id, every age and one word in a column of numbers hold one of these.
@@ -55,11 +56,11 @@ def run(tmp_path_factory):
         cluster.down()
         withdrawn = folder / "withdrawn.txt"
         withdrawn.write_text("PLANTED1_9\nPLANTED_NOBODY\n")
-        amend(config_of(cluster, "site01-gateway"), withdrawn=withdrawn)
+        amend(cluster.config("site01-gateway"), withdrawn=withdrawn)
         for name, role in ((node["name"], node["role"]) for node in nodes):
             ports[name] = free_port()
-            amend(config_of(cluster, name), metrics=f"127.0.0.1:{ports[name]}")
-            command = [COFIT, role, "--config", config_of(cluster, name), "--log-json"]
+            amend(cluster.config(name), metrics=f"127.0.0.1:{ports[name]}")
+            command = [COFIT, role, "--config", cluster.config(name), "--log-json"]
             with (folder / f"{name}.log").open("w") as log:
                 processes[name] = stack.enter_context(subprocess.Popen(command, stderr=log))
             stack.callback(processes[name].kill)
@@ -72,7 +73,7 @@ def run(tmp_path_factory):
         said.append(cluster.wait(cluster.submit("--pheno", "height"), check=False).stderr)
         assert "not a finite number" in said[1] and "duplicate IID" in said[2]
         for name in names(cluster, "gateway"):
-            said.append(cofit("doctor", config_of(cluster, name), check=False).stdout)
+            said.append(cofit("doctor", cluster.config(name), check=False).stdout)
         yield SimpleNamespace(folder=folder, ports=ports, processes=processes, said=said)
 
 
