@@ -55,7 +55,9 @@ def offer(seat, key, signer=None, context=CONTEXT):
 
 FRESH = [X25519PrivateKey.from_private_bytes(secret) for secret in SECRETS]
 OFFERS = [offer(s, public(FRESH[s])) for s in SEATS]
-EPOCH = digest("epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *map(public, FRESH))
+EPOCH = digest(
+    "epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *map(public, FRESH)
+)
 
 
 def shared_key(purpose, a, b):

@@ -24,7 +24,9 @@ TIMED_RUNS = 3
 
 
 def europeans(seed, megabase, panel, targets):
-    return partial(simulate, seed=seed, start=megabase * 10**6, panel={"EUR": panel}, targets={"EUR": targets})
+    return partial(
+        simulate, seed=seed, start=megabase * 10**6, panel={"EUR": panel}, targets={"EUR": targets}
+    )
 
 
 def admixed(seed, panel):
@@ -68,23 +70,43 @@ METHODS = {
         "minimac4 --compress-reference panel.vcf.gz > panel.msav",
         f"minimac4 panel.msav array.vcf.gz -m minimac.map -f DS -O vcf.gz -o out.vcf.gz -t {THREADS}",
     ),
-    "Beagle": ("true", f"beagle ref=panel.vcf.gz gt=array.vcf.gz map=plink.map out=out nthreads={THREADS}"),
+    "Beagle": (
+        "true",
+        f"beagle ref=panel.vcf.gz gt=array.vcf.gz map=plink.map out=out nthreads={THREADS}",
+    ),
     "pooling off": pooled(1),
     "k = 5": pooled(5),
 }
 
 
 def measure(name, folder):
-    methods = {method: commands for method, commands in METHODS.items() if method != "pooling off" or "65000" not in name}
+    methods = {
+        method: commands
+        for method, commands in METHODS.items()
+        if method != "pooling off" or "65000" not in name
+    }
     print(f"\n{name:24}{'r2':>8}{'slope':>38}{'CPU seconds':>42}")
-    print(" " * 14, *(f"{bin:>8}" for bin in BINS), " ", *(f"{bin:>8}" for bin in BINS), "   panel  impute")
+    print(
+        " " * 14,
+        *(f"{bin:>8}" for bin in BINS),
+        " ",
+        *(f"{bin:>8}" for bin in BINS),
+        "   panel  impute",
+    )
     scores, seconds = {}, {}
     for method, (prepare, impute) in methods.items():
         seconds[method] = (run(folder, prepare), run(folder, impute))
         run(folder, "tabix -f out.vcf.gz")
         scores[method] = score(folder, folder / "out.vcf.gz")
         times = "{:8.1f}{:8.1f}".format(*seconds[method])
-        print(f"{method:14}", cells(scores[method], "r2"), " ", cells(scores[method], "slope"), times, flush=True)
+        print(
+            f"{method:14}",
+            cells(scores[method], "r2"),
+            " ",
+            cells(scores[method], "slope"),
+            times,
+            flush=True,
+        )
     return scores
 
 
@@ -99,14 +121,25 @@ def targets(name, folder, scores):
             yield f"behind minimac4 at {bin} by at most {allowed}", gap, gap <= allowed
     if family != "admixed":
         for bin, measured in ours.items():
-            yield f"slope at {bin} from 0.93 to 1.05", measured["slope"], 0.93 <= measured["slope"] <= 1.05
+            yield (
+                f"slope at {bin} from 0.93 to 1.05",
+                measured["slope"],
+                0.93 <= measured["slope"] <= 1.05,
+            )
     if family == "5000":
         gap = max(scores["Beagle"][bin]["r2"] - scores["pooling off"][bin]["r2"] for bin in BINS)
         yield "with pooling off, behind Beagle by at most 0.02", gap, gap <= 0.02
     if name == "5000-a":
         for _ in range(TIMED_RUNS):
-            theirs, ours = run(folder, METHODS["minimac4"][1]), sum(run(folder, step) for step in METHODS["k = 5"])
-            yield f"build, audit and impute ({ours:.1f} s) in a third of minimac4's {theirs:.1f} s", ours / theirs, 3 * ours <= theirs
+            theirs, ours = (
+                run(folder, METHODS["minimac4"][1]),
+                sum(run(folder, step) for step in METHODS["k = 5"]),
+            )
+            yield (
+                f"build, audit and impute ({ours:.1f} s) in a third of minimac4's {theirs:.1f} s",
+                ours / theirs,
+                3 * ours <= theirs,
+            )
 
 
 def main(root, *names):

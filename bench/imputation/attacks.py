@@ -33,7 +33,9 @@ def impute(folder, method, sites, typed, haplotypes):
     """Dosages by site and person. A site that the method leaves out has NaN."""
     query, answer = (f"{part}-{method.replace(' ', '')}.vcf.gz" for part in ("query", "answer"))
     # minimac4 stops unless the first person has every call.
-    write_vcf(folder / query, "query", [sites[row] for row in typed], np.pad(haplotypes, ((0, 0), (2, 0))))
+    write_vcf(
+        folder / query, "query", [sites[row] for row in typed], np.pad(haplotypes, ((0, 0), (2, 0)))
+    )
     run(folder, METHODS[method][1].replace("array.vcf.gz", query).replace("out.vcf.gz", answer))
     dosages, absent = read_dosages(folder / answer), np.full(1 + haplotypes.shape[1] // 2, np.nan)
     return np.array([dosages.get(position, absent) for position, _, _ in sites])[:, 1:]
@@ -57,10 +59,14 @@ def reconstruct(folder, method, sites, frequency):
         # One side at a time, or each could follow another carrier of the seed.
         side, step = -side, min(1.25 * step, LONGEST_STEP)
         reach[side] += step
-        open_ = is_marker & (believed == NO_CALL) & (side * offset > 0) & (side * offset <= reach[side])
+        open_ = (
+            is_marker & (believed == NO_CALL) & (side * offset > 0) & (side * offset <= reach[side])
+        )
         # Of the doubtful alleles only the nearest is guessed. That settles whom to follow, and so the others.
         doubtful = open_ & (np.abs(answer - 0.5) < DOUBT)
-        doubtful[np.where(doubtful, np.abs(offset), np.inf).argmin(axis=0), np.arange(TRIES)] = False
+        doubtful[np.where(doubtful, np.abs(offset), np.inf).argmin(axis=0), np.arange(TRIES)] = (
+            False
+        )
         believed = np.where(open_ & ~doubtful, answer > 0.5, believed)
     return (answer > 0.5).astype(np.uint8)
 
@@ -87,11 +93,15 @@ def membership(folder, method, sites, panel, data):
     typed, people = data["typed"], 500
     members = panel[:, : 2 * people]
     outsiders = np.array(list(read_haplotypes(folder / "array.vcf.gz").values()))
-    dosages = impute(folder, method, sites, typed, np.hstack([members[typed], outsiders[:, : 2 * people]]))
+    dosages = impute(
+        folder, method, sites, typed, np.hstack([members[typed], outsiders[:, : 2 * people]])
+    )
     genotypes = np.hstack([members[:, 0::2] + members[:, 1::2], data["truth"][:, :people]])
     rare = (data["frequency"] < 0.01) & ~np.isnan(dosages[:, 0])
     carried = genotypes[rare] > 0
-    scores = (np.log(dosages[rare] + 0.002) * carried).sum(axis=0) / np.maximum(carried.sum(axis=0), 1)
+    scores = (np.log(dosages[rare] + 0.002) * carried).sum(axis=0) / np.maximum(
+        carried.sum(axis=0), 1
+    )
     inside, outside = scores[:people], scores[people:]
     return (inside[:, None] > outside).mean(), (inside > np.quantile(outside, 0.99)).mean()
 
@@ -99,7 +109,9 @@ def membership(folder, method, sites, panel, data):
 def attack(folder, method):
     data, rows = dict(np.load(folder / "truth.npz")), read_haplotypes(folder / "panel.vcf.gz")
     sites, panel = list(rows), np.array(list(rows.values()))
-    errors, longest, owners = judge(reconstruct(folder, method, sites, data["frequency"]), panel, data["positions"])
+    errors, longest, owners = judge(
+        reconstruct(folder, method, sites, data["frequency"]), panel, data["positions"]
+    )
     auc, found = membership(folder, method, sites, panel, data)
     print(
         f"{method}: of {TRIES} tries, {np.mean(errors <= WHOLE):.0%} gave a whole haplotype with 99.9% of its alleles,"
@@ -121,7 +133,10 @@ def main(root, name="5000-a"):
     with ProcessPoolExecutor(len(methods)) as pool:
         plain, _, pooled = pool.map(partial(attack, folder), methods)
     is_met = plain >= 0.4 and pooled <= 0.01
-    print("met:" if is_met else "MISSED:", "at least 40% from plain Li-Stephens, and at most 1% from k = 5")
+    print(
+        "met:" if is_met else "MISSED:",
+        "at least 40% from plain Li-Stephens, and at most 1% from k = 5",
+    )
     return not is_met
 
 

@@ -4,14 +4,22 @@ import subprocess
 
 import numpy as np
 
-BINS = {"0.1-0.5%": (0.001, 0.005), "0.5-1%": (0.005, 0.01), "1-5%": (0.01, 0.05), "over 5%": (0.05, 0.51)}
+BINS = {
+    "0.1-0.5%": (0.001, 0.005),
+    "0.5-1%": (0.005, 0.01),
+    "1-5%": (0.01, 0.05),
+    "over 5%": (0.05, 0.51),
+}
 
 
 def read_dosages(path):
     query = ["bcftools", "query", "-f", r"%POS[ %DS]\n", path]
     with subprocess.Popen(query, stdout=subprocess.PIPE, text=True) as bcftools:
         rows = (line.split(" ", 1) for line in bcftools.stdout)
-        return {int(position): np.fromstring(values, dtype=np.float32, sep=" ") for position, values in rows}
+        return {
+            int(position): np.fromstring(values, dtype=np.float32, sep=" ")
+            for position, values in rows
+        }
 
 
 def score(folder, path):
@@ -27,7 +35,9 @@ def score(folder, path):
         for row in np.flatnonzero((minor >= low) & (minor < high)):
             major = 2.0 * (frequency[row] > 0.5)
             dosage = dosages.get(int(data["positions"][row]), np.full(people, major))
-            columns = np.array([np.ones(people), abs(dosage - major), abs(data["truth"][row] - major)])
+            columns = np.array(
+                [np.ones(people), abs(dosage - major), abs(data["truth"][row] - major)]
+            )
             moments += columns @ columns.T
         covariance = moments[1:, 1:] - np.outer(moments[0, 1:], moments[0, 1:]) / moments[0, 0]
         if covariance[0, 0] > 0:

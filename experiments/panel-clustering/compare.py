@@ -29,7 +29,13 @@ for patch in [None, *sorted(HERE.glob("*.patch"))]:
     (copy / "crates/imputation/src/lib.rs").touch()
     subprocess.run(["cargo", "build", "--quiet", "--release", "-p", "cofit"], cwd=copy, check=True)
     cofit = copy / "target/release/cofit"
-    seconds = run(data, f"{cofit} panel build panel.vcf.gz --map genetic.map --out model --allow-second-release")
+    seconds = run(
+        data,
+        f"{cofit} panel build panel.vcf.gz --map genetic.map --out model --allow-second-release",
+    )
     run(data, f"{cofit} impute --model model --target array.vcf.gz --out out.vcf.gz")
     r2 = cells(score(data, data / "out.vcf.gz"), "r2")
-    print(f"{patch.stem if patch else 'as built':10} r2 {r2}   built in {seconds:.0f} CPU seconds", flush=True)
+    print(
+        f"{patch.stem if patch else 'as built':10} r2 {r2}   built in {seconds:.0f} CPU seconds",
+        flush=True,
+    )

@@ -68,7 +68,9 @@ def _dosages(people, rng):
     elif kind == 2 and len(people.x):
         odds += np.abs(people.x[rng.integers(len(people.x))]).clip(0, 4) - 1
     se = 1 / np.sqrt(2 * frequency * count * y.var())
-    effect = rng.normal() / y.std().clip(1) if kind == 3 else min(rng.uniform(0, 6) * se, 2 / y.std())
+    effect = (
+        rng.normal() / y.std().clip(1) if kind == 3 else min(rng.uniform(0, 6) * se, 2 / y.std())
+    )
     chance = expit(odds + rng.choice([-1, 1]) * np.clip(effect, -3, 3) * (y - np.median(y)))
     dosages = (rng.random((2, count)) < chance).sum(0).astype(float)
 
@@ -95,7 +97,9 @@ def write_consortium(folder: Path, setting, variants, seed):
         (path / "genotypes.psam").write_text("\n".join(["#IID", *table["IID"], ""]))
         (path / "genotypes.pvar").write_text("#CHROM\tPOS\tID\tREF\tALT\n" + listed)
         name = bytes(path / "genotypes.pgen")
-        writers.append((here, pgenlib.PgenWriter(name, len(here), variants, False, dosage_present=True)))
+        writers.append(
+            (here, pgenlib.PgenWriter(name, len(here), variants, False, dosage_present=True))
+        )
     for _ in range(variants):
         dosages = _dosages(people, rng)
         for here, writer in writers:

@@ -116,7 +116,10 @@ def test_every_format_verifies_until_it_is_altered(scan, tmp_path):
     refusal = "\t".join([*first.split("\t")[:5], *["NA"] * 8, "REFUSED"])
     refusal += "\tNA" * (header.count("\t") - refusal.count("\t"))
     (tmp_path / "hidden.tsv").write_text(f"{header}\n{refusal}\n")
-    assert "the sites signed" in scan.cluster.run("verify", tmp_path / "hidden.tsv", check=False).stderr
+    assert (
+        "the sites signed"
+        in scan.cluster.run("verify", tmp_path / "hidden.tsv", check=False).stderr
+    )
 
 
 def test_the_report_agrees_with_the_rows(scan, tmp_path):
@@ -136,7 +139,9 @@ def test_the_report_agrees_with_the_rows(scan, tmp_path):
 
 def test_a_backup_brings_back_a_ledger_whose_disk_was_lost(scan, tmp_path):
     cluster, ledger = scan.cluster, scan.cluster.state / "ledger"
-    missing = cluster.run("ledger", "backup", tmp_path / "b", "--ledger", tmp_path / "x", check=False)
+    missing = cluster.run(
+        "ledger", "backup", tmp_path / "b", "--ledger", tmp_path / "x", check=False
+    )
     assert "holds no ledger" in missing.stderr
 
     cluster.run("ledger", "backup", tmp_path / "backup", "--ledger", ledger)

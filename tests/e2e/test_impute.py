@@ -14,7 +14,10 @@ from .cluster import cofit
 
 def write_vcf(path, positions, haplotypes):
     names = "\t".join(f"p{person}" for person in range(haplotypes.shape[1] // 2))
-    lines = ["##fileformat=VCFv4.2", f"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{names}"]
+    lines = [
+        "##fileformat=VCFv4.2",
+        f"#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{names}",
+    ]
     for position, row in zip(positions, haplotypes):
         calls = "\t".join(f"{a}|{b}" for a, b in row.reshape(-1, 2))
         lines.append(f"1\t{position}\t.\tA\tG\t.\t.\t.\tGT\t{calls}")
@@ -40,7 +43,18 @@ def test_without_pooling_it_is_li_stephens(tmp_path):
     (tmp_path / "map").write_text("1 . 0 1\n1 . 10 10000001\n")
     write_vcf(tmp_path / "panel.vcf", positions, panel)
     write_vcf(tmp_path / "array.vcf", positions[typed], truth[typed])
-    cofit("panel", "build", "panel.vcf", "--map", "map", "--out", "model", "--min-pool", 1, cwd=tmp_path)
+    cofit(
+        "panel",
+        "build",
+        "panel.vcf",
+        "--map",
+        "map",
+        "--out",
+        "model",
+        "--min-pool",
+        1,
+        cwd=tmp_path,
+    )
     dosages = impute(tmp_path / "model", tmp_path / "array.vcf", tmp_path / "out.vcf.gz")
 
     per_cm = 1.5 * (5000 / haplotypes) ** (1 / 3)
@@ -65,7 +79,15 @@ def site(tmp_path_factory):
     cofit("synth", "--out", folder, "--arrays", "--sites", 1, "--people", 400, "--variants", 3000)
     model, array = folder / "model", folder / "sites/site01/array.vcf.gz"
     panel = folder / "panel"
-    cofit("panel", "build", panel / "haplotypes.vcf.gz", "--map", panel / "genetic.map", "--out", model)
+    cofit(
+        "panel",
+        "build",
+        panel / "haplotypes.vcf.gz",
+        "--map",
+        panel / "genetic.map",
+        "--out",
+        model,
+    )
     return model, array, impute(model, array, folder / "out.vcf.gz")
 
 

@@ -58,7 +58,9 @@ def write_predictions(site, run, outlier=0):
         values[1, -5:] += outlier * (site.name == "site01") * np.array([1, 0, 0, 0, 0])
         values[:, : len(table) // 10] = np.nan
         frame = pd.DataFrame(values, range(1, 24), [f"fam_{id_}" for id_ in table["IID"]])
-        text = frame.to_csv(sep=" ", na_rep="NA", index_label="FID_IID", float_format="%.6g").encode()
+        text = frame.to_csv(
+            sep=" ", na_rep="NA", index_label="FID_IID", float_format="%.6g"
+        ).encode()
         (site / name).write_bytes(gzip.compress(text) if name.endswith(".gz") else text)
     (site / f"{run}_pred.list").write_text("".join(f"{t} {name}\n" for t, name in files.items()))
 
@@ -123,7 +125,9 @@ def test_every_row_matches_the_pooled_fit(data, cluster, name):
     model = MODELS[name]
     rows = read_results(cluster.scan(*model.arguments()))
     # brglm2 takes half a second a fit.
-    print(compare_model(data, model, rows, every={"all": 9, "0.2": 3, None: 1}[model.firth]).require())
+    print(
+        compare_model(data, model, rows, every={"all": 9, "0.2": 3, None: 1}[model.firth]).require()
+    )
     methods = Counter(row["METHOD"] for row in rows)
     assert methods.total() - methods["NA"] > 90
     assert (methods["FIRTH"] > 15) == bool(model.firth)
@@ -149,7 +153,9 @@ def test_all_options_together_pass_the_default_rules(data, guarded, leads, tmp_p
     guarded.run("scan", "results", scan_id, "--out", table, "--format", "parquet")
     for path in (results, table):
         guarded.run("verify", path)
-    fields = dict(json.loads(results.with_name(results.name + ".provenance.json").read_text())["fields"])
+    fields = dict(
+        json.loads(results.with_name(results.name + ".provenance.json").read_text())["fields"]
+    )
     assert fields["offsets"] == "step1" and fields["males_coded_0_1_on_x"] == "sex=1"
 
 
@@ -161,7 +167,9 @@ def test_the_comparison_notices_an_ignored_option(data, plain_rows, option):
 
 
 def test_a_range_of_covariates(cluster):
-    short, long = (cluster.scan("--pheno", "height", "--covar", c) for c in ("PC1-PC3", "PC1,PC2,PC3"))
+    short, long = (
+        cluster.scan("--pheno", "height", "--covar", c) for c in ("PC1-PC3", "PC1,PC2,PC3")
+    )
     assert read_results(short) == read_results(long)
 
 

@@ -5,7 +5,6 @@ import shutil
 from dataclasses import replace
 
 import pytest
-
 from oracle.comparison import COLUMNS
 
 from . import checker

@@ -4,7 +4,6 @@ import time
 from contextlib import ExitStack
 
 import pytest
-
 from e2e.cluster import until
 
 from .stages import LINEAR, LOGISTIC, half_done, submit

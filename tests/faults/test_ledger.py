@@ -5,7 +5,6 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
-
 from e2e.cluster import until
 
 from .rig import copy_into, empty

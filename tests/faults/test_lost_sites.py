@@ -5,11 +5,20 @@ import time
 from contextlib import ExitStack
 
 import pytest
-
 from e2e.cluster import until
 
-from .stages import LINEAR, LOGISTIC, REDUCE, REFUSE, TIMEOUT_S
-from .stages import ended, export, half_done, status, submit
+from .stages import (
+    LINEAR,
+    LOGISTIC,
+    REDUCE,
+    REFUSE,
+    TIMEOUT_S,
+    ended,
+    export,
+    half_done,
+    status,
+    submit,
+)
 
 EVERYONE = "site01,site02,site03,site04,site05,site06"
 FIRST_GROUP, SECOND_GROUP = "site01,site02,site03", "site04,site05,site06"

@@ -4,7 +4,6 @@ import random
 import time
 
 import pytest
-
 from e2e.cluster import until
 
 from .cohorts import draw_cohorts

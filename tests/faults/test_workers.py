@@ -3,7 +3,6 @@
 from contextlib import ExitStack
 
 import pytest
-
 from e2e.cluster import until
 
 from .stages import LOGISTIC, half_done, submit

@@ -111,9 +111,7 @@ def test_a_sites_old_key_opens_nothing(tmp_path):
         thief = [COFIT, "gateway", "--config", amended(stale, charter=old_charter)]
         with subprocess.Popen(thief, stderr=subprocess.DEVNULL) as process:
             try:
-                until(
-                    lambda: "no link with" in cluster.log(COORDINATOR), "it to be turned away"
-                )
+                until(lambda: "no link with" in cluster.log(COORDINATOR), "it to be turned away")
                 assert doctor(stale)["coordinator"].startswith("fail")
                 cluster.scan("--pheno", "height")
             finally:

@@ -121,7 +121,9 @@ class _PooledFit:
         analysed, dosages = self.design.analysed, self.data.dosages(variant)
         parts = [analysed]
         for sex in (0, 1) if self._halves(variant) else ():
-            is_sex = {site: self.sites[site].table["is male"].to_numpy() == sex for site in analysed}
+            is_sex = {
+                site: self.sites[site].table["is male"].to_numpy() == sex for site in analysed
+            }
             parts.append({site: analysed[site] & is_sex[site] for site in analysed})
         parts = [part for part in parts if any(chosen.any() for chosen in part.values())]
         return all(passes_gate(dosages, part, self.model.min_carriers) for part in parts)
