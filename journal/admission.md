@@ -57,12 +57,18 @@ Times leave out the network. **The machine was overloaded throughout (load 20-30
 |---|---|---|---|---|---|
 | 620,000 | none (5 weeks of 30) | 1 of 150 | 0.3-0.5 s | 0.6-1.0 s | 8.6 MB in 25 rounds |
 | 620,000 | 1,500 | 1 of 60 | 15 s (worst 106) | 45 s (worst 118) | 77 MB in 42 rounds |
+| 620,000 | 1,500, another seed | **9 of 30** (see below) | 15 s (worst 35) | 47 s (worst 125) | 69 MB in 42 rounds |
 | 20,000 | none (3 runs of 60) | 16 of 180 | 0.1-0.8 s | 0.3-0.9 s | 19 MB |
 
-The 1,500 faced rule 1 alone, which refused 26 (1.7%); judging them all would take hours. Every refusal in the table was by rule 1: at 620,000 people a complete
+The 1,500 faced rule 1 alone, which refused 26 and 25 (1.7%); judging them all would take hours. Every refusal in the table but seven was by rule 1: at 620,000 people a complete
 trait that one site lacks, and at 20,000 mostly a column that is missing for too few people. The very first scan costs 0.3-0.5 s of CPU, and the cheapest (a repeat) 0.1 s,
 or 0.6 s after 1,500. The first admission after a restart sketches the history again: 118 s of CPU, and 40 s of wall time. The largest site's archive was then 0.5 GB, and
 all 14 sites together held 6.3 GB of memory.
+
+Those seven were complete traits, all refused for their share beside one earlier scan: a trait that one site lacks and that is 0.6% missing elsewhere. Tried alone, that scan
+*passed* against everyone. A complete trait makes the same pair with more columns and fresh noise, and so tips over the limit. One borderline scan could thus bar a quarter of all
+later work. Now a scan is held to the square of `max_site_share` against everyone, and that one is refused. Five new first weeks then refused 0 of 150. **The long run was not repeated
+after this change**, and the benchmark would still put that scan in the history, since it applies only rule 1 there. So 5% after 1,500 scans is likely, but not shown.
 
 A wrong turn: my first long run recorded the 1,500 with every rule off, and then 6 of 20 were refused. Four were because of one earlier scan that rule 1 would have stopped.
 One bad scan in the history bars every complete trait, so turning the rules on later does not give a clean start.

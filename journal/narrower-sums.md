@@ -18,7 +18,8 @@ without a group that has one case. `tests/disclosure` shows all three. But nearl
 The sums are bounded (16 MB for each 500 earlier scans), and beyond that the rarest patterns are withheld. I expected the bound never to matter. With 1,000 variants in about 440
 patterns at 620,000 people, 0-0.4% were withheld in the first week, but **6.9% after 1,500 scans**. Two complete traits differ only at the sites that lack one, so
 no site covers every direction, and each such pair asked about all 438 patterns. Now the sites at which two scans agree stand in for each other, and patterns that
-hold enough of them share one question.
+hold enough of them share one question. After 250 scans that cut the worst admission from 23 s of CPU to 12. But another seed still withheld **5.9%** after 1,500 scans, and I did not find
+out how much of that was the bound and how much was needed. A complete trait that three sites lack must lose every variant that one of the three lacks.
 
 The limits are looser here (25 people, share 0.999, leverage 0.9). With the charter's own, a scan that differs from another by 150 people would lose every variant
 that its largest site lacks. A pattern that an earlier scan withheld is not compared with that scan, or one scan would close it for all.

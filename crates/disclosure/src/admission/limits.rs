@@ -26,6 +26,12 @@ impl Limits {
         Self { people: self.people.div_ceil(4), share, leverage, ..self }
     }
 
+    /// Against everyone. Each complete trait will be that pair again, with more columns and other
+    /// noise, so a scan that only just passed would bar most of them. This is 0.98 for 0.99.
+    pub fn with_margin(self) -> Self {
+        Self { share: self.share * self.share, ..self }
+    }
+
     /// For many scans at once, which together approximate almost anything.
     pub fn near_exact(self) -> Self {
         Self { share: self.share.max(0.999_999), leverage: self.leverage.max(0.9), ..self }

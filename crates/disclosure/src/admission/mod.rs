@@ -262,6 +262,7 @@ async fn judge(
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
     let objections = |one: &Examined| {
+        let limits = if matches!(one.case, Case::Everyone) { limits.with_margin() } else { limits };
         [one.singles_out_a_person(&limits), one.view.shares_too_much(&limits)].map(u64::from)
     };
     let totals = inquiry.count(examined.iter().flat_map(objections).collect(), 1, sum).await?;

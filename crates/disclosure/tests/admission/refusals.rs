@@ -228,3 +228,13 @@ fn a_complete_trait_that_three_sites_lack_needs_all_three_to_hold_a_variant() {
     let allowed = [0, 1, 2, 3, 4, 5].map(|v| admission.allows(sites.census.as_ref().unwrap(), v));
     assert_eq!(allowed, [true, true, true, false, false, true]);
 }
+
+#[test]
+fn a_scan_that_would_only_just_pass_is_refused_before_it_bars_others() {
+    let mut sites = six_sites();
+    // 3,000 of the 3,035 who are left out are at one site, a share of 0.988.
+    sites.copy("height", "patchy", |site, person| site == 0 || person < 7);
+    let refusal = sites.admit(&Scan::of("patchy")).unwrap_err();
+    assert!(matches!(refusal, Refusal::SiteShare { against: Against::Everyone, .. }), "{refusal}");
+    sites.admit(&Scan::of("y")).unwrap();
+}
