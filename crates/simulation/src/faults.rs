@@ -57,12 +57,25 @@ const FAULTS: [Fault; 14] = {
 
 pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
     let faults: Vec<_> = (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork())).collect();
+    if cluster.plant == Some(Plant::ResumeFromScratch) {
+        restart_coordinators_after_a_commit(cluster).await;
+    }
     join_all(faults).await;
     cluster.nodes.iter().for_each(|node| cluster.revive(node));
     if cluster.plant == Some(Plant::StaysDown) {
         cluster.kill("a");
     }
     cluster.is_calm.send_replace(true);
+}
+
+/// Random faults seldom fall between a scan's first commit and its end.
+async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
+    let began = Instant::now();
+    while lock(&cluster.trace).commits.is_empty() && began.elapsed().as_millis() < STORM_MS.into() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let coordinators = &COORDINATORS[..cluster.charter.coordinators.len()];
+    join_all(coordinators.iter().map(|node| crash(cluster, node, Duration::ZERO, None))).await;
 }
 
 async fn one_fault(cluster: &Cluster, mut rng: Rng) {
