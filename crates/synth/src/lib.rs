@@ -3,7 +3,7 @@
 //! Everything is a function of the seed and the dimensions, and any site's dosages at any variant
 //! can be drawn without the others. [`genome`] places the variants, [`people`] gives ancestry and
 //! covariates, [`dosages`] draws genotypes from the two, and [`traits`] adds outcomes.
-//! [`consortium`] joins them, and [`write`] turns a site into files or a store.
+//! [`consortium`] joins them, and [`mod@write`] turns a site into files or a store.
 
 mod args;
 mod consortium;

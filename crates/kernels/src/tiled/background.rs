@@ -210,7 +210,7 @@ fn times(mut packed: &[f64], vector: &[f64]) -> Vec<f64> {
     product
 }
 
-/// Σ factors[i] rows[i].
+/// `Σ factors[i] rows[i]`.
 fn contract<V: Lanes>(rows: &[f64], factors: &[f64]) -> Vec<f64> {
     let mut sums = vec![0.0; rows.len() / factors.len()];
     V::enabled(

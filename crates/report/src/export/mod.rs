@@ -1,5 +1,5 @@
-//! Exports. A [`Layout`](layout::Layout) turns a variant's standing into cells, a format turns
-//! cells into bytes and back, and [`compare`] checks a file's cells against the layout's own.
+//! Exports. A [`Layout`] turns a variant's standing into cells, a format turns
+//! cells into bytes and back, and [`compare()`] checks a file's cells against the layout's own.
 
 mod compare;
 mod layout;
