@@ -1,11 +1,13 @@
 """The web page, in a real browser, and what it refuses."""
 
 import gzip
+import math
 import os
 import signal
 import socket
 import ssl
 import subprocess
+import time
 import tomllib
 
 import pandas as pd
@@ -140,6 +142,26 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
     cluster.start("coordinator-1")
     until(lambda: not browser.text("#outage"), "the page to come back")
     assert browser.text("#phenotype") == "disease"
+
+
+def test_a_running_scan_tells_its_time_left(cluster):
+    worker = cluster.node(role="worker", site="site02")["pid"]
+
+    def blink():
+        """Slows the scan, so that it lasts long enough to have a pace."""
+        os.kill(worker, signal.SIGSTOP)
+        status = cluster.scan_status(scan_id)
+        time.sleep(0.3)
+        os.kill(worker, signal.SIGCONT)
+        assert status["state"] != "complete"
+        return status["seconds_left"] and status
+
+    scan_id = cluster.submit("--pheno", "disease", "--plain")
+    status = until(blink, "a time left")
+    left = (VARIANTS - status["published"]) / status["variants_per_second"]
+    assert status["seconds_left"] == math.ceil(left)
+    cluster.run("scan", "cancel", scan_id)
+    assert cluster.scan_status(scan_id)["seconds_left"] is None
 
 
 def download(address, secret, scan_id):

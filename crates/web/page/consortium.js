@@ -24,7 +24,7 @@ export function showScans(scans, chosen) {
 
 function entry(scan, isChosen) {
   const facts = [
-    scan.analyst,
+    scan.variants ? scan.analyst : "dry run",
     scan.seconds_left == null ? scan.id : `${duration(scan.seconds_left)} left`,
     isOpen(scan) && scan.priority && `priority ${scan.priority}`,
   ];

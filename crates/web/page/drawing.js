@@ -49,7 +49,7 @@ function drawDots({ plot, pen, frame, colour }) {
   const pixels = new Uint32Array(image.data.buffer);
   const [dark, light, accent] = ["dark", "light", "accent"].map((name) => pixelOf(pen, colour(name)));
   const scale = devicePixelRatio;
-  const small = stampOf(scale * (plot.detail?.places.length > 4000 ? 2.1 : 2.7), width);
+  const small = stampOf(scale * (plot.to - plot.from > 2e7 || plot.detail?.places.length > 4000 ? 2.1 : 2.7), width);
   const large = stampOf(scale * 3.1, width);
   const isOneChromosome = plot.visible.length === 1;
   plot.eachDot((layer, index) => {
@@ -60,7 +60,8 @@ function drawDots({ plot, pen, frame, colour }) {
     const centre = y * width + Math.round(frame.x(layer.places[index]) * scale);
     for (let at = 0; at < offsets.length; at++) {
       const pixel = centre + offsets[at];
-      if (alphas[at] > pixels[pixel] >>> 24) pixels[pixel] = ink | (alphas[at] << 24);
+      // Edges add up, or the thinning would show as specks where dots are dense.
+      pixels[pixel] = ink | (Math.min(255, alphas[at] + (pixels[pixel] >>> 24)) << 24);
     }
   });
   pen.putImageData(image, 0, 0);
@@ -116,7 +117,7 @@ function drawHeights({ plot, pen, frame, colour }) {
   pen.save();
   pen.textAlign = "center";
   pen.rotate(-Math.PI / 2);
-  pen.fillText("−log₁₀ p", -frame.bottom / 2, 8);
+  pen.fillText(`−log₁₀ p${plot.top > 1.5 * KNEE ? `, compressed above ${KNEE}` : ""}`, -frame.bottom / 2, 8);
   pen.restore();
 }
 
@@ -127,9 +128,10 @@ function drawPlaces({ plot, pen, frame, colour }) {
     const half = pen.measureText(text).width / 2;
     if (x - half < free || x + half > frame.right + MARGIN.right) return;
     pen.fillText(text, x, frame.bottom + 19);
-    free = x + half + 4;
+    free = x + half + 2;
   };
   if (plot.visible.length !== 1) {
+    pen.font = FONT.replace("12px", "11px");
     for (const { name, from, to } of plot.visible) {
       label(name.replace(/^chr/, ""), frame.x((Math.max(from, plot.from) + Math.min(to, plot.to)) / 2));
     }

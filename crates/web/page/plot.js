@@ -4,7 +4,7 @@
 import { GENOME_WIDE, draw, frameOf } from "./drawing.js";
 import { count } from "./text.js";
 
-const COLUMN_PX = 2.5;
+const COLUMN_PX = 2;
 const NARROWEST_BASES = 200;
 const REACH_PX = 8;
 const RETRY_MS = 1000;

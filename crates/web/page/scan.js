@@ -68,6 +68,7 @@ function describe(status, { model, covariates, site_intercepts }) {
 
 function figures(status, results) {
   const { published, variants, refused, seconds_left, variants_per_second } = status;
+  if (!variants) return [["Dry run", status.state === "complete" ? "The sites would admit it" : status.state]];
   return [
     ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
     seconds_left != null && ["Time left", duration(seconds_left)],
