@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use clap::Parser;
 use cofit_protocol::analyst::ScanState;
-use cofit_report::Results;
+use cofit_report::{Report, Results};
 use serde_json::json;
 
 use crate::local::{self, Cluster, UpArgs};
@@ -15,7 +15,7 @@ const TOP_HITS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to write the results
+    /// Where to write the results. The report goes beside them, as .html
     #[arg(long, value_name = "FILE", default_value = "cofit-demo.tsv")]
     out: PathBuf,
     /// Start from array genotypes, which each site imputes from a custodian's reference panel
@@ -53,11 +53,19 @@ pub async fn run(args: Args, output: &Output) -> Result<()> {
     let results = results?;
     cofit_report::write_tsv(&results, &args.out)
         .with_context(|| format!("cannot write {}", args.out.display()))?;
+    let report = args.out.with_extension("html");
+    let is_file = args.out.is_file() && !args.out.starts_with("/dev") && report != args.out;
+    let plotted = match is_file {
+        true => Report::new(&results)
+            .write_html(&report)
+            .map(|()| format!("\nThe Manhattan plot is in {}", report.display()))?,
+        false => String::new(),
+    };
     let planted = if args.impute { planted(&data, &results)? } else { String::new() };
     let (rows, out) = (results.published(), args.out.display());
     output.either(
         &format!(
-            "\nTop hits:\n{}\n{planted}All {rows} rows, each signed by every site, are in {out}",
+            "\nTop hits:\n{}\n{planted}All {rows} rows, each signed by every site, are in {out}{plotted}",
             top_hits(&results)
         ),
         &json!({ "out": args.out, "published": rows }),

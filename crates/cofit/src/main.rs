@@ -23,15 +23,25 @@ use clap::{CommandFactory, Parser, Subcommand};
 use config::Profile;
 use output::Output;
 
+const FIRST_STEPS: &str = "\
+New here? Run `cofit demo`. Or step by step, as in docs/analysing.md:
+  cofit synth --out data
+  cofit local up data --state trial
+  export COFIT_PROFILE=trial/analyst.toml
+  cofit scan submit --pheno disease --covar age,sex,PC1-PC9 --site-intercepts
+  cofit web
+  cofit local down --state trial";
+
 /// Exact, private genome-wide association studies across a consortium's sites.
 #[derive(Parser)]
-#[command(version, long_version = long_version(), after_help = "New here? Run `cofit demo`.")]
+#[command(version, long_version = long_version(), after_help = FIRST_STEPS)]
 struct Cli {
     /// Print one JSON object on standard output
-    #[arg(long, global = true)]
+    #[arg(long, global = true, help_heading = "For every command")]
     json: bool,
     /// The analyst's profile, which names the charter and the key
     #[arg(long, global = true, env = "COFIT_PROFILE", value_name = "FILE")]
+    #[arg(help_heading = "For every command")]
     profile: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
@@ -85,6 +95,7 @@ enum Command {
     /// Run the reference panel's custodian
     Custodian(node::Args),
     /// Print completions for a shell
+    #[command(after_help = "For bash, put this in ~/.bashrc:  source <(cofit completions bash)")]
     Completions { shell: clap_complete::Shell },
 }
 
@@ -128,8 +139,10 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
         Command::Worker(args) => node::worker(&args),
         Command::Custodian(args) => node::custodian(&args),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "cofit", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "cofit", &mut script);
+            let script = String::from_utf8(script)?;
+            output.either(&script, &serde_json::json!({ "script": script }))
         }
     }
 }

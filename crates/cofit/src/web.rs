@@ -1,7 +1,6 @@
 //! The way to the web page: the analyst's command, and the coordinator's settings.
 
 use anyhow::{Context, Result, bail};
-use cofit_protocol::ScanId;
 use cofit_web::{Certificate, Listener};
 use serde_json::json;
 
@@ -10,14 +9,17 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scan to show first [default: the newest]
+    /// The scan to show first [default: the first that is running, or else the newest]
     id: Option<String>,
 }
 
 pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let scan = match args.id {
-        Some(id) => format!("&scan={}", analyst.status(&ScanId(id)).await?.id),
+        Some(id) => {
+            let id = crate::scan::full_id(&mut analyst, &id).await?;
+            format!("&scan={}", analyst.status(&id).await?.id)
+        }
         None => String::new(),
     };
     let link = analyst.invitation().await?.context(

@@ -42,7 +42,7 @@ impl Statement for ScanRequest {
 
 impl ScanRequest {
     pub fn id(&self) -> ScanId {
-        ScanId(format!("{:.12}", self.digest()))
+        ScanId(format!("{:.*}", ScanId::DIGITS, self.digest()))
     }
 
     /// Whether the analyst agreed to results from exactly these sites.
@@ -64,6 +64,10 @@ pub enum OnSiteLoss {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ScanId(pub String);
+
+impl ScanId {
+    pub const DIGITS: usize = 12;
+}
 
 impl fmt::Display for ScanId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

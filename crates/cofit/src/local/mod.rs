@@ -125,7 +125,11 @@ pub async fn run(command: Command, output: &Output) -> Result<()> {
             let profile = cluster.profile_path();
             let (count, shown) = (cluster.roster.nodes.len(), profile.display());
             output.either(
-                &format!("{count} nodes are up. To scan: export COFIT_PROFILE={shown}"),
+                &format!(
+                    "{count} nodes are up, until `cofit local down --state {}`.\n\
+                     For `cofit scan` and `cofit web`: export COFIT_PROFILE={shown}",
+                    args.state.state.display()
+                ),
                 &json!({ "profile": profile, "nodes": count }),
             )
         }

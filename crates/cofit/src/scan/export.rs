@@ -5,14 +5,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use cofit_analyst::Analyst;
 use cofit_protocol::ScanId;
-use cofit_report::{Report, write_parquet, write_ssf, write_tsv};
+use cofit_protocol::analyst::ScanState;
+use cofit_report::{Report, Results, write_parquet, write_ssf, write_tsv};
 use serde_json::json;
 
+use super::{Named, full_id};
 use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct ResultsArgs {
-    id: String,
+    #[command(flatten)]
+    scan: Named,
+    /// The file to write, such as height.tsv or height.tsv.gz
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// By default tsv, or parquet if FILE ends in .parquet
@@ -35,7 +39,8 @@ enum Format {
 
 #[derive(clap::Args)]
 pub struct ReportArgs {
-    id: String,
+    #[command(flatten)]
+    scan: Named,
     /// NAME.html for the report, or NAME.png or NAME.svg for the Manhattan plot, with the QQ plot
     /// in NAME-qq.png or NAME-qq.svg. May be repeated [default: ID.html]
     #[arg(long, value_name = "FILE")]
@@ -46,9 +51,20 @@ fn extension(path: &Path) -> &str {
     path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
 }
 
+/// Says so if these are not all the rows, which a file of millions does not show.
+async fn fetch(analyst: &mut Analyst, id: &ScanId) -> Result<Results> {
+    let results = analyst.results(id).await?;
+    let state = results.provenance.field("state").unwrap_or_default();
+    if state != ScanState::Complete.to_string() {
+        eprintln!("notice: the scan is {state}, so it lacks rows; see `cofit scan status {id}`");
+    }
+    Ok(results)
+}
+
 pub async fn results(analyst: &mut Analyst, args: ResultsArgs, output: &Output) -> Result<()> {
-    let ResultsArgs { id, out, format, assembly } = args;
-    let mut results = analyst.results(&ScanId(id)).await?;
+    let ResultsArgs { scan, out, format, assembly } = args;
+    let id = full_id(analyst, &scan.id).await?;
+    let mut results = fetch(analyst, &id).await?;
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
     let by_name = if extension(&out) == "parquet" { Format::Parquet } else { Format::Tsv };
@@ -73,14 +89,15 @@ pub async fn results(analyst: &mut Analyst, args: ResultsArgs, output: &Output) 
 }
 
 pub async fn report(analyst: &mut Analyst, args: ReportArgs, output: &Output) -> Result<()> {
-    let ReportArgs { id, mut out } = args;
+    let ReportArgs { scan, mut out } = args;
+    let id = full_id(analyst, &scan.id).await?;
     if out.is_empty() {
         out.push(format!("{id}.html").into());
     }
     if let Some(odd) = out.iter().find(|path| !["html", "png", "svg"].contains(&extension(path))) {
         bail!("cannot tell what {} should be; end its name in .html, .png or .svg", odd.display());
     }
-    let results = analyst.results(&ScanId(id)).await?;
+    let results = fetch(analyst, &id).await?;
     let report = Report::new(&results);
     let mut written = Vec::new();
     for path in out {

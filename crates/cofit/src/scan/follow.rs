@@ -7,9 +7,11 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use super::standing::time_left;
+
 /// Waits for a scan to end, with a progress bar on a terminal, and notices either way.
 pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
-    let template = "{bar:30} {human_pos}/{human_len} variants, {eta} left  {msg}";
+    let template = "{bar:30} {human_pos}/{human_len} variants{msg}";
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
     let mut told = BTreeSet::new();
     let mut tell = |notice: String| {
@@ -25,15 +27,12 @@ pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
             let trouble = status.reason.iter().filter(|_| !status.state.has_ended());
             status.notices.iter().chain(trouble).cloned().for_each(&mut tell);
             bar.set_length(status.variants);
-            let is_first_news = bar.position() == 0;
             bar.set_position(status.published);
-            if is_first_news {
-                bar.reset_eta();
-            }
+            let left = time_left(status).map_or(String::new(), |left| format!(", {left} left"));
             bar.set_message(match (&status.waiting_for, status.state) {
-                (Some(site), ScanState::Running) => format!("(slowest: {site})"),
-                (Some(site), state) => format!("({state}; waiting for {site})"),
-                (None, state) => format!("({state})"),
+                (Some(site), ScanState::Running) => format!("{left}  (slowest: {site})"),
+                (Some(site), state) => format!("  ({state}; waiting for {site})"),
+                (None, state) => format!("{left}  ({state})"),
             });
         }
     });

@@ -4,28 +4,34 @@ mod export;
 mod follow;
 mod model;
 mod selection;
+mod standing;
 mod submit;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use cofit_analyst::Analyst;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::{ScanState, ScanStatus, Steer};
-use serde_json::json;
+use cofit_protocol::analyst::{ScanState, Steer};
 
 pub use follow::follow;
 pub use submit::{SubmitArgs, requests};
 
 use crate::config::Profile;
-use crate::output::{Output, table};
+use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Submit a scan, and print its id
+    #[command(after_help = submit::EXAMPLE)]
     Submit(Box<SubmitArgs>),
-    /// Follow a scan to its end. Exits 0 only if it is complete
-    Wait { id: String },
-    /// Show how a scan stands
-    Status { id: String },
+    /// Follow scans to their end. Exits 0 only if all are complete
+    Wait {
+        /// The scans' ids, or the start of each
+        #[arg(required = true, value_name = "ID")]
+        scans: Vec<String>,
+    },
+    /// Show a scan's progress, its time left, and which site it waits for
+    Status(Named),
     /// List every scan
     List,
     /// Export what is published so far
@@ -33,78 +39,72 @@ pub enum Command {
     /// Write a report with Manhattan and QQ plots, inflation and lead variants
     Report(export::ReportArgs),
     /// Run the refused batches again, or go on with a cancelled scan
-    Resume { id: String },
+    Resume(Named),
     /// Stop a scan. What it has published stays
-    Cancel { id: String },
-    /// Put a scan ahead of your others (above 0), or behind them
+    Cancel(Named),
+    /// Put a scan ahead of your others, or behind them
+    #[command(alias = "prioritize")]
     Prioritise {
-        id: String,
+        #[command(flatten)]
+        scan: Named,
+        /// The higher goes first. Scans start at 0
         #[arg(allow_negative_numbers = true, default_value_t = 1)]
         priority: i32,
     },
 }
 
+#[derive(clap::Args)]
+pub struct Named {
+    /// The scan's id, from `scan submit` or `scan list`, or the start of it
+    id: String,
+}
+
 pub async fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
-    let mut analyst = profile.analyst()?;
-    let (id, steer) = match command {
-        Command::Submit(args) => return submit::run(&mut analyst, &args, output).await,
-        Command::Wait { id } => return conclude(&follow(&mut analyst, &ScanId(id)).await?, output),
-        Command::List => return list(&analyst.list().await?, output),
-        Command::Results(args) => return export::results(&mut analyst, args, output).await,
-        Command::Report(args) => return export::report(&mut analyst, args, output).await,
-        Command::Status { id } => (ScanId(id), None),
-        Command::Resume { id } => (ScanId(id), Some(Steer::Resume)),
-        Command::Cancel { id } => (ScanId(id), Some(Steer::Cancel)),
-        Command::Prioritise { id, priority } => (ScanId(id), Some(Steer::Prioritise(priority))),
+    let analyst = &mut profile.analyst()?;
+    let (scan, steer) = match command {
+        Command::Submit(args) => return submit::run(analyst, &args, output).await,
+        Command::Wait { scans } => return wait(analyst, &scans, output).await,
+        Command::List => return standing::list(&analyst.list().await?, output),
+        Command::Results(args) => return export::results(analyst, args, output).await,
+        Command::Report(args) => return export::report(analyst, args, output).await,
+        Command::Status(scan) => (scan, None),
+        Command::Resume(scan) => (scan, Some(Steer::Resume)),
+        Command::Cancel(scan) => (scan, Some(Steer::Cancel)),
+        Command::Prioritise { scan, priority } => (scan, Some(Steer::Prioritise(priority))),
     };
+    let id = full_id(analyst, &scan.id).await?;
     if let Some(steer) = steer {
         analyst.steer(&id, steer).await?;
     }
     let status = analyst.status(&id).await?;
-    output.either(&describe(&status), &status)
-}
-
-/// Shows how a scan ended, and fails unless it is complete.
-fn conclude(status: &ScanStatus, output: &Output) -> Result<()> {
-    let ScanStatus { id, state, published, variants, reason, .. } = status;
-    output.either(
-        &format!("scan {id} is {state}: {published} of {variants} variants published"),
-        status,
-    )?;
-    match reason {
-        _ if *state == ScanState::Complete => Ok(()),
-        Some(reason) => bail!("scan {id} is {state}: {reason}"),
-        None => bail!("scan {id} is {state}; `cofit scan resume {id}` goes on with it"),
+    if matches!(steer, Some(Steer::Cancel)) && status.state != ScanState::Cancelled {
+        eprintln!("notice: the scan had ended already");
     }
+    output.either(&standing::describe(&status), &status)
 }
 
-fn describe(status: &ScanStatus) -> String {
-    let mut lines = vec![
-        ("scan", format!("{} of {} by {}", status.id, status.phenotype, status.analyst)),
-        ("state", status.state.to_string()),
-        ("published", format!("{} of {} variants", status.published, status.variants)),
-    ];
-    lines.extend((status.refused > 0).then(|| ("refused", status.refused.to_string())));
-    lines.extend(status.reason.iter().map(|reason| ("reason", reason.clone())));
-    lines.extend(status.waiting_for.iter().map(|site| ("waiting for", site.to_string())));
-    lines.extend(status.notices.iter().map(|notice| ("notice", notice.clone())));
-    table(lines.into_iter().map(|(name, value)| [name.to_owned(), value]))
+async fn wait(analyst: &mut Analyst, scans: &[String], output: &Output) -> Result<()> {
+    let mut endings = Vec::new();
+    for scan in scans {
+        let id = full_id(analyst, scan).await?;
+        endings.push(follow(analyst, &id).await?);
+    }
+    standing::conclude(&endings, output)
 }
 
-fn list(scans: &[ScanStatus], output: &Output) -> Result<()> {
-    let header = ["ID", "ANALYST", "PHENOTYPE", "STATE", "PUBLISHED", "PRIORITY"].map(String::from);
-    let row = |scan: &ScanStatus| {
-        [
-            scan.id.to_string(),
-            scan.analyst.clone(),
-            scan.phenotype.clone(),
-            scan.state.to_string(),
-            format!("{}/{}", scan.published, scan.variants),
-            scan.priority.to_string(),
-        ]
-    };
-    output.either(
-        &table([header].into_iter().chain(scans.iter().map(row))),
-        &json!({ "scans": scans }),
-    )
+/// A whole id is taken as it is, with no question asked of a coordinator that may be away.
+pub async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
+    if start.is_empty() {
+        bail!("the scan's id is empty; see `cofit scan list`");
+    }
+    if start.len() >= ScanId::DIGITS {
+        return Ok(ScanId(start.into()));
+    }
+    let mut scans = analyst.list().await?;
+    scans.retain(|scan| scan.id.0.starts_with(start));
+    match &scans[..] {
+        [scan] => Ok(scan.id.clone()),
+        [] => bail!("there is no scan {start}; see `cofit scan list`"),
+        _ => bail!("{} scans have an id that starts with {start}; give more of it", scans.len()),
+    }
 }

@@ -14,7 +14,7 @@ use super::selection::place_of;
 #[command(next_help_heading = "Model")]
 pub struct ModelArgs {
     /// Covariate columns. PC1-PC10 stands for PC1,PC2,...,PC10
-    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    #[arg(long, alias = "covar-name", value_delimiter = ',', num_args = 1.., value_name = "A,B,C")]
     covar: Vec<String>,
     /// Covariate columns that hold labels, such as a genotyping batch
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]

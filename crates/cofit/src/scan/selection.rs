@@ -6,15 +6,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cofit_analyst::Analyst;
-use cofit_genotypes::{Variant, VariantList, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Variants (all, by default)")]
 pub struct SelectionArgs {
-    /// Only these chromosomes or stretches, ends included, such as 22,6:25000000-35000000
+    /// Only these chromosomes or stretches, ends included, such as 1-5,X,6:25000000-35000000
     #[arg(long, value_delimiter = ',', value_parser = parse_region, value_name = "CHR[:FROM-TO]")]
+    #[arg(alias = "chr")]
     region: Vec<Region>,
     /// Only the variants that this file lists, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_name = "FILE")]
@@ -23,21 +24,29 @@ pub struct SelectionArgs {
 
 #[derive(Clone)]
 struct Region {
-    chromosome: String,
+    chromosomes: RangeInclusive<ChromosomeKey>,
     positions: RangeInclusive<u32>,
 }
 
 fn parse_region(text: &str) -> Result<Region, String> {
     let Some((chromosome, span)) = text.rsplit_once(':') else {
-        return Ok(Region { chromosome: text.into(), positions: 0..=u32::MAX });
+        return Ok(Region { chromosomes: chromosomes(text), positions: 0..=u32::MAX });
     };
     let (from, to) = span.split_once('-').unwrap_or((span, span));
     match (from.parse(), to.parse()) {
         (Ok(from), Ok(to)) if from <= to => {
-            Ok(Region { chromosome: chromosome.into(), positions: from..=to })
+            Ok(Region { chromosomes: chromosomes(chromosome), positions: from..=to })
         }
         _ => Err("write a region as 6:25000000-35000000, without commas in the numbers".into()),
     }
+}
+
+/// One name, or numbers such as 1-22.
+fn chromosomes(text: &str) -> RangeInclusive<ChromosomeKey> {
+    let is_number = |name| matches!(chromosome_key(name), ChromosomeKey::Autosome(_));
+    let ends = text.split_once('-').filter(|&(first, last)| is_number(first) && is_number(last));
+    let (first, last) = ends.unwrap_or((text, text));
+    chromosome_key(first)..=chromosome_key(last)
 }
 
 /// CHR:POS:REF:ALT.
@@ -81,9 +90,8 @@ impl SelectionArgs {
     fn in_regions(&self, list: &VariantList) -> Vec<u32> {
         let mut chosen = Vec::new();
         for (chromosome, variants) in list.chromosomes() {
-            let is_here = |region: &&Region| {
-                chromosome_key(&region.chromosome) == chromosome_key(&chromosome)
-            };
+            let is_here =
+                |region: &&Region| region.chromosomes.contains(&chromosome_key(&chromosome));
             let regions: Vec<_> = self.region.iter().filter(is_here).collect();
             let is_inside = |&index: &u32| {
                 regions.iter().any(|r| r.positions.contains(&list.get(index).position))

@@ -1,3 +1,4 @@
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,11 +14,19 @@ use super::model::ModelArgs;
 use super::selection::SelectionArgs;
 use crate::output::{Output, table};
 
+pub const EXAMPLE: &str = "\
+Example:
+  cofit scan submit --pheno disease --covar age,sex,PC1-PC9 --site-intercepts
+
+Traits and covariates are named, not uploaded: each site has its own phenotype file. PLINK's
+--pheno-name, --covar-name and --chr work too. Binary traits are 0/1, and the effect allele is ALT.";
+
 #[derive(clap::Parser)]
 pub struct SubmitArgs {
-    /// The trait's column in the sites' phenotype files
-    #[arg(long, value_name = "NAME", required_unless_present = "traits")]
-    pheno: Option<String>,
+    /// The trait's column in the sites' phenotype files, or several for one scan each
+    #[arg(long, alias = "pheno-name", value_name = "NAME", required_unless_present = "traits")]
+    #[arg(value_delimiter = ',', num_args = 1..)]
+    pheno: Vec<String>,
     /// A file of trait names instead: one scan for each, with the same options and one shared pass
     #[arg(long, value_name = "FILE", conflicts_with = "pheno")]
     traits: Option<PathBuf>,
@@ -25,7 +34,7 @@ pub struct SubmitArgs {
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     sites: Vec<String>,
     /// What to do when a site is away beyond the timeout
-    #[arg(long, value_enum, default_value = "refuse")]
+    #[arg(long, value_enum, default_value = "refuse", value_name = "WHAT")]
     on_site_loss: Loss,
     /// How long a site may keep the scan waiting
     #[arg(long, default_value = "6h", value_parser = parse_timeout, value_name = "TIME")]
@@ -60,6 +69,11 @@ pub async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Output) -> R
     let mut scans = Vec::new();
     for request in requests(analyst, args).await? {
         scans.push((request.analysis.phenotype.clone(), analyst.submit(request).await?));
+    }
+    if !args.dry_run && std::io::stderr().is_terminal() {
+        eprintln!(
+            "Submitted. The sites may yet turn it down: follow it with `cofit scan wait ID`."
+        );
     }
     match (&scans[..], args.dry_run) {
         ([(_, id)], false) if args.traits.is_none() => output.either(id, &json!({ "id": id })),
@@ -124,7 +138,7 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
 
 impl SubmitArgs {
     fn phenotypes(&self) -> Result<Vec<String>> {
-        let Some(path) = &self.traits else { return Ok(self.pheno.iter().cloned().collect()) };
+        let Some(path) = &self.traits else { return Ok(self.pheno.clone()) };
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         let names =

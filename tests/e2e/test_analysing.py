@@ -1,0 +1,63 @@
+"""The analyst's guide, command by command, and the conveniences that it relies on."""
+
+import gzip
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+from .cluster import COFIT, NO_ADMISSION, PATIENCE_S, Cluster, synth
+
+GUIDE = Path(__file__).parents[2] / "docs/analysing.md"
+
+
+def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
+    script = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", GUIDE.read_text()))
+    try:
+        done = subprocess.run(
+            ["bash", "-euxo", "pipefail", "-c", script],
+            cwd=tmp_path,
+            env={"PATH": f"{COFIT.parent}:{os.environ['PATH']}"},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=2 * PATIENCE_S,
+        )
+    finally:
+        Cluster(tmp_path / "data", tmp_path / "trial").close()
+    assert done.returncode == 0, done.stderr
+    assert (tmp_path / "manhattan.png").read_bytes().startswith(b"\x89PNG")
+    assert gzip.decompress((tmp_path / "disease.tsv.gz").read_bytes()).count(b"\n") == 5001
+    assert done.stdout.count("is complete: 5000 of 5000") == 3 and "/#ticket=" in done.stdout
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("analysing")
+    synth(folder / "data", sites=3, people=600, variants=300)
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+def test_plinks_spelling_is_the_same_scan(cluster):
+    ours = cluster.scan("--pheno", "height", "--covar", "age,PC1,PC2", "--region", "9,10,11")
+    plinks = cluster.scan(*"--pheno-name height --covar-name age PC1-PC2 --chr 9-11".split())
+    ours, plinks = (pd.read_csv(file, sep="\t") for file in (ours, plinks))
+    assert set(ours.CHROM) == {9, 10, 11}
+    pd.testing.assert_frame_equal(ours, plinks, rtol=0, atol=1e-6)
+
+
+def test_one_failure_among_several_scans_is_not_missed(cluster):
+    submitted = cluster.run("scan", "submit", "--pheno", "Height,height", "--json")
+    misspelt, sound = json.loads(submitted.stdout)["ids"]
+    done = cluster.run("scan", "wait", misspelt[:8], sound[:8], check=False)
+    assert done.returncode == 1 and "Did you mean height?" in done.stderr
+    assert f"{sound} is complete" in done.stdout
+
+    out = cluster.state / "out.tsv"
+    assert "lacks rows" in cluster.run("scan", "results", misspelt, "--out", out).stderr
+    assert "lacks rows" not in cluster.run("scan", "results", sound, "--out", out).stderr
