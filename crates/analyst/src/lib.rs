@@ -14,7 +14,7 @@ use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanStatu
 use cofit_protocol::{Charter, Forgery, FreezeRequest, ScanId, ScanRequest, Signed, keys};
 use cofit_transport::{Dial, Link};
 
-pub use reader::{CheckedBatch, Frozen, Reader, Source, frozen, snapshot};
+pub use reader::{CheckedBatch, Frozen, Reader, Source, freeze, frozen, snapshot};
 
 /// Well under a frame's limit, and a few seconds on a slow link.
 const PIECE_BYTES: usize = 16 << 20;

@@ -51,16 +51,23 @@ pub async fn snapshot(source: &mut impl Source, id: &ScanId) -> Result<Snapshot,
     Ok(snapshot)
 }
 
-pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, Error> {
+pub async fn freeze(source: &mut impl Source, digest: Digest) -> Result<Freeze, Error> {
     let certified =
         Certified::<Freeze>::from_bytes(&document(source, keys::freeze(&digest)).await?)?;
-    let Freeze { request, model, .. } = certified.open(source.charter())?;
+    if certified.digest() != digest {
+        return Err(untrusted("it gives another freeze"));
+    }
+    Ok(certified.open(source.charter())?)
+}
+
+pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, Error> {
+    let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
     for piece in &request.pieces {
         bytes.extend(document(source, keys::piece(piece)).await?);
     }
     let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
-    if certified.digest() != digest || list.digest() != request.list {
+    if list.digest() != request.list {
         return Err(untrusted("the variant list is not the freeze's"));
     }
     Ok(Frozen { digest, list: Arc::new(list), model })

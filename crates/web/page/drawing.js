@@ -5,7 +5,7 @@ export const GENOME_WIDE = -Math.log10(5e-8);
 const MARGIN = { left: 52, right: 6, top: 10, bottom: 30 };
 const FONT = "12px system-ui, Helvetica, Arial, sans-serif";
 /** Under a very high peak, the scale is linear up to the knee and logarithmic above. */
-const KNEE = 20;
+const KNEE = 30;
 const MAX_LABELS = 12;
 
 /** Between places and heights, and pixels. */
@@ -109,15 +109,16 @@ function drawHeights({ plot, pen, frame, colour }) {
     rule(pen, ink, [frame.left, frame.y(height)], [frame.right, frame.y(height)], dashes);
   across(GENOME_WIDE, colour("accent"), [5, 4]);
   Object.assign(pen, { fillStyle: colour("muted"), textAlign: "right" });
-  const step = roundStep(22 / (frame.y(0) - frame.y(1)));
-  for (let height = 0; height <= plot.top; height = height < KNEE ? height + step : roundStep(height * 1.1)) {
+  const step = roundStep(26 / (frame.y(0) - frame.y(1)));
+  const next = (height) => (height < KNEE ? height + step : roundStep(height * 1.1));
+  for (let height = 0; height <= plot.top; height = next(height)) {
     pen.fillText(height, frame.left - 8, frame.y(height));
     across(height, colour("line"));
   }
   pen.save();
   pen.textAlign = "center";
   pen.rotate(-Math.PI / 2);
-  pen.fillText(`−log₁₀ p${plot.top > 1.5 * KNEE ? `, compressed above ${KNEE}` : ""}`, -frame.bottom / 2, 8);
+  pen.fillText(`−log₁₀ p${plot.top > 1.2 * KNEE ? `, compressed above ${KNEE}` : ""}`, -frame.bottom / 2, 8);
   pen.restore();
 }
 

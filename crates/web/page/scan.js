@@ -76,7 +76,7 @@ function figures(status, results) {
     isOpen(status) && holdUp(status),
     refused && ["Refused", count(refused)],
     results?.people && ["People", count(results.people)],
-    !isOpen(status) && results?.tally.withheld && ["Withheld", count(results.tally.withheld)],
+    results?.tally.pending === 0 && results.tally.withheld && ["Withheld", count(results.tally.withheld)],
     results?.inflation && ["Inflation λ", results.inflation.toFixed(3)],
   ];
 }

@@ -8,10 +8,19 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
-/** Leaves what has not changed alone, so that a refresh takes no click, focus or selection away. */
-export function fill(id, ...children) {
-  const [old, fresh] = [byId(id), element("div", {}, ...children)];
-  if (old.innerHTML !== fresh.innerHTML) old.replaceChildren(...fresh.childNodes);
+export const fill = (id, ...children) => patch(byId(id), element("div", {}, ...children));
+
+/** Replaces only what has changed, so that a refresh takes no click, focus or selection away. */
+function patch(parent, freshParent) {
+  const [olds, freshes] = [[...parent.childNodes], [...freshParent.childNodes]];
+  olds.slice(freshes.length).forEach((old) => old.remove());
+  freshes.forEach((fresh, index) => {
+    const old = olds[index];
+    if (!old) parent.append(fresh);
+    else if (old.isEqualNode(fresh)) return;
+    else if (!fresh.onclick && old.cloneNode().isEqualNode(fresh.cloneNode())) patch(old, fresh);
+    else old.replaceWith(fresh);
+  });
 }
 
 /** `columns` are [heading, item => cell, className]. */

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use cofit_analyst::{Error, Frozen, frozen};
+use cofit_analyst::{Error, Frozen, freeze, frozen};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::Snapshot;
 use tokio::runtime::Handle;
@@ -19,6 +19,8 @@ use crate::mirror::Mirror;
 /// In variants. A list takes about 40 bytes for each, and so does a scan, so this is 1.1 GB: one
 /// list of nine million and two of its scans.
 const ROOM: u32 = 28_000_000;
+/// A larger list and one scan of it would take the coordinator to 2 GB.
+const MAX_VARIANTS: u32 = 18_000_000;
 /// Small scans count as this many, since each has a thread.
 const LEAST: u32 = 1_500_000;
 const MAX_MIRRORS: usize = 32;
@@ -113,9 +115,14 @@ impl Shelf {
         let list = match known {
             Some(list) => list,
             None => {
-                // An older freeze's size is known only once it is read.
-                let newest = desk.overview().await?.freeze.map_or(0, |freeze| freeze.variants);
-                let room = self.take(newest.max(scan.status.variants as u32), trouble).await;
+                let variants = freeze(desk, digest).await?.census.variants();
+                if variants > MAX_VARIANTS {
+                    return Err(Error::Rejected(format!(
+                        "a freeze of over {MAX_VARIANTS} variants would take too much of the \
+                         coordinator's memory; run `cofit scan report` instead"
+                    )));
+                }
+                let room = self.take(variants, trouble).await;
                 let list = Arc::new(List { frozen: frozen(desk, digest).await?, _room: room });
                 lists.push(Arc::downgrade(&list));
                 list
@@ -124,7 +131,7 @@ impl Shelf {
         Ok(Room { _rows: self.take(list.frozen.list.len(), trouble).await, list })
     }
 
-    /// One list and one scan always fit, however large.
+    /// One list and one scan always fit, if they are alone.
     async fn take(&self, variants: u32, trouble: &Mutex<Option<String>>) -> OwnedSemaphorePermit {
         let size = variants.clamp(LEAST, ROOM / 2);
         if let Ok(room) = self.room.clone().try_acquire_many_owned(size) {
