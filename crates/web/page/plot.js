@@ -90,7 +90,6 @@ export class Plot {
     this.isFetching = true;
     for (let wanted; (wanted = this.wanted()); ) {
       const { genome } = this;
-      this.canvas.ariaBusy = true;
       let dots = [this.whole, this.detail].find((layer) => layer?.key === wanted.key);
       if (!dots) {
         const bytes = await this.host.points(wanted.view).catch(() => null);
@@ -98,10 +97,13 @@ export class Plot {
         if (!bytes || genome !== this.genome) continue;
         dots = { ...wanted.view, key: wanted.key, ...unpack(bytes, genome) };
       }
+      // The first dots start at their own height.
+      if (!this.detail) this.top = null;
       this[wanted.layer] = dots;
       this.redraw();
     }
-    this.canvas.ariaBusy = this.isFetching = false;
+    this.isFetching = false;
+    this.redraw();
   }
 
   /** Calls `visit(layer, index)` for each dot in view, from the detail wherever that reaches. */
@@ -117,7 +119,9 @@ export class Plot {
     }
   }
 
+  /** The canvas is busy until it has all its dots, and they have come to rest. */
   redraw() {
+    this.canvas.ariaBusy = true;
     this.frame ??= requestAnimationFrame(() => {
       this.frame = null;
       let highest = GENOME_WIDE;
@@ -128,6 +132,7 @@ export class Plot {
       this.top = Math.abs(gap) < 0.02 ? goal : this.top * Math.exp(gap * 0.4);
       draw(this);
       if (this.top !== goal) this.redraw();
+      else this.canvas.ariaBusy = Boolean(this.isFetching);
     });
   }
 
