@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::network::Conditions;
-use crate::world::{COORDINATORS, SITES};
+use crate::world::{COORDINATORS, SITES, scanned_variants};
 use crate::{Plant, lock};
 
 /// Faults begin within this time, which is about how long the scans take without them.
@@ -56,7 +56,12 @@ const FAULTS: [Fault; 14] = {
 };
 
 pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
-    let faults: Vec<_> = (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork())).collect();
+    let mut faults: Vec<_> =
+        (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork(), None)).collect();
+    // Faults at random times seldom fall between a scan's first commit and its end.
+    for _ in 0..rng.usize(..=3) {
+        faults.push(one_fault(cluster, rng.fork(), Some(rng.usize(1..scanned_variants().count()))));
+    }
     if cluster.plant == Some(Plant::ResumeFromScratch) {
         restart_coordinators_after_a_commit(cluster).await;
     }
@@ -68,17 +73,21 @@ pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
     cluster.is_calm.send_replace(true);
 }
 
-/// Random faults seldom fall between a scan's first commit and its end.
-async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
-    let began = Instant::now();
-    while lock(&cluster.trace).commits.is_empty() && began.elapsed().as_millis() < STORM_MS.into() {
-        sleep(Duration::from_millis(1)).await;
+async fn until_committed(cluster: &Cluster, variants: usize) {
+    let end = Instant::now() + 3 * Duration::from_millis(STORM_MS);
+    while lock(&cluster.trace).commits.len() < variants && Instant::now() < end {
+        sleep(Duration::from_millis(5)).await;
     }
+}
+
+async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
+    until_committed(cluster, 1).await;
     let coordinators = &COORDINATORS[..cluster.charter.coordinators.len()];
     join_all(coordinators.iter().map(|node| crash(cluster, node, Duration::ZERO, None))).await;
 }
 
-async fn one_fault(cluster: &Cluster, mut rng: Rng) {
+/// Strikes at a random time, or when so many variants have been committed.
+async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>) {
     let fault = FAULTS[rng.usize(..FAULTS.len())];
     let site = SITES[rng.usize(..SITES.len())];
     let coordinator = COORDINATORS[rng.usize(..cluster.charter.coordinators.len())];
@@ -93,11 +102,23 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng) {
     };
     let longest = [1_000, 8_000, 40_000][rng.usize(..3)];
     let (start, length) = (rng.u64(..STORM_MS), Duration::from_millis(rng.u64(..longest)));
-    sleep(Duration::from_millis(start / 2)).await;
+    let half_way = || async {
+        match after_commits {
+            None => sleep(Duration::from_millis(start / 2)).await,
+            Some(_) => until_committed(cluster, 1).await,
+        }
+    };
+    half_way().await;
     let old_disk = copy_of(&cluster.state_dir(site));
-    sleep(Duration::from_millis(start / 2)).await;
+    match after_commits {
+        None => half_way().await,
+        Some(variants) => until_committed(cluster, variants).await,
+    }
 
-    tracing::info!("FAULT at {start} ms: {fault:?} of {node} for {length:?}");
+    tracing::info!("FAULT: {fault:?} of {node} for {length:?}");
+    if !lock(&cluster.trace).commits.len().is_multiple_of(scanned_variants().count()) {
+        lock(&cluster.trace).count("faults while a scan was partly published");
+    }
     lock(&cluster.trace).count(&format!("fault: {fault:?}"));
     for troubled in SITES.into_iter().filter(|&other| other == site || node == coordinator) {
         lock(&cluster.trace).troubled.entry(troubled.into()).or_insert_with(Instant::now);
