@@ -49,3 +49,11 @@ deposed primary cannot, and looks again.
 
 If the ledger and the disks of all the sites go back together, nothing can notice. The
 simulation uses exactly that as its planted defect for the first promise.
+
+## A bug that only aimed faults found
+
+With a full disk the real write fails, and results were then served up to the watermark that the
+coordinator last saw. With two coordinators that could be lower than what the other had served, so an
+export lacked rows that an earlier one had. Some 850 random schedules missed it, because their faults
+seldom fell while a scan was partly published. Once up to three more faults in each schedule were aimed
+there, one in 200 found it. The watermark is now read from the ledger even then.

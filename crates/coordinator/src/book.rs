@@ -137,6 +137,19 @@ impl Book {
         read.map_err(|error| self.distrust_if_corrupt(error))
     }
 
+    /// What is published can be read from a full disk, if this book has been read that far.
+    /// Another coordinator may have raised the watermark, and served rows that we must serve too.
+    pub async fn even_if_full(&self, read: Result<(), LedgerError>) -> Result<(), LedgerError> {
+        let Err(full @ LedgerError::DiskFull(_)) = read else { return read };
+        let _alone = self.reading.lock().await;
+        let witnessed = self.ledger.witnessed().await?;
+        if witnessed > self.head.borrow().sequence {
+            return Err(LedgerError::Unavailable(full.to_string()));
+        }
+        self.witnessed.send_replace(witnessed);
+        Ok(())
+    }
+
     async fn read_on(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
         let confirmed = self.ledger.confirm(witnessed).await?;

@@ -24,7 +24,7 @@ pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Req
     let desk = Desk { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
         desk.check_trust()?;
-        tolerate_full_disk(coordinator.book.catch_up().await)?;
+        coordinator.book.even_if_full(coordinator.book.catch_up().await).await?;
         desk.serve(request).await
     };
     let answer = answer.await;
@@ -40,13 +40,6 @@ struct Desk<'a> {
 
 fn rejected(reason: impl ToString) -> Denial {
     Denial::Rejected(reason.to_string())
-}
-
-/// What is already published can be read from a full disk.
-fn tolerate_full_disk(written: Result<(), LedgerError>) -> Result<(), LedgerError> {
-    written.or_else(
-        |error| if matches!(error, LedgerError::DiskFull(_)) { Ok(()) } else { Err(error) },
-    )
 }
 
 impl Desk<'_> {
@@ -103,7 +96,7 @@ impl Desk<'_> {
         let book = &self.coordinator.book;
         if book.scan(id).is_none() {
             // Only a real write shows that we are not reading from a deposed primary.
-            tolerate_full_disk(book.confirm(0).await)?;
+            book.confirm(0).await.map_err(|error| Denial::Unavailable(error.to_string()))?;
         }
         book.scan(id)
             .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
@@ -198,7 +191,7 @@ impl Desk<'_> {
 
     async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, Denial> {
         let book = &self.coordinator.book;
-        tolerate_full_disk(book.confirm(0).await)?;
+        book.even_if_full(book.confirm(0).await).await?;
         // The watermark first: then the scan names the plan of every batch below it.
         let upto = *book.witnessed.borrow();
         let scan = self.scan(id).await?;
