@@ -50,3 +50,4 @@ opening inner products of per-site steps; we did not think the tail worth that.
   On the hostile cohorts 246 of 19,221 Firth rows ended at another maximum than the test's oracle;
   the test checks that each is a true maximum. In the run where we tallied them by kind, all were
   variants built to have a huge effect. The test also caps their number, and 2 of 16 other seeds exceed that cap.
+  Those figures predate `numerics-review.md`, which found two causes other than the stride, and removed them.

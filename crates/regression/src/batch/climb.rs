@@ -10,9 +10,9 @@ use super::fidelity::{Fidelity, Stage};
 use super::secant::Secants;
 use super::system::{self, System};
 use crate::fixed::{Format, Width};
-use crate::linalg::{add_scaled, dot};
+use crate::linalg::{Lower, add_scaled, dot};
 use crate::tails::normal_log10p;
-use crate::{NullModel, Point, SiteModel};
+use crate::{Evaluation, NullModel, Point, SiteModel};
 
 /// Maximum likelihood is the method while |BETA| and SE are at most this.
 const ML_LIMIT: f64 = 5.0;
@@ -32,8 +32,14 @@ const STALLED_ROUNDS: u32 = 40;
 const NOISE_FLOOR: f64 = 1e-12;
 /// How far each of Firth's steps is pushed aside, relative to its length.
 const NUDGE: f64 = 1e-4;
+/// The covariates may always move by this share of their way so far, or of a standard error.
+const CRAWL: f64 = 0.05;
 /// An SE this many times its earlier self, and above this, is worth a change of column.
 const SE_GROWTH: f64 = 30.0;
+/// Firth's climb is plain Fisher scoring while its steps are longer than this, in standard errors,
+const SCORING_ABOVE: f64 = 0.5;
+/// but not for longer than this, since scoring can swing about a maximum for ever.
+const MAX_SCORING_ROUNDS: u32 = 400;
 const MAX_ML_ROUNDS: u32 = 100;
 const MAX_FIRTH_ROUNDS: u32 = 6000;
 
@@ -52,6 +58,8 @@ pub(crate) struct Climb {
     /// From `base` to the point being tried.
     step: Vec<f64>,
     secants: Secants,
+    /// While Firth's climb is Fisher scoring, this site's information in the last round.
+    scoring: Option<Lower>,
     /// The shortest of Firth's steps so far, and its round.
     least_decrement: f64,
     last_progress: u32,
@@ -86,6 +94,7 @@ impl Climb {
             height: f64::NEG_INFINITY,
             step: start,
             secants: Secants::default(),
+            scoring: Some(Lower::default()),
             least_decrement: f64::INFINITY,
             last_progress: 0,
             column_se: None,
@@ -116,6 +125,16 @@ impl Climb {
         Request { variant: self.column.variant, point, fidelity, anchors: &mut self.anchors }
     }
 
+    /// Which of several maxima a climb reaches depends on the matrix that turns its scores into
+    /// steps, and the usual one is Fisher's. So that stands in for the penalised round's, at first.
+    pub(super) fn choose_information(&mut self, evaluation: &mut Evaluation) {
+        match (&self.phase, &mut self.scoring) {
+            (Phase::Penalty, Some(fisher)) => fisher.clone_from(&evaluation.information),
+            (Phase::PenalisedScore(_), Some(fisher)) => evaluation.information.clone_from(fisher),
+            _ => {}
+        }
+    }
+
     /// Takes in the round at [`Self::request`], and returns the outcome once there is one.
     pub fn advance(&mut self, null: &NullModel, system: Option<System>) -> Option<Outcome> {
         self.rounds += 1;
@@ -140,7 +159,9 @@ impl Climb {
                 }
                 None
             }
-            Phase::PenalisedScore(fisher) => system.and_then(|system| self.firth(&fisher, &system)),
+            Phase::PenalisedScore(fisher) => {
+                system.and_then(|system| self.firth(null, &fisher, &system))
+            }
         };
         let is_over = estimate.is_some() || self.rounds >= Fidelity::MOST_ROUGH_ROUNDS;
         if is_over && self.fidelity.is_rough() {
@@ -241,9 +262,17 @@ impl Climb {
         None
     }
 
-    fn firth(&mut self, fisher: &System, penalised: &System) -> Option<Estimate> {
+    fn firth(&mut self, null: &NullModel, fisher: &System, penalised: &System) -> Option<Estimate> {
         let shared = &self.base[self.base.len() - penalised.score.len()..];
-        let step = self.secants.step(shared, penalised);
+        let mut step = penalised.root.squared_times(&penalised.score);
+        let is_scoring =
+            penalised.length_of(&step) > SCORING_ABOVE && self.rounds < MAX_SCORING_ROUNDS;
+        if self.scoring.is_some() {
+            self.secants = Secants::default();
+        } else {
+            step = self.secants.step(shared, penalised);
+        }
+        self.scoring = is_scoring.then(Lower::default);
         let decrement = penalised.length_of(&step) + penalised.own_decrement;
         self.is_far &= decrement > FAR;
         if decrement < self.least_decrement {
@@ -254,12 +283,13 @@ impl Climb {
         let stalled = self.rounds > self.last_progress + STALLED_ROUNDS;
         let converged = remaining <= self.tolerated_decrement(fisher)
             || (stalled && decrement * fisher.se() <= STALLED_TOLERANCE);
-        self.set_step(penalised, &step);
+        let share = self.set_step(penalised, &step);
         if converged {
             return Some(wald(last(&self.base) + last(&step), fisher.se(), Method::Firth));
         }
+        let taken = decrement * share * self.spare_outliers(null);
         // Exact symmetry, as at a site of one case and one control, can hold the climb on a saddle.
-        add_scaled(&mut self.step, NUDGE * decrement.min(1.0), &penalised.askew());
+        add_scaled(&mut self.step, NUDGE * taken.min(1.0), &penalised.askew());
         None
     }
 
@@ -276,12 +306,29 @@ impl Climb {
 
     /// With a rare trait Newton's step can overshoot by hundreds, and Firth's objective can have
     /// several maxima, of which the nearest is wanted. So BETA moves by bounded steps.
-    fn set_step(&mut self, system: &System, shared: &[f64]) {
+    /// Returns the share of the step that is taken.
+    fn set_step(&mut self, system: &System, shared: &[f64]) -> f64 {
         let stride = if self.is_penalised() { 1.0 } else { 2.5 };
         let reach = (stride / self.column.length.min(1.0)).max(0.5 * last(&self.base).abs());
         let shrink = (reach / last(shared).abs()).min(1.0);
         self.step = system.with_own_step(shared);
         self.step.iter_mut().for_each(|part| *part *= shrink);
+        shrink
+    }
+
+    /// The penalty pulls hard on someone whose covariates are far out, and a whole step can throw
+    /// them over to another maximum while the genotype's gain hides the loss. So the covariates move
+    /// nobody's log odds by more than 1, unless that would make the climb crawl. Returns the share
+    /// of the step that is left.
+    fn spare_outliers(&mut self, null: &NullModel) -> f64 {
+        let length = |coefficients: &[f64]| {
+            let covariates = &coefficients[1..coefficients.len() - 1];
+            dot(covariates, covariates).sqrt()
+        };
+        let reach = null.leverage.longest.recip().max(CRAWL * length(&self.base).max(1.0));
+        let shrink = if length(&self.step) > reach { reach / length(&self.step) } else { 1.0 };
+        self.step.iter_mut().for_each(|part| *part *= shrink);
+        shrink
     }
 
     pub fn restart_penalised(&mut self) {

@@ -33,7 +33,11 @@ pub(crate) async fn run(
             break;
         }
         let requests = climbs.iter_mut().map(Climb::request).collect();
-        let evaluations = anchor::evaluate(rounds, requests).await;
+        let mut evaluations = anchor::evaluate(rounds, requests).await;
+        climbs
+            .iter_mut()
+            .zip(&mut evaluations)
+            .for_each(|(climb, one)| climb.choose_information(one));
         let formats: Vec<Format> =
             climbs.iter().map(|climb| climb.format(&model.null, seats)).collect();
         let (owns, mine): (Vec<Own>, Vec<Vec<f64>>) =

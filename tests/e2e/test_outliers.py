@@ -1,0 +1,46 @@
+"""Firth's climb where it is hard to steer: among the several maxima that a covariate's stray 9999
+makes, and from a null fit at which a variant's carriers have next to no weight."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from oracle import Data, Scan, compare
+from scipy.special import expit
+
+from .cluster import NO_ADMISSION, Cluster
+from .cohorts import write_phenotypes, write_vcf
+
+SIZE, VARIANTS = 700, 40
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder, random = tmp_path_factory.mktemp("outliers"), np.random.default_rng(1)
+    for site, code in zip("abc", [9999, -999, 0]):
+        table = pd.DataFrame({"IID": [f"p{i}" for i in range(SIZE)]})
+        table["score"] = np.append(random.normal(size=SIZE - 1), code)
+        table["case"] = np.append(random.binomial(1, 0.07, SIZE - 1), 0)
+        effects = np.linspace(-7, 9, VARIANTS)[:, None]
+        dosages = random.binomial(2, expit(-2.5 + effects * table["case"].to_numpy()))
+        table["risk"] = np.append(np.full(10, -4.0), random.normal(size=SIZE - 10))
+        table["sure"] = random.binomial(1, expit(6 * table["risk"].to_numpy() - 4))
+        dosages = [*dosages, 1.0 * (np.arange(SIZE) < 10), 2.0 - (np.arange(SIZE) < 10)]
+        variants = [(1 + i, "A", "C", d) for i, d in enumerate(dosages)]
+        write_vcf(folder / "data/sites" / site, table["IID"], variants)
+        write_phenotypes(folder / "data/sites" / site, table)
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("intercepts", [False, True])
+def test_firth_stays_with_the_maximum_nearest_to_the_null_fit(cluster, intercepts):
+    scan = Scan("case", ["score"], site_intercepts=intercepts)
+    report = compare(Data(cluster.data), scan, cluster.scan(*scan.arguments()), jobs=1).require()
+    assert report.kinds["FIRTH"] > VARIANTS / 3
+
+
+@pytest.mark.parametrize("intercepts", [False, True])
+def test_firth_converges_for_carriers_whose_outcome_is_all_but_certain(cluster, intercepts):
+    scan = Scan("sure", ["risk"], site_intercepts=intercepts)
+    report = compare(Data(cluster.data), scan, cluster.scan(*scan.arguments()), jobs=1).require()
+    assert report.kinds["FIRTH"] > 0
