@@ -6,6 +6,7 @@
 use cofit_study::{SecureSum, SiteSet};
 
 use super::inquiry::{Case, Inquiry};
+use super::limits::Limits;
 use super::narrowing::{Question, is_safe};
 use super::weights::Examined;
 use crate::Refusal;
@@ -39,6 +40,7 @@ pub(super) async fn find_fragile_groups(
         }));
     }
     let safe = is_safe(inquiry, "group", &questions, sum).await?;
+    inquiry.record.populous = populous(inquiry, &groups, sum).await?;
     let sites_of = |safe: &[bool]| -> SiteSet {
         let fragile = groups.iter().zip(safe).filter(|(_, safe)| !**safe);
         fragile.flat_map(|(group, _)| group.iter().cloned()).collect()
@@ -46,6 +48,33 @@ pub(super) async fn find_fragile_groups(
     inquiry.record.fragile = sites_of(&safe[..groups.len()]);
     inquiry.record.fragile_outcome = sites_of(&safe[groups.len()..]);
     Ok(())
+}
+
+async fn populous(
+    inquiry: &mut Inquiry<'_>,
+    groups: &[&SiteSet],
+    sum: &mut impl SecureSum,
+) -> Result<SiteSet, Refusal> {
+    let (limits, people) = (inquiry.limits, inquiry.part.analysed.count());
+    let inside = groups.iter().map(|group| group.contains(inquiry.consortium.me));
+    let mine = inside.flat_map(|inside| limits.counted(if inside { people } else { 0 })).collect();
+    let totals = inquiry.count(mine, limits.people, sum).await?;
+    let counted = groups.iter().zip(totals.as_chunks().0);
+    let enough = counted.filter(|(_, counts)| counts[1] > 0 && limits.allows_difference(**counts));
+    Ok(enough.flat_map(|(group, _)| group.iter().cloned()).collect())
+}
+
+/// The limits for rule 1, which counts people at the new scan's sites only.
+///
+/// Where the other scan also has a populous group that this one leaves out, the two are far apart
+/// already. Only a third scan, of that group, could bare the difference that is counted here.
+pub(super) fn limits_for_people(inquiry: &Inquiry<'_>, case: &Case) -> Limits {
+    let is_far_apart = match case {
+        Case::Everyone => inquiry.record.name.is_some() && inquiry.consortium.is_reduced(),
+        Case::With(earlier) => !earlier.populous.is_subset(inquiry.consortium.sites),
+        _ => false,
+    };
+    if is_far_apart { inquiry.limits.narrowed() } else { inquiry.limits }
 }
 
 /// Refuses a scan that repeats an earlier one without a group that was fragile in it.

@@ -242,12 +242,13 @@ async fn compare_people(
     let totals = inquiry.count(mine, limits.people, sum).await?;
     let totals = totals.as_chunks().0;
     // Where a scan is as close as everyone is, naming the scan is the more helpful.
-    let Some(at) = totals.iter().rposition(|&counts| !limits.allows_difference(counts)) else {
+    let held_to = |at: usize| exposure::limits_for_people(inquiry, &cases[at]);
+    let Some(at) = (0..totals.len()).rfind(|&at| !held_to(at).allows_difference(totals[at])) else {
         return Ok(people.into_iter().zip(totals.iter().map(|&[_, sites]| sites > 0)).collect());
     };
     let (against, min_difference) = (cases[at].against(), inquiry.consortium.rules.min_difference);
     Err(match totals[at] {
-        [people, _] if people < limits.people => {
+        [people, _] if people < held_to(at).people => {
             Refusal::FewPeopleDiffer { against, min_difference }
         }
         _ => Refusal::FewSitesDiffer { against, try_sites: None },

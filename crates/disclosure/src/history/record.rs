@@ -28,6 +28,8 @@ pub(crate) struct Record {
     pub fragile: SiteSet,
     /// Those whose own sum may be exposed, but not with the outcome in it.
     pub fragile_outcome: SiteSet,
+    /// The sites of groups in which it analyses enough people to pass rule 1 against nobody.
+    pub populous: SiteSet,
     /// Whether the scan is new only in which sites it takes from which earlier scans.
     pub recombines_sites: bool,
     pub census: Digest,

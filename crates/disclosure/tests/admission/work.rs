@@ -86,6 +86,20 @@ fn a_scan_may_be_rerun_without_a_group_and_then_with_it() {
 }
 
 #[test]
+fn a_rerun_without_a_group_may_keep_only_part_of_its_difference_from_other_scans() {
+    let mut sites = six_sites();
+    let of = |outcome| Scan { covariates: vec!["age".into()], ..Scan::of(outcome) };
+    sites.cohort.add("whole", |random, _, _| random.normal());
+    sites.copy("whole", "gappy", |_, person| person < 20);
+    sites.admit(&of("whole")).unwrap();
+    sites.admit(&of("gappy")).unwrap();
+    sites.present = sites.groups[0].clone();
+    sites.admit(&of("gappy")).unwrap();
+    let too_close = sites.admit(&of("whole"));
+    assert!(matches!(too_close, Err(cofit_disclosure::Refusal::FewPeopleDiffer { .. })));
+}
+
+#[test]
 fn an_updated_file_passes_if_much_has_changed() {
     let mut sites = six_sites();
     sites.admit(&Scan::of("y")).unwrap();
