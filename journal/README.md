@@ -25,6 +25,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | **Fitting** | |
 | [fit-numerics](fit-numerics.md) | How do normal equations stay within 1e-6 of the pooled fit? |
 | [firth](firth.md) | When and how is Firth's penalty applied? |
+| [numerics-review](numerics-review.md) | What did new generators, and a reader who wrote none of it, find wrong? |
 | [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
 | [kernels](kernels.md) | Where does a worker's time go? |
 | **Genotypes** | |
