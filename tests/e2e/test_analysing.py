@@ -21,7 +21,7 @@ def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
         done = subprocess.run(
             ["bash", "-euxo", "pipefail", "-c", script],
             cwd=tmp_path,
-            env={"PATH": f"{COFIT.parent}:{os.environ['PATH']}"},
+            env={**os.environ, "PATH": f"{COFIT.parent}:{os.environ['PATH']}"},
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
