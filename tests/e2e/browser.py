@@ -1,7 +1,9 @@
 """The web page in a real, headless Chromium."""
 
 import json
+import os
 import shutil
+import tempfile
 import urllib.error
 import urllib.request
 
@@ -67,8 +69,11 @@ class Browser:
             options.add_argument(argument)
         options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
         options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+        # Chromium leaves folders behind, and pytest's own are too deep for its sockets.
+        self.scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        env = {**os.environ, "TMPDIR": self.scratch.name}
         # With the driver named, Selenium does not look for one on the internet.
-        service = webdriver.ChromeService(shutil.which("chromedriver"))
+        service = webdriver.ChromeService(shutil.which("chromedriver"), env=env)
         self.driver, self.downloads = webdriver.Chrome(options, service), downloads
 
     def __enter__(self):
@@ -76,6 +81,7 @@ class Browser:
 
     def __exit__(self, *_):
         self.driver.quit()
+        self.scratch.cleanup()
 
     def find(self, selector):
         return self.driver.find_element("css selector", selector)

@@ -24,15 +24,8 @@ def impute_by_hand(data, model, out):
     """The same consortium, with each array replaced by what `cofit impute` makes of it."""
     shutil.copytree(data / "sites", out / "sites")
     for array in out.glob("sites/*/array.vcf.gz"):
-        cofit(
-            "impute",
-            "--model",
-            model,
-            "--target",
-            array,
-            "--out",
-            array.with_name("genotypes.vcf.gz"),
-        )
+        dosages = array.with_name("genotypes.vcf.gz")
+        cofit("impute", *flags(model=model, target=array, out=dosages))
         array.unlink()
     return Data(out)
 
@@ -57,15 +50,8 @@ def test_the_demo_finds_an_untyped_variant_as_the_pooled_fit_does(tmp_path):
 def test_array_sites_scan_beside_sites_that_import(tmp_path):
     data = synth_arrays(tmp_path / "data", sites=3, people=1500, variants=1500)
     panel, model = data / "panel", tmp_path / "model"
-    cofit(
-        "panel",
-        "build",
-        panel / "haplotypes.vcf.gz",
-        "--map",
-        panel / "genetic.map",
-        "--out",
-        model,
-    )
+    haplotypes, genetic_map = panel / "haplotypes.vcf.gz", panel / "genetic.map"
+    cofit("panel", "build", haplotypes, "--map", genetic_map, "--out", model)
     imputed = impute_by_hand(data, model, tmp_path / "imputed")
     shutil.copytree(tmp_path / "imputed/sites/site02", data / "sites/site02", dirs_exist_ok=True)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:

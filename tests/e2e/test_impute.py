@@ -43,18 +43,7 @@ def test_without_pooling_it_is_li_stephens(tmp_path):
     (tmp_path / "map").write_text("1 . 0 1\n1 . 10 10000001\n")
     write_vcf(tmp_path / "panel.vcf", positions, panel)
     write_vcf(tmp_path / "array.vcf", positions[typed], truth[typed])
-    cofit(
-        "panel",
-        "build",
-        "panel.vcf",
-        "--map",
-        "map",
-        "--out",
-        "model",
-        "--min-pool",
-        1,
-        cwd=tmp_path,
-    )
+    cofit(*"panel build panel.vcf --map map --out model --min-pool 1".split(), cwd=tmp_path)
     dosages = impute(tmp_path / "model", tmp_path / "array.vcf", tmp_path / "out.vcf.gz")
 
     per_cm = 1.5 * (5000 / haplotypes) ** (1 / 3)
@@ -79,15 +68,8 @@ def site(tmp_path_factory):
     cofit("synth", "--out", folder, "--arrays", "--sites", 1, "--people", 400, "--variants", 3000)
     model, array = folder / "model", folder / "sites/site01/array.vcf.gz"
     panel = folder / "panel"
-    cofit(
-        "panel",
-        "build",
-        panel / "haplotypes.vcf.gz",
-        "--map",
-        panel / "genetic.map",
-        "--out",
-        model,
-    )
+    haplotypes, genetic_map = panel / "haplotypes.vcf.gz", panel / "genetic.map"
+    cofit("panel", "build", haplotypes, "--map", genetic_map, "--out", model)
     return model, array, impute(model, array, folder / "out.vcf.gz")
 
 

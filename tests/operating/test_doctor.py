@@ -162,15 +162,8 @@ def test_a_disk_that_is_too_small(cluster, tmp_path):
 
 
 def test_a_consortium_that_imputes(tmp_path):
-    cofit(
-        "synth",
-        "--out",
-        tmp_path / "data",
-        "--sites=3",
-        "--people=900",
-        "--variants=1500",
-        "--arrays",
-    )
+    size = ["--sites=3", "--people=900", "--variants=1500"]
+    cofit("synth", "--out", tmp_path / "data", *size, "--arrays")
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
         gateway = cluster.config("site03-gateway")
         for config in (gateway, cluster.config("custodian")):
