@@ -149,7 +149,11 @@ class Bench:
         reads = f"{meter.read / store:.1f}, not {sum(one.read for one in apart) / store:.1f}"
         show("    times that they read the store", reads, "about once")
         for role, limit in (("coordinator", 2000), ("gateway", 2000), ("worker", 1000)):
-            show(f"    peak memory of a {role}", f"{meter.peak[role] / 1e6:.0f} MB", f"at most {limit}")
+            show(
+                f"    peak memory of a {role}",
+                f"{meter.peak[role] / 1e6:.0f} MB",
+                f"at most {limit}",
+            )
         for scan, rows in list(zip(scans, together.rows))[::3]:
             self.check(scan, rows)
 
@@ -158,7 +162,11 @@ class Bench:
         with self.cluster() as cluster:
             after = resource.getrusage(resource.RUSAGE_CHILDREN)
             # All of `local up` counts, and so do the keys and the freeze.
-            cpu = sum(after[:2]) - sum(before[:2]) + sum(cpu_seconds(n["pid"]) for n in cluster.nodes())
+            cpu = (
+                sum(after[:2])
+                - sum(before[:2])
+                + sum(cpu_seconds(n["pid"]) for n in cluster.nodes())
+            )
             store = size((self.scratch / "state").glob("**/store/*"))
         dosages = len(self.data.listed) * sum(len(site.people) for site in self.data.sites.values())
         ratio = store / size(self.folder.glob("sites/*/*.pgen"))
@@ -168,14 +176,20 @@ class Bench:
     def threads(self):
         """On one site as large as Borealis's largest."""
         people = round(self.options.people * 212 / 620)
-        folder = self.draw(self.scratch / "one", sites=1, people=people, variants=self.options.variants)
+        folder = self.draw(
+            self.scratch / "one", sites=1, people=people, variants=self.options.variants
+        )
         rules, walls = {**NO_ADMISSION, "min_carriers": 0}, {}
         for threads in (1, 4, 16):
             with self.cluster(folder, rules=rules, threads=threads) as cluster:
                 walls[threads] = steady_seconds(cluster, Scan("disease", COVARIATES))
             share = walls[1] / walls[threads] / threads
             if threads > 1:
-                show(f"a site's throughput on {threads} threads, of linear", f"{share:.2f}", "at least 0.85")
+                show(
+                    f"a site's throughput on {threads} threads, of linear",
+                    f"{share:.2f}",
+                    "at least 0.85",
+                )
         shutil.rmtree(folder)
 
 
@@ -211,14 +225,21 @@ def main():
     add("--plink", type=int, default=200, metavar="VARIANTS", help="default: 200")
     options = parser.parse_args()
 
-    print(*(f"{name}: {value}" for name, value in machine().items()), f"seed: {options.seed}", sep="\n")
+    print(
+        *(f"{name}: {value}" for name, value in machine().items()),
+        f"seed: {options.seed}",
+        sep="\n",
+    )
     with tempfile.TemporaryDirectory(prefix="cofit-bench-", dir=options.scratch) as scratch:
         bench = Bench(options, Path(scratch))
         for part in options.parts or parts:
             getattr(bench, part)()
     wrong = [str(report) for report in bench.reports if report.problems]
     if bench.reports:
-        rows, worst = sum(r.kinds.total() for r in bench.reports), max(r.worst for r in bench.reports)
+        rows, worst = (
+            sum(r.kinds.total() for r in bench.reports),
+            max(r.worst for r in bench.reports),
+        )
         show(f"worst error in {rows} rows refitted", f"{worst:.1e}", "near 1e-7")
     return "\n".join(wrong) or 0
 

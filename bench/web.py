@@ -80,7 +80,9 @@ class Page:
 def time_views(page, scan, length):
     for share in (1, 0.3, 0.1, 0.03, 0.01, 1e-3, 1e-4):
         starts = [random.uniform(0, 1 - share) * length for _ in range(30)]
-        views = [f"from={start:.0f}&to={start + share * length:.0f}&columns=510" for start in starts]
+        views = [
+            f"from={start:.0f}&to={start + share * length:.0f}&columns=510" for start in starts
+        ]
         answers = [page.get(f"api/scans/{scan}/points?{view}") for view in views]
         points = max(len(body) for body, _ in answers) // 12
         print(f"view of {share:6} of the genome: {spread(t for _, t in answers)}; {points} points")

@@ -99,7 +99,9 @@ def test_search(page, rows):
 
 
 def test_downloads_are_the_commands_own_files(page, cluster, finished):
-    results, report = (page.downloads / f"{finished}-{n}" for n in ("results.tsv.gz", "report.html"))
+    results, report = (
+        page.downloads / f"{finished}-{n}" for n in ("results.tsv.gz", "report.html")
+    )
     for button, file in [(":first-child", results), (":last-child", report)]:
         page.find(f"#downloads {button}").click()
         until(file.exists, file.name)
@@ -255,7 +257,9 @@ def test_tls_and_a_port_that_is_taken(small, tmp_path):
     assert "unencrypted" in cofit("coordinator", "--config", config, check=False).stderr
 
     chain, key = tmp_path / "web.pem", tmp_path / "web.key"
-    make = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN=web -addext subjectAltName=IP:{host}"
+    make = (
+        f"openssl req -x509 -newkey ed25519 -nodes -subj /CN=web -addext subjectAltName=IP:{host}"
+    )
     subprocess.run([*make.split(), "-out", chain, "-keyout", key], check=True, capture_output=True)
     config.write_text(f'{settings}web_certificate = "{chain}"\nweb_key = "{key}"\n')
     with socket.create_server((host, int(port))):
