@@ -28,3 +28,19 @@ site's workers fed.
 
 Each site set has its own window. With one for all, the scans that wait for a lost site would fill it,
 and the reduced scans would wait with them.
+
+## A wrong guess: that replaying a batch is free
+
+The floor was there from the start, on the reasoning that a survivor recalls its plain sums and only
+masks them again. At 100 sites, though, masking, sending and adding *are* the work. With six scans on an
+overloaded machine, a batch under the floor took longer than the ten seconds between restarts, all
+batches moved abreast, and every break sent all of them back to their first round: six scans that took
+24 s in calm took 64.5 s, and ended only after the churn did.
+
+| option | verdict |
+|---|---|
+| resume jobs in mid-round in the new epoch | the restarted site would need the old totals, which are padded under a key that it has lost; not built |
+| no floor at all | a batch that takes over three seconds by itself would leave the workers idle; not built |
+| **drop the floor after a break, let the oldest batches go first, and bring it back over a minute** | 32.1 s against 28.2 s in calm; on 100 machines, 81.2 s against 73.5 s |
+
+Hard batches had needed no turn, and would have starved in the same way. They take one now.
