@@ -6,8 +6,10 @@ use std::sync::Arc;
 use cofit_genotypes::Chunk;
 use cofit_study::{CHUNK_VARIANTS, VariantIndex};
 
-/// Several scans go slowly enough that this holds the chunks of all batches under way.
-const BYTES_PER_THREAD: usize = 160 << 20;
+/// Several scans have about four batches under way, which this holds for 300,000 people.
+const BYTES_PER_THREAD: usize = 320 << 20;
+/// Finding a chunk takes a look at each.
+const MOST_CHUNKS: usize = 1024;
 
 #[derive(Default)]
 pub struct Shelf {
@@ -18,9 +20,9 @@ pub struct Shelf {
 
 impl Shelf {
     /// A lone scan has more chunks under way than would fit, so it keeps none.
-    pub fn new(threads: u32, scans: usize) -> Self {
-        let most_bytes = if scans > 1 { threads as usize * BYTES_PER_THREAD } else { 0 };
-        Self { most_bytes, chunks: VecDeque::new() }
+    pub fn resize(&mut self, threads: u32, scans: usize) {
+        self.most_bytes = if scans > 1 { threads as usize * BYTES_PER_THREAD } else { 0 };
+        self.trim();
     }
 
     pub fn find(&mut self, number: u32, wanted: &[VariantIndex]) -> Option<Arc<Chunk>> {
@@ -34,12 +36,14 @@ impl Shelf {
 
     /// A few stragglers' records are not worth a place.
     pub fn keep(&mut self, chunk: &Arc<Chunk>, variants: usize) {
-        /// Finding a chunk takes a look at each.
-        const MOST_CHUNKS: usize = 1024;
         if variants < CHUNK_VARIANTS as usize / 4 {
             return;
         }
         self.chunks.push_back(chunk.clone());
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         let mut bytes: usize = self.chunks.iter().map(|chunk| chunk.memory_bytes()).sum();
         while (bytes > self.most_bytes || self.chunks.len() > MOST_CHUNKS)
             && let Some(oldest) = self.chunks.pop_front()

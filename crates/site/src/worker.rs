@@ -25,6 +25,8 @@ use crate::shelf::Shelf;
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
+const READING_LOCKS: usize = 1024;
+
 pub struct Worker {
     pub gateway_address: String,
     pub gateway_key: PublicKey,
@@ -59,12 +61,12 @@ impl Worker {
             let (order, chunk, work) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::Design(id, design) => {
                     designs.insert(id, Arc::new(offload(|| Prepared::new(*design)).await));
-                    *bench.shelf() = Shelf::new(self.threads, designs.len());
+                    bench.shelf().resize(self.threads, designs.len());
                     continue;
                 }
                 ToWorker::Forget(id) => {
                     designs.remove(&id);
-                    *bench.shelf() = Shelf::new(self.threads, designs.len());
+                    bench.shelf().resize(self.threads, designs.len());
                     continue;
                 }
                 ToWorker::Describe(order, chunk, query) => (order, chunk, Order::Describe(query)),
@@ -97,6 +99,7 @@ impl Worker {
             threads: Semaphore::new(self.threads as usize),
             scratches: Mutex::default(),
             shelf: Mutex::default(),
+            reading: (0..READING_LOCKS).map(|_| Default::default()).collect(),
         })
     }
 }
@@ -108,6 +111,8 @@ struct Bench {
     threads: Semaphore,
     scratches: Mutex<Vec<Scratch>>,
     shelf: Mutex<Shelf>,
+    /// By chunk number, so that orders for one chunk wait for one reading of it.
+    reading: Vec<tokio::sync::Mutex<()>>,
 }
 
 type Work = Vec<(Arc<Prepared>, Task)>;
@@ -128,6 +133,7 @@ impl Bench {
         number: u32,
         wanted: Vec<VariantIndex>,
     ) -> Result<Arc<Chunk>, Trouble> {
+        let _reading = self.reading[number as usize % READING_LOCKS].lock().await;
         if let Some(chunk) = self.shelf().find(number, &wanted) {
             return Ok(chunk);
         }

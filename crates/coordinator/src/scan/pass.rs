@@ -149,7 +149,7 @@ impl State {
         if self.lanes.values().map(|lane| lane.jobs).sum::<usize>() >= MAX_JOBS {
             return None;
         }
-        let lanes = self.lanes.iter_mut().filter(|(_, lane)| lane.wants_a_turn());
+        let lanes = self.lanes.iter_mut().filter(|(_, lane)| lane.wants_a_turn(&self.window));
         let (analyst, lane) = lanes.min_by_key(|(_, lane)| lane.jobs)?;
         let (batch, takers) = lane.advance()?;
         Some((analyst.clone(), batch, takers))
@@ -157,9 +157,17 @@ impl State {
 }
 
 impl Lane {
-    fn wants_a_turn(&self) -> bool {
+    fn wants_a_turn(&self, window: &Window) -> bool {
         let is_gathering = self.positions == 0 && self.members.values().any(Option::is_none);
-        !is_gathering && self.members.values().flatten().any(|member| !member.batches.is_empty())
+        let scans = self.next_to_go().count();
+        !is_gathering && scans > 0 && self.positions < window.room_for(scans)
+    }
+
+    /// The most urgent of the scans that have batches left.
+    fn next_to_go(&self) -> impl Iterator<Item = &Member> {
+        let left = self.members.values().flatten().filter(|member| !member.batches.is_empty());
+        let priority = left.clone().map(|member| member.priority).max();
+        left.filter(move |member| Some(member.priority) == priority)
     }
 
     fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<Turn>>)> {
@@ -252,6 +260,15 @@ mod tests {
         drop(under_way);
         assert_eq!(batches(&take(&mut early_turns)), [16, 17, 18, 19]);
         assert_eq!(batches(&take(&mut late_turns))[..6], [16, 17, 18, 19, 0, 1]);
+    }
+
+    #[tokio::test]
+    async fn scans_that_go_together_have_few_batches_under_way() {
+        let pass = Arc::new(Pass::default());
+        let places: Vec<_> = (0..10).map(|_| pass.reserve("ana")).collect();
+        let mut turns: Vec<_> =
+            places.iter().map(|place| place.join((0..99).collect(), 0)).collect();
+        assert_eq!(batches(&take(&mut turns[0])), [0, 1, 2, 3]);
     }
 
     #[tokio::test]

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 /// enough to hide a dozen round trips, and little to lose in a crash.
 const HORIZON: Duration = Duration::from_secs(3);
 const FLOOR: usize = 16;
+/// The floor for many scans that go round together.
+const SHARED_FLOOR: usize = 4;
 /// After an epoch breaks, the floor takes this long to come back.
 const RECOVERY: Duration = Duration::from_secs(60);
 
@@ -44,6 +46,13 @@ impl Window {
             _ => floor,
         };
         self.lately_finished().max(floor).max(2)
+    }
+
+    /// How much of the window `scans` that go round together may take. A position is that many
+    /// times the work, so fewer keep the workers busy, and workers can keep their chunks at hand.
+    pub fn room_for(&self, scans: usize) -> usize {
+        let floor = (FLOOR / scans.max(1)).max(SHARED_FLOOR) + self.worker_threads / 2;
+        self.finished.len().max(floor)
     }
 
     fn lately_finished(&mut self) -> usize {
