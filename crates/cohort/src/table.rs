@@ -20,6 +20,13 @@ pub struct Table {
     places: HashMap<Box<[u8]>, usize>,
     /// Each column's numbers by line, once they have been asked for.
     parsed: Vec<OnceLock<Vec<f64>>>,
+    last_roster: Mutex<Option<Arc<Roster>>>,
+}
+
+/// Some people, and where each is in a table's lines.
+struct Roster {
+    people: Vec<String>,
+    places: Vec<Option<usize>>,
 }
 
 /// The last table that was read. A scan reads its file several times, and so does the next.
@@ -136,7 +143,7 @@ impl Table {
             }
         }
         let parsed = vec![OnceLock::new(); names.len()];
-        Ok(Self { file, bytes, names, lines, places, parsed })
+        Ok(Self { file, bytes, names, lines, places, parsed, last_roster: Mutex::default() })
     }
 
     /// Whether this is the table that the file now holds.
@@ -179,14 +186,23 @@ impl Table {
     ) -> Result<Vec<Vec<f64>>, TableError> {
         let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>, _>>()?;
         self.parse_columns(columns.iter().flatten().copied().collect())?;
-        let places: Vec<Option<usize>> =
-            people.iter().map(|id| self.places.get(id.as_bytes()).copied()).collect();
+        let places = &self.roster(people).places;
         let reorder = |column: Option<usize>| {
             let values = column.and_then(|column| self.parsed[column].get());
             let value = |place: &Option<usize>| Some(values?[(*place)?]);
             places.iter().map(|place| value(place).unwrap_or(f64::NAN)).collect()
         };
         Ok(columns.into_iter().map(reorder).collect())
+    }
+
+    /// Every scan asks for the same people, and comparing them is far cheaper than finding them.
+    fn roster(&self, people: &[String]) -> Arc<Roster> {
+        let mut last = self.last_roster.lock().unwrap_or_else(PoisonError::into_inner);
+        let roster = last.take().filter(|roster| roster.people == people).unwrap_or_else(|| {
+            let places = people.iter().map(|id| self.places.get(id.as_bytes()).copied()).collect();
+            Arc::new(Roster { people: people.to_vec(), places })
+        });
+        last.insert(roster).clone()
     }
 
     /// Parses those of the `columns` that no scan has asked for yet, in one pass.
@@ -220,11 +236,11 @@ impl Table {
         people: &[String],
     ) -> Result<Vec<Option<String>>, TableError> {
         let column = self.column(name)?;
-        let label = |id: &String| {
-            let line = &self.lines[*self.places.get(id.as_bytes())?];
+        let label = |place: &Option<usize>| {
+            let line = &self.lines[(*place)?];
             label_of(cells(&self.bytes[line.bytes.clone()]).nth(column?)?)
         };
-        Ok(people.iter().map(label).collect())
+        Ok(self.roster(people).places.iter().map(label).collect())
     }
 
     pub(crate) fn folder(&self) -> &Path {
@@ -359,6 +375,14 @@ mod tests {
             let numbers = last.read(&path).unwrap().numbers(&["age"], &["a".into()]);
             assert_eq!(numbers.unwrap(), [[wanted]]);
         }
+    }
+
+    #[test]
+    fn one_table_answers_for_different_people_in_turn() {
+        let table = Table::parse("p.tsv", b"IID\tage\na\t1\nb\t2").unwrap();
+        let ages = |people: [&str; 2]| table.numbers(&["age"], &people.map(String::from)).unwrap();
+        assert_eq!(ages(["a", "b"]), [[1.0, 2.0]]);
+        assert_eq!(ages(["b", "a"]), [[2.0, 1.0]]);
     }
 
     #[test]

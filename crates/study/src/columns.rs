@@ -33,7 +33,10 @@ impl Columns {
 
     /// The analysed people's entries of a vector that has everybody's.
     pub fn of_analysed(&self, values: &[f64]) -> Vec<f64> {
-        values.iter().zip(&self.analysed).filter_map(|(&value, &is)| is.then_some(value)).collect()
+        let mut kept = values.to_vec();
+        let mut analysed = self.analysed.iter();
+        kept.retain(|_| analysed.next() == Some(&true));
+        kept
     }
 
     /// Every vector of numbers.
