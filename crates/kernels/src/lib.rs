@@ -64,6 +64,11 @@ impl Prepared {
         };
         Self { family, people, columns, form }
     }
+
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
+        self.people * (self.columns + 3) * size_of::<f64>()
+    }
 }
 
 /// One thread's buffers.

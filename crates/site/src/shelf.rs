@@ -8,6 +8,8 @@ use cofit_study::{CHUNK_VARIANTS, VariantIndex};
 
 /// Several scans have about four batches under way, which this holds for 300,000 people.
 const BYTES_PER_THREAD: usize = 320 << 20;
+/// With the designs, so that many scans do not take a worker past a gigabyte a thread.
+const BYTES_IN_ALL_PER_THREAD: usize = 800 << 20;
 /// Finding a chunk takes a look at each.
 const MOST_CHUNKS: usize = 1024;
 
@@ -20,8 +22,10 @@ pub struct Shelf {
 
 impl Shelf {
     /// A lone scan has more chunks under way than would fit, so it keeps none.
-    pub fn resize(&mut self, threads: u32, scans: usize) {
-        self.most_bytes = if scans > 1 { threads as usize * BYTES_PER_THREAD } else { 0 };
+    pub fn resize(&mut self, threads: u32, scans: usize, design_bytes: usize) {
+        let threads = threads as usize;
+        let room = (threads * BYTES_IN_ALL_PER_THREAD).saturating_sub(design_bytes);
+        self.most_bytes = if scans > 1 { room.min(threads * BYTES_PER_THREAD) } else { 0 };
         self.trim();
     }
 

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::Keeper;
 use crate::blocking::offload;
-use crate::orders::{FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
+use crate::orders::{DesignId, FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
 use crate::redial::{Redial, link_gauge};
 use crate::shelf::Shelf;
 
@@ -61,12 +61,12 @@ impl Worker {
             let (order, chunk, work) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::Design(id, design) => {
                     designs.insert(id, Arc::new(offload(|| Prepared::new(*design)).await));
-                    bench.shelf().resize(self.threads, designs.len());
+                    bench.make_room(self.threads, &designs);
                     continue;
                 }
                 ToWorker::Forget(id) => {
                     designs.remove(&id);
-                    bench.shelf().resize(self.threads, designs.len());
+                    bench.make_room(self.threads, &designs);
                     continue;
                 }
                 ToWorker::Describe(order, chunk, query) => (order, chunk, Order::Describe(query)),
@@ -125,6 +125,12 @@ enum Order {
 impl Bench {
     fn shelf(&self) -> MutexGuard<'_, Shelf> {
         self.shelf.lock().expect("no holder panicked")
+    }
+
+    fn make_room(&self, threads: u32, designs: &BTreeMap<DesignId, Arc<Prepared>>) {
+        let design_bytes = designs.values().map(|design| design.memory_bytes()).sum();
+        self.shelf().resize(threads, designs.len(), design_bytes);
+        self.store.free_spare_memory();
     }
 
     /// Reading takes no turn on a thread, so the disk works while the cores do.

@@ -173,6 +173,10 @@ impl SpareBuffers {
             .filter(|buffer| buffer.len() >= length)
             .unwrap_or_else(|| vec![0; length + length / 4])
     }
+
+    pub fn free(&self) {
+        locked(&self.0).clear();
+    }
 }
 
 impl Drop for Chunk {

@@ -67,6 +67,11 @@ impl Store {
         self.following_imports(|| self.read_records(chunk, &is_wanted))
     }
 
+    /// Gives back the memory of dropped chunks, which is otherwise kept for the next to be read.
+    pub fn free_spare_memory(&self) {
+        self.spare_buffers.free();
+    }
+
     /// Reads and checks a whole chunk.
     pub fn check(&self, chunk: u32) -> Result<(), StoreError> {
         self.read(chunk, &self.inventory.variants_of(chunk).collect::<Vec<_>>()).map(drop)
