@@ -5,7 +5,7 @@
 
 Six sites with one single-threaded worker each, two coordinators and the replicated ledger. The
 largest site sets the pace, so the faults strike it, a third of the way through. Needs 12 quiet
-cores and 20 GB of disk. Exits 1 if an answer is wrong; a missed target is only reported.
+cores and 6 GB of disk. Exits 1 if an answer is wrong; a missed target is only reported.
 """
 
 import argparse
@@ -146,7 +146,7 @@ def main():
     add("cases", nargs="*", metavar="CASE", help=f"default: {' '.join(Bench.CASES)}")
     add("--data", type=Path, help="keep the data here, and reuse them if they are there already")
     add("--people", type=int, default=200_000)
-    add("--variants", type=int, default=100_000)
+    add("--variants", type=int, default=30_000)
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
     add("--check", type=int, default=200, metavar="ROWS", help="rows to refit; default: 200")
     options = parser.parse_args()
