@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use cofit_analyst::fresh_nonce;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::Charter;
+use cofit_study::Digest;
 use tokio::time::Instant;
 
 use crate::lock;
@@ -27,7 +28,7 @@ pub enum Purpose {
 
 pub struct Access {
     charter: Arc<Charter>,
-    identity: Identity,
+    sealing_key: [u8; 32],
     tickets: Mutex<VecDeque<Ticket>>,
 }
 
@@ -41,7 +42,11 @@ struct Ticket {
 
 impl Access {
     pub fn new(charter: Arc<Charter>, identity: Identity) -> Self {
-        Self { charter, identity, tickets: Mutex::default() }
+        // A signature is the same every time, and this one is never shown. A keyed digest would
+        // outlast a rotation, and whoever had the old key file could go on making passes.
+        let signature = identity.sign(&Digest::of("cofit web passes", &()));
+        let sealing_key = Digest::of("cofit web sealing key", &signature).0;
+        Self { charter, sealing_key, tickets: Mutex::default() }
     }
 
     pub fn ticket(&self, analyst: PublicKey, purpose: Purpose) -> String {
@@ -80,7 +85,7 @@ impl Access {
     }
 
     fn seal(&self, claim: &str) -> blake3::Hash {
-        self.identity.keyed_digest("cofit web pass", claim.as_bytes()).0.into()
+        blake3::keyed_hash(&self.sealing_key, claim.as_bytes())
     }
 }
 
@@ -137,5 +142,13 @@ mod tests {
 
         let rotated = Member { former_keys: vec![key(1)], ..Member::new("ann", key(3)) };
         assert_eq!(access(0, vec![rotated]).holder(&pass, now), None);
+    }
+
+    #[test]
+    fn a_coordinators_old_key_makes_no_pass_after_a_rotation() {
+        let (old, now) = (access(0, vec![Member::new("ann", key(1))]), SystemTime::now());
+        let new = Access::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated());
+        assert_eq!(new.holder(&old.pass(key(1), now), now), None);
+        assert_eq!(new.holder(&new.pass(key(1), now), now), Some(key(1)));
     }
 }
