@@ -67,7 +67,8 @@ async fn populous(
 /// The limits for rule 1, which counts people at the new scan's sites only.
 ///
 /// Where the other scan also has a populous group that this one leaves out, the two are far apart
-/// already. Only a third scan, of that group, could bare the difference that is counted here.
+/// already. It takes a third scan, of that group, or a column that is zero there, to bare the
+/// difference that is counted here. Rule 2 is not loosened.
 pub(super) fn limits_for_people(inquiry: &Inquiry<'_>, case: &Case) -> Limits {
     let is_far_apart = match case {
         Case::Everyone => inquiry.record.name.is_some() && inquiry.consortium.is_reduced(),

@@ -8,7 +8,8 @@
 //! 2. No combination of two scans' columns is mostly one site or one person (`weights`), nor does
 //!    it expose a fragile group (`exposure`). Where it is so only for variants that some sites
 //!    lack, those variants are withheld (`absence`), and likewise for missing calls (`gaps`).
-//! 3. No combination of many scans is almost exactly one site or one person (`combinations`).
+//! 3. No combination of many scans is almost exactly one site or one person (`combinations`), nor
+//!    do repeats on fewer groups leave a few people over (`remainders`).
 //!
 //! A site must run one admission at a time, which `&mut History` enforces. The future may be
 //! dropped at any point and run again.
@@ -21,6 +22,7 @@ mod gaps;
 mod inquiry;
 mod limits;
 mod narrowing;
+mod remainders;
 mod weights;
 
 use std::io;
@@ -207,6 +209,11 @@ async fn apply_rules(
     let pairs = inquiry.pairs();
     let differences = compare_people(inquiry, &pairs, sum).await?;
     let new_people = differences.iter().all(|&(_, differs)| differs);
+    let same = pairs.iter().zip(&differences).filter_map(|pair| match pair {
+        (Case::With(earlier), (_, false)) if earlier.name.is_some() => Some(earlier),
+        _ => None,
+    });
+    remainders::check(inquiry, &same.collect::<Vec<_>>())?;
 
     weights::settle_columns(inquiry, sum).await;
     let alone = weights::examine(inquiry, &[Case::AloneWithoutOutcome, Case::Alone], sum).await;
@@ -227,6 +234,7 @@ async fn apply_rules(
         absences.withhold(inquiry, &cases, sum).await?;
     }
     combinations::check(inquiry, new_people, sum).await?;
+    remainders::find_close_pairs(inquiry, sum).await?;
     exposure::find_fragile_groups(inquiry, &alone[0], &alone[1], sum).await
 }
 

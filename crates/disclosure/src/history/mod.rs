@@ -29,7 +29,7 @@ use serde::de::DeserializeOwned;
 
 use self::archive::Archive;
 pub(crate) use self::part::{Column, Part, Values, fingerprint};
-pub(crate) use self::record::{ColumnRecord, MAX_COLUMNS, Record};
+pub(crate) use self::record::{ClosePair, ColumnRecord, MAX_COLUMNS, Record};
 use crate::bits::Bits;
 use crate::geometry::Sketches;
 

@@ -30,10 +30,26 @@ pub(crate) struct Record {
     pub fragile_outcome: SiteSet,
     /// The sites of groups in which it analyses enough people to pass rule 1 against nobody.
     pub populous: SiteSet,
+    /// Whether it is the first scan of these people on these sites. That one stands for the others
+    /// in `repeats` and `close_pairs`.
+    pub has_new_people: bool,
+    /// Earlier scans on more sites, which have this one's people at its sites.
+    pub repeats: Vec<Digest>,
+    pub close_pairs: Vec<ClosePair>,
     /// Whether the scan is new only in which sites it takes from which earlier scans.
     pub recombines_sites: bool,
     pub census: Digest,
     pub withheld: Withheld,
+}
+
+/// An earlier scan from which a record differs by only a few people in some group.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ClosePair {
+    pub first: Digest,
+    /// The sites of those groups.
+    pub close: SiteSet,
+    /// The sites of the groups in which the two differ by many.
+    pub apart: SiteSet,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
