@@ -16,7 +16,7 @@ Rows are those of the last run of each kind. "Worst" is over the scans in which 
 | the Human Liver Cohort, in six formats | 2 | 5,030 | 5.1e-8 | 0 |
 | Cauchy, log-normal and 9999-coded covariates, each `COFIT_SIMD` | 60 | 7,200 | 5.3e-8 | 2, of 1,548 Firth rows |
 | variants that all but decide the trait, 300-4,000 people | 30 | 6,000 | 8.4e-8 | 3, of 1,577 Firth rows |
-| 1 - R² down to 1e-9, 40 covariates, units from 1e-12 to 1e12 | 33 | 3,960 | 7.1e-7 | 18 (see the end) |
+| 1 - R² down to 1e-9, 40 covariates, units from 1e-12 to 1e12 | 33 | 3,960 | 7.1e-7 | 18 (see below) |
 
 Also tried, with nothing found: 22 dialects of genotype file (plain gzip, DS in some records only,
 3- to 32-bit and phased BGEN, unsorted variants, `chr1` and `01`, a file per chromosome), odd site
@@ -66,13 +66,57 @@ in which it has `min_difference` people. Against a scan with such a group outsid
 parts now refuses the third. We left rule 2 strict: loosening it too would be safe only
 if no column of the earlier scan vanishes in the group left out, which is not recorded.
 
+## Who was off in the extreme rows
+
+The 18 rows were of two kinds: a nearly collinear variant beside nearly collinear covariates, and
+least-squares estimates of 900,000 and more. Their generator was gone, so we made new cohorts of both
+kinds, of 300 to 30,000 people, and held cofit and the oracle against Gram-Schmidt fits in 80-bit floats.
+We had guessed that both were at float64's limit. In two cases only cofit was off:
+
+| worst error in one scan | cofit before | cofit now | oracle |
+|---|---|---|---|
+| trait's SD 1e6, ordinary covariates | 7.0e-11 | 2.4e-10 | 4.0e-11 |
+| variant and covariates both at 1 - R² near 1e-9, trait's SD 1 | 1.5e-5 | 5.6e-9 | 9.1e-9 |
+| age to the powers 1 to 8, trait's SD 1e6 | 9.4e-6, 15 rows wrong | 7.4e-7 | 8.3e-7 |
+| variant at 1 - R² near 1e-9, trait's SD 1e4 | 6.4e-5 | no estimate | 1.5e-4 |
+| trait's SD 1e12 | 2.7e-5 | no estimate | 4.5e-5 |
+
+- **The columns were made by multiplying with an inverse.** The rounding of one nearly collinear covariate
+  then moved the later columns out of the covariates' span. They are now made by substitution.
+- **The trait's residual was taken on columns that differed in their last bits** from those that the
+  variants meet. It is now taken on the same ones.
+- **Such columns are only nearly orthonormal**, which left 2.1e-6 with the powers of age. That error now
+  counts towards the second round, on the variant's residual, where it vanishes.
+- **Where float64 has too few digits, the row said `OK`.** Least squares now estimates its rounding, from
+  BETA, the SE, and how much cancels in the variant's and the trait's residuals. From 1e-6 the row is
+  `NO_CONVERGENCE`. We chose a typical error over a bound, which would turn away many right estimates.
+
+On five cohorts, with traits' SDs of 1 to 1e10, the 2,925 `OK` rows are now within 7.3e-7, and 65 rows have no
+estimate, as has every row at 1e12. Two more, with powers of age or up to 40 nearly collinear covariates, gave 780 `OK` rows within 7.4e-7.
+The estimate can miss at the edge: on the test's cohort, the powers of age and an SD of 1e6 left an `OK` row off by
+1.05e-6, so that case is tested at 3e5. It can also turn away a row that would have been just right.
+The logistic rows were within 2.4e-7, at SEs up to 6,800, so they got no such rule; where the 80-bit climb did
+not converge, they were held against the oracle. `tests/e2e/test_rounding.py` keeps the cases.
+
+## The Firth rows that differ
+
+On 16 new cohorts, with variants that all but decide the trait, 12 of 7,407 Firth rows differ from the
+oracle, by up to 0.21. All have BETA above 5 and a heavy-tailed or miscoded covariate. The five earlier rows
+could not be made again. At all 12, a climb in numpy confirms cofit's BETA and SE to 1e-6, at a point with a
+negative definite Hessian: they are true maxima, though at 11 the oracle's is the higher.
+
+| from the null fit | reaches cofit's | the oracle's | neither |
+|---|---|---|---|
+| Fisher scoring, a tenth of each step | 10 | 2 | 0 |
+| Fisher scoring, half of each step | 5 | 7 | 0 |
+| Fisher scoring, whole steps | 5 | 0 | 7 |
+| brglm2, damped as in `tests/oracle/firth.R` | 7 | 1 | 4 |
+
+So the maximum depends on the stride, and cofit agrees with cautious scoring and with brglm2 more often than
+the numpy oracle does. We left the climb alone.
+
 ## What remains
 
-- About 1 in 600 Firth rows of these hostile cohorts still differs from the oracle, by up to 1.1 in
-  BETA. All five had |BETA| above 5. We take them for other maxima, but did not check each.
-- Some absolute errors pass 1e-6 and the row is still `OK`. The ones we looked at were of two kinds: a
-  nearly collinear variant beside covariates whose 1 - R² is near 1e-9 (2e-6 to 6e-6, at an SE of about
-  2,000), and least-squares estimates of 900,000 and more (a relative error of about 1e-11). Both are near what float64
-  can do, and we did not establish whether cofit or the oracle is the further off.
+- The two limits above: several maxima, and the rounding estimate that is not a bound.
 - Under the default rules, a variant that the large sites lack is `WITHHELD` when few of its remaining
   people are missing from the scan. We saw it in one cohort, for 1 of 150 variants, and 3 on a single group.

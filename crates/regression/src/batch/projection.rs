@@ -15,6 +15,8 @@ use crate::{COLLINEAR_BELOW, NullModel, Partials, Products, SiteModel, Work, Wor
 const NEARLY_COLLINEAR: f64 = 1e-3;
 /// The error in a least-squares BETA or SE that is worth a second, wider round.
 const TOLERATED_ERROR: f64 = 1e-8;
+/// The error in a BETA or SE that no published estimate may have.
+const PROMISED_ERROR: f64 = 1e-6;
 /// The relative rounding error of a site's sums.
 const SUM_ERROR: f64 = 4e-15;
 
@@ -34,6 +36,8 @@ pub(crate) struct Projected {
     explained: Vec<f64>,
     /// The errors in `unexplained` and `with_outcome`.
     errors: [f64; 2],
+    /// The length of the terms that cancel to leave the column's residual.
+    cancelled: f64,
 }
 
 /// Returns the variants that are not collinear, in order.
@@ -47,7 +51,7 @@ pub(crate) async fn project(
     let mut collinear = |column: &Column| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
-    let (mut clear, mut doubtful, mut variation) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut clear, mut doubtful, mut originals) = (Vec::new(), Vec::new(), Vec::new());
     for mut one in round(rounds, columns, surveys, Width::Narrow).await {
         if one.squares <= 1e-20 * f64::from(null.people()) {
             collinear(&one.column);
@@ -58,16 +62,16 @@ pub(crate) async fn project(
             // A residual is no longer than its column. Wide words can spare the margin.
             one.column.length *= 1024.0;
             doubtful.push(one.column);
-            variation.push(one.squares);
+            originals.push((one.squares, one.cancelled));
         }
     }
-    for (one, variation) in
-        round(rounds, doubtful, None, Width::Wide).await.into_iter().zip(variation)
+    for (one, (variation, cancelled)) in
+        round(rounds, doubtful, None, Width::Wide).await.into_iter().zip(originals)
     {
         if one.unexplained < COLLINEAR_BELOW * variation {
             collinear(&one.column);
         } else {
-            clear.push(one);
+            clear.push(Projected { cancelled, ..one });
         }
     }
     clear.sort_by_key(|one| one.column.variant);
@@ -122,21 +126,26 @@ async fn round(
             .enumerate()
             .map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j))
             .sum();
+        let terms =
+            model.null.basis.terms_along(&explained) * f64::from(model.null.people()).sqrt();
         if model.null.site_intercepts {
             let mean = mine.with_columns[0] / model.people().max(1) as f64;
             explained.insert(0, mean - dot(&explained, &model.column_means[1..]));
         }
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
+        // Columns made from nearly collinear covariates are only so orthonormal.
+        let from_basis = 2.0 * f64::EPSILON * terms * column.length;
         projected.push(Projected {
             squares,
             unexplained: totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal),
             with_outcome: totals[WITH_OUTCOME],
             explained,
             errors: [
-                error(SQUARES_WITHIN_SITES) + from_columns + SUM_ERROR * squares,
+                error(SQUARES_WITHIN_SITES) + from_columns + from_basis + SUM_ERROR * squares,
                 error(WITH_OUTCOME),
             ],
+            cancelled: column.length + terms,
             column,
         });
     }
@@ -169,14 +178,19 @@ impl Projected {
             })
     }
 
-    /// `None` if the variant explains the trait so exactly that rounding is all that is left.
+    /// `None` if the variant explains the trait so exactly that rounding is all that is left, or if
+    /// the estimate is too large for float64 to give it as well as promised.
     pub fn least_squares(&self, null: &NullModel) -> Option<Estimate> {
         let slope = self.with_outcome / self.unexplained;
         let left = 1.0 - slope * self.with_outcome;
         let freedom = f64::from(null.people() - null.rank());
         let beta = trait_length(null) * slope;
         let se = trait_length(null) * (left / freedom / self.unexplained).sqrt();
-        (left > 1e-13).then(|| {
+        // A typical error, not a bound: a bound would turn away many estimates that are right.
+        let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
+        let magnified = libm::hypot(se * self.cancelled, in_trait) / self.unexplained.sqrt();
+        let rounding = f64::EPSILON * (2.0 * beta.abs() + se + 0.5 * magnified);
+        (left > 1e-13 && rounding < PROMISED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             Estimate { beta, se, log10p, method: Method::LeastSquares }
         })

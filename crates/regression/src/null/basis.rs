@@ -137,8 +137,15 @@ impl Basis {
         if sample.site_intercepts {
             columns.iter_mut().for_each(|column| centre(column));
         }
-        mix_columns(&self.mix, &mut columns);
+        substitute_columns(&self.mix.inverse(), &mut columns);
         columns
+    }
+
+    /// The size, for one person, of the standardised covariates' terms in a direction in the shared
+    /// columns. It is far above that of their sum if they nearly cancel.
+    pub fn terms_along(&self, direction: &[f64]) -> f64 {
+        let terms = self.mix.transposed_times(direction);
+        dot(&terms, &terms).sqrt()
     }
 
     /// The covariates that make up most of a direction in the shared columns.
@@ -187,6 +194,24 @@ fn sweep(gram: &Lower, floor: impl Fn(usize) -> f64) -> (Lower, Sweep) {
 
 pub(super) fn is_well_conditioned(gram: &Lower, factor: &Lower) -> bool {
     (0..gram.order()).all(|j| factor[(j, j)] * factor[(j, j)] > 0.01 * gram[(j, j)])
+}
+
+/// Mixes by the inverse of `factor`. Each column is reduced by the earlier ones as they were rounded,
+/// so the span stays that of the covariates even when some are nearly collinear.
+fn substitute_columns(factor: &Lower, columns: &mut [Vec<f64>]) {
+    let people = columns.first().map_or(0, Vec::len);
+    for start in (0..people).step_by(BLOCK) {
+        let block = start..people.min(start + BLOCK);
+        for i in 0..columns.len() {
+            let (earlier, rest) = columns.split_at_mut(i);
+            let column = &mut rest[0][block.clone()];
+            for (source, &part) in earlier.iter().zip(factor.row(i)) {
+                add_scaled(column, -part, &source[block.clone()]);
+            }
+            let scale = factor[(i, i)].recip();
+            column.iter_mut().for_each(|value| *value *= scale);
+        }
+    }
 }
 
 fn mix_columns(mix: &Lower, columns: &mut [Vec<f64>]) {

@@ -169,7 +169,7 @@ async fn fit_with(
         return Err(NullFitError::TooFewPeople { people: null.people, terms: null.rank() });
     }
     match columns.family {
-        Family::Linear => fit_linear(&mut null, &sample, &shared, sum).await?,
+        Family::Linear => fit_linear(&mut null, &sample, sum).await?,
         Family::Logistic => {
             let name = |place: usize| columns.covariates[place].name.clone();
             newton::fit_logistic(&mut null, &sample, shared, sum).await.map_err(|places| {
@@ -190,9 +190,10 @@ async fn fit_with(
 async fn fit_linear(
     null: &mut NullModel,
     sample: &Sample,
-    shared: &[Vec<f64>],
     sum: &mut impl SecureSum,
 ) -> Result<(), NullFitError> {
+    // The residual must be orthogonal to the columns that the variants will meet, to the last bit.
+    let shared = null.basis.columns(sample);
     let mut residual = null.outcome_scale.apply(&sample.outcome);
     if null.site_intercepts {
         centre(&mut residual);
