@@ -94,7 +94,7 @@ We had guessed that both were at float64's limit. In two cases only cofit was of
 On five cohorts, with traits' SDs of 1 to 1e10, the 2,925 `OK` rows are now within 7.3e-7, and 65 rows have no
 estimate, as has every row at 1e12. Two more, with powers of age or up to 40 nearly collinear covariates, gave 780 `OK` rows within 7.4e-7.
 The estimate can miss at the edge: on the test's cohort, the powers of age and an SD of 1e6 left an `OK` row off by
-1.05e-6, so that case is tested at 3e5. It can also turn away a row that would have been just right.
+1.05e-6. The term for cancellation was doubled for that, after the figures above were taken, and the case is in the test. It can also turn away a row that would have been just right.
 The logistic rows were within 2.4e-7, at SEs up to 6,800, so they got no such rule; where the 80-bit climb did
 not converge, they were held against the oracle. `tests/e2e/test_rounding.py` keeps the cases.
 

@@ -62,6 +62,7 @@ def extended_fit(trait, columns):
         ("large", PLAIN, []),
         ("large", TWINS, []),
         ("sizeable", POWERS, []),
+        ("large", POWERS, None),  # On that edge a row may go either way, but is never wrong.
         ("level", [*TWINS, "proxy"], []),
         ("large", [*TWINS, "proxy"], [0]),
         ("huge", PLAIN, range(VARIANTS)),
@@ -70,10 +71,11 @@ def extended_fit(trait, columns):
 def test_an_estimate_is_right_or_absent(cluster, cohort, trait, covariates, beyond_float64):
     table, dosages = cohort
     rows = read_results(cluster.scan("--pheno", trait, "--covar", ",".join(covariates)))
-    wanted = ["NO_CONVERGENCE" if i in beyond_float64 else "OK" for i in range(VARIANTS)]
     design = [np.ones(len(table)), *table[covariates].to_numpy().T]
     for row, dosage in zip(rows, dosages):
         if row["STATUS"] == "OK":
             beta, se = extended_fit(table[trait].to_numpy(), [*design, dosage])
             assert max(abs(float(row["BETA"]) - beta), abs(float(row["SE"]) - se)) < TOLERANCE
-    assert [row["STATUS"] for row in rows] == wanted
+    if beyond_float64 is not None:
+        wanted = ["NO_CONVERGENCE" if i in beyond_float64 else "OK" for i in range(VARIANTS)]
+        assert [row["STATUS"] for row in rows] == wanted

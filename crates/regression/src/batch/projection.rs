@@ -189,7 +189,7 @@ impl Projected {
         // A typical error, not a bound: a bound would turn away many estimates that are right.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
         let magnified = libm::hypot(se * self.cancelled, in_trait) / self.unexplained.sqrt();
-        let rounding = f64::EPSILON * (2.0 * beta.abs() + se + 0.5 * magnified);
+        let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
         (left > 1e-13 && rounding < PROMISED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             Estimate { beta, se, log10p, method: Method::LeastSquares }
