@@ -305,6 +305,9 @@ forget_lead() {
     ask "$1" txn >/dev/null
 }
 
+was_primary() { ask "0 1 2" get /cofit/ledger/sync --print-value-only | grep -qE "\"leader\": ?\"member$1\""; }
+has_leader() { [[ -n $(leader) ]]; }
+
 has_room() { (($(df --output=avail -m "$dir/member$1" | tail -1) > 200)); }
 
 # Runs beside Patroni, for the two things that would otherwise stay broken: etcd exits when its disk
@@ -329,6 +332,11 @@ start_patroni() {
   gone "patroni$n" || return 0
   retry 20 no_postgres "$n"
   retry 600 forget_lead "$n" || die "etcd has no quorum; start another member, then this one again"
+  # Crash recovery moves a primary's log on to the next segment, so an old disk can look the newest
+  # and win the election. The other two have every commit between them: let them choose first.
+  if was_primary "$n" && quorum_without "$n"; then
+    retry 90 has_leader || say "no other member took the lead; member $n stands with the disk it has"
+  fi
   launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" "$patroni" "$dir/run/patroni$n.yml"
   touch "$dir/logs/patroni$n.log"
 }
@@ -345,7 +353,9 @@ start_members() {
   done
   "${as_owner[@]}" test -w "$dir/run" || die "${owner-you} cannot reach $dir; choose another --dir"
   for n in "$@"; do start_etcd "$n"; done
-  for n in "$@"; do
+  local first=() last=()
+  for n in "$@"; do if (($# > 1)) && was_primary "$n"; then last+=("$n"); else first+=("$n"); fi; done
+  for n in "${first[@]}" "${last[@]}"; do
     start_patroni "$n"
     launch "mender$n" bash "$script" mend "$n" --dir "$dir"
   done
