@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from itertools import islice
 
 from oracle import Data, Variant, compare
+from oracle.comparison import COLUMNS
 
 from .history import History, variant_of
 from .record import Record
@@ -94,6 +95,8 @@ def _shut_out(history, data, row):
     """A variant that a site lacks has people of its own, who must differ enough from those of
     every earlier scan, reduced ones too (docs/disclosure.md). The oracle knows no history."""
     if row["STATUS"] != "WITHHELD" or not history.may_have_reduced:
+        return False
+    if any(row[name] != "NA" for name in COLUMNS[6:13]):
         return False
     variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
     places = (site.places for site in data.sites.values())
