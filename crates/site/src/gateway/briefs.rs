@@ -130,7 +130,8 @@ impl Briefs {
         }
         let kind = if request.dry_run { "dry run" } else { "scan" };
         let ScanRequest { analysis, sites, .. } = &request;
-        outlet.note(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
+        outlet
+            .note_durably(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
         Ok(Known::Scan(Arc::new(KnownScan { digest: request.digest(), request, freeze })))
     }
 

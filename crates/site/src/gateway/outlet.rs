@@ -4,13 +4,18 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use cofit_protocol::site::{FromSite, Reply, Ticket};
 use cofit_transport::Sender;
 use jiff::Timestamp;
 use metrics::counter;
+use tokio::time::Instant;
 
 use super::Site;
+
+/// A sync for each round would set a scan's pace by the disk.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Outlet {
@@ -33,7 +38,17 @@ impl Outlet {
 
     /// Nothing leaves unrecorded, so a full disk takes the site away until there is room.
     pub fn note(&self, line: &str) -> bool {
-        self.site.audit.write(&self.coordinator, line).inspect_err(|e| self.hang_up(e)).is_ok()
+        self.record(line, false)
+    }
+
+    /// For what was asked and of whom, which must outlast a power cut before any round is run.
+    pub fn note_durably(&self, line: &str) -> bool {
+        self.record(line, true)
+    }
+
+    fn record(&self, line: &str, must_last: bool) -> bool {
+        let written = self.site.audit.write(&self.coordinator, line, must_last);
+        written.inspect_err(|error| self.hang_up(error)).is_ok()
     }
 
     /// The one message that leaves unrecorded. It has no content.
@@ -91,7 +106,13 @@ fn describe(message: &FromSite) -> String {
 /// One text file a day: time, coordinator, event.
 pub struct AuditLog {
     directory: PathBuf,
-    today: Mutex<Option<(String, File)>>,
+    today: Mutex<Option<Day>>,
+}
+
+struct Day {
+    date: String,
+    file: Arc<File>,
+    synced: Instant,
 }
 
 impl AuditLog {
@@ -99,21 +120,31 @@ impl AuditLog {
         Self { directory, today: Mutex::new(None) }
     }
 
-    fn write(&self, coordinator: &str, event: &str) -> io::Result<()> {
+    fn write(&self, coordinator: &str, event: &str, must_last: bool) -> io::Result<()> {
         let line = format!("{:.3}\t{coordinator}\t{}\n", Timestamp::now(), event.escape_debug());
         let date = &line[.."2000-01-01".len()];
         let mut today = self.today.lock().expect("no writer panicked");
-        let (_, file) = match &mut *today {
-            Some(open) if open.0 == date => open,
-            today => {
-                fs::create_dir_all(&self.directory)?;
-                let path = self.directory.join(format!("{date}.log"));
-                today.insert((
-                    date.to_owned(),
-                    File::options().create(true).append(true).open(path)?,
-                ))
-            }
+        let day = match &mut *today {
+            Some(day) if day.date == date => day,
+            today => today.insert(self.open(date)?),
         };
-        file.write_all(line.as_bytes())
+        day.file.write_all(line.as_bytes())?;
+        if !must_last && day.synced.elapsed() < SYNC_INTERVAL {
+            return Ok(());
+        }
+        day.synced = Instant::now();
+        // Other jobs go on writing while the disk works.
+        let file = day.file.clone();
+        drop(today);
+        file.sync_data()
+    }
+
+    fn open(&self, date: &str) -> io::Result<Day> {
+        fs::create_dir_all(&self.directory)?;
+        let path = self.directory.join(format!("{date}.log"));
+        let file = File::options().create(true).append(true).open(path)?;
+        File::open(&self.directory)?.sync_all()?;
+        File::open(self.directory.join(".."))?.sync_all()?;
+        Ok(Day { date: date.to_owned(), file: Arc::new(file), synced: Instant::now() })
     }
 }

@@ -140,7 +140,7 @@ impl Session {
         }
         let (handshake, offer) =
             Handshake::begin(site.identity(), epoch_context(site.charter(), &sites));
-        self.outlet.note(&format!("#{ticket} is an epoch of {sites}"));
+        self.outlet.note_durably(&format!("#{ticket} is an epoch of {sites}"));
         self.outlet.reply(ticket, Reply::Offer(offer));
         self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Offered(handshake) });
         Ok(())
