@@ -2,8 +2,9 @@
 //!
 //! `cargo run --release -p cofit-disclosure --example admission -- PEOPLE EARLIER JUDGED [SEED]`
 //!
-//! The earlier scans face rule 1 alone, which is quicker and if anything harsher: the history
-//! then holds scans that the other rules would have refused. Archives go under `$TMPDIR`.
+//! Judging every earlier scan in full would take hours. They face rule 1, and those whose trait some
+//! sites lack also face every rule with no history. The history can thus still hold scans that would
+//! have been refused. Archives go under `$TMPDIR`.
 
 #![allow(dead_code)]
 
@@ -33,17 +34,26 @@ fn main() {
     };
     let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
     let counts_only = Rules { max_site_share: 1.0, max_leverage: 1.0, ..Rules::default() };
-    let mut sites =
-        Sites::new(Cohort::new(&SHARES.map(|share| people * share / 1000), seed), counts_only);
+    let cohort = || Cohort::new(&SHARES.map(|share| people * share / 1000), seed);
+    let mut sites = Sites::new(cohort(), counts_only);
+    let mut without_history = Sites::new(cohort(), Rules::default());
     let mut analyst = Analyst { random: Random(!seed), scans: Vec::new() };
     let variants = analyst.variants();
     sites.freeze(&variants).unwrap();
+    without_history.freeze(&variants).unwrap();
     let mut turned_down = 0;
     for _ in 0..earlier {
-        let (scan, _) = analyst.next_scan(&mut sites.cohort);
-        turned_down += usize::from(sites.admit(&scan).is_err());
+        let (scan, kind) = analyst.next_scan(&mut sites.cohort);
+        let passes_alone = kind.ends_with("lacked by 0") || {
+            std::mem::swap(&mut sites.cohort, &mut without_history.cohort);
+            let verdict =
+                without_history.run(|seat, mut sum| block_on(seat.admit(&scan, true, &mut sum)));
+            std::mem::swap(&mut sites.cohort, &mut without_history.cohort);
+            verdict.is_ok()
+        };
+        turned_down += usize::from(!passes_alone || sites.admit(&scan).is_err());
     }
-    println!("rule 1 refused {turned_down} of the {earlier} earlier scans");
+    println!("refused {turned_down} of the {earlier} earlier scans");
     sites.rules = Rules::default();
 
     let (mut refused, mut withheld, mut seconds, mut cpu) = (0, 0, Vec::new(), Vec::new());
