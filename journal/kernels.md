@@ -39,8 +39,8 @@ for float64 throughout and no use of sparseness.
 ## Around the kernels
 
 Ten scans together read the store seven times, since their later rounds fall out of step. A worker now
-keeps recent chunks while several scans run, which made it 3.4 times; we did not find out what
-reads the rest. A lone scan keeps none: its three seconds of batches under
+keeps recent chunks while several scans run, which made it 3.4 times, and
+[a narrower window](shared-pass.md#reading-once) made it about once. A lone scan keeps none: its three seconds of batches under
 way are 500 MB a thread, so it reads twice and leaves the second reading to the page cache.
 
 Each scan parsed its phenotype file three times, which was 11% of a scan of 6,144 variants. A gateway

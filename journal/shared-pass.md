@@ -44,3 +44,50 @@ batches moved abreast, and every break sent all of them back to their first roun
 | **drop the floor after a break, let the oldest batches go first, and bring it back over a minute** | 32.1 s against 28.2 s in calm; on 100 machines, 81.2 s against 73.5 s |
 
 Hard batches had needed no turn, and would have starved in the same way. They take one now.
+
+## Reading once
+
+Ten scans together still read the store three to five times. There were three causes, mended together.
+
+- The window's floor was 16 positions whatever a position held. At 212,000 people that is several times
+  the worker's shelf of 160 MB a thread, so a chunk was gone before its next round came. A position of ten
+  scans is ten times the work, so the floor is now 16 over the number of scans, and at least 4.
+- The shelf was emptied whenever a design came or went. Now it is only trimmed.
+- Orders for one chunk that arrived together all missed the shelf, and each read it. Now they wait for one.
+
+The shelf also grew to 320 MB a thread. Thirty designs take about 740 MB at the largest site, so designs and
+shelf share 800 MB a thread. With thirty scans a one-thread worker peaked at 794 MB, and read the store 1.5 times.
+
+Every run follows: ten mixed scans, 620,000 people, 4,096 variants, two threads a worker, at a load of 85 to
+140. Only the three in the last column ran side by side, so only their CPU can be compared.
+
+| | times the store was read | CPU seconds, in turn | side by side |
+|---|---|---|---|
+| before | 4.7, 3.2 | 103.7 | 92.3 |
+| the window and the shelf | 1.5 | 100.1 | |
+| and people found once in the phenotype file | 1.15 | | 89.1 |
+| and mimalloc | 1.12, 1.13 | 93.1 | 88.6 |
+
+With one thread a worker the final code read it 1.17 times. The difference between 1.5 and 1.15 is chance:
+how soon the scans' designs follow each other.
+
+**mimalloc was dropped.** The C library's allocator was about 6% of the profile, but replacing it gained
+nothing on ten scans, made a lone scan dearer (5.1 against 4.2 ns side by side), and added about 100 MB to
+a coordinator and to a worker.
+
+## Why together is not much cheaper than apart
+
+The profile of the ten before these changes, at 4,096 variants:
+
+| share | | could scans share it? |
+|---|---|---|
+| 43% | vector kernels: products, powers, tiles, converting and counting dosages | only the converting |
+| 9% | decoding records | yes, in rounds that are in step |
+| 1.5% | copying from files and sockets | yes |
+| 14% | the rest of the workers' time: totals, allocating, waking | no |
+| 32% | gateways and the coordinator: columns, admission, null fit, steps, masks | only finding people, 3% |
+
+Each scan has its own weights and its own people, so even its gate and calls are its own. Decoding once would
+need the kernels to walk several designs' tiles in step, and only the first of a scan's rounds is reliably in
+step with the others'. That would save about 5%, and was not built. Nothing here reaches 0.7: that needs a
+lone scan to spend a third of its time on reading and decoding, and it spends less than a fifth.
