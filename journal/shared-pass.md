@@ -68,8 +68,9 @@ Every run follows: ten mixed scans, 620,000 people, 4,096 variants, two threads 
 | and people found once in the phenotype file | 1.15 | | 89.1 |
 | and mimalloc | 1.12, 1.13 | 93.1 | 88.6 |
 
-With one thread a worker the final code read it 1.17 times. The difference between 1.5 and 1.15 is chance:
-how soon the scans' designs follow each other.
+With one thread a worker the final code read it 1.17 times. We did not find why one run gave 1.5.
+On another seed, at a load of 40 to 60, it read the store 1.22 times and took 0.91 of the CPU of the same ten
+one by one. It was 0.91 before too: reading from the page cache was never much of the cost.
 
 **mimalloc was dropped.** The C library's allocator was about 6% of the profile, but replacing it gained
 nothing on ten scans, made a lone scan dearer (5.1 against 4.2 ns side by side), and added about 100 MB to
