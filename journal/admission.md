@@ -67,8 +67,12 @@ all 14 sites together held 6.3 GB of memory.
 
 Those seven were complete traits, all refused for their share beside one earlier scan: a trait that one site lacks and that is 0.6% missing elsewhere. Tried alone, that scan
 *passed* against everyone. A complete trait makes the same pair with more columns and fresh noise, and so tips over the limit. One borderline scan could thus bar a quarter of all
-later work. Now a scan is held to the square of `max_site_share` against everyone, and that one is refused. Five new first weeks then refused 0 of 150. **The long run was not repeated
-after this change**, and the benchmark would still put that scan in the history, since it applies only rule 1 there. So 5% after 1,500 scans is likely, but not shown.
+later work. Now a scan is held to the square of `max_site_share` against everyone, and that one is refused. Five new first weeks then refused 0 of 150. We guessed that 5% after 1,500 scans would then hold.
+
+**It does not.** Three new seeds (101 to 103) refused 14, 10 and 3 of 40, and rule 1 had refused 86, 74 and 19 of their 1,500. In the first two, 21 of the 24 refusals
+were against a single early scan. We blamed the benchmark, whose history faced only rule 1, and made each earlier scan that some sites lack face every rule alone as well.
+That kept none out, and those two seeds refused 9 and 6 of 30. So the margin does not stop one scan from barring a quarter of all later work. What those two scans have in
+common has not been looked into. Admission took a median of 12 to 15 s, and 41 to 47 s of CPU over all sites.
 
 A wrong turn: my first long run recorded the 1,500 with every rule off, and then 6 of 20 were refused. Four were because of one earlier scan that rule 1 would have stopped.
 One bad scan in the history bars every complete trait, so turning the rules on later does not give a clean start.
