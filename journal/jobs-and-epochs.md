@@ -33,7 +33,8 @@ A link that has been silent for ten seconds is closed, and its epoch ends with i
 was only paused. Resuming the old epoch would save one replay of the batches in flight, at the cost
 of acknowledgements and resends on both sides, and a second recovery path that runs rarely. The
 replay is cheap: the window holds about three seconds of work, and each gateway recalls its workers'
-plain answers by the hash of the task, so it only masks them afresh.
+plain answers by the hash of the task, so it only masks them afresh. (That proved too hopeful under
+constant churn, and [the window now narrows after a break](shared-pass.md).)
 
 ## What a restart needs is signed
 
