@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::analyst::{FreezeSummary, SiteHealth};
 
 /// Raise this with any change to a message, a record, or the arithmetic that sites share.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
