@@ -60,11 +60,17 @@ pub async fn freeze(source: &mut impl Source, digest: Digest) -> Result<Freeze, 
     Ok(certified.open(source.charter())?)
 }
 
+/// Packed. A freeze request can name one piece any number of times.
+const MAX_LIST_BYTES: usize = 2 << 30;
+
 pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, Error> {
     let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
     for piece in &request.pieces {
         bytes.extend(document(source, keys::piece(piece)).await?);
+        if bytes.len() > MAX_LIST_BYTES {
+            return Err(untrusted("the variant list is larger than any real one"));
+        }
     }
     let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
     if list.digest() != request.list {

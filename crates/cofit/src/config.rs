@@ -1,6 +1,6 @@
 //! Each role's settings, as a small TOML file. Relative paths start from the file's directory.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ pub struct CoordinatorConfig {
     /// A directory for the embedded ledger, or a `postgres://` URL.
     pub ledger: String,
     pub threads: Option<NonZeroUsize>,
+    /// What one site or analyst can make it hold.
+    pub peer_memory_mb: Option<NonZeroU32>,
     /// Where to serve Prometheus metrics, as `host:port`.
     pub metrics: Option<String>,
     /// Sites not to wait for after the whole consortium has restarted. If only they remember the
@@ -63,6 +65,8 @@ pub struct GatewayConfig {
     pub store: Option<PathBuf>,
     /// For the gateway itself, and for importing.
     pub threads: Option<NonZeroUsize>,
+    /// What one coordinator can make it hold.
+    pub peer_memory_mb: Option<NonZeroU32>,
     /// Where to serve Prometheus metrics, as `host:port`.
     pub metrics: Option<String>,
     /// With this the gateway keeps the store, for workers that share its file system.

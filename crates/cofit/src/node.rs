@@ -1,7 +1,7 @@
 //! The long-lived roles. They are crash-only: to stop one, kill it.
 
 use std::io::IsTerminal;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -60,6 +60,7 @@ pub fn coordinator(args: &Args) -> Result<()> {
         let ledger = cofit_ledger::open(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
         coordinator.do_without(config.settings.absent_sites.clone().unwrap_or_default());
+        coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());
         // Coordinators dial each other only to run `cofit doctor`.
@@ -92,6 +93,7 @@ pub fn gateway(args: &Args) -> Result<()> {
         archive: config.path(&settings.archive),
         withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
         keeper: config.store_keeper()?,
+        peer_memory_bytes: peer_memory_bytes(settings.peer_memory_mb),
     };
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
         Exporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
@@ -175,6 +177,17 @@ pub fn custodian(args: &Args) -> Result<()> {
         let arrivals = listen(&settings.listen, custodian.identity.clone(), sites).await?;
         Ok(custodian.run(arrivals).await?)
     })
+}
+
+/// By default half of the machine's memory, or 8 GB where the system does not tell.
+fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
+    let half_of_machine = || {
+        let report = std::fs::read_to_string("/proc/meminfo").ok()?;
+        let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+        Some(kilobytes.parse::<usize>().ok()? * 1024 / 2)
+    };
+    let set = setting_mb.map(|megabytes| megabytes.get() as usize * 1_000_000);
+    set.or_else(half_of_machine).unwrap_or(8_000_000_000)
 }
 
 fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {

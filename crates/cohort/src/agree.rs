@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cofit_study::decode::decode_within;
 use cofit_study::{Analysis, Family, Firth, SecureSum, SiteName};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ use crate::{Recipe, Table, TableError};
 /// More than any analysis has, which bounds what a request can make a site allocate.
 const MAX_COLUMNS: usize = 500;
 const MAX_SEGMENTS: usize = 32;
+/// Once decoded, of what one site says about its columns.
+pub(crate) const MAX_STATEMENT_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Problem {
@@ -80,7 +83,7 @@ pub async fn agree(
     let mut lacking = Vec::new();
     for bytes in sum.gather(mine.expect("our own types serialise")).await {
         let Statement { site, lacking: columns } =
-            postcard::from_bytes(&bytes).map_err(|_| Problem::Garbled)?;
+            decode_within(&bytes, MAX_STATEMENT_BYTES).ok_or(Problem::Garbled)?;
         let columns = columns.map_err(|error| Problem::Table { site: site.clone(), error })?;
         lacking.extend(columns.into_iter().map(|(name, near)| (site.clone(), name, near)));
     }

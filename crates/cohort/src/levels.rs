@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_study::SecureSum;
+use cofit_study::decode::decode_within;
 
 use crate::Problem;
+use crate::agree::MAX_STATEMENT_BYTES;
 use crate::records::Records;
 
 pub(crate) const MIN_PEOPLE: usize = 5;
@@ -31,8 +33,10 @@ pub(crate) async fn agree_levels(
 
         let mut levels = BTreeSet::new();
         for bytes in sum.gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
-            levels
-                .extend(postcard::from_bytes::<Vec<String>>(&bytes).map_err(|_| Problem::Garbled)?);
+            levels.extend(
+                decode_within::<Vec<String>>(&bytes, MAX_STATEMENT_BYTES)
+                    .ok_or(Problem::Garbled)?,
+            );
         }
         let has_unnamed = counts.keys().any(|&label| !levels.contains(label));
         match sum.words(vec![(counts.len() > MAX_LEVELS).into(), has_unnamed.into()]).await[..] {

@@ -152,7 +152,9 @@ impl Desk<'_> {
         let Coordinator { book, charter, .. } = self.coordinator;
         let (request, id) = (&signed.body, signed.body.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
+        request.analysis.check_size().map_err(rejected)?;
         if book.scan(&id).is_none() {
+            self.check_room(request)?;
             let freeze =
                 book.contents.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
@@ -162,6 +164,20 @@ impl Desk<'_> {
             }
         }
         self.record(vec![Event::Submitted(signed).entry(Some(format!("scan/{id}")))]).await
+    }
+
+    /// Every coordinator keeps every request that was ever submitted, also after a restart.
+    fn check_room(&self, request: &ScanRequest) -> Result<(), Denial> {
+        let contents = self.coordinator.book.contents.borrow();
+        let own = contents.scans.values().filter(|scan| scan.analyst == self.analyst);
+        let kept: usize = own.map(|scan| scan.request.body.size_bytes()).sum();
+        if kept + request.size_bytes() > self.coordinator.peer_memory_bytes() {
+            return Err(rejected(
+                "your requests fill the memory that the coordinator allows one analyst; \
+                 ask its operator to raise `peer_memory_mb`",
+            ));
+        }
+        Ok(())
     }
 
     async fn steer(&self, id: ScanId, steer: Steer) -> Answer {

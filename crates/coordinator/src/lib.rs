@@ -18,7 +18,7 @@ use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::{Charter, GreetingError, greet};
 use cofit_study::SiteSet;
-use cofit_transport::Link;
+use cofit_transport::{Allowance, Link};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -29,6 +29,7 @@ use sites::{Epochs, Switchboard};
 
 /// Room for a piece of a variant list, or for a scan of six million scattered variants.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
+const DEFAULT_PEER_MEMORY_BYTES: usize = 4 << 30;
 
 /// Makes a link to the web page for the analyst with this key.
 type Invite = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
@@ -48,6 +49,9 @@ pub struct Coordinator {
     /// Why, by member. A gateway tries again every second, and is logged only once.
     turned_away: std::sync::Mutex<BTreeMap<PublicKey, String>>,
     invite: OnceLock<Invite>,
+    peer_memory_bytes: OnceLock<usize>,
+    /// By member, since each can open any number of links.
+    allowances: std::sync::Mutex<BTreeMap<PublicKey, Allowance>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,12 +83,23 @@ impl Coordinator {
             admission: tokio::sync::Mutex::default(),
             turned_away: std::sync::Mutex::default(),
             invite: OnceLock::new(),
+            peer_memory_bytes: OnceLock::new(),
+            allowances: std::sync::Mutex::default(),
         }))
     }
 
     /// Lets the coordinator start without hearing what these sites remember of the ledger.
     pub fn do_without(&self, absent_sites: SiteSet) {
         *lock(&self.notary.absent_sites) = absent_sites;
+    }
+
+    /// What one member's messages may take, and again one analyst's requests. Call it before `run`.
+    pub fn limit_peer_memory(&self, bytes: usize) {
+        self.peer_memory_bytes.get_or_init(|| bytes);
+    }
+
+    fn peer_memory_bytes(&self) -> usize {
+        *self.peer_memory_bytes.get_or_init(|| DEFAULT_PEER_MEMORY_BYTES)
     }
 
     /// Says that a web page is being served, and how to let an analyst in.
@@ -112,6 +127,8 @@ impl Coordinator {
         let site = self.charter.site_with_key(&link.peer);
         let holder = self.charter.holder_of(&link.peer);
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
+        let allowance = || Allowance::new(self.peer_memory_bytes());
+        link.draw_on(lock(&self.allowances).entry(link.peer).or_insert_with(allowance));
         match greet(&mut link, Some(self.charter.digest())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.turned_away).remove(&link.peer)),

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, Custody};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, greet};
-use cofit_transport::Link;
+use cofit_transport::{Allowance, Link};
 use serde_bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
@@ -18,6 +19,8 @@ use crate::{Error, disk, open_whole};
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// A site sends nothing but its greeting and chunk numbers.
 const FRAME_LIMIT: usize = 256;
+/// Over all of a site's links, each with its backlog and the largest chunk.
+const SITE_BYTES: usize = 1 << 30;
 
 pub struct Custodian {
     pub charter: Arc<Charter>,
@@ -41,7 +44,7 @@ impl Custodian {
     /// Needs a runtime with several threads.
     pub async fn run(self, mut arrivals: mpsc::Receiver<Link>) -> Result<(), Error> {
         let mut model = Arc::new(block_in_place(|| self.model())?);
-        let mut sites = JoinSet::new();
+        let (mut sites, mut allowances) = (JoinSet::new(), BTreeMap::new());
         loop {
             tokio::select! {
                 biased;
@@ -53,6 +56,7 @@ impl Custodian {
                     let Some(link) = link else { return Ok(()) };
                     if let Some(site) = self.charter.site_with_key(&link.peer) {
                         tracing::info!(%site, "serving the model");
+                        link.draw_on(allowances.entry(site).or_insert_with(|| Allowance::new(SITE_BYTES)));
                         sites.spawn(serve(link, self.charter.clone(), model.clone()));
                     }
                 }

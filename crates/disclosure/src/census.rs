@@ -69,6 +69,10 @@ impl Census {
         (self.tables.codes.len() / 2) as u32
     }
 
+    pub fn unpacked_bytes(&self) -> usize {
+        self.tables.patterns.len() + self.tables.codes.len() + self.tables.uncalled.len()
+    }
+
     /// Whether three sites carry the variant. Otherwise nothing more about it is ever opened.
     pub fn carried_widely(&self, variant: VariantIndex) -> bool {
         self.code(variant) & !REDUCIBLE != CLOSED

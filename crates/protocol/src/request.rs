@@ -45,6 +45,15 @@ impl ScanRequest {
         ScanId(format!("{:.*}", ScanId::DIGITS, self.digest()))
     }
 
+    /// Roughly, in memory.
+    pub fn size_bytes(&self) -> usize {
+        let Analysis { conditioning, segments, .. } = &self.analysis;
+        let names = self.analysis.columns().chain(conditioning.iter().map(|variant| &variant.name));
+        let names: usize = names.map(|name| name.len() + 64).sum();
+        let lists = size_of_val(&self.variants.0[..]) + size_of_val(&segments[..]);
+        4096 + 64 * self.sites.len() + names + lists
+    }
+
     /// Whether the analyst agreed to results from exactly these sites.
     pub fn may_run_on(&self, sites: &SiteSet) -> bool {
         match self.on_site_loss {

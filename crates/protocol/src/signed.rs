@@ -1,12 +1,16 @@
 use std::marker::PhantomData;
 
 use cofit_masking::{Identity, PublicKey, Signature};
+use cofit_study::decode::decode_within;
 use cofit_study::defence::Defence;
 use cofit_study::{Digest, SiteSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Charter;
+
+/// A record arrives in one frame, and may take no more once decoded. One site can sign anything.
+const MAX_RECORD_BYTES: usize = 256 << 20;
 
 /// Something that can be signed. Its domain keeps a signature from meaning anything else.
 pub trait Statement: Serialize + DeserializeOwned {
@@ -98,7 +102,7 @@ impl<T: Record> Certified<T> {
     pub fn open(&self, charter: &Charter) -> Result<T, Forgery> {
         // Signatures first: decoding can unpack a few bytes into very many.
         let signers = Defence::SignedRecords.stands().then(|| self.signers(charter)).transpose()?;
-        let record: T = postcard::from_bytes(&self.record).map_err(|_| Forgery::Malformed)?;
+        let record: T = decode_within(&self.record, MAX_RECORD_BYTES).ok_or(Forgery::Malformed)?;
         if signers.is_some_and(|signers| signers != *record.sites()) {
             return Err(Forgery::SiteSet);
         }

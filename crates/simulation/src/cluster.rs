@@ -115,6 +115,7 @@ impl Cluster {
 
     fn gateway(&self, site: &str) -> Task<()> {
         let gateway = Gateway {
+            peer_memory_bytes: 1 << 30,
             charter: self.charter.clone(),
             identity: identity(site),
             state_dir: self.state_dir(site),

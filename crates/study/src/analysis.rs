@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::VariantIndex;
 
+/// Far above any model that the sites would fit. Names are logged, and searched for near misses.
+const MAX_NAMES: usize = 4096;
+const MAX_NAME_BYTES: usize = 1024;
+
 /// The model that an analyst asks for, in the names of the sites' phenotype columns.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Analysis {
@@ -76,6 +80,23 @@ impl Analysis {
     pub fn columns(&self) -> impl Iterator<Item = &String> {
         let levels = [&self.stratum, &self.males].into_iter().flatten().map(|level| &level.column);
         [&self.phenotype].into_iter().chain(&self.covariates).chain(&self.categorical).chain(levels)
+    }
+
+    /// A peer's analysis must pass this before it is kept or shown.
+    pub fn check_size(&self) -> Result<(), String> {
+        let levels = [&self.stratum, &self.males].into_iter().flatten().map(|level| &level.label);
+        let variants = self.conditioning.iter().map(|variant| &variant.name);
+        let names = self.columns().chain(levels).chain(variants).chain(&self.offsets);
+        let (count, longest) =
+            names.fold((0, 0), |(count, longest), name| (count + 1, name.len().max(longest)));
+        if count + self.segments.len() > MAX_NAMES {
+            return Err("the model has too many columns. Use fewer covariates or categories".into());
+        } else if longest > MAX_NAME_BYTES {
+            return Err(format!(
+                "a name in the model has over {MAX_NAME_BYTES} bytes; use a shorter one"
+            ));
+        }
+        Ok(())
     }
 
     /// The place of the segment that holds `variant`.

@@ -45,6 +45,10 @@ impl Columns {
         [&self.outcome].into_iter().chain(named.map(|column| &column.values)).chain(&self.male)
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.numbers().map(|values| size_of_val(&values[..])).sum::<usize>() + self.analysed.len()
+    }
+
     /// Restores the invariants after people were taken out of `analysed`.
     pub fn settle(&mut self) {
         let has = |y: f64| self.outcome.iter().zip(&self.analysed).any(|(&o, &is)| is && o == y);

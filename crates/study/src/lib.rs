@@ -2,6 +2,7 @@
 
 mod analysis;
 mod columns;
+pub mod decode;
 pub mod defence;
 mod digest;
 pub mod durable;

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use cofit_study::decode::{Decoded, Undecodable, decode_first};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -35,10 +36,17 @@ impl Frame {
     }
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, LinkError> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((message, [])) => Ok(message),
-        Ok((_, rest)) => Err(LinkError::Malformed(format!("{} bytes too long", rest.len()))),
-        Err(error) => Err(LinkError::Malformed(error.to_string())),
+/// Also gives the memory that the message takes.
+pub(crate) fn decode<T: DeserializeOwned>(
+    bytes: &[u8],
+    limit: usize,
+) -> Result<(T, usize), LinkError> {
+    match decode_first(bytes, limit) {
+        Ok(Decoded { value, memory_bytes, rest: [] }) => Ok((value, memory_bytes)),
+        Ok(Decoded { rest, .. }) => {
+            Err(LinkError::Malformed(format!("{} bytes too long", rest.len())))
+        }
+        Err(Undecodable::Malformed(error)) => Err(LinkError::Malformed(error.to_string())),
+        Err(Undecodable::OverLimit) => Err(LinkError::Swells { limit }),
     }
 }

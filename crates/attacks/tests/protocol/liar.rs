@@ -97,7 +97,11 @@ impl Liar {
 
     /// Honest as far as a freeze, on the full site set.
     pub async fn frozen() -> (Self, Epoch, Shown) {
-        let mut liar = Self::new(World::unguarded()).await;
+        Self::frozen_in(World::unguarded()).await
+    }
+
+    pub async fn frozen_in(world: World) -> (Self, Epoch, Shown) {
+        let mut liar = Self::new(world).await;
         let epoch = liar.epoch(&SITES).await.unwrap();
         let freeze = liar.take_freeze(epoch).await;
         let freeze = liar.show_freeze(freeze.certified());
@@ -118,6 +122,20 @@ impl Liar {
             greet(&mut link, Some(self.world.charter.digest())).await.unwrap();
             let site = self.world.charter.site_with_key(&link.peer).unwrap();
             self.links.insert(site.to_string(), link);
+        }
+    }
+
+    pub fn has_link(&self, site: &str) -> bool {
+        !self.links[site].sender.is_closed()
+    }
+
+    /// Waits until all that was told to a site has left, and drops what the site has said.
+    pub async fn keep_pace(&mut self, site: &str) {
+        let Link { sender, receiver, .. } = self.links.get_mut(site).unwrap();
+        let tick = Duration::from_millis(20);
+        while let Ok(Ok(_)) = timeout(tick, receiver.recv::<FromSite>()).await {}
+        while sender.backlog_bytes() > 0 && !sender.is_closed() {
+            tokio::time::sleep(tick).await;
         }
     }
 

@@ -9,6 +9,7 @@ mod exhaustion;
 mod forgeries;
 mod keys;
 mod leaks;
+mod memory;
 mod oracles;
 mod scope;
 mod totals;

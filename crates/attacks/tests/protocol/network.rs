@@ -8,7 +8,7 @@ use std::time::Duration;
 use cofit_masking::PublicKey;
 use cofit_transport::{Dial, Link};
 use futures::future::BoxFuture;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::sync::mpsc;
 
 const PIPE_BYTES: usize = 16 << 10;
@@ -41,6 +41,13 @@ impl Network {
 
     pub fn dialer(&self, from: PublicKey) -> Arc<dyn Dial> {
         Arc::new(Dialer { network: self.clone(), from })
+    }
+
+    /// A bare stream to a listener, with no delay and no record.
+    pub fn plug_in(&self, from: PublicKey, to: PublicKey) -> DuplexStream {
+        let (near, far) = duplex(PIPE_BYTES);
+        assert!(self.0.lock().unwrap().listeners[&to].try_send(Link::over(far, from)).is_ok());
+        near
     }
 
     pub fn connections(&self) -> Vec<Connection> {

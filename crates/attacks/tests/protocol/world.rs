@@ -72,6 +72,7 @@ pub struct World {
     /// Of the phenotype files, in each site's folder.
     pub file_name: String,
     pub allowed_columns: Option<Vec<String>>,
+    pub peer_memory_bytes: usize,
     running: BTreeMap<&'static str, [Task<()>; 2]>,
     folder: TempDir,
 }
@@ -93,7 +94,7 @@ impl World {
         Self::new(Rules { min_carriers: MIN_CARRIERS, ..Rules::default() }, variants)
     }
 
-    fn new(rules: Rules, variants: u32) -> Self {
+    pub fn new(rules: Rules, variants: u32) -> Self {
         let member = |name| Member::new(name, identity(name).public());
         let charter = Charter {
             name: "target".into(),
@@ -126,6 +127,7 @@ impl World {
             list: (1..=variants).map(variant).collect(),
             file_name: "phenotypes.tsv".into(),
             allowed_columns: None,
+            peer_memory_bytes: 1 << 30,
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
         };
@@ -190,6 +192,7 @@ impl World {
             allowed_columns: self.allowed_columns.clone(),
             archive: self.path(site, "archive"),
             withdrawn: None,
+            peer_memory_bytes: self.peer_memory_bytes,
             keeper: None,
         };
         let gateway = gateway.run(self.network.dialer(key), self.network.listen(key));
@@ -208,11 +211,10 @@ impl World {
     pub fn honest_coordinator(&self) -> Task<()> {
         let (identity, ledger) = (identity("coordinator"), Arc::new(MemoryLedger::new()));
         let arrivals = self.network.listen(identity.public());
-        spawn(
-            cofit_coordinator::Coordinator::new(self.charter.clone(), identity, ledger)
-                .unwrap()
-                .run(arrivals),
-        )
+        let coordinator =
+            cofit_coordinator::Coordinator::new(self.charter.clone(), identity, ledger).unwrap();
+        coordinator.limit_peer_memory(self.peer_memory_bytes);
+        spawn(coordinator.run(arrivals))
     }
 
     pub fn analyst(&self, name: &str) -> Analyst {

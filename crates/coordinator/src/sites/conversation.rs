@@ -3,7 +3,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use cofit_protocol::site::{Reply, Ticket, ToSite};
 use cofit_study::SiteName;
-use cofit_transport::Frame;
+use cofit_transport::{Frame, Held};
 use tokio::sync::mpsc;
 
 use super::switchboard::{Line, Mail, Switchboard};
@@ -46,8 +46,10 @@ impl Conversation {
         self.check_lines()?;
         (0..seats).for_each(|seat| self.set_awaited(seat, true));
         let mut missing = seats;
+        // What `accept` keeps is as large as one reply: a running total, or a record.
+        let mut largest: Option<Held> = None;
         while missing > 0 {
-            let Some(Mail::Reply { line, reply, bytes }) = self.mail.recv().await else {
+            let Some(Mail::Reply { line, reply, bytes, held }) = self.mail.recv().await else {
                 self.check_lines()?;
                 continue;
             };
@@ -64,6 +66,8 @@ impl Conversation {
                     if self.awaited[seat] && accept(seat, reply, bytes)? {
                         self.set_awaited(seat, false);
                         missing -= 1;
+                        largest.take_if(|largest| largest.bytes() < held.bytes());
+                        largest.get_or_insert(held);
                     }
                 }
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::site::{FromSite, Reply, Ticket, ToSite};
 use cofit_study::{SiteName, SiteSet};
-use cofit_transport::{Frame, Link, Sender};
+use cofit_transport::{Frame, Held, Link, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ pub struct Tally {
 }
 
 pub enum Mail {
-    Reply { line: u64, reply: Reply, bytes: usize },
+    Reply { line: u64, reply: Reply, bytes: usize, held: Held },
     SomeLineClosed,
 }
 
@@ -102,7 +102,8 @@ impl Switchboard {
                 }
                 FromSite::Reply(ticket, reply) => {
                     if let Some(mailbox) = lock(&self.mailboxes).get(&ticket) {
-                        drop(mailbox.send(Mail::Reply { line: line.id, reply, bytes }));
+                        let held = receiver.keep_last();
+                        drop(mailbox.send(Mail::Reply { line: line.id, reply, bytes, held }));
                     }
                 }
             }

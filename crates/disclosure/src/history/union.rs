@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use cofit_study::decode::{Decoded, decode_first};
 use cofit_study::{Digest, SecureSum};
 
 use super::{History, Record};
@@ -47,7 +48,9 @@ impl History {
                 break;
             }
             for mut rest in statements.iter().map(Vec::as_slice) {
-                while let Ok((record, after)) = postcard::take_from_bytes::<Record>(rest) {
+                while let Ok(Decoded { value: record, rest: after, .. }) =
+                    decode_first::<Record>(rest, 2 * ROUND_BYTES)
+                {
                     if record.is_well_formed() && !self.records.contains_key(&record.id) {
                         outcome = outcome.and(self.add(record));
                     }

@@ -4,6 +4,7 @@ use std::io::Read;
 use std::path::Path;
 
 use cofit_study::Digest;
+use cofit_study::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
 use super::{Names, VariantList, chromosome_key};
@@ -12,6 +13,8 @@ use crate::InputError;
 /// Real lists shrink about fivefold. The limit keeps a peer's few bytes from filling our memory.
 const MAX_EXPANSION: usize = 256;
 const MIN_LIMIT_BYTES: usize = 16 << 20;
+/// Some 80 bytes for each of 50 million variants, where real lists take 20 to 30.
+const MAX_LIMIT_BYTES: usize = 4 << 30;
 
 #[derive(Serialize, Deserialize)]
 struct Wire<'a> {
@@ -57,7 +60,7 @@ impl VariantList {
         let mut plain = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).ok()?;
         decoder.take(limit(bytes) as u64).read_to_end(&mut plain).ok()?;
-        let wire: Wire = postcard::from_bytes(&plain).ok()?;
+        let wire: Wire = decode_within(&plain, 2 * plain.len() + MIN_LIMIT_BYTES)?;
         let mut list = Self::default();
         for (name, gaps) in wire.chromosomes {
             let last = list.chromosomes.last().map(|(name, _)| chromosome_key(name));
@@ -84,5 +87,5 @@ impl VariantList {
 }
 
 fn limit(compressed: &[u8]) -> usize {
-    (compressed.len() * MAX_EXPANSION).max(MIN_LIMIT_BYTES)
+    (compressed.len() * MAX_EXPANSION).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES)
 }

@@ -2,12 +2,15 @@ use std::io::Read;
 
 use cofit_masking::{Identity, PublicKey, Signature};
 use cofit_study::Digest;
+use cofit_study::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
 use super::{Block, place};
 
 /// The most that a chunk may take, packed or unpacked.
 pub(super) const MAX_CHUNK_BYTES: u32 = 128 << 20;
+/// What a chunk may take once decoded.
+const MAX_BLOCKS_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -82,7 +85,7 @@ impl ChunkEntry {
             .take(MAX_CHUNK_BYTES.into())
             .read_to_end(&mut plain)
             .ok()?;
-        let blocks: Vec<Block> = postcard::from_bytes(&plain).ok()?;
+        let blocks: Vec<Block> = decode_within(&plain, MAX_BLOCKS_BYTES)?;
         let sorted = blocks
             .iter()
             .flat_map(|block| &block.variants)

@@ -7,6 +7,7 @@ use cofit_disclosure::Watch;
 use cofit_protocol::site::{Brief, Ticket};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
 use cofit_study::{Digest, SiteSet};
+use cofit_transport::{Held, Sender};
 use tokio::sync::OnceCell;
 
 use super::Site;
@@ -56,12 +57,16 @@ enum Known {
 pub struct KnownFreeze {
     digest: Digest,
     pub record: Freeze,
+    _held: [Held; 2],
 }
 
 pub struct KnownScan {
     pub digest: Digest,
     pub request: ScanRequest,
     pub freeze: Arc<KnownFreeze>,
+    /// Of the coordinator that showed it, against which its jobs' memory counts.
+    pub link: Sender,
+    _held: Held,
 }
 
 pub struct KnownPlan {
@@ -72,19 +77,20 @@ pub struct KnownPlan {
     pub models: Models,
     /// For variants with many missing calls: over everybody, and over the males alone.
     pub watches: [OnceCell<Watch>; 2],
+    _held: Held,
 }
 
 impl Briefs {
     /// A brief that fails its checks is remembered as such, and its jobs are told why.
-    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: Brief) {
+    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: Brief, held: Held) {
         if self.by_ticket.len() >= MAX_BRIEFS {
             return;
         }
         let site = &outlet.site;
         let known = match brief {
-            Brief::Freeze(freeze) => self.check_freeze(site, &freeze),
-            Brief::Scan { freeze, request } => self.check_scan(outlet, freeze, *request),
-            Brief::Plan { scan, plan } => self.check_plan(site, scan, &plan),
+            Brief::Freeze(freeze) => self.check_freeze(outlet, &freeze, held),
+            Brief::Scan { freeze, request } => self.check_scan(outlet, freeze, *request, held),
+            Brief::Plan { scan, plan } => self.check_plan(site, scan, &plan, held),
         };
         self.by_ticket.insert(ticket, known);
     }
@@ -116,6 +122,7 @@ impl Briefs {
         outlet: &Outlet,
         freeze: Ticket,
         signed: Signed<ScanRequest>,
+        held: Held,
     ) -> Result<Known, String> {
         let charter = outlet.site.charter();
         let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
@@ -125,6 +132,7 @@ impl Briefs {
             _ => return Err("the scan pins another freeze".into()),
         };
         charter.check_site_set(&request.sites)?;
+        request.analysis.check_size()?;
         if !request.variants.is_within(freeze.record.census.variants()) {
             return Err("the scan's variants are not in its freeze".into());
         }
@@ -132,7 +140,8 @@ impl Briefs {
         let ScanRequest { analysis, sites, .. } = &request;
         outlet
             .note_durably(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
-        Ok(Known::Scan(Arc::new(KnownScan { digest: request.digest(), request, freeze })))
+        let (digest, link) = (request.digest(), outlet.sender.clone());
+        Ok(Known::Scan(Arc::new(KnownScan { digest, request, freeze, link, _held: held })))
     }
 
     fn check_plan(
@@ -140,6 +149,7 @@ impl Briefs {
         site: &Site,
         scan: Ticket,
         certified: &Certified<Plan>,
+        held: Held,
     ) -> Result<Known, String> {
         let scan = self.scan(scan)?;
         let plan = certified.open(site.charter()).map_err(|e| e.to_string())?;
@@ -153,6 +163,7 @@ impl Briefs {
                     admitted: *admitted,
                     models: Models::default(),
                     watches: Default::default(),
+                    _held: held,
                 };
                 self.plans.share(digest, known).map(Known::Plan)
             }
@@ -162,9 +173,11 @@ impl Briefs {
 
     fn check_freeze(
         &mut self,
-        site: &Site,
+        outlet: &Outlet,
         certified: &Certified<Freeze>,
+        held: Held,
     ) -> Result<Known, String> {
+        let site = &outlet.site;
         let record = certified.open(site.charter()).map_err(|e| e.to_string())?;
         if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
             return Err(
@@ -177,6 +190,9 @@ impl Briefs {
             );
         }
         let digest = certified.digest();
-        self.freezes.share(digest, KnownFreeze { digest, record }).map(Known::Freeze)
+        let census = outlet.sender.hold(record.census.unpacked_bytes());
+        self.freezes
+            .share(digest, KnownFreeze { digest, record, _held: [held, census] })
+            .map(Known::Freeze)
     }
 }

@@ -44,6 +44,8 @@ pub struct Gateway {
     pub withdrawn: Option<PathBuf>,
     /// For a store that the workers share.
     pub keeper: Option<Arc<Keeper>>,
+    /// What each coordinator's briefs, jobs and messages may take. Beyond it, it loses its link.
+    pub peer_memory_bytes: usize,
 }
 
 #[derive(Debug, thiserror::Error)]

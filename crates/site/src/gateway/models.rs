@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use cofit_transport::Held;
 use tokio::sync::OnceCell;
 
 use super::jobs::Stop;
@@ -10,7 +11,10 @@ use crate::crew::SharedModel;
 /// Batches come in genome order, so a few suffice. One for every chromosome would take a gigabyte.
 const KEPT: usize = 4;
 
-type Cell = OnceCell<Result<Arc<SharedModel>, Stop>>;
+/// It counts against its coordinator for as long as the plan or any batch has it.
+pub type HeldModel = (Arc<SharedModel>, Arc<Held>);
+
+type Cell = OnceCell<Result<HeldModel, Stop>>;
 
 /// By segment, the last used last.
 #[derive(Default)]
@@ -21,8 +25,8 @@ impl Models {
     pub async fn get(
         &self,
         segment: Option<usize>,
-        build: impl Future<Output = Result<Arc<SharedModel>, Stop>>,
-    ) -> Result<Arc<SharedModel>, Stop> {
+        build: impl Future<Output = Result<HeldModel, Stop>>,
+    ) -> Result<HeldModel, Stop> {
         self.cell(segment).get_or_init(|| build).await.clone()
     }
 

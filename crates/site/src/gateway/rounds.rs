@@ -3,9 +3,13 @@ use std::sync::{Arc, Mutex};
 use cofit_masking::{Contribution, Masked, Rounds};
 use cofit_protocol::site::{Reply, Ticket};
 use cofit_study::SecureSum;
+use cofit_transport::Held;
 use tokio::sync::oneshot;
 
 use super::outlet::Outlet;
+
+/// Between rounds a job keeps its totals, and what it has worked out from them.
+const KEPT_PER_UPLOAD_BYTE: usize = 2;
 
 /// One job's secure sums, over a link to a coordinator.
 pub struct LinkedSum {
@@ -16,6 +20,8 @@ pub struct LinkedSum {
     pub rounds: Rounds,
     pub round: u32,
     pub awaited: Awaited,
+    /// Stands for the job's numbers, by its largest round so far.
+    pub held: Option<Held>,
 }
 
 /// The total that a job is waiting for. Any other is dropped, so none can be parked in our memory.
@@ -43,6 +49,9 @@ impl LinkedSum {
     /// Returns only with a total that has passed its check. Otherwise the job just stops here.
     async fn sum(&mut self, mine: Contribution) -> Contribution {
         let masked = self.rounds.mask(mine);
+        let kept = KEPT_PER_UPLOAD_BYTE * masked.size_bytes();
+        self.held.take_if(|held| held.bytes() < kept);
+        self.held.get_or_insert_with(|| self.outlet.sender.hold(kept));
         let total = self.awaited.expect(self.round);
         self.outlet.reply(self.ticket, Reply::Upload { round: self.round, masked });
         self.round += 1;

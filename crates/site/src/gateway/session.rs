@@ -9,7 +9,7 @@ use cofit_masking::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
 use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, greet};
 use cofit_study::SiteSet;
-use cofit_transport::{Dial, Task, spawn};
+use cofit_transport::{Allowance, Dial, Held, Task, spawn};
 use tokio::sync::watch;
 
 use super::Site;
@@ -24,6 +24,8 @@ const MAX_EPOCHS: usize = 256;
 const MAX_JOBS: usize = 8192;
 /// A freeze or a plan holds a whole table in memory, and its request can be replayed.
 const MAX_LARGE_JOBS: usize = 16;
+/// A job's own future, before it has any numbers.
+const JOB_BYTES: usize = 32 << 10;
 
 pub async fn serve(
     site: &Arc<Site>,
@@ -31,6 +33,7 @@ pub async fn serve(
     dialer: &dyn Dial,
 ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
+    link.draw_on(&Allowance::new(site.settings.peer_memory_bytes));
     greet(&mut link, Some(site.charter().digest())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
@@ -52,7 +55,8 @@ pub async fn serve(
         jobs: BTreeMap::new(),
     };
     loop {
-        session.handle(link.receiver.recv().await?);
+        let message = link.receiver.recv().await?;
+        session.handle(message, link.receiver.keep_last());
     }
 }
 
@@ -105,17 +109,21 @@ struct RunningJob {
     awaited: Awaited,
     is_large: bool,
     task: Task<()>,
+    _held: [Held; 2],
 }
 
 impl Session {
-    fn handle(&mut self, message: ToSite) {
+    /// `held` counts the message against the coordinator for as long as it is kept.
+    fn handle(&mut self, message: ToSite, held: Held) {
         let (ticket, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
-            ToSite::Brief(ticket, brief) => return self.briefs.learn(&self.outlet, ticket, *brief),
+            ToSite::Brief(ticket, brief) => {
+                return self.briefs.learn(&self.outlet, ticket, *brief, held);
+            }
             ToSite::Propose(ticket, sites) => (ticket, self.offer(ticket, sites)),
             ToSite::Offers(ticket, offers) => (ticket, self.pair(ticket, &offers)),
             ToSite::GroupKey(ticket, sealed) => (ticket, self.agree(ticket, &sealed)),
-            ToSite::Start { ticket, epoch, job } => (ticket, self.start(ticket, epoch, job)),
+            ToSite::Start { ticket, epoch, job } => (ticket, self.start(ticket, epoch, job, held)),
             ToSite::Total { ticket, round, total } => {
                 return self.jobs.get(&ticket).map_or((), |job| job.awaited.deliver(round, total));
             }
@@ -173,7 +181,7 @@ impl Session {
         Ok(())
     }
 
-    fn start(&mut self, ticket: Ticket, epoch: Ticket, job: Job) -> Result<(), String> {
+    fn start(&mut self, ticket: Ticket, epoch: Ticket, job: Job, held: Held) -> Result<(), String> {
         let Some(Seated { sites, seat, keys: Keys::Agreed(keys) }) = self.epochs.get_mut(&epoch)
         else {
             return Err("a job names no agreed epoch".into());
@@ -195,9 +203,11 @@ impl Session {
             rounds,
             round: 0,
             awaited: awaited.clone(),
+            held: None,
         };
         let task = spawn(assignment.carry_out(sites.clone(), sum));
-        self.jobs.insert(ticket, RunningJob { awaited, is_large, task });
+        let _held = [held, self.outlet.sender.hold(JOB_BYTES)];
+        self.jobs.insert(ticket, RunningJob { awaited, is_large, task, _held });
         Ok(())
     }
 }

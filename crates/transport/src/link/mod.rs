@@ -1,5 +1,6 @@
 //! One link: two handles for the node, and a task that pumps bytes between them and the stream.
 
+mod allowance;
 mod pump;
 mod queues;
 
@@ -13,11 +14,14 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame, PREFIX_BYTES};
+pub use allowance::{Allowance, Held};
 use queues::Queues;
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A link is dead once we have listened for this long and not one byte has come.
 pub const DEAD_AFTER: Duration = Duration::from_secs(10);
+/// A message may take this much more than its link's frame limit, once decoded.
+const DECODING_SLACK_BYTES: usize = 64 << 10;
 
 /// Why a link ended. Every one of these is final.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +36,13 @@ pub enum LinkError {
     Backlog,
     #[error("the peer began a message of {bytes} bytes, where the limit is {limit}")]
     TooLarge { bytes: usize, limit: usize },
+    #[error("the peer sent a message that would take over {limit} bytes of memory")]
+    Swells { limit: usize },
+    #[error(
+        "the peer asked for more than the {} MB that it may have this node hold; \
+         if its work needs that, raise `peer_memory_mb`", limit / 1_000_000
+    )]
+    OverAllowance { limit: usize },
     #[error("the peer sent a malformed message ({0}); check that both run the same version")]
     Malformed(String),
 }
@@ -48,8 +59,14 @@ impl Link {
         let queues = Arc::new(Queues::new());
         // Not tied to a handle, so that the last words get out: it ends soon after the receiver.
         tokio::spawn(pump::run(stream, queues.clone()));
-        let receiver = Receiver { queues: queues.clone(), last_frame_bytes: 0 };
+        let receiver = Receiver { queues: queues.clone(), last_frame_bytes: 0, last: None };
         Self { peer, sender: Sender { queues }, receiver }
+    }
+
+    /// From now on the link ends if the peer's links together hold more than this. Call it once.
+    pub fn draw_on(&self, allowance: &Allowance) {
+        self.sender.queues.account.draw_on(allowance);
+        drop(self.sender.hold(0));
     }
 }
 
@@ -66,6 +83,11 @@ impl Sender {
 
     pub fn send_frame(&self, frame: &Frame) {
         self.queues.push_outgoing(frame.clone());
+    }
+
+    /// Counts memory that the node keeps for this peer. If it is too much, the link ends.
+    pub fn hold(&self, bytes: usize) -> Held {
+        self.queues.hold(bytes)
     }
 
     /// Ends the link. What was sent before still gets a short while to leave.
@@ -92,15 +114,22 @@ impl Sender {
 pub struct Receiver {
     queues: Arc<Queues>,
     last_frame_bytes: usize,
+    /// For the last message, until the next is asked for.
+    last: Option<Held>,
 }
 
 impl Receiver {
     /// Cancel-safe. All that the peer sent before it went away comes before the error.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, LinkError> {
         tokio::task::coop::consume_budget().await;
-        let message = self.queues.pop_incoming().await.and_then(|bytes| {
+        self.last = None;
+        let message = self.queues.pop_incoming().await.and_then(|(bytes, held)| {
             self.last_frame_bytes = PREFIX_BYTES + bytes.len();
-            frame::decode(&bytes)
+            let limit = self.queues.frame_limit().saturating_add(DECODING_SLACK_BYTES);
+            let (message, memory_bytes) = frame::decode(&bytes, limit)?;
+            drop(held);
+            self.last = Some(self.queues.hold(size_of::<T>() + memory_bytes));
+            Ok(message)
         });
         message.inspect_err(|error| self.queues.abandon(error.clone()))
     }
@@ -110,7 +139,13 @@ impl Receiver {
         self.last_frame_bytes
     }
 
-    /// Holds from the next `recv` on, however far the peer has run ahead. The default is 256 MiB.
+    /// Goes on counting the message that `recv` last gave, for a node that keeps it.
+    pub fn keep_last(&mut self) -> Held {
+        self.last.take().unwrap_or_else(|| self.queues.hold(0))
+    }
+
+    /// For a message on the wire, and again once decoded. It holds from the next `recv` on, however
+    /// far the peer has run ahead. The default is 256 MiB.
     pub fn set_frame_limit(&mut self, bytes: usize) {
         self.queues.set_frame_limit(bytes);
     }

@@ -14,12 +14,15 @@ use super::{DEAD_AFTER, HEARTBEAT, LinkError};
 use crate::frame::{HEARTBEAT_PREFIX, PREFIX_BYTES};
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// Our two buffers, and TLS's.
+const LINK_BYTES: usize = 4 * BUFFER_BYTES;
 /// A peer's word for a frame's length buys it this much memory. The rest it must send first.
 const TRUSTED_BYTES: usize = 256 << 10;
 /// How long a closed link may go on writing what was sent before.
 const LINGER: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<Queues>) {
+    let _buffers = queues.hold(LINK_BYTES);
     let (input, output) = tokio::io::split(stream);
     let input = BufReader::with_capacity(BUFFER_BYTES, input);
     let reader = Reader { input, ticks: ticks(), queues: &queues };
@@ -56,7 +59,7 @@ async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &Queues) -> i
             biased;
             frames = queues.take_outgoing() => {
                 let Some(frames) = frames else { return output.shutdown().await };
-                for frame in frames {
+                for (frame, _held) in frames {
                     output.write_all(frame.bytes()).await?;
                     queues.backlog_bytes.fetch_sub(frame.size_bytes(), Relaxed);
                 }
@@ -85,10 +88,16 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
             }
             let length = u32::from_le_bytes(prefix) as usize;
             // Silence is not counted while we wait here, since it is we who are slow.
-            if self.queues.admit(length).await {
-                let mut message = Vec::with_capacity(length.min(TRUSTED_BYTES));
-                self.read(length, |bytes| message.extend_from_slice(bytes)).await?;
-                self.queues.push_incoming(message);
+            if let Some(held) = self.queues.admit(length).await {
+                let queues = self.queues;
+                let mut frame = Some((Vec::with_capacity(length.min(TRUSTED_BYTES)), held));
+                let keep = |bytes: &[u8]| {
+                    // A link that was ended for its memory must not go on filling it as it lingers.
+                    frame.take_if(|_| queues.has_ended());
+                    frame.iter_mut().for_each(|(message, _)| message.extend_from_slice(bytes));
+                };
+                self.read(length, keep).await?;
+                frame.into_iter().for_each(|(message, held)| queues.push_incoming(message, held));
             } else {
                 // A socket closed with bytes unread is reset, and takes our last words with it.
                 self.read(length, |_| ()).await?;

@@ -7,13 +7,14 @@ use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
+use super::allowance::{Account, Held};
 use crate::{Frame, LinkError};
 
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// Beyond this we stop reading, and the peer's backlog grows instead. One larger frame may wait alone.
 const MAX_INCOMING_BYTES: usize = 16 << 20;
 const DEFAULT_FRAME_LIMIT: usize = 256 << 20;
-/// Charged for each incoming frame, so that empty ones fill the queue too.
+/// Charged for each frame, so that empty ones fill the queue too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
 pub(super) struct Queues {
@@ -23,6 +24,7 @@ pub(super) struct Queues {
     room: Notify,
     to_send: Notify,
     ending: Notify,
+    pub account: Account,
     pub backlog_bytes: AtomicUsize,
     /// Heartbeat ticks that the reader has waited through since the last byte.
     pub silent_ticks: AtomicU32,
@@ -30,8 +32,8 @@ pub(super) struct Queues {
 
 #[derive(Default)]
 struct State {
-    outgoing: Vec<Frame>,
-    incoming: VecDeque<Vec<u8>>,
+    outgoing: Vec<(Frame, Held)>,
+    incoming: VecDeque<(Vec<u8>, Held)>,
     incoming_bytes: usize,
     frame_limit: usize,
     /// The length of the frame that the reader is waiting to take in.
@@ -47,6 +49,7 @@ impl Queues {
             room: Notify::new(),
             to_send: Notify::new(),
             ending: Notify::new(),
+            account: Account::default(),
             backlog_bytes: AtomicUsize::new(0),
             silent_ticks: AtomicU32::new(0),
         }
@@ -65,7 +68,17 @@ impl Queues {
         }
     }
 
+    pub fn hold(&self, bytes: usize) -> Held {
+        let (held, exceeded) = self.account.hold(bytes);
+        if let Some(limit) = exceeded {
+            self.state().outgoing.clear();
+            self.abandon(LinkError::OverAllowance { limit });
+        }
+        held
+    }
+
     pub fn push_outgoing(&self, frame: Frame) {
+        let held = self.hold(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
         let mut state = self.state();
         if state.ended.is_some() {
             return;
@@ -76,13 +89,13 @@ impl Queues {
             drop(state);
             return self.end(LinkError::Backlog);
         }
-        state.outgoing.push(frame);
+        state.outgoing.push((frame, held));
         drop(state);
         self.to_send.notify_one();
     }
 
     /// All that waits to be written, or `None` once the link has ended and there is no more.
-    pub async fn take_outgoing(&self) -> Option<Vec<Frame>> {
+    pub async fn take_outgoing(&self) -> Option<Vec<(Frame, Held)>> {
         self.wait(&self.to_send, |state| match (state.outgoing.is_empty(), &state.ended) {
             (false, _) => Some(Some(std::mem::take(&mut state.outgoing))),
             (true, Some(_)) => Some(None),
@@ -91,10 +104,10 @@ impl Queues {
         .await
     }
 
-    /// Waits until a frame of this length may be read, or is false once the link has ended.
+    /// Waits until a frame of this length may be read, or is `None` once the link has ended.
     /// One that is too large waits as well, since the receiver may yet raise the limit.
-    pub async fn admit(&self, length: usize) -> bool {
-        self.wait(&self.room, |state| {
+    pub async fn admit(&self, length: usize) -> Option<Held> {
+        let admitted = self.wait(&self.room, |state| {
             let fits =
                 state.incoming.is_empty() || state.incoming_bytes + length <= MAX_INCOMING_BYTES;
             let admitted = fits && length <= state.frame_limit;
@@ -103,37 +116,43 @@ impl Queues {
                 self.arrived.notify_one();
             }
             if state.ended.is_some() { Some(false) } else { admitted.then_some(true) }
-        })
-        .await
+        });
+        let held = admitted.await.then(|| self.hold(length + FRAME_OVERHEAD_BYTES));
+        held.filter(|_| !self.has_ended())
     }
 
-    pub fn push_incoming(&self, message: Vec<u8>) {
+    pub fn push_incoming(&self, message: Vec<u8>, held: Held) {
         let mut state = self.state();
         if state.ended.is_none() {
             state.incoming_bytes += message.len() + FRAME_OVERHEAD_BYTES;
-            state.incoming.push_back(message);
+            state.incoming.push_back((message, held));
         }
         drop(state);
         self.arrived.notify_one();
     }
 
-    pub async fn pop_incoming(&self) -> Result<Vec<u8>, LinkError> {
+    pub async fn pop_incoming(&self) -> Result<(Vec<u8>, Held), LinkError> {
         self.wait(&self.arrived, |state| {
             if let Some(ended) = state.ended.as_ref().filter(|_| state.incoming.is_empty()) {
                 return Some(Err(ended.clone()));
             }
-            let bytes = state.incoming.front().map(Vec::len).or(state.held_back)?;
+            let bytes =
+                state.incoming.front().map(|(message, _)| message.len()).or(state.held_back)?;
             if bytes > state.frame_limit {
                 return Some(Err(LinkError::TooLarge { bytes, limit: state.frame_limit }));
             }
-            let message = state.incoming.pop_front()?;
+            let (message, held) = state.incoming.pop_front()?;
             state.incoming_bytes -= message.len() + FRAME_OVERHEAD_BYTES;
             if state.held_back.is_some() {
                 self.room.notify_one();
             }
-            Some(Ok(message))
+            Some(Ok((message, held)))
         })
         .await
+    }
+
+    pub fn frame_limit(&self) -> usize {
+        self.state().frame_limit
     }
 
     pub fn set_frame_limit(&self, bytes: usize) {

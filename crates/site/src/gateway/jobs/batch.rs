@@ -9,7 +9,7 @@ use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
 use crate::blocking::heavy;
-use crate::crew::SharedModel;
+use crate::gateway::models::HeldModel;
 
 pub async fn fit(
     site: &Site,
@@ -47,7 +47,7 @@ pub async fn fit(
     let mut rows: Vec<Row> = closed.into_iter().map(withheld).collect();
     for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
         let segment = analysis.segment_of(part[0]);
-        let shared = plan.models.get(segment, heavy(rebuild(site, plan, segment))).await?;
+        let (shared, _held) = plan.models.get(segment, heavy(rebuild(site, plan, segment))).await?;
         let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
@@ -64,11 +64,7 @@ fn withheld(variant: VariantIndex) -> Row {
 }
 
 /// The site's model, from the signed plan and the site's own files alone.
-async fn rebuild(
-    site: &Site,
-    plan: &KnownPlan,
-    segment: Option<usize>,
-) -> Result<Arc<SharedModel>, Stop> {
+async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Result<HeldModel, Stop> {
     let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
     let _one_at_a_time = site.modelling.lock().await;
     let mut columns = site
@@ -91,5 +87,6 @@ async fn rebuild(
         Some(place) => plan.admitted.segment_models.get(place).ok_or("the plan lacks a model")?,
     };
     let model = SiteModel::new(null_model, &columns);
-    Ok(site.crew.share(plan.digest, catalog, model))
+    let held = plan.scan.link.hold(columns.size_bytes());
+    Ok((site.crew.share(plan.digest, catalog, model), Arc::new(held)))
 }

@@ -2,6 +2,7 @@ use cofit_disclosure::{VariantCounts, take_census};
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_study::{SecureSum, SiteSet};
+use cofit_transport::Sender;
 
 use super::{Site, Stop, admission, gather_digests, genotypes_digest};
 
@@ -9,6 +10,7 @@ pub async fn take(
     site: &Site,
     request: Signed<FreezeRequest>,
     sites: SiteSet,
+    link: &Sender,
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, Stop> {
     request.analyst(site.charter()).map_err(|e| e.to_string())?;
@@ -22,6 +24,7 @@ pub async fn take(
             .into());
     }
     admission::of_freeze(site, &catalog.people, &sites, sum).await?;
+    let _held = link.hold(catalog.variants as usize * size_of::<VariantCounts>());
     let summaries = site.crew.summaries(&catalog).await;
     if summaries.len() != catalog.variants as usize {
         return Err("its workers described too few or too many variants".into());

@@ -64,7 +64,8 @@ impl Assignment {
         let site = sum.outlet.site.clone();
         match self {
             Self::Freeze(request) => {
-                let record = heavy(freeze::take(&site, *request, sites, &mut sum)).await;
+                let link = sum.outlet.sender.clone();
+                let record = heavy(freeze::take(&site, *request, sites, &link, &mut sum)).await;
                 finish(&sum, record);
             }
             Self::Plan(scan) => {

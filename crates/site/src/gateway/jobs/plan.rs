@@ -10,6 +10,9 @@ use cofit_study::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather_digests};
 use crate::crew::Catalog;
 
+/// The columns themselves, admission's weights, and its part for the archive.
+const COPIES_OF_COLUMNS: usize = 3;
+
 pub async fn make(
     site: &Site,
     scan: &KnownScan,
@@ -47,6 +50,7 @@ async fn judge(
         };
     let columns = table.and_then(|table| cofit_cohort::columns(&table, &catalog.people, &recipe));
     let mut columns = columns.map_err(|e| e.to_string())?;
+    let _held = scan.link.hold(COPIES_OF_COLUMNS * columns.size_bytes());
 
     let (withdrawals, admissions, conditioning_means) =
         match admit(site, scan, catalog, sites, &recipe, &mut columns, sum).await? {
