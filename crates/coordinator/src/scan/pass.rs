@@ -171,17 +171,15 @@ impl Lane {
     }
 
     fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<Turn>>)> {
-        let mut members: Vec<_> =
-            self.members.values_mut().flatten().filter(|m| !m.batches.is_empty()).collect();
-        let priority = members.iter().map(|member| member.priority).max()?;
-        members.retain(|member| member.priority == priority);
+        let priority = self.next_to_go().next()?.priority;
         let next_from = |from: u32| {
-            members.iter().filter_map(|m| m.batches.range(from..).next()).min().copied()
+            self.next_to_go().filter_map(|m| m.batches.range(from..).next()).min().copied()
         };
         let batch = next_from(self.cursor).or_else(|| next_from(0))?;
         let takes =
             |member: &mut Member| member.batches.remove(&batch).then(|| member.turns.clone());
-        let takers: Vec<_> = members.into_iter().filter_map(takes).collect();
+        let members = self.members.values_mut().flatten().filter(|m| m.priority == priority);
+        let takers: Vec<_> = members.filter_map(takes).collect();
         self.cursor = batch + 1;
         Some((batch, takers))
     }

@@ -18,6 +18,9 @@ use crate::lock;
 use crate::sites::{Attempts, Failure, Finished, SharedBrief};
 
 const MAX_HARD_JOBS: usize = 32;
+/// Hard variants take dozens of rounds, one after another. Towards the end of a scan they set out
+/// in ever smaller batches, so that few of them are left when the pass is over.
+const HARD_PER_BATCH_LEFT: usize = 4;
 const ADJUSTMENT: Duration = Duration::from_millis(500);
 
 struct Sweep {
@@ -116,7 +119,7 @@ impl Sweep {
                 hard.extend(fitted.hard);
             }
 
-            let enough = if batches_left > 0 { BATCH_VARIANTS as usize } else { 1 };
+            let enough = (HARD_PER_BATCH_LEFT * batches_left).clamp(1, BATCH_VARIANTS as usize);
             while hard.len() >= enough && hard_jobs < MAX_HARD_JOBS {
                 let gathered =
                     std::iter::from_fn(|| hard.pop_first()).take(BATCH_VARIANTS as usize);
@@ -173,7 +176,8 @@ impl Sweep {
 
     async fn publish(&self, finished: &[Fitted], pace: &mut Pace) -> Result<(), LedgerError> {
         let Driver { coordinator, scan, lease, meter, .. } = &*self.driver;
-        let variants_per_second = pace.count(finished.iter().map(|job| job.done.len()).sum());
+        let variants = finished.iter().map(|fitted| fitted.done.len()).sum();
+        let variants_per_second = pace.count(variants);
         let note = Note { bytes_up: lock(meter).clone(), variants_per_second }.to_bytes();
         let entry = |fitted: &Fitted| Entry::Batch {
             scan: scan.id.0.clone(),
@@ -185,7 +189,6 @@ impl Sweep {
             finished.iter().filter(|fitted| !fitted.done.is_empty()).map(entry).collect();
         if !entries.is_empty() {
             coordinator.book.append(Some(lease), entries).await?;
-            let variants: usize = finished.iter().map(|fitted| fitted.done.len()).sum();
             metrics::counter!("cofit_published_variants_total").increment(variants as u64);
         }
         Ok(())
