@@ -183,7 +183,6 @@ impl Bench {
         chunk: u32,
         variants: Vec<VariantIndex>,
     ) -> Result<Vec<Output>, Trouble> {
-        let _turn = self.threads.acquire().await?;
         let bench = self.clone();
         offload(move || {
             let chunk = bench.store.read(chunk, &variants)?;

@@ -25,8 +25,8 @@ use crate::orders::{
 const PATROL: Duration = Duration::from_millis(250);
 /// An order is overdue after this, plus a few times what the quickest worker takes.
 const GRACE: Duration = Duration::from_secs(2);
-/// With several scans under way, a chunk waits this long for the others' tasks on it.
-const LINGER: Duration = Duration::from_millis(4);
+/// An order for many scans gets that grace for each so many of them.
+const TASKS_PER_GRACE: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub type WorkerId = u64;
@@ -56,8 +56,19 @@ struct Hand {
     holding: Holding,
     designs: BTreeSet<DesignId>,
     orders: BTreeMap<OrderId, Order>,
-    /// A running mean of how long its orders take.
+    /// A running mean of how long its fits take.
     pace: Option<Duration>,
+}
+
+impl Hand {
+    /// Queries are quick, and a whole company of scans may be waiting for one. So they have slots
+    /// of their own.
+    fn has_room(&self, is_query: bool) -> bool {
+        let is_stuck = self.orders.values().any(|order| order.is_overdue);
+        let slots = if is_stuck { self.threads as usize } else { orders::slots(self.threads) };
+        let alike = self.orders.values().filter(|order| is_stuck || order.lot.is_query == is_query);
+        alike.count() < slots
+    }
 }
 
 struct Order {
@@ -102,6 +113,8 @@ impl Foreman {
             capacity: self.capacity.subscribe(),
             recall: self.recall.clone(),
             serial: Arc::default(),
+            companies: Arc::default(),
+            models: Arc::default(),
         }
     }
 
@@ -160,7 +173,7 @@ impl Foreman {
         self.serial += 1;
         let is_query = matches!(errand.work, Work::Describe(_));
         let lot = Lot::new(errand.age, errand.chunk, is_query, self.serial);
-        self.queue.push(lot, if self.models.len() > 1 { now + LINGER } else { now });
+        self.queue.push(lot, now);
         self.errands.insert(self.serial, errand);
     }
 
@@ -190,15 +203,11 @@ impl Foreman {
 
     fn give_order(&mut self, worker: WorkerId, now: Instant) -> bool {
         let hand = self.hands.get_mut(&worker).expect("a listed worker");
-        let is_stuck = hand.orders.values().any(|order| order.is_overdue);
-        if hand.orders.len()
-            >= if is_stuck { hand.threads as usize } else { orders::slots(hand.threads) }
-        {
-            return false;
-        }
         let holds_already = |lot: &Lot| hand.orders.values().any(|order| order.lot.overlaps(lot));
         let suits = |lot: &Lot| lot.chunk.is_in(&hand.holding.inventory) && !holds_already(lot);
-        let Some(mut lot) = self.queue.pop(now, suits) else { return false };
+        let mut kinds = [true, false].into_iter().filter(|&is_query| hand.has_room(is_query));
+        let lot = kinds.find_map(|is_query| self.queue.pop(now, is_query, suits));
+        let Some(mut lot) = lot else { return false };
         lot.errands
             .retain(|id| self.errands.get(id).is_some_and(|errand| !errand.reply.is_closed()));
         if lot.errands.is_empty() {
@@ -227,7 +236,9 @@ impl Foreman {
         let Some(hand) = self.hands.get_mut(&worker) else { return };
         let Some(Order { lot, sent, .. }) = hand.orders.remove(&report.order) else { return };
         let took = now - sent;
-        hand.pace = Some(hand.pace.map_or(took, |pace| (7 * pace + took) / 8));
+        if !lot.is_query {
+            hand.pace = Some(hand.pace.map_or(took, |pace| (7 * pace + took) / 8));
+        }
         let outputs = report.outputs.and_then(|outputs| self.check(&lot, outputs));
         match outputs {
             Ok(outputs) => lot.errands.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
@@ -287,7 +298,8 @@ impl Foreman {
     fn patrol(&mut self, now: Instant) {
         let quickest = self.hands.values().filter_map(|hand| hand.pace).min().unwrap_or_default();
         for order in self.hands.values_mut().flat_map(|hand| hand.orders.values_mut()) {
-            if !order.is_overdue && now - order.sent > GRACE + 3 * quickest {
+            let grace = GRACE * order.lot.errands.len().div_ceil(TASKS_PER_GRACE) as u32;
+            if !order.is_overdue && now - order.sent > grace + 3 * quickest {
                 order.is_overdue = true;
                 metrics::counter!("cofit_overdue_orders_total").increment(1);
                 self.queue.push(order.lot.clone(), now);

@@ -1,12 +1,14 @@
 //! The gateway's side of its workers: who can read what, and who does which task.
 
 mod catalog;
+mod company;
 mod foreman;
 mod queue;
 mod recall;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
@@ -18,6 +20,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 pub use catalog::Catalog;
+use company::{Companies, Companion, GATHERING};
 use foreman::{Errand, Event, Foreman, Work};
 use recall::Recall;
 
@@ -32,6 +35,9 @@ pub struct Crew {
     capacity: watch::Receiver<u32>,
     recall: Arc<Mutex<Recall>>,
     serial: Arc<AtomicU64>,
+    companies: Arc<Companies<Errand>>,
+    /// Each model holds a weak copy, so this counts them.
+    models: Arc<()>,
 }
 
 /// A scan's model at this site, with the frame that tells a worker its design.
@@ -42,6 +48,7 @@ pub struct SharedModel {
     plan: Digest,
     id: DesignId,
     frame: Frame,
+    _counted: Weak<()>,
 }
 
 impl Crew {
@@ -77,12 +84,18 @@ impl Crew {
         let id = self.next_serial();
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
         model.shed_numbers();
-        Arc::new(SharedModel { model, catalog, plan, id, frame })
+        let _counted = Arc::downgrade(&self.models);
+        Arc::new(SharedModel { model, catalog, plan, id, frame, _counted })
     }
 
-    /// The crew as one batch sees it. Earlier batches are served first.
-    pub fn shift(&self, model: Arc<SharedModel>) -> Shift {
-        Shift { crew: self.clone(), model, age: self.next_serial(), keys: Vec::new() }
+    /// Earlier shifts are served first, and those on the same `batch` of the pass together.
+    pub fn shift(&self, batch: Option<u32>) -> Shift {
+        let may_have_company = batch.is_some() && Arc::weak_count(&self.models) != 1;
+        let gathering = if may_have_company { GATHERING } else { Duration::ZERO };
+        let events = self.events.clone();
+        let send_off = move |errands| drop(events.send(Event::Errands(errands)));
+        let companion = self.companies.join(batch, gathering, send_off);
+        Shift { crew: self.clone(), companion, age: self.next_serial(), keys: Vec::new() }
     }
 
     pub async fn summaries(&self, catalog: &Catalog) -> Vec<VariantSummary> {
@@ -123,22 +136,32 @@ impl Crew {
     }
 
     async fn hand_in(&self, age: u64, work: Vec<(PinnedChunk, Work)>) -> Vec<Output> {
-        let errand = |(chunk, work)| {
-            let (reply, output) = oneshot::channel();
-            (Errand { age, chunk, work, reply }, output)
-        };
-        let (errands, pending): (Vec<_>, Vec<_>) = work.into_iter().map(errand).unzip();
+        let (errands, outputs) = errands(age, work);
         drop(self.events.send(Event::Errands(errands)));
-        let mut outputs = Vec::with_capacity(pending.len());
-        for output in pending {
-            outputs.push(or_wait(output.await.ok()).await);
-        }
-        outputs
+        outputs.await
     }
 
     fn next_serial(&self) -> u64 {
         self.serial.fetch_add(1, Ordering::Relaxed)
     }
+}
+
+fn errands(
+    age: u64,
+    work: Vec<(PinnedChunk, Work)>,
+) -> (Vec<Errand>, impl Future<Output = Vec<Output>>) {
+    let errand = |(chunk, work)| {
+        let (reply, output) = oneshot::channel();
+        (Errand { age, chunk, work, reply }, output)
+    };
+    let (errands, pending): (Vec<_>, Vec<_>) = work.into_iter().map(errand).unzip();
+    (errands, async {
+        let mut outputs = Vec::with_capacity(pending.len());
+        for output in pending {
+            outputs.push(or_wait(output.await.ok()).await);
+        }
+        outputs
+    })
 }
 
 /// The foreman goes away only when the gateway shuts down, which drops whoever waits here too.
@@ -149,14 +172,22 @@ async fn or_wait<T>(value: Option<T>) -> T {
     }
 }
 
+/// The crew as one batch job sees it.
 pub struct Shift {
     crew: Crew,
-    model: Arc<SharedModel>,
+    companion: Companion<Errand>,
     age: u64,
     keys: Vec<Digest>,
 }
 
+/// A shift, while it works with one model.
+struct Fitting<'a>(&'a mut Shift, &'a Arc<SharedModel>);
+
 impl Shift {
+    pub fn workers<'a>(&'a mut self, model: &'a Arc<SharedModel>) -> impl Workers + 'a {
+        Fitting(self, model)
+    }
+
     /// The batch is done, so its partial sums need not be kept for a rerun.
     pub fn finish(self) {
         let mut recall = self.crew.recall.lock().expect("no holder panicked");
@@ -164,17 +195,16 @@ impl Shift {
     }
 }
 
-impl Workers for Shift {
+impl Workers for Fitting<'_> {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
+        let Self(shift, model) = self;
         let work = tasks.into_iter().map(|task| {
-            let key = Digest::of("cofit task", &(self.model.plan, &task));
-            self.keys.push(key);
-            (
-                self.model.catalog.chunk(task.chunk()),
-                Work::Fit { model: self.model.clone(), task, key },
-            )
+            let key = Digest::of("cofit task", &(model.plan, &task));
+            shift.keys.push(key);
+            (model.catalog.chunk(task.chunk()), Work::Fit { model: model.clone(), task, key })
         });
-        let outputs = self.crew.hand_in(self.age, work.collect()).await;
+        let (errands, outputs) = errands(shift.age, work.collect());
+        let outputs = shift.companion.go(errands, outputs).await;
         let partials = |output| match output {
             Output::Partials(partials) => partials,
             _ => unreachable!("the foreman checks every output against its work"),

@@ -44,6 +44,8 @@ pub async fn fit(
     };
     let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 
+    let batch = variants.first().filter(|_| patience == Patience::FewRounds);
+    let mut shift = site.crew.shift(batch.map(|variant| variant / BATCH_VARIANTS));
     let mut rows: Vec<Row> = closed.into_iter().map(withheld).collect();
     for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
         let segment = analysis.segment_of(part[0]);
@@ -51,10 +53,10 @@ pub async fn fit(
         let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
-        let (rules, mut shift) = (&site.charter().rules, site.crew.shift(shared.clone()));
-        rows.extend(fit_batch(&shared.model, rules, &part, patience, sum, &mut shift).await);
-        shift.finish();
+        let (rules, mut workers) = (&site.charter().rules, shift.workers(&shared));
+        rows.extend(fit_batch(&shared.model, rules, &part, patience, sum, &mut workers).await);
     }
+    shift.finish();
     rows.sort_by_key(|row| row.variant);
     Ok(Batch { plan: plan.digest, sites, rows })
 }
