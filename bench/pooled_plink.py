@@ -2,76 +2,112 @@
 
 import os
 import subprocess
-import time
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
 import pandas as pd
 import pgenlib
-from meter import status_bytes, with_children
 from oracle import Design, Variant
+
+# The sample is dealt into so many parts, each timed by itself, to show how firm the figure is.
+PARTS = 4
+# In standard errors. plink2 works in float32, and dosages in the wrong order are off by about 1.
+MOST_GAP = 0.05
 
 
 class Timing(NamedTuple):
-    seconds: float
+    # CPU for each dosage: of the whole sample, and of each part.
+    ns: float
+    parts_ns: list
     startup_seconds: float
-    dosages: int
-    peak_bytes: int
-    # The median distance from cofit's BETA, in standard errors: are the two fitting one model?
-    median_gap: float
+    # How far plink2's BETA is from cofit's, in standard errors, where both used one method.
+    gaps: pd.Series
+    variants: int
+
+    @property
+    def problems(self):
+        """Unless the two agree, plink2 was not timed on cofit's data and model."""
+        if len(self.gaps) < 0.9 * self.variants:
+            return [f"plink2 fitted only {len(self.gaps)} of {self.variants} as cofit did"]
+        far = self.gaps[~(self.gaps <= MOST_GAP)]
+        return [f"{id_}: plink2's BETA is {gap:.2g} SE from cofit's" for id_, gap in far.items()]
+
+
+def even_sample(rows, count):
+    """Of the rows that got an estimate."""
+    fitted = [row for row in rows if row["STATUS"] == "OK"]
+    count = min(count, len(fitted))
+    return [fitted[len(fitted) * (2 * k + 1) // (2 * count)] for k in range(count)]
 
 
 def time_plink(data, scan, rows, folder):
     """Times `--glm` on the variants of `rows`, which are rows of cofit's results.
 
-    Start-up is left out by subtracting a run on the first variant alone, from the same files.
+    Start-up is left out by subtracting a run on one variant, from the same files.
     """
     folder.mkdir(parents=True, exist_ok=True)
     prefix = folder / "pooled"
     _pool_genotypes(data, rows, prefix)
     covariates = _pool_phenotypes(data, scan, prefix)
-    command = ["plink2", "--pfile", prefix, "--threads", 1, "--memory", 4000, "--out", prefix]
+    command = ["plink2", "--pfile", prefix, "--threads", 1, "--memory", 4000]
     command += ["--pheno", f"{prefix}.tsv", "--pheno-name", scan.pheno]
+    command += ["--1"] if rows[0]["METHOD"] != "OLS" else []
     command += ["--glm", "hide-covar", "firth-fallback", "cols=+beta"]
     if covariates:
         command += ["--covar", f"{prefix}.tsv", "--covar-name", *covariates]
         command += ["--covar-variance-standardize"]
     else:
         command += ["allow-no-covars"]
-    command += ["--1"] if rows[0]["METHOD"] != "OLS" else []
+    # The variant with the smallest SE needs no Firth fit, which would be taken for start-up.
+    easy = min(rows, key=lambda row: float(row["SE"]))
+    others = [row for row in rows if row is not easy]
 
-    startup = min(_run([*command, "--snp", rows[0]["ID"]])[0] for _ in range(2))
-    seconds, peak = _run(command)
-    (output,) = folder.glob(f"pooled.{scan.pheno}.glm.*")
-    table = pd.read_csv(output, sep="\t")
-    theirs = table["BETA"] * np.where(table["A1"] == table["ALT"], 1, -1)
-    ours = pd.DataFrame(rows)[["BETA", "SE"]].astype(float)
-    gap = np.nanmedian(abs(theirs - ours["BETA"]) / ours["SE"])
-    return Timing(seconds - startup, startup, (len(rows) - 1) * int(rows[0]["N"]), peak, gap)
+    def time_part(number):
+        part, out = others[number::PARTS], folder / f"part{number}"
+        startup, _ = _glm(command, [easy], out)
+        seconds, table = _glm(command, [easy, *part], out)
+        return startup, seconds - startup, len(part) * int(easy["N"]), table
+
+    # Few enough at once that each has a core, and its caches, to itself.
+    with ThreadPoolExecutor(max(1, min(PARTS, os.cpu_count() // 4))) as pool:
+        startups, seconds, dosages, tables = zip(*pool.map(time_part, range(PARTS)))
+    each = [1e9 * spent / count for spent, count in zip(seconds, dosages)]
+    gaps = _gaps(pd.concat(tables).drop_duplicates("ID"), rows)
+    return Timing(1e9 * sum(seconds) / sum(dosages), each, min(startups), gaps, len(rows))
 
 
-def _run(command):
-    """CPU seconds, and peak memory. The peak in `usage` would count this process's own."""
-    words = [str(word) for word in command]
+def _glm(command, rows, out):
+    """CPU seconds, and plink2's results."""
+    out.with_suffix(".ids").write_text("".join(f"{row['ID']}\n" for row in rows))
+    words = [str(word) for word in (*command, "--extract", f"{out}.ids", "--out", out)]
     # Debian's BLAS ignores --threads, and its idle threads spin and would be counted.
     env = {**os.environ, "OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
     process = subprocess.Popen(words, stdout=subprocess.DEVNULL, env=env)
-    peak = 0
-    while True:
-        with suppress(OSError):  # Debian's plink2 is a script that starts the real one.
-            peak = max(peak, *(status_bytes(pid, "VmHWM") for pid in with_children(process.pid)))
-        pid, status, usage = os.wait4(process.pid, os.WNOHANG)
-        if pid:
-            break
-        time.sleep(0.05)
-    if status != 0:
+    _, process.returncode, usage = os.wait4(process.pid, 0)
+    if process.returncode != 0:
         raise RuntimeError(f"{' '.join(words)} failed")
-    return usage.ru_utime + usage.ru_stime, peak
+    (output,) = out.parent.glob(f"{out.name}.*.glm.*")
+    table = pd.read_csv(output, sep="\t")
+    output.unlink()
+    return usage.ru_utime + usage.ru_stime, table
+
+
+def _gaps(table, rows):
+    ours = pd.DataFrame(rows).set_index("ID")
+    theirs = table.set_index("ID").reindex(ours.index)
+    beta = theirs["BETA"] * np.where(theirs["A1"] == theirs["ALT"], 1, -1)
+    alike = (theirs["OBS_CT"] == ours["N"].astype(int)) & (theirs["ERRCODE"] == ".")
+    if "FIRTH?" in theirs:
+        alike &= (theirs["FIRTH?"] == "Y") == (ours["METHOD"] == "FIRTH")
+    return (abs(beta - ours["BETA"].astype(float)) / ours["SE"].astype(float))[alike]
 
 
 def _pool_genotypes(data, rows, prefix):
-    """Missing dosages get the mean, as in cofit. That spares plink2 its slower path for them."""
+    """Missing dosages get the mean, as in cofit. That spares plink2 its slower path for them.
+
+    On one thread, since a site's reader must not be shared.
+    """
     people = [f"{name}-{iid}" for name, site in data.sites.items() for iid in site.people]
     prefix.with_suffix(".psam").write_text("\n".join(["#IID", *people, ""]))
     variants = pd.DataFrame(rows)[["CHROM", "POS", "ID", "REF", "ALT"]]

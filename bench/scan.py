@@ -21,7 +21,7 @@ from e2e.cluster import COFIT, Cluster, synth  # noqa: E402
 from e2e.cohorts import COVARIATES  # noqa: E402
 from meter import Meter  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
-from pooled_plink import time_plink  # noqa: E402
+from pooled_plink import even_sample, time_plink  # noqa: E402
 
 
 def parse_options():
@@ -40,7 +40,7 @@ def parse_options():
     add("--threads", type=int, help="for each site's worker; default: cofit's own choice")
     add("--rule", action="append", default=[], metavar="NAME=VALUE", help="for `local up`")
     add("--check", type=int, default=200, metavar="ROWS", help="rows to refit; default: 200")
-    add("--plink", type=int, default=200, metavar="VARIANTS", help="default: 200; 0 skips plink2")
+    add("--plink", type=int, default=400, metavar="VARIANTS", help="default: 400; 0 skips plink2")
     add("--json", type=Path, metavar="FILE", help="also write the figures here")
     return parser.parse_args()
 
@@ -90,27 +90,26 @@ def time_cofit(options, folder, scan, rules, scratch):
 
 
 def plink_figures(data, scan, rows, count, scratch, our_ns):
-    fitted = [row for row in rows if row["STATUS"] == "OK"]
-    count = min(max(count, 2), len(fitted))
-    note(f"Timing plink2 on {count} variants")
-    sample = [fitted[len(fitted) * k // count] for k in range(count)]
+    """Returns the figures, and where plink2 disagrees."""
+    sample = even_sample(rows, max(count, 8))
+    note(f"Timing plink2 on {len(sample)} variants")
     # Site dummies make plink2 several times slower, so the ratio to its plain fit is always given.
     scans = {"plink2": replace(scan, site_intercepts=False)}
     if scan.site_intercepts:
         scans["plink2 with site dummies"] = scan
-    figures = {"plink2 variants": count}
+    figures, problems = {"plink2 variants": len(sample)}, []
     for name, theirs in scans.items():
         timing = time_plink(data, theirs, sample, scratch / "plink")
-        their_ns = 1e9 * timing.seconds / timing.dosages
         figures |= {
-            f"{name}: CPU s": timing.seconds,
             f"{name}: start-up s, left out": timing.startup_seconds,
-            f"{name}: CPU ns per dosage": their_ns,
-            f"{name}: peak MB": timing.peak_bytes / 1e6,
-            f"{name}: median BETA gap in SEs": timing.median_gap,
-            f"{name}: times cofit's CPU": their_ns / our_ns,
+            f"{name}: CPU ns per dosage": timing.ns,
+            f"{name}: in parts of the sample": " ".join(f"{ns:.0f}" for ns in timing.parts_ns),
+            f"{name}: times cofit's CPU": timing.ns / our_ns,
         }
-    return figures
+        if theirs == scan:
+            figures[f"{name}: worst BETA gap in SEs"] = timing.gaps.max()
+            problems = timing.problems
+    return figures, problems
 
 
 def machine():
@@ -142,13 +141,15 @@ def main():
         folder = prepare_data(options, Path(scratch))
         rows, ours = time_cofit(options, folder, scan, rules, Path(scratch))
         figures |= ours
-        data = Data(folder)
+        data, disputed = Data(folder), []
         if options.plink:
             our_ns = ours["CPU ns per dosage"]
-            figures |= plink_figures(data, scan, rows, options.plink, Path(scratch), our_ns)
+            theirs, disputed = plink_figures(data, scan, rows, options.plink, Path(scratch), our_ns)
+            figures |= theirs
         note("Checking against the pooled fit")
         # Each process needs about a gigabyte at full size.
         report = compare(data, scan, rows, sample=options.check, jobs=min(os.cpu_count(), 8))
+    report.problems += disputed
     figures |= {"rows checked": report.kinds.total(), "worst error in BETA or SE": report.worst}
     figures["answers"] = "WRONG" if report.problems else "right"
     show(figures)

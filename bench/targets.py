@@ -4,18 +4,20 @@
     .venv/bin/python bench/targets.py --baseline ../baseline/target/release/cofit
 
 `journal/baseline.md` says how to build the baseline. CPU is that of every process from submitting
-until all is published, with masks, TLS and admission on. It takes about 20 minutes and, at 20,000
-variants, 11 GB of scratch space. Exits 1 if an answer is wrong.
+until all is published, with masks, TLS and admission on, per dosage of the rows that got an estimate.
+It takes about 10 minutes on 32 idle cores and, at 20,000 variants, 13 GB of scratch space.
+Exits 1 if a row is wrong or plink2 disagrees with it. A missed target is only printed.
 """
 
 import argparse
+import multiprocessing
 import os
 import resource
 import shutil
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -23,11 +25,11 @@ from unittest.mock import patch
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster, synth  # noqa: E402
-from e2e.cohorts import COVARIATES  # noqa: E402
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, synth, until  # noqa: E402
+from e2e.cohorts import COVARIATES, plink2  # noqa: E402
 from meter import Meter, cpu_seconds  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
-from pooled_plink import time_plink  # noqa: E402
+from pooled_plink import even_sample, time_plink  # noqa: E402
 from scan import machine, note  # noqa: E402
 
 # Each with how many times less CPU than plink2 it should take.
@@ -38,18 +40,26 @@ TRAITS = {
 }
 # In the proportions of a week's scans.
 TEN = [*(f"common0{n}" for n in range(1, 7)), "rare01", "rare02", "quant01", "quant02"]
+# A worker's is for each thread.
+MOST_MEGABYTES = {"coordinator": 2000, "gateway": 2000, "worker": 1000}
+GENOME_VARIANTS = 9_000_000
 
 
 class Run(NamedTuple):
     meter: Meter
-    # Of each scan.
-    rows: list
+    # One for each scan.
+    results: list
     # Per variant, from the site that sent most.
     bytes_up: float
+    dosages: int
 
+    @property
+    def cpu(self):
+        return sum(self.meter.cpu.values())
+
+    @property
     def ns(self):
-        dosages = sum(int(r["N"]) for rows in self.rows for r in rows if r["STATUS"] == "OK")
-        return 1e9 * sum(self.meter.cpu.values()) / dosages
+        return 1e9 * self.cpu / self.dosages
 
 
 def run(cluster, *scans):
@@ -58,120 +68,235 @@ def run(cluster, *scans):
         ids = [cluster.submit(*scan.arguments()) for scan in scans]
         for scan_id in ids:
             cluster.wait(scan_id)
-    rows = [read_results(cluster.results(scan_id)) for scan_id in ids]
-    return Run(meter, rows, max(cluster.scan_status(ids[0])["bytes_up"].values()) / len(rows[0]))
+    results, status = [cluster.results(scan_id) for scan_id in ids], cluster.scan_status(ids[0])
+    fitted = (row for path in results for row in read_results(path) if row["STATUS"] == "OK")
+    bytes_up = max(status["bytes_up"].values()) / status["variants"]
+    return Run(meter, results, bytes_up, sum(int(row["N"]) for row in fitted))
 
 
-def show(name, figure, target=""):
-    print(f"{name:62}{figure:>22}   {target}", flush=True)
+def show(name, figure, target="", met=None):
+    verdict = {None: "", True: ": met", False: ": MISSED"}[met]
+    print(f"{name:58}{figure:>32}   {target}{verdict}".rstrip(), flush=True)
+
+
+def at_most(name, figure, limit, text):
+    show(name, text.format(figure), f"at most {limit}", figure <= limit)
 
 
 def size(paths):
     return sum(path.stat().st_size for path in paths if path.is_file())
 
 
+def store_bytes(cluster):
+    return size(cluster.state.glob("**/store/*"))
+
+
+def extract(folder, rows, out):
+    """A copy of a consortium's folder, with only the variants of `rows`."""
+    out.mkdir()
+    names = ["CHROM", "POS", "ID", "REF", "ALT"]
+    lines = [names, *([row[name] for name in names] for row in rows)]
+    (out / "variants.tsv").write_text("".join("\t".join(line) + "\n" for line in lines))
+    (out / "places").write_text("".join("{CHROM} {POS} {POS}\n".format(**row) for row in rows))
+    for site in (folder / "sites").iterdir():
+        copy = out / "sites" / site.name
+        copy.mkdir(parents=True)
+        (copy / "phenotypes.tsv").symlink_to((site / "phenotypes.tsv").resolve())
+        source = ["--pfile", site / "genotypes", "--extract", "bed1", out / "places"]
+        plink2(*source, "--make-pgen", "--out", copy / "genotypes")
+        (copy / "genotypes.log").unlink()
+    return out
+
+
+def _refit(folder, scan, results, rows):
+    return compare(Data(folder), scan, results, sample=rows, jobs=1)
+
+
 class Bench:
     def __init__(self, options, scratch):
-        self.options, self.scratch, self.reports = options, scratch, []
+        self.options, self.scratch = options, scratch
         self.folder = options.data or scratch / "data"
-        if not (self.folder / "variants.tsv").exists():
+        if (self.folder / "variants.tsv").exists():
+            print(f"data: those in {self.folder}, whatever the seed")
+        else:
             self.draw(self.folder, variants=options.variants)
         self.data = Data(self.folder)
-        self.plink = {}
+        self.unchecked, self.problems, self.alone = [], [], {}
 
     def draw(self, folder, **dimensions):
         dimensions = {"people": self.options.people, "seed": self.options.seed, **dimensions}
         return synth(folder, self.options.cofit, preset="borealis", **dimensions)
 
     @contextmanager
-    def cluster(self, folder=None, program=None, rules=None, simd="best", threads=1):
+    def cluster(self, folder=None, program=None, rules=None, simd="best", threads=None):
         """A fresh one, so that no scan pays for another's place in the history."""
         state, program = self.scratch / "state", program or self.options.cofit
+        threads = threads or self.options.threads
         with patch.dict(os.environ, COFIT_SIMD=simd):
             with Cluster(folder or self.folder, state, rules, program, None, threads=threads) as it:
                 yield it
         shutil.rmtree(state)
 
-    def check(self, scan, rows):
-        jobs = min(os.cpu_count(), 8)
-        self.reports.append(compare(self.data, scan, rows, sample=self.options.check, jobs=jobs))
+    def check(self, scan, results, folder=None):
+        """Later, so that the oracle disturbs no timing."""
+        self.unchecked.append((folder or self.folder, scan, results, self.options.check))
 
-    def plink_ns(self, trait, rows):
+    def refit(self):
+        if not self.unchecked:
+            return
+        # Each process needs about a gigabyte at full size.
+        fork, jobs = multiprocessing.get_context("fork"), min(os.cpu_count(), 16)
+        with ProcessPoolExecutor(jobs, fork) as pool:
+            reports = list(pool.map(_refit, *zip(*self.unchecked)))
+        wrong = [str(report) for report in reports if report.problems]
+        rows, worst = sum(r.kinds.total() for r in reports), max(r.worst for r in reports)
+        name = f"worst error in {rows} rows of {len(reports)} scans, refitted"
+        show(name, f"{worst:.1e}", "all within 1e-6", not wrong)
+        self.problems += wrong
+
+    def scan_alone(self, trait, intercepts=False, simd="best"):
+        """Runs once, however many parts compare with it."""
+        if (key := (trait, intercepts, simd)) not in self.alone:
+            scan = Scan(trait, COVARIATES, site_intercepts=intercepts)
+            with self.cluster(simd=simd) as cluster:
+                self.alone[key] = run(cluster, scan)
+            self.check(scan, self.alone[key].results[0])
+        return self.alone[key]
+
+    def sample(self, trait):
+        return even_sample(read_results(self.scan_alone(trait).results[0]), self.options.sample)
+
+    def plink_ns(self, trait):
         """Without site dummies, which would make it several times slower."""
-        if trait not in self.plink:
-            fitted, count = [row for row in rows if row["STATUS"] == "OK"], self.options.plink
-            sample = [fitted[len(fitted) * k // count] for k in range(count)]
-            timing = time_plink(self.data, Scan(trait, COVARIATES), sample, self.scratch / trait)
-            self.plink[trait] = 1e9 * timing.seconds / timing.dosages
-            show(f"plink2, {TRAITS[trait][0]}", f"{self.plink[trait]:.1f} ns")
-        return self.plink[trait]
+        scan, folder = Scan(trait, COVARIATES), self.scratch / "plink"
+        timing = time_plink(self.data, scan, self.sample(trait), folder)
+        name = f"plink2, {TRAITS[trait][0]}, on {timing.variants} variants"
+        show(name, f"{timing.ns:.1f} ns")
+        show("    on each quarter of them", " ".join(f"{ns:.1f}" for ns in timing.parts_ns))
+        name = f"    its BETA from cofit's, in the {len(timing.gaps)} fitted alike"
+        show(name, f"at most {timing.gaps.max():.1e} SE", "the same data", not timing.problems)
+        self.problems += timing.problems
+        shutil.rmtree(folder)
+        return timing.ns
 
     def single(self):
-        cases = [(trait, intercepts, "best") for trait in TRAITS for intercepts in (False, True)]
-        for trait, intercepts, simd in cases + [(trait, False, "avx2") for trait in TRAITS]:
-            scan, (name, times) = Scan(trait, COVARIATES, site_intercepts=intercepts), TRAITS[trait]
-            with self.cluster(simd=simd) as cluster:
-                done = run(cluster, scan)
-            ratio = self.plink_ns(trait, done.rows[0]) / done.ns()
-            name += ", site intercepts" * intercepts + ", AVX2" * (simd == "avx2")
-            target = f"at least {times}x" if times and simd == "best" else ""
-            show(f"cofit, {name}", f"{done.ns():.2f} ns, {ratio:.0f}x less", target)
-            if simd == "best":
-                target = "at most 500" * (trait == "disease")
-                show("    bytes up a variant a site", f"{done.bytes_up:.0f}", target)
-            self.check(scan, done.rows[0])
+        for trait, (title, times) in TRAITS.items():
+            plink_ns = self.plink_ns(trait)
+            for simd, intercepts in [(s, i) for s in ("best", "avx2") for i in (False, True)]:
+                done = self.scan_alone(trait, intercepts, simd)
+                name = title + ", site intercepts" * intercepts + ", AVX2" * (simd == "avx2")
+                ratio = plink_ns / done.ns
+                target = (f"at least {times}x", ratio >= times) if times and simd == "best" else ()
+                show(f"cofit, {name}", f"{done.ns:.2f} ns, {ratio:.1f}x less", *target)
+                if target and trait == "disease":
+                    show("    the aim beyond that", f"{ratio:.1f}x", "100x", ratio >= 100)
+                    at_most("    bytes up a variant a site", done.bytes_up, 500, "{:.0f}")
+                elif simd == "best":
+                    show("    bytes up a variant a site", f"{done.bytes_up:.0f}")
 
     def baseline(self):
+        """Start-up is left out by subtracting a scan of one variant."""
         if not self.options.baseline:
             return note("No --baseline was given")
-        # On so few variants start-up would count, so a scan of fewer still is taken off.
-        folders = [self.draw(self.scratch / f"few{count}", variants=count) for count in (16, 400)]
-        for trait, (name, _) in TRAITS.items():
-            runs = []
-            for folder in folders:
-                with self.cluster(folder, self.options.baseline, threads=4) as cluster:
-                    runs.append(run(cluster, Scan(trait, COVARIATES)))
-            cpu = [sum(done.meter.cpu.values()) for done in runs]
-            dosages = [seconds / done.ns() for seconds, done in zip(cpu, runs)]
-            ns = (cpu[1] - cpu[0]) / (dosages[1] - dosages[0])
-            show(f"baseline, {name}", f"{ns:.0f} ns, {runs[1].bytes_up:.0f} bytes")
+        cases = [(trait, intercepts) for trait in TRAITS for intercepts in (False, True)]
+        sample, runs = self.sample("disease"), []
+        for rows in ([min(sample, key=lambda row: float(row["SE"]))], sample):
+            folder = extract(self.folder, rows, self.scratch / "sample")
+            with self.cluster(folder, self.options.baseline) as cluster:
+                scans = [Scan(trait, COVARIATES, site_intercepts=own) for trait, own in cases]
+                runs.append([run(cluster, scan) for scan in scans])
+            shutil.rmtree(folder)
+        for (trait, intercepts), one, many in zip(cases, *runs):
+            ns = 1e9 * (many.cpu - one.cpu) / (many.dosages - one.dosages)
+            bytes_up = (many.bytes_up * len(sample) - one.bytes_up) / (len(sample) - 1)
+            times = ns / self.scan_alone(trait, intercepts).ns
+            name = f"baseline, {TRAITS[trait][0]}" + ", site intercepts" * intercepts
+            show(name, f"{ns:.0f} ns ({times:.0f}x), {bytes_up:.0f} bytes")
 
     def ten(self):
-        scans = [Scan(trait, COVARIATES, site_intercepts=True) for trait in TEN]
+        scans = [Scan(t, COVARIATES, site_intercepts=n % 2 == 1) for n, t in enumerate(TEN)]
         with self.cluster() as cluster:
-            apart = [run(cluster, scan).meter for scan in scans]
+            apart = [run(cluster, scan) for scan in scans]
         with self.cluster() as cluster:
-            store = size((self.scratch / "state").glob("**/store/*"))
-            together = run(cluster, *scans)
-        meter, cpu = together.meter, sum(sum(meter.cpu.values()) for meter in apart)
-        show("ten scans together", f"{together.ns():.2f} ns")
-        show("    of their CPU one by one", f"{sum(meter.cpu.values()) / cpu:.2f}", "at most 0.7")
-        reads = f"{meter.read / store:.1f}, not {sum(one.read for one in apart) / store:.1f}"
-        show("    times that they read the store", reads, "about once")
-        for role, limit in (("coordinator", 2000), ("gateway", 2000), ("worker", 1000)):
-            show(
-                f"    peak memory of a {role}",
-                f"{meter.peak[role] / 1e6:.0f} MB",
-                f"at most {limit}",
-            )
-        for scan, rows in list(zip(scans, together.rows))[::3]:
-            self.check(scan, rows)
+            together, store = run(cluster, *scans), store_bytes(cluster)
+        cpu, read = sum(one.cpu for one in apart), sum(one.meter.read for one in apart)
+        show("ten mixed scans one by one", f"{cpu:.0f} s of CPU")
+        show("    times that they read the store", f"{read / store:.2f}")
+        show("the ten together", f"{together.cpu:.0f} s of CPU, {together.ns:.2f} ns")
+        at_most("    of their CPU one by one", together.cpu / cpu, 0.7, "{:.2f}")
+        reads = together.meter.read / store
+        show("    times that they read the store", f"{reads:.2f}", "about once", reads < 1.5)
+        for role in ("coordinator", "gateway"):
+            peak = together.meter.peak[role] / 1e6
+            at_most(f"    peak memory of a {role}", peak, MOST_MEGABYTES[role], "{:.0f} MB")
+        for scan, results in zip(scans, together.results):
+            self.check(scan, results)
+
+    def late(self):
+        """With one thread a worker, so that the first scan lasts until the second is admitted."""
+        scans = [Scan(trait, COVARIATES) for trait in TEN[:2]]
+        ids, before = [], []
+        with self.cluster(threads=1) as cluster:
+            with Meter(cluster.nodes()) as meter:
+                for scan in scans:
+                    ids.append(cluster.submit(*scan.arguments()))
+                    until(lambda: cluster.scan_status(ids[-1])["published"], "a first batch")
+                    before.append(cluster.scan_status(ids[0]))
+                first_rows = read_results(cluster.results(ids[1]))
+                for scan_id in ids:
+                    cluster.wait(scan_id)
+            for scan, scan_id in zip(scans, ids):
+                self.check(scan, cluster.results(scan_id))
+            store = store_bytes(cluster)
+        listed = list(self.data.listed.values())
+        start = listed.index(first_rows[0]["ID"]) / len(listed)
+        sent, served = (status["published"] / len(listed) for status in before)
+        show("a late scan: submitted when the first had published", f"{sent:.0%}")
+        show("    its first rows came when the first had published", f"{served:.0%}")
+        name = "    and they start so far into the genome"
+        show(name, f"{start:.0%}", "joins the pass", start > 0 and served < 1)
+        show("    times that the two read the store", f"{meter.read / store:.2f}")
+        peak = meter.peak["worker"] / 1e6
+        at_most("    peak memory of a one-thread worker", peak, 1000, "{:.0f} MB")
+
+    def peaks(self, folder):
+        """In megabytes, for one scan with one thread a worker."""
+        scan = Scan("disease", COVARIATES)
+        with self.cluster(folder, threads=1) as cluster:
+            done = run(cluster, scan)
+        self.check(scan, done.results[0], folder)
+        return {role: peak / 1e6 for role, peak in done.meter.peak.items()}
+
+    def memory(self):
+        """Growth shows only over many variants, so it is measured on few people, and added."""
+        full = self.peaks(self.folder)
+        few, many = (times * self.options.variants for times in (10, 40))
+        people = max(self.options.people // 100, 6000)
+        small, large = (
+            self.peaks(self.draw(self.scratch / f"{n}", people=people, sites=5, variants=n))
+            for n in (few, many)
+        )
+        for role, limit in MOST_MEGABYTES.items():
+            name = f"peak memory of a {role}" + ", on one thread" * (role == "worker")
+            at_most(name, full[role], limit, "{:.0f} MB")
+            name = f"    with {people} people, at {few} and {many} variants"
+            show(name, f"{small[role]:.0f} and {large[role]:.0f} MB")
+            growth = max(large[role] - small[role], 0) / (many - few)
+            name = f"    projected to {GENOME_VARIANTS} variants, at {1e6 * growth:.0f} bytes each"
+            at_most(name, full[role] + growth * GENOME_VARIANTS, limit, "{:.0f} MB")
 
     def store(self):
         before = resource.getrusage(resource.RUSAGE_CHILDREN)
         with self.cluster() as cluster:
             after = resource.getrusage(resource.RUSAGE_CHILDREN)
             # All of `local up` counts, and so do the keys and the freeze.
-            cpu = (
-                sum(after[:2])
-                - sum(before[:2])
-                + sum(cpu_seconds(n["pid"]) for n in cluster.nodes())
-            )
-            store = size((self.scratch / "state").glob("**/store/*"))
-        dosages = len(self.data.listed) * sum(len(site.people) for site in self.data.sites.values())
+            cpu = sum(after[:2]) - sum(before[:2])
+            cpu += sum(cpu_seconds(node["pid"]) for node in cluster.nodes())
+            store = store_bytes(cluster)
+        dosages = sum(len(site.places) * len(site.people) for site in self.data.sites.values())
         ratio = store / size(self.folder.glob("sites/*/*.pgen"))
-        show("the store over its PGEN", f"{ratio:.2f}", "at most 1.25")
-        show("importing PGEN", f"{1e9 * cpu / dosages:.2f} ns", "at most 5")
+        at_most("the store over its PGEN", ratio, 1.25, "{:.2f}")
+        at_most("importing PGEN", 1e9 * cpu / dosages, 5, "{:.2f} ns")
 
     def threads(self):
         """On one site as large as Borealis's largest."""
@@ -208,7 +333,7 @@ def steady_seconds(cluster, scan):
 
 
 def main():
-    parts = ["single", "baseline", "ten", "store", "threads"]
+    parts = ["single", "baseline", "ten", "late", "memory", "store", "threads"]
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -221,9 +346,12 @@ def main():
     add("--variants", type=int, default=20_000)
     add("--people", type=int, default=620_000)
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
-    add("--check", type=int, default=48, metavar="ROWS", help="of each scan; default: 48")
-    add("--plink", type=int, default=200, metavar="VARIANTS", help="default: 200")
+    add("--threads", type=int, help="for each site's worker; default: cofit's own choice")
+    add("--check", type=int, default=32, metavar="ROWS", help="of each scan; default: 32")
+    add("--sample", type=int, default=512, help="variants for plink2 and baseline; default: 512")
     options = parser.parse_args()
+    if unknown := set(options.parts) - set(parts):
+        parser.error(f"there is no part {', '.join(unknown)}")
 
     print(
         *(f"{name}: {value}" for name, value in machine().items()),
@@ -232,16 +360,11 @@ def main():
     )
     with tempfile.TemporaryDirectory(prefix="cofit-bench-", dir=options.scratch) as scratch:
         bench = Bench(options, Path(scratch))
-        for part in options.parts or parts:
+        for part in [*(options.parts or parts), "refit"]:
+            start = time.monotonic()
             getattr(bench, part)()
-    wrong = [str(report) for report in bench.reports if report.problems]
-    if bench.reports:
-        rows, worst = (
-            sum(r.kinds.total() for r in bench.reports),
-            max(r.worst for r in bench.reports),
-        )
-        show(f"worst error in {rows} rows refitted", f"{worst:.1e}", "near 1e-7")
-    return "\n".join(wrong) or 0
+            note(f"({part} took {time.monotonic() - start:.0f} s)")
+    return "\n".join(bench.problems) or 0
 
 
 if __name__ == "__main__":
