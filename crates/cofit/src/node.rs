@@ -191,7 +191,8 @@ fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
 }
 
 fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
-    let _pid_file = args.pid_file.clone().map(|path| PidFile(path).claim()).transpose()?;
+    // Held until the process ends, so that whoever sees it stop finds the reason in its log.
+    std::mem::forget(args.pid_file.clone().map(|path| PidFile(path).claim()).transpose()?);
     let logs = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
         .with_target(false)

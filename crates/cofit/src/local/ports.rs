@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result};
 use cofit_analyst::fresh_nonce;
 
-/// Below the ports of outgoing connections, so that a node that restarts finds its own still free.
+/// Below the usual ports of outgoing connections, so that a node finds its own still free.
 pub const DEFAULT_RANGE: &str = "12000-31999";
 
 pub fn parse_range(text: &str) -> Result<RangeInclusive<u16>> {
@@ -17,6 +17,24 @@ pub fn parse_range(text: &str) -> Result<RangeInclusive<u16>> {
         .context("give the first and the last port, as in 12000-12999")
 }
 
+/// The ports that this machine gives to outgoing connections, if it says.
+fn outgoing() -> Option<RangeInclusive<u16>> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    parse_range(&text.trim().replace('\t', "-")).ok()
+}
+
+/// The part of `range` below the `outgoing` ports, or else above them, or else all of it.
+fn clear_of(range: RangeInclusive<u16>, outgoing: &RangeInclusive<u16>) -> RangeInclusive<u16> {
+    let (first, last) = range.into_inner();
+    if first < *outgoing.start() {
+        first..=last.min(outgoing.start() - 1)
+    } else if last > *outgoing.end() {
+        first.max(outgoing.end() + 1)..=last
+    } else {
+        first..=last
+    }
+}
+
 /// Free ports, held until the nodes start.
 pub struct Ports {
     range: RangeInclusive<u16>,
@@ -25,6 +43,7 @@ pub struct Ports {
 
 impl Ports {
     pub fn within(range: RangeInclusive<u16>) -> Self {
+        let range = outgoing().map_or(range.clone(), |outgoing| clear_of(range, &outgoing));
         Self { range, held: Vec::new() }
     }
 
@@ -53,6 +72,15 @@ mod tests {
         for wrong in ["12000", "9-8", "0-65535", "1-65536", "a-b"] {
             assert!(parse_range(wrong).is_err(), "{wrong}");
         }
+    }
+
+    #[test]
+    fn the_ports_of_outgoing_connections_are_avoided_where_others_are_allowed() {
+        let outgoing = 16_384..=32_767;
+        assert_eq!(clear_of(12_000..=31_999, &outgoing), 12_000..=16_383);
+        assert_eq!(clear_of(12_000..=12_999, &outgoing), 12_000..=12_999);
+        assert_eq!(clear_of(30_000..=40_000, &outgoing), 32_768..=40_000);
+        assert_eq!(clear_of(20_000..=21_000, &outgoing), 20_000..=21_000);
     }
 
     #[test]
