@@ -187,7 +187,8 @@ quorum_without() {
   for other in $(others "$1"); do ask "$other" get health >/dev/null || return; done
 }
 
-leader() { ask "0 1 2" get /cofit/ledger/leader --print-value-only; }
+look_up() { ask "0 1 2" get "/cofit/ledger/$1" --print-value-only; }
+leader() { look_up leader; }
 
 rejoin() {
   local members id
@@ -223,6 +224,7 @@ start_etcd() {
 
 ## Patroni
 
+# write_patroni_config N ON-PROBATION
 write_patroni_config() {
   local n=$1 admin
   admin=$(<"$dir/secrets/admin")
@@ -253,6 +255,7 @@ etcd3:
   cert: $certificate
   key: $key
 watchdog: {mode: "off"}
+tags: {nofailover: $2}
 bootstrap:
   initdb: [data-checksums, encoding: UTF8, locale: C]
   post_bootstrap: $dir/run/create.sh
@@ -294,9 +297,17 @@ postgresql:
     wal_sender_timeout: 10s
     wal_retrieve_retry_interval: 1s
 YAML
+  ((EUID != 0)) || chown "$owner" "$dir/run/create.sh" "$dir/run/patroni$n.yml"
 }
 
 any_config() { find "$dir/run" -name 'patroni?.yml' -print -quit; }
+
+## Elections
+#
+# A disk cannot say that it is old. So a member starts on probation, in which Patroni lets it neither
+# vote nor stand, until it has been compared with the others.
+
+on_probation() { grep -qs 'nofailover: true' "$dir/run/patroni$1.yml"; }
 
 # Gives up the lead that the member held before it died. Patroni would otherwise resume it,
 # from whatever the disk now holds.
@@ -305,17 +316,90 @@ forget_lead() {
     ask "$1" txn >/dev/null
 }
 
-was_primary() { ask "0 1 2" get /cofit/ledger/sync --print-value-only | grep -qE "\"leader\": ?\"member$1\""; }
+# Patroni's own recovery of a crashed primary adds to its log, so that an old disk looks the newest.
+# Recovering as a replica adds nothing.
+replay_log() {
+  local data=$dir/member$1/postgres control=("${as_owner[@]}" "$postgres_bin/pg_ctl" -s -w -t 3600)
+  [[ -e $data/global/pg_control && ! -e $data/backup_label ]] || return 0
+  LC_ALL=C "$postgres_bin/pg_controldata" "$data" |
+    grep -qE 'cluster state: +(in production|in crash recovery|shutting down)$' || return 0
+  rm -f "$data/postmaster.pid"
+  "${as_owner[@]}" touch "$data/standby.signal" &&
+    (cd / && "${control[@]}" -D "$data" start && "${control[@]}" -D "$data" stop)
+} >>"$dir/logs/patroni$1.log" 2>&1 </dev/null
+
+# log_end N primary|replica: its timeline and the end of its log, as one word that sorts. Fails
+# unless the member has that role, and has replayed all that it holds.
+log_end() {
+  local address answer role timeline high low
+  address=$(postgres_at "$1")
+  answer=$(PGPASSWORD=$(<"$dir/secrets/admin") timeout 5 "$postgres_bin/psql" -XAtq \
+    "postgres://postgres@$address/postgres?replication=database&sslmode=require&channel_binding=require" \
+    -c "SELECT CASE WHEN NOT pg_is_in_recovery() THEN 'primary' WHEN EXISTS (SELECT FROM pg_stat_activity
+        WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')) THEN 'replica' END" \
+    -c IDENTIFY_SYSTEM 2>/dev/null) || return
+  IFS='|/' read -r role _ timeline high low _ <<<"${answer/$'\n'/|}"
+  [[ $role == "$2" ]] && printf 'at%08x%08x%08x\n' "$timeline" "0x$high" "0x$low"
+}
+
+is_empty() { [[ $(look_up "members/member$1") == *'"role":"uninitialized"'* ]]; }
+
+has_caught_up() {
+  local name goal end
+  name=$(leader) && [[ -n $name ]] && goal=$(log_end "${name#member}" primary) || return
+  for _ in 1 2 3 4 5; do
+    end=$(log_end "$1" replica) && [[ ! $end < $goal ]] && return
+    sleep 0.2
+  done
+  return 1
+}
+
+# With nobody to catch up with, as after a power cut: prints who has every commit. Each commit is on
+# two of the members that Patroni names in `sync`, so that is the furthest, even if one disk is old.
+furthest() {
+  local sync former n end best="" best_end=""
+  [[ -z $(leader) ]] && sync=$(look_up sync) && [[ $sync =~ \"leader\":\"member(.) ]] || return
+  former=${BASH_REMATCH[1]}
+  for n in "$former" $(others "$former"); do
+    if end=$(log_end "$n" replica); then
+      [[ ! $end > $best_end ]] || best=$n best_end=$end
+    elif ! is_empty "$n" && [[ $sync == *member$n* || $sync != *member*member* ]]; then
+      return 1
+    fi
+  done
+  [[ -n $best ]] || return
+  # Patroni lets the former primary stand alone, and a replica only if it is the only one named.
+  [[ $best == "$former" ]] || ask "0 1 2" txn <<TRANSACTION | grep -q SUCCESS || return
+value("/cofit/ledger/sync") = "${sync//\"/\\\"}"
+create("/cofit/ledger/leader") = "0"
+
+put /cofit/ledger/sync "{\"leader\":\"member$former\",\"quorum\":0,\"sync_standby\":\"member$best\"}"
+
+
+TRANSACTION
+  echo "$best"
+}
+
+review_probation() {
+  has_caught_up "$1" || [[ $(furthest) == "$1" ]] || return 0
+  say "member $1 has every commit, and may vote and lead"
+  write_patroni_config "$1" false
+  kill -HUP "$(pid_of "patroni$1")"
+}
+
+## Starting
+
 has_leader() { [[ -n $(leader) ]]; }
 
 has_room() { (($(df --output=avail -m "$dir/member$1" | tail -1) > 200)); }
 
-# Runs beside Patroni, for the two things that would otherwise stay broken: etcd exits when its disk
-# fills, and a replica waits for ever if the log that it needs is gone.
+# Runs beside Patroni. It ends the probation, and sees to two things that would otherwise stay broken:
+# etcd exits when its disk fills, and a replica waits for ever if the log that it needs is gone.
 mend() {
   local log=$dir/logs/patroni$1.log size seen
   seen=$(stat -c %s "$log")
-  while sleep 2 && ! gone "patroni$1"; do
+  while sleep 1 && ! gone "patroni$1"; do
+    if on_probation "$1"; then review_probation "$1" || true; fi
     if gone "etcd$1" && has_room "$1"; then (start_etcd "$1") || true; fi
     size=$(stat -c %s "$log") || continue
     if ((size > seen)) && grep -q 'could not receive data from WAL stream.*already been removed' \
@@ -328,15 +412,15 @@ mend() {
 }
 
 start_patroni() {
-  local n=$1
+  local n=$1 probation=true sync
   gone "patroni$n" || return 0
   retry 20 no_postgres "$n"
   retry 600 forget_lead "$n" || die "etcd has no quorum; start another member, then this one again"
-  # Crash recovery moves a primary's log on to the next segment, so an old disk can look the newest
-  # and win the election. The other two have every commit between them: let them choose first.
-  if was_primary "$n" && quorum_without "$n"; then
-    retry 90 has_leader || say "no other member took the lead; member $n stands with the disk it has"
-  fi
+  replay_log "$n" || retry 120 has_leader ||
+    die "member $n cannot replay its log (see $dir/logs); empty $dir/member$n, and start it again"
+  # A ledger that is still being founded has acknowledged nothing.
+  if sync=$(look_up sync) && [[ -z $sync ]]; then probation=false; fi
+  write_patroni_config "$n" "$probation"
   launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" "$patroni" "$dir/run/patroni$n.yml"
   touch "$dir/logs/patroni$n.log"
 }
@@ -347,22 +431,21 @@ start_members() {
   for n in "$@"; do
     halt KILL "mender$n"
     mkdir -p "$dir/member$n"
-    write_patroni_config "$n"
     ((EUID != 0)) || chown -Rf "$owner" "$dir"/{run,secrets,"member$n"} || true
     [[ ! -d $dir/member$n/postgres ]] || chmod 700 "$dir/member$n/postgres"
   done
   "${as_owner[@]}" test -w "$dir/run" || die "${owner-you} cannot reach $dir; choose another --dir"
   for n in "$@"; do start_etcd "$n"; done
-  local first=() last=()
-  for n in "$@"; do if (($# > 1)) && was_primary "$n"; then last+=("$n"); else first+=("$n"); fi; done
-  for n in "${first[@]}" "${last[@]}"; do
+  for n in "$@"; do
     start_patroni "$n"
     launch "mender$n" bash "$script" mend "$n" --dir "$dir"
   done
 }
 
-replicated() { [[ $(ask "0 1 2" get /cofit/ledger/sync --print-value-only) == *member?,member?* ]]; }
-streaming() { (($(ask "0 1 2" get /cofit/ledger/members/ --prefix | grep -c '"streaming"') == 2)); }
+replicated() { [[ $(look_up sync) == *member?,member?* ]]; }
+streaming() {
+  (($(ask "0 1 2" get /cofit/ledger/members/ --prefix | grep -v nofailover | grep -c '"streaming"') == 2))
+}
 
 up() {
   local members=(0 1 2)

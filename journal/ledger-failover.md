@@ -30,6 +30,21 @@ becomes visible all the same.
 - Patroni 4.1.6 writes an invalid `synchronous_standby_names` for three seconds at the very first start,
   during which commits wait for nobody. `up` prints the URL only once both replicas are in the quorum.
 
+## Who may lead after a restart
+
+Patroni trusts every disk. Its recovery of a crashed primary writes to the log, so an old disk looks the newest;
+a former primary may stand alone; and a replica on an old disk votes for one that lags.
+
+| tried | outcome |
+|---|---|
+| a former primary waits up to 90 s for the others to choose | After a power cut, an old primary or an old replica still made a leader without acknowledged rows. Two tests show it. |
+| a former primary never stands (on paper) | Loses rows when the old disk is the replica's that had acknowledged them. |
+| a check in Patroni's `pre_promote` (on paper) | Each refusal costs a 20 s back-off, and the wrong member holds the lease meanwhile. |
+| **probation** | Chosen. `nofailover` takes away both the vote and the candidacy, until the member has caught up or is the furthest of all. |
+
+The script replays a crashed primary's log as a replica first, so that positions can be compared. The price: two members
+used to recover from a power cut without the third, and now wait for it, if only with an empty disk.
+
 ## Measured
 
 Three members on one busy machine, with a client writing throughout and every acknowledged batch read

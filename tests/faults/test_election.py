@@ -1,11 +1,17 @@
-"""Who leads the replicated ledger when its primary comes straight back on an old disk."""
+"""Who leads the replicated ledger when a member comes back on an old disk."""
 
 import shutil
 import signal
 import subprocess
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from .rig import copy_into, signal_all
+
+LEASE_S = 20
 
 
 def sql(postgres, statement):
@@ -29,5 +35,45 @@ def test_an_old_disk_does_not_win_while_the_replicas_are_slow(postgres):
     postgres.run("start", primary)
 
     assert postgres.primary() != primary
+    postgres.settle()
+    assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
+
+
+def swap_disk(postgres, member, old):
+    shutil.rmtree(postgres.disk(member))
+    if old:
+        old.rename(postgres.disk(member))
+
+
+def receiver(postgres, member):
+    """The process by which a replica takes the primary's log."""
+    server = (postgres.disk(member) / "postgres/postmaster.pid").read_text().split()[0]
+    return int(subprocess.check_output(["pgrep", "-P", server, "-f", "walreceiver"]))
+
+
+@pytest.mark.parametrize(
+    "forgets, disk", [("primary", "old"), ("replica", "old"), ("primary", "empty")]
+)
+def test_after_a_power_cut_nobody_leads_without_the_one_that_remembers(postgres, forgets, disk):
+    """Two members had the commit. One has lost it, and the other is the last to come back."""
+    primary = postgres.primary()
+    replica, laggard = (primary + 1) % 3, (primary + 2) % 3
+    forgetful, mindful = (primary, replica) if forgets == "primary" else (replica, primary)
+    old = postgres.folder / "old" if disk == "old" else None
+    if old:
+        copy_into(postgres.disk(forgetful), old)
+    signal_all([receiver(postgres, laggard)], signal.SIGSTOP)
+    sql(postgres, "CREATE TABLE acknowledged AS SELECT generate_series(1, 1000)")
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(lambda member: postgres.run("kill", member), range(3)))
+        swap_disk(postgres, forgetful, old)
+        starts = [pool.submit(postgres.run, "start", member) for member in (forgetful, laggard)]
+        time.sleep(LEASE_S + 10 if old else 0)
+        starts.append(pool.submit(postgres.run, "start", mindful))
+        for start in starts:
+            start.result()
+
+    assert postgres.primary() == mindful
     postgres.settle()
     assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
