@@ -26,8 +26,14 @@ A lost site that looks ready and does nothing would be taken back at once, stall
 another timeout, and so on, and the reduced set would never get a turn. So a site must stay ready for
 half a second the first time, and four times as long after each further loss.
 
-A site that *says* it stays out, because its files no longer match, is lost at once. Waiting six
-hours would only hide its message from the analyst.
+## A site that says it stays out
+
+At first a site whose files no longer matched was lost at once, so as not to hide its message for six hours.
+But then a file that was wrong for a minute stopped a scan, or reduced it for good. Now the message goes into
+the ledger, where `scan status` finds it, and the site is asked again after a quarter of the time waited, or 30 s.
+
+It needs a clock of its own: such a site owes nothing, and its uploads for other scans are useful. The clock
+restarts when the scan publishes, and only a fresh refusal ends it, so a mended scan that waits its turn is safe.
 
 ## A scan that has stopped stays stopped
 

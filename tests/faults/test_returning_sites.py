@@ -2,12 +2,23 @@
 
 import random
 import time
+from contextlib import contextmanager
 
 import pytest
 from e2e.cluster import until
 
 from .cohorts import draw_cohorts
-from .stages import LINEAR, LOGISTIC, ended, half_done, let_through, status, submit
+from .stages import (
+    LINEAR,
+    LOGISTIC,
+    REFUSE,
+    TIMEOUT_S,
+    ended,
+    half_done,
+    let_through,
+    status,
+    submit,
+)
 
 
 class TestAnyPointOfARound:
@@ -93,6 +104,43 @@ class TestDisks:
             scan = submit(rig, *LOGISTIC)
             until(lambda: _says_full(status(rig, scan), "site02"), "word of the full disk", 60)
         assert ended(rig, scan)["state"] == "complete"
+        rig.check()
+
+
+class TestChangedFile:
+    """A site stays out of a scan while its phenotypes are not those that were admitted."""
+
+    @pytest.fixture
+    def data(self, tmp_path):
+        return draw_cohorts(tmp_path / "data", seed=12)
+
+    @contextmanager
+    def changed(self, rig, site, *arguments):
+        path = rig.data / "sites" / site / "phenotypes.tsv"
+        lines = path.read_text().splitlines(keepends=True)
+        with rig.fault(f"changed phenotypes: {site}", [site]):
+            with half_done(rig, site, *LOGISTIC, *arguments) as scan, rig.dead(f"{site}-gateway"):
+                path.write_text("".join(lines[:-20]))
+            until(lambda: "stays out" in (status(rig, scan)["reason"] or ""), "the site's reason")
+            yield scan
+            path.write_text("".join(lines))
+
+    def test_put_back_within_the_timeout_it_costs_only_time(self, new_rig):
+        rig = new_rig(coordinators=2)
+        with self.changed(rig, "site02") as scan:
+            for _ in range(2):
+                now = status(rig, scan)
+                assert (now["state"], now["waiting_for"]) == ("running", "site02")
+                assert "site02 stays out: its phenotypes" in now["reason"]
+                rig.restart(rig.holder(scan), disk="empty")
+        assert rig.client.wait(scan) and status(rig, scan)["reason"] is None
+        rig.check()
+
+    def test_left_so_the_rest_is_refused_but_only_after_the_timeout(self, rig):
+        with self.changed(rig, "site02", *REFUSE) as scan:
+            began, stopped = time.monotonic(), ended(rig, scan)
+            assert time.monotonic() - began > TIMEOUT_S / 2
+        assert stopped["state"] == "incomplete" and "site02 stays out" in stopped["reason"]
         rig.check()
 
 

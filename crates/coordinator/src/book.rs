@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError, Position};
 use cofit_protocol::analyst::{FreezeSummary, ScanState, Steer};
 use cofit_protocol::{Charter, ScanId, ScanRequest, Signed};
-use cofit_study::SiteSet;
+use cofit_study::{SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -24,6 +24,23 @@ pub enum Event {
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String> },
     Ended(ScanId, Ending),
     Steered(ScanId, Steer),
+    HeldUp(ScanId, Holdup),
+}
+
+/// A site stays out of a scan, and is asked again until the scan's timeout.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Holdup {
+    pub site: SiteName,
+    pub reason: String,
+    /// The scan's published variants. Once there are more, this is over.
+    pub published: u64,
+}
+
+impl std::fmt::Display for Holdup {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { site, reason, .. } = self;
+        write!(f, "site {site} stays out: {reason}. The scan waits for it until its site timeout")
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +67,7 @@ pub struct Scan {
     pub site_sets: Vec<SiteSet>,
     pub notices: Vec<String>,
     pub ending: Option<Ending>,
+    pub holdup: Option<Holdup>,
     pub has_had_refusals: bool,
 }
 
@@ -234,17 +252,20 @@ impl Contents {
                     site_sets: Vec::new(),
                     notices: Vec::new(),
                     ending: None,
+                    holdup: None,
                     has_had_refusals: false,
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
             Event::Planned { scan, sites, mut notices } => self.update(&scan, |scan| {
                 scan.site_sets.push(sites);
+                scan.holdup = None;
                 notices.retain(|notice| !scan.notices.contains(notice));
                 scan.notices.extend(notices);
             }),
             Event::Ended(scan, ending) => self.update(&scan, |scan| scan.end(ending)),
             Event::Steered(scan, steer) => self.update(&scan, |scan| scan.steer(steer)),
+            Event::HeldUp(scan, holdup) => self.update(&scan, |scan| scan.holdup = Some(holdup)),
         }
     }
 
@@ -269,7 +290,9 @@ impl Scan {
     fn steer(&mut self, steer: Steer) {
         match (steer, self.state()) {
             (Steer::Prioritise(priority), _) => self.priority = priority,
-            (Steer::Resume, ScanState::Incomplete | ScanState::Cancelled) => self.ending = None,
+            (Steer::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
+                (self.ending, self.holdup) = (None, None);
+            }
             (Steer::Resume, _) => {}
             (Steer::Cancel, _) => self.end(Ending { state: ScanState::Cancelled, reason: None }),
         }

@@ -12,7 +12,7 @@ use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signed, Stateme
 use cofit_study::{SiteName, SiteSet};
 
 use crate::Coordinator;
-use crate::book::{Event, Scan, Trust};
+use crate::book::{Event, Holdup, Scan, Trust};
 use crate::scan::Note;
 use crate::sites::{Attempts, Finished, Meter};
 
@@ -229,15 +229,18 @@ impl Desk<'_> {
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
         let mut note = Note::read(&progress.note);
         bytes_up.append(&mut note.bytes_up);
+        let holdup = scan.holdup.filter(|holdup| progress.published <= holdup.published);
         let is_moving = state == ScanState::Running
+            && holdup.is_none()
             && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
         let pace = note.variants_per_second.filter(|_| is_moving);
         let left = variants.saturating_sub(progress.published) as f64;
+        let trouble = || self.trouble(&request.sites).or(holdup.as_ref().map(Holdup::to_string));
+        let reason = scan.ending.map_or_else(trouble, |ending| ending.reason);
+        let waiting_for = holdup.map(|holdup| holdup.site).or(self.slowest(&request.sites));
         Ok(ScanStatus {
             state,
-            reason: scan
-                .ending
-                .map_or_else(|| self.trouble(&request.sites), |ending| ending.reason),
+            reason,
             variants,
             published: progress.published,
             refused: if state == ScanState::Incomplete {
@@ -246,7 +249,7 @@ impl Desk<'_> {
                 0
             },
             bytes_up,
-            waiting_for: (!state.has_ended()).then(|| self.slowest(&request.sites)).flatten(),
+            waiting_for: waiting_for.filter(|_| !state.has_ended()),
             phenotype: request.analysis.phenotype.clone(),
             id: scan.id,
             analyst: scan.analyst,

@@ -90,7 +90,7 @@ pub enum Reply {
         signature: Signature,
         record: Option<ByteBuf>,
     },
-    /// The site stays out of this scan, and asking again will not help.
+    /// The site stays out of this scan, until its operator has mended what it names.
     Declined(String),
     /// Something failed a check. A new epoch may go better.
     Broken(String),

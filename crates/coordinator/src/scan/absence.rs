@@ -11,6 +11,8 @@ use crate::sites::Switchboard;
 /// Time is counted in ticks, so a coordinator that was itself paused blames nobody for it.
 const TICK: Duration = Duration::from_millis(100);
 const FIRST_PROBATION: Duration = Duration::from_millis(500);
+/// Asking a site that stays out again makes every site build its model again.
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct Absence {
     timeout: Duration,
@@ -26,7 +28,18 @@ struct Standing {
     /// Once it is lost: how long it has been ready without a break.
     back_for: Option<Duration>,
     losses: u32,
-    declined: Option<String>,
+    declined: Option<Declined>,
+}
+
+/// A site's word that it stays out. It has a clock of its own, since the site may be useful to
+/// other scans meanwhile.
+struct Declined {
+    reason: String,
+    /// The scan's published variants. The clock runs for as long as they stay the same.
+    published: u64,
+    waited: Duration,
+    /// Only saying it again after the timeout loses the site, and then until the scan is resumed.
+    is_final: bool,
 }
 
 impl Absence {
@@ -44,18 +57,24 @@ impl Absence {
         }
     }
 
-    /// A site that says it stays out is lost at once, until the scan is resumed.
-    pub fn decline(&mut self, site: &SiteName, reason: String) {
-        self.sites.entry(site.clone()).or_default().declined = Some(reason);
+    /// Gives the pause after which to ask the site again, unless it is now lost.
+    pub fn decline(&mut self, site: &SiteName, reason: String, published: u64) -> Option<Duration> {
+        let declined = &mut self.sites.entry(site.clone()).or_default().declined;
+        let earlier = declined.take().filter(|earlier| earlier.published == published);
+        let waited = earlier.map_or(Duration::ZERO, |earlier| earlier.waited);
+        let left = self.timeout.saturating_sub(waited);
+        *declined = Some(Declined { reason, published, waited, is_final: left.is_zero() });
+        let pause = (waited / 4).clamp(FIRST_PROBATION, LONGEST_RETRY_PAUSE);
+        (!left.is_zero()).then_some(pause.min(left + TICK))
     }
 
     pub fn is_lost(&self, site: &SiteName) -> bool {
-        self.sites.get(site).is_some_and(|site| site.back_for.is_some() || site.declined.is_some())
+        self.sites.get(site).is_some_and(|site| site.back_for.is_some() || site.refusal().is_some())
     }
 
     pub fn describe(&self) -> String {
         let lost = self.sites.iter().filter(|(site, _)| self.is_lost(site));
-        let describe = |(site, standing): (&SiteName, &Standing)| match &standing.declined {
+        let describe = |(site, standing): (&SiteName, &Standing)| match standing.refusal() {
             Some(reason) => format!("site {site} stays out: {reason}"),
             None => format!("site {site} was away for over {:?}", self.timeout),
         };
@@ -64,7 +83,14 @@ impl Absence {
 }
 
 impl Standing {
+    fn refusal(&self) -> Option<&str> {
+        self.declined.as_ref().filter(|declined| declined.is_final).map(|d| d.reason.as_str())
+    }
+
     fn tick(&mut self, health: &SiteHealth, timeout: Duration) {
+        if let Some(declined) = &mut self.declined {
+            declined.waited += TICK;
+        }
         let was_useful = std::mem::replace(&mut self.useful_uploads, health.useful_uploads)
             != health.useful_uploads;
         match &mut self.back_for {
@@ -123,6 +149,17 @@ mod tests {
             pass(&mut site, 2, false, 0, 0);
         }
         assert_eq!(site.losses, 1);
+    }
+
+    #[test]
+    fn a_site_that_stays_out_is_lost_only_if_nothing_is_published_for_the_timeout() {
+        let site = SiteName::from("a");
+        let mut absence = Absence::new(&[site.clone()].into_iter().collect(), TIMEOUT);
+        for (published, is_lost) in [(0, false), (0, false), (9, false), (9, false), (9, true)] {
+            let pause = absence.decline(&site, "its file changed".into(), published);
+            assert_eq!((pause.is_none(), absence.is_lost(&site)), (is_lost, is_lost));
+            pass(absence.sites.get_mut(&site).unwrap(), 3, true, 0, published);
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ pub use pace::Note;
 pub use pass::Passes;
 
 use crate::Coordinator;
-use crate::book::{Ending, Event, Scan};
+use crate::book::{Ending, Event, Holdup, Scan};
 use crate::sites::{Failure, Meter, SharedBrief};
 
 const LEDGER_PAUSE: Duration = Duration::from_millis(500);
@@ -109,11 +109,18 @@ impl Driver {
 
     async fn run(self: Arc<Self>) -> Result<Ending, LedgerError> {
         let mut absence = Absence::new(&self.request().sites, self.request().site_timeout);
+        let mut retry_pause = None;
         loop {
             let Some(sites) = self.site_set(&absence) else {
                 return self.conclude(absence.describe()).await;
             };
-            tracing::info!(scan = %self.scan.id, %sites, "running");
+            let attempt = async {
+                if let Some(pause) = retry_pause.take() {
+                    tokio::time::sleep(pause).await;
+                }
+                tracing::info!(scan = %self.scan.id, %sites, "running");
+                self.run_on(&sites).await
+            };
             let site_set_changes = async {
                 while self.site_set(&absence).as_ref() == Some(&sites) {
                     absence.watch(&self.coordinator.switchboard).await;
@@ -121,7 +128,7 @@ impl Driver {
             };
             let outcome = tokio::select! {
                 biased;
-                outcome = self.run_on(&sites) => outcome,
+                outcome = attempt => outcome,
                 () = site_set_changes => continue,
             };
             match outcome {
@@ -133,7 +140,11 @@ impl Driver {
                         .conclude(format!("{lost}, and the others cannot go on alone: {reason}"))
                         .await;
                 }
-                Err(Stop::Job(Failure::Declined(site, reason))) => absence.decline(&site, reason),
+                Err(Stop::Job(Failure::Declined(site, reason))) => {
+                    let published = self.count_published().await?;
+                    retry_pause = absence.decline(&site, reason.clone(), published);
+                    self.record(Holdup { site, reason, published }).await?;
+                }
                 Err(Stop::Job(failure)) => return self.conclude(failure.to_string()).await,
                 Err(Stop::Ledger(error)) => return Err(error),
             }
@@ -166,12 +177,24 @@ impl Driver {
         }
     }
 
+    async fn count_published(&self) -> Result<u64, LedgerError> {
+        Ok(self.coordinator.book.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
+    }
+
+    /// Through the ledger, so that every coordinator can tell the analyst.
+    async fn record(&self, holdup: Holdup) -> Result<(), LedgerError> {
+        let (book, id) = (&self.coordinator.book, &self.scan.id);
+        if book.scan(id).is_some_and(|scan| scan.holdup.as_ref() != Some(&holdup)) {
+            tracing::warn!(scan = %id, "{holdup}");
+            book.append(Some(&self.lease), vec![Event::HeldUp(id.clone(), holdup).entry(None)])
+                .await?;
+        }
+        book.catch_up().await
+    }
+
     /// Only the ledger says whether a scan is complete.
     async fn conclude(&self, otherwise: String) -> Result<Ending, LedgerError> {
-        let ledger = &self.coordinator.book.ledger;
-        if ledger.progress(&self.scan.id.0, u64::MAX).await?.published
-            == self.request().variants.count()
-        {
+        if self.count_published().await? == self.request().variants.count() {
             return Ok(Ending { state: ScanState::Complete, reason: None });
         }
         let (id, refused) = (&self.scan.id, self.name_unpublished().await?);

@@ -54,7 +54,7 @@ pub struct Finished<R> {
     pub record: R,
 }
 
-/// Why trying a job again would not help.
+/// Why trying a job again at once would not help.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("site {0} stays out: {1}")]
