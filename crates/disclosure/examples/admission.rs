@@ -2,9 +2,8 @@
 //!
 //! `cargo run --release -p cofit-disclosure --example admission -- PEOPLE EARLIER JUDGED [SEED]`
 //!
-//! Judging every earlier scan in full would take hours. They face rule 1, and those whose trait some
-//! sites lack also face every rule with no history. The history can thus still hold scans that would
-//! have been refused. Archives go under `$TMPDIR`.
+//! Every scan faces every rule, against all that were admitted before it. The figures are for the
+//! first week, the `EARLIER` scans, and the `JUDGED` that follow. Archives go under `$TMPDIR`.
 
 #![allow(dead_code)]
 
@@ -15,8 +14,10 @@ mod sites;
 #[path = "../tests/admission/watch.rs"]
 mod watch;
 
+use std::ops::Range;
 use std::time::Instant;
 
+use cofit_disclosure::Refusal;
 use cofit_study::Rules;
 use futures::executor::block_on;
 
@@ -26,6 +27,7 @@ use self::watch::Watched;
 
 /// Each site's part of the people, in thousandths.
 const SHARES: [usize; 14] = [333, 160, 110, 90, 70, 55, 45, 37, 30, 23, 17, 13, 10, 7];
+const WEEK: usize = 30;
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).flat_map(|word| word.parse()).collect();
@@ -33,58 +35,81 @@ fn main() {
         return eprintln!("usage: admission PEOPLE EARLIER JUDGED [SEED]");
     };
     let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
-    let counts_only = Rules { max_site_share: 1.0, max_leverage: 1.0, ..Rules::default() };
-    let cohort = || Cohort::new(&SHARES.map(|share| people * share / 1000), seed);
-    let mut sites = Sites::new(cohort(), counts_only);
-    let mut without_history = Sites::new(cohort(), Rules::default());
+    let cohort = Cohort::new(&SHARES.map(|share| people * share / 1000), seed);
+    let mut sites = Sites::new(cohort, Rules::default());
     let mut analyst = Analyst { random: Random(!seed), scans: Vec::new() };
-    let variants = analyst.variants();
-    sites.freeze(&variants).unwrap();
-    without_history.freeze(&variants).unwrap();
-    let mut turned_down = 0;
-    for _ in 0..earlier {
+    sites.freeze(&analyst.variants()).unwrap();
+    let mut trials = Vec::new();
+    for number in 1..=earlier + judged {
         let (scan, kind) = analyst.next_scan(&mut sites.cohort);
-        let passes_alone = kind.ends_with("lacked by 0") || {
-            std::mem::swap(&mut sites.cohort, &mut without_history.cohort);
-            let verdict =
-                without_history.run(|seat, mut sum| block_on(seat.admit(&scan, true, &mut sum)));
-            std::mem::swap(&mut sites.cohort, &mut without_history.cohort);
-            verdict.is_ok()
-        };
-        turned_down += usize::from(!passes_alone || sites.admit(&scan).is_err());
+        let trial = Trial::of(&scan, &mut sites);
+        if let Err(refusal) = &trial.withheld {
+            println!("{number}: {} ({kind}): {}", scan.outcome, reason(refusal));
+        }
+        trials.push(trial);
+        if number % 250 == 0 {
+            report(&trials, number - 250..number);
+        }
     }
-    println!("refused {turned_down} of the {earlier} earlier scans");
-    sites.rules = Rules::default();
+    println!("{people} people, seed {seed}");
+    for scans in [0..WEEK.min(trials.len()), 0..earlier, earlier..trials.len()] {
+        report(&trials, scans);
+    }
+}
 
-    let (mut refused, mut withheld, mut seconds, mut cpu) = (0, 0, Vec::new(), Vec::new());
-    let (mut most_rounds, mut most_bytes) = (0, 0);
-    for _ in 0..judged {
-        let (scan, kind) = analyst.next_scan(&mut sites.cohort);
+/// One scan's admission.
+struct Trial {
+    /// The part of the variants that an admitted scan withholds.
+    withheld: Result<f64, Refusal>,
+    seconds: f64,
+    cpu_seconds: f64,
+    rounds: usize,
+    bytes: usize,
+}
+
+impl Trial {
+    fn of(scan: &Scan, sites: &mut Sites) -> Self {
         let (start, cpu_before) = (Instant::now(), cpu_seconds());
         let (verdict, rounds, bytes) = sites.run(|seat, sum| {
             let mut sum = Watched::new(sum);
-            (block_on(seat.admit(&scan, false, &mut sum)), sum.rounds, sum.bytes)
+            (block_on(seat.admit(scan, false, &mut sum)), sum.rounds, sum.bytes)
         });
-        seconds.push(start.elapsed().as_secs_f64());
-        cpu.push(cpu_seconds() - cpu_before);
-        (most_rounds, most_bytes) = (most_rounds.max(rounds), most_bytes.max(bytes));
-        match verdict {
-            Ok(admission) => {
-                let census = sites.census.as_ref().unwrap();
-                withheld +=
-                    (0..census.variants()).filter(|&v| !admission.allows(census, v)).count();
-            }
-            Err(refusal) => {
-                refused += 1;
-                println!("{} ({kind}): {refusal:?}", scan.outcome);
-            }
-        }
+        let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), cpu_seconds() - cpu_before);
+        let census = sites.census.as_ref().unwrap();
+        let withheld = verdict.map(|admission| {
+            let closed = (0..census.variants()).filter(|&v| !admission.allows(census, v));
+            closed.count() as f64 / f64::from(census.variants())
+        });
+        Self { withheld, seconds, cpu_seconds, rounds, bytes }
     }
-    let withheld = 100.0 * withheld as f64 / ((judged - refused) * variants.len()) as f64;
-    println!("{people} people, {earlier} earlier scans: refused {refused} of {judged}");
-    println!("withheld {withheld:.2}% of the variants that one to four sites lack");
-    println!("wall seconds {}; CPU seconds at all sites {}", spread(seconds), spread(cpu));
-    println!("at most {most_rounds} rounds and {:.1} MB from a site", most_bytes as f64 / 1e6);
+}
+
+fn reason(refusal: &Refusal) -> String {
+    match refusal {
+        Refusal::FewSitesDiffer { against, .. } => format!("FewSitesDiffer against {against:?}"),
+        Refusal::SiteShare { against, .. } => format!("SiteShare against {against:?}"),
+        other => format!("{other:?}"),
+    }
+}
+
+fn report(all: &[Trial], scans: Range<usize>) {
+    let trials = &all[scans.clone()];
+    if trials.is_empty() {
+        return;
+    }
+    let withheld: Vec<f64> = trials.iter().filter_map(|t| t.withheld.clone().ok()).collect();
+    let refused = trials.len() - withheld.len();
+    println!("scans {} to {}: refused {refused} of {}", scans.start + 1, scans.end, trials.len());
+    let withheld = 100.0 * withheld.iter().sum::<f64>() / withheld.len() as f64;
+    println!("  withheld {withheld:.2}% of the variants that one to four sites lack");
+    println!("  wall seconds {}", spread(trials.iter().map(|t| t.seconds).collect()));
+    println!(
+        "  CPU seconds, all sites, {}",
+        spread(trials.iter().map(|t| t.cpu_seconds).collect())
+    );
+    let most = |of: fn(&Trial) -> usize| trials.iter().map(of).max().unwrap_or(0);
+    let (rounds, megabytes) = (most(|t| t.rounds), most(|t| t.bytes) as f64 / 1e6);
+    println!("  at most {rounds} rounds and {megabytes:.1} MB from a site");
 }
 
 struct Analyst {

@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// A set of small numbers, such as people's places on a site's roster.
@@ -25,6 +27,15 @@ impl Bits {
         self.0.iter().map(|word| u64::from(word.count_ones())).sum()
     }
 
+    /// `range` begins and ends at multiples of 64.
+    pub fn count_in(&self, range: Range<usize>) -> u64 {
+        (range.start / 64..range.end / 64).map(|at| u64::from(self.word(at).count_ones())).sum()
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.0.iter().enumerate().all(|(at, word)| word & !other.word(at) == 0)
+    }
+
     pub fn and(&self, other: &Self) -> Self {
         self.combine(other, |a, b| a & b)
     }
@@ -49,10 +60,16 @@ impl Bits {
 
     /// The members, ascending.
     pub fn to_vec(&self) -> Vec<u32> {
-        let mut members = Vec::with_capacity(self.count() as usize);
-        for (first, mut word) in (0..).step_by(64).zip(self.0.iter().copied()) {
+        self.members_in(0..self.limit())
+    }
+
+    /// `range` begins and ends at multiples of 64.
+    pub fn members_in(&self, range: Range<usize>) -> Vec<u32> {
+        let mut members = Vec::with_capacity(self.count_in(range.clone()) as usize);
+        for first in range.step_by(64) {
+            let mut word = self.word(first / 64);
             while word != 0 {
-                members.push(first + word.trailing_zeros());
+                members.push(first as u32 + word.trailing_zeros());
                 word &= word - 1;
             }
         }

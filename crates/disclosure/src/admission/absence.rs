@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
 use super::narrowing::{ABSENT, Question, is_safe};
+use super::parallel::map;
 use super::weights::Examined;
 use crate::bits::Bits;
 use crate::census::Holders;
@@ -191,7 +192,7 @@ async fn gather_standings(
             levels.partition_point(|&level| rank == 0 || half_to_the(level) * stretch > 1.0);
         [cover as u8, need as u8, shared as u8, rank]
     };
-    let said = sum.gather(cases.iter().flat_map(say).collect()).await;
+    let said = sum.gather(map(cases, say).into_flattened()).await;
     let of_case = |at: usize| {
         let silent = [u8::MAX, 0, u8::MAX, 0];
         let said = said.iter().map(|bytes| bytes.as_chunks().0.get(at).copied().unwrap_or(silent));

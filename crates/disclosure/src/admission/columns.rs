@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crate::bits::Bits;
-use crate::geometry::{Cell, Matrix, Source, Span};
+use crate::geometry::{Cell, Matrix, Moments, Source, Span};
 use crate::history::{Column, ColumnRecord, Part, Record, Values};
 
 /// A scan, with this site's rows of it.
@@ -32,7 +32,11 @@ pub(super) fn alone(scan: Scan, columns: usize) -> Span {
         cell.values(&[(1 + k, 1.0)], column, None);
         cell.constant(1 + k, offset(scan.record.site_intercepts, named, column));
     }
-    Span { partners: vec![None; 1 + used.len()], cells: vec![cell.finish(1 + used.len())] }
+    Span {
+        partners: vec![None; 1 + used.len()],
+        cells: vec![cell.finish(1 + used.len())],
+        whole: None,
+    }
 }
 
 /// The new scan's columns, then the earlier one's, each less the new one's of the same name.
@@ -40,7 +44,9 @@ pub(super) fn alone(scan: Scan, columns: usize) -> Span {
 /// If only one has site intercepts, both are taken to: the difference between the two models is
 /// made of the sites' means, and refusing it would let one scan bar the other model for good.
 /// `require_site_intercepts` is what closes that.
-pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
+///
+/// `whole` are the moments of the new scan [`alone`], with all its columns.
+pub(super) fn pair(new: Scan, earlier: Scan, whole: Option<Arc<Moments>>) -> Span {
     let centred = new.record.site_intercepts || earlier.record.site_intercepts;
     let (ours, theirs) = (new.used(), earlier.used());
     let (a, b) = (&new.part.analysed, &earlier.part.analysed);
@@ -53,6 +59,7 @@ pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
     only_new.constant(0, 1.0);
     only_new.constant(second, -1.0);
     only_earlier.constant(second, 1.0);
+    (1..).zip(&ours).for_each(|(k, (_, column))| both.values(&[(k, 1.0)], column, None));
 
     for (j, &(named, column)) in (second + 1..).zip(&theirs) {
         let partner = ours.iter().position(|(ours, _)| ours.name == named.name);
@@ -72,7 +79,6 @@ pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
     }
     for (k, &(named, column)) in (1..).zip(&ours) {
         let shift = offset(centred, named, column);
-        both.values(&[(k, 1.0)], column, None);
         both.constant(k, shift);
         let differences = (0..partners.len()).filter(|&j| partners[j] == Some(k));
         let uses: Vec<_> = differences.map(|j| (j, -1.0)).chain([(k, 1.0)]).collect();
@@ -80,7 +86,7 @@ pub(super) fn pair(new: Scan, earlier: Scan) -> Span {
         uses.iter().for_each(|&(j, sign)| only_new.constant(j, sign * shift));
     }
     let cells = [both, only_new, only_earlier].map(|cell| cell.finish(partners.len()));
-    Span { partners, cells: cells.into() }
+    Span { partners, cells: cells.into(), whole }
 }
 
 /// Who each scan analyses, in order, and then the outcome of each that has one.
@@ -105,7 +111,7 @@ pub(super) fn combination(scans: &[Scan]) -> Span {
     });
     people.chain(outcomes).enumerate().for_each(|(j, c)| cell.values(&[(j, 1.0)], &c, None));
     let width = cell.sources.len();
-    Span { partners: vec![None; width], cells: vec![cell.finish(width)] }
+    Span { partners: vec![None; width], cells: vec![cell.finish(width)], whole: None }
 }
 
 /// What a column's mean is at this site, in the form in which it is summed.

@@ -1,5 +1,6 @@
 //! One site's state while a scan is being examined.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -7,8 +8,7 @@ use cofit_study::{Digest, SecureSum, SiteSet};
 
 use super::columns::{self, Scan};
 use super::limits::Limits;
-use crate::bits::Bits;
-use crate::geometry::Span;
+use crate::geometry::{Moments, Span};
 use crate::history::{History, Part, Rebuild, Record, fingerprint};
 use crate::tally::tally;
 use crate::{Against, Consortium, Refusal};
@@ -36,6 +36,14 @@ impl Case {
         }
     }
 
+    fn records(&self) -> &[Arc<Record>] {
+        match self {
+            Self::With(record) => std::slice::from_ref(record),
+            Self::Combined(records) => records,
+            _ => &[],
+        }
+    }
+
     fn id(&self) -> (u8, Vec<Digest>) {
         match self {
             Self::Alone => (0, Vec::new()),
@@ -58,6 +66,10 @@ pub(super) struct Inquiry<'a> {
     pub record: Record,
     pub part: Part,
     pub everyone: Part,
+    /// Of the new scan alone, once its columns are settled.
+    pub moments: Option<Arc<Moments>>,
+    /// What [`Self::difference`] has found, by record.
+    pub differences: BTreeMap<Digest, u64>,
     /// Each seat's keyed digest of its people.
     pub frozen: Vec<Digest>,
     /// A site whose disk fails must still keep step, until the next verdict tells the others.
@@ -105,14 +117,17 @@ impl Inquiry<'_> {
 
     /// How many people here are in one of the case's two scans, and not in the other.
     pub fn difference(&mut self, case: &Case) -> u64 {
-        let other = match case {
-            Case::Everyone => self.everyone.analysed.clone(),
-            Case::With(record) if record.sites.contains(self.consortium.me) => {
-                self.history.analysed(record).unwrap_or_else(|_| self.load(record).analysed)
-            }
-            _ => Bits::default(),
+        let record = match case {
+            Case::Everyone => return self.part.analysed.xor(&self.everyone.analysed).count(),
+            Case::With(record) if record.sites.contains(self.consortium.me) => record,
+            _ => return self.part.analysed.count(),
         };
-        self.part.analysed.xor(&other).count()
+        if !self.differences.contains_key(&record.id) {
+            let other =
+                self.history.analysed(record).unwrap_or_else(|_| self.load(record).analysed);
+            self.differences.insert(record.id, self.part.analysed.xor(&other).count());
+        }
+        self.differences[&record.id]
     }
 
     /// How many columns the case has.
@@ -126,26 +141,36 @@ impl Inquiry<'_> {
         }
     }
 
+    /// Mends the archive if it must.
     pub fn span(&mut self, case: &Case) -> Span {
+        self.span_if_intact(case).unwrap_or_else(|| {
+            let parts: Vec<Part> = case.records().iter().map(|record| self.load(record)).collect();
+            self.span_of(case, &parts)
+        })
+    }
+
+    pub fn span_if_intact(&self, case: &Case) -> Option<Span> {
         if !self.limits.weighs_columns() {
-            return Span { partners: Vec::new(), cells: Vec::new() };
+            return Some(Span::default());
         }
-        let records = match case {
-            Case::With(record) => std::slice::from_ref(record),
-            Case::Combined(records) => records,
-            _ => &[],
+        let load = |record: &Arc<Record>| match record.sites.contains(self.consortium.me) {
+            true => self.history.load(record).ok(),
+            false => Some(Part::empty(record.columns.len())),
         };
-        let parts: Vec<Part> = records.iter().map(|record| self.load(record)).collect();
+        Some(self.span_of(case, &case.records().iter().map(load).collect::<Option<Vec<_>>>()?))
+    }
+
+    fn span_of(&self, case: &Case, parts: &[Part]) -> Span {
         let earlier: Vec<_> =
-            records.iter().zip(&parts).map(|(record, part)| Scan { record, part }).collect();
+            case.records().iter().zip(parts).map(|(record, part)| Scan { record, part }).collect();
         let new = Scan { record: &self.record, part: &self.part };
         let everyone = Scan { record: &Record::default(), part: &self.everyone };
         let used = self.record.columns.iter().filter(|column| column.used).count();
         match case {
             Case::Alone => columns::alone(new, used),
             Case::AloneWithoutOutcome => columns::alone(new, used - 1),
-            Case::Everyone => columns::pair(new, everyone),
-            Case::With(_) => columns::pair(new, earlier[0]),
+            Case::Everyone => columns::pair(new, everyone, self.moments.clone()),
+            Case::With(_) => columns::pair(new, earlier[0], self.moments.clone()),
             Case::Combined(_) => {
                 columns::combination(&[&[everyone], &earlier[..], &[new]].concat())
             }

@@ -22,9 +22,11 @@ mod gaps;
 mod inquiry;
 mod limits;
 mod narrowing;
+mod parallel;
 mod remainders;
 mod weights;
 
+use std::collections::BTreeMap;
 use std::io;
 
 use cofit_study::{Columns, Digest, SecureSum, SiteSet, VariantIndex};
@@ -196,6 +198,8 @@ async fn begin<'a>(
         record,
         part,
         everyone,
+        moments: None,
+        differences: BTreeMap::new(),
         frozen: field(2),
         fault,
     })

@@ -4,6 +4,8 @@
 use cofit_study::SecureSum;
 
 use super::inquiry::Inquiry;
+use super::limits::Limits;
+use super::parallel::{map, map_spans};
 use super::weights::{Examined, View, blur_evenly};
 use crate::Refusal;
 use crate::geometry::{Matrix, Order, Span, eliminate};
@@ -24,7 +26,7 @@ pub(super) struct Question<'a> {
     pub people: u64,
 }
 
-/// Answers each question, counts first. Those about one case should be next to each other.
+/// Answers each question, counts first.
 pub(super) async fn is_safe(
     inquiry: &mut Inquiry<'_>,
     topic: &str,
@@ -48,46 +50,64 @@ pub(super) async fn is_safe(
             false => Matrix::zeros(view.own.rows(), view.own.rows()),
         }
     };
-    let sent: Vec<Matrix> = open.iter().map(contribution).collect();
+    let sent: Vec<Matrix> = map(&open, contribution);
     let words = sent.iter().flat_map(Matrix::triangle).map(|x| (x.clamp(-2.0, 2.0) * ONE) as i64);
     let totals = sum.words(words.collect()).await;
     let mut totals = totals.into_iter().map(|word| word as f64 / ONE);
 
-    let mut objections = Vec::new();
-    let mut loaded = None;
-    for (&at, sent) in open.iter().zip(&sent) {
-        let total = Matrix::from_triangle(sent.rows(), &mut totals);
-        let Question { examined, inside, .. } = questions[at];
-        objections.push(u64::from(inside && objects(inquiry, examined, sent, &total, &mut loaded)));
-        tokio::task::yield_now().await;
-    }
+    let mut total_of = |sent: &Matrix| Matrix::from_triangle(sent.rows(), &mut totals);
+    let sums: Vec<_> =
+        open.iter().zip(&sent).map(|(&at, sent)| (&questions[at], sent, total_of(sent))).collect();
+    let findings = map(&sums, |(question, sent, total)| assess(question, sent, total, &limits));
+
+    let in_doubt =
+        sums.iter().zip(&findings).filter_map(|((question, ..), finding)| match finding {
+            Finding::InDoubt(basis) => Some((question.examined, basis)),
+            _ => None,
+        });
+    let in_doubt: Vec<_> = in_doubt.collect();
+    let measure = |cases: &[(&Examined, &Matrix)], spans: &[Span]| {
+        let cases = cases.iter().zip(spans);
+        cases
+            .map(|((one, basis), span)| span.leverage(basis, &one.outline, limits.leverage))
+            .collect()
+    };
+    let mut exact = map_spans(inquiry, &in_doubt, |(one, _)| &one.case, measure).await.into_iter();
+    let objects = |finding: &Finding| match finding {
+        Finding::Safe => false,
+        Finding::Unsafe => true,
+        Finding::InDoubt(_) => exact.next().is_none_or(|leverage| leverage > limits.leverage),
+    };
+    let objections = findings.iter().map(objects).map(u64::from).collect();
     for (at, objections) in open.into_iter().zip(inquiry.count(objections, 1, sum).await?) {
         safe[at] = objections == 0;
     }
     Ok(safe)
 }
 
-/// `loaded` keeps the last case's rows for the next question.
-fn objects<'a>(
-    inquiry: &mut Inquiry<'_>,
-    examined: &'a Examined,
-    sent: &Matrix,
-    total: &Matrix,
-    loaded: &mut Option<(&'a Examined, Span)>,
-) -> bool {
-    let limits = inquiry.limits.narrowed();
+/// What a site can tell without reading its people again.
+enum Finding {
+    Safe,
+    Unsafe,
+    /// It depends on the leverage in this orthonormal basis.
+    InDoubt(Matrix),
+}
+
+fn assess(question: &Question, sent: &Matrix, total: &Matrix, limits: &Limits) -> Finding {
+    let Question { examined, inside: true, .. } = question else { return Finding::Safe };
     let basis = eliminate(total, &vec![1.0; total.rows()], ABSENT, Order::LargestFirst).basis;
     let view = View::new(examined.view.own.clone(), sent, total).in_basis(&basis);
-    if view.shares_too_much(&limits) {
-        return true;
+    if view.shares_too_much(limits) {
+        return Finding::Unsafe;
     }
     let basis = view.sharpen(&basis);
     // 1.25 allows for the blur in the basis that the leverage was found in.
     if limits.leverage >= 1.0 || examined.leverage * 1.25 * basis.stretch() <= limits.leverage {
-        return false;
+        return Finding::Safe;
     }
-    loaded.take_if(|(of, _)| !std::ptr::eq(*of, examined));
-    let (_, span) = loaded.get_or_insert_with(|| (examined, inquiry.span(&examined.case)));
-    span.leverage(&examined.basis.times(&basis), &examined.reaches, limits.leverage)
-        > limits.leverage
+    let basis = examined.basis.times(&basis);
+    match examined.outline.leverage(&basis, limits.leverage) {
+        Some(_) => Finding::Safe,
+        None => Finding::InDoubt(basis),
+    }
 }

@@ -3,11 +3,14 @@
 //! The sites add their blurred Gram matrices. Each then takes out its own blur, and judges its
 //! own share and its own people's leverage. Only yes or no leaves it.
 
+use std::sync::Arc;
+
 use cofit_study::{Digest, SecureSum};
 
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
-use crate::geometry::{Matrix, Order, Span, blur, eliminate, is_positive, noise};
+use super::parallel::{map, map_spans};
+use crate::geometry::{Matrix, Order, Outline, Span, blur, eliminate, is_positive, noise};
 
 /// Below this part of a column, the rounding of a Gram matrix starts to matter.
 const FAINT: f64 = 1e-8;
@@ -29,7 +32,7 @@ pub(super) struct Examined {
     pub basis: Matrix,
     /// This site's view, in that basis.
     pub view: View,
-    pub reaches: Vec<f64>,
+    pub outline: Outline,
     /// At least the largest leverage at this site.
     pub leverage: f64,
 }
@@ -87,7 +90,7 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
         column.centre = total / weight;
     }
 
-    let (own, _) = inquiry.span(&Case::Alone).gram();
+    let (own, _) = Span::grams(&[inquiry.span(&Case::Alone)]).remove(0);
     let sent = blur(&own, &own.diagonal(), inquiry.seed(&Case::Alone, "gram", 0));
     let total = add(&[sent], sum).await.remove(0);
     let pivots = eliminate(&total, &total.diagonal(), COLLINEAR, Order::AsGiven).pivots;
@@ -95,6 +98,7 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
     for (k, column) in inquiry.record.columns[..covariates].iter_mut().enumerate() {
         column.used = pivots.contains(&(1 + k));
     }
+    inquiry.moments = Span::moments(&[inquiry.span(&Case::Alone)]).remove(0).pop().map(Arc::new);
 }
 
 /// Works out this site's view of each case, in one round, or two if some columns nearly cancel.
@@ -103,35 +107,58 @@ pub(super) async fn examine(
     cases: &[Case],
     sum: &mut impl SecureSum,
 ) -> Vec<Examined> {
-    let (mut locals, mut sent) = (Vec::new(), Vec::new());
-    for case in cases {
-        let span = inquiry.span(case);
-        let (own, reaches) = span.gram();
-        sent.push(blur(&own, &Span::scale(&span.partners, &own), inquiry.seed(case, "gram", 0)));
-        locals.push((own, reaches, span.partners));
-        tokio::task::yield_now().await;
-    }
+    let seeded: Vec<_> = cases.iter().map(|case| (case, inquiry.seed(case, "gram", 0))).collect();
+    let measure = |cases: &[(&Case, Digest)], spans: &[Span]| {
+        let finish = |(((_, seed), span), (own, outline)): ((&(_, Digest), &Span), (Matrix, _))| {
+            let sent = blur(&own, &Span::scale(&span.partners, &own), *seed);
+            (sent, (own, outline, span.partners.clone()))
+        };
+        cases.iter().zip(spans).zip(Span::grams(spans)).map(finish).collect()
+    };
+    let measured = map_spans(inquiry, &seeded, |(case, _)| case, measure).await;
+    let (sent, locals): (Vec<_>, Vec<_>) = measured.into_iter().unzip();
     let totals = add(&sent, sum).await;
 
+    let views = map(&Vec::from_iter(0..cases.len()), |&at| {
+        let (total, (own, _, partners)) = (&totals[at], &locals[at]);
+        let scale = Span::scale(partners, total);
+        let (basis, is_faint) = first_basis(total, &scale);
+        (View::new(own.clone(), &sent[at], total).in_basis(&basis), scale, basis, is_faint)
+    });
     let (mut examined, mut faint) = (Vec::new(), Vec::new());
-    for (at, (total, (own, reaches, partners))) in totals.into_iter().zip(locals).enumerate() {
-        let scale = Span::scale(&partners, &total);
-        let (basis, is_faint) = first_basis(&total, &scale);
+    for (at, ((total, local), found)) in totals.into_iter().zip(locals).zip(views).enumerate() {
+        let ((_, outline, _), (view, scale, basis, is_faint)) = (local, found);
         faint.extend(is_faint.then_some(at));
-        let view = View::new(own, &sent[at], &total).in_basis(&basis);
         let case = cases[at].clone();
-        examined.push(Examined { case, total, scale, basis, view, reaches, leverage: 0.0 });
+        examined.push(Examined { case, total, scale, basis, view, outline, leverage: 0.0 });
     }
     if !faint.is_empty() {
         magnify(inquiry, &mut examined, &faint, sum).await;
     }
-    let (limit, negligible) = (inquiry.limits.leverage, NEGLIGIBLE.min(inquiry.limits.leverage));
-    for one in examined.iter_mut().filter(|_| limit < 1.0) {
-        let basis = one.view.sharpen(&one.basis);
-        one.leverage = inquiry.span(&one.case).leverage(&basis, &one.reaches, negligible);
-        tokio::task::yield_now().await;
+    if inquiry.limits.leverage < 1.0 {
+        find_leverages(inquiry, &mut examined).await;
     }
     examined
+}
+
+/// Reads a case's people again only where its outline leaves a doubt.
+async fn find_leverages(inquiry: &mut Inquiry<'_>, examined: &mut [Examined]) {
+    let negligible = NEGLIGIBLE.min(inquiry.limits.leverage);
+    let bounds = map(examined, |one| {
+        let basis = one.view.sharpen(&one.basis);
+        one.outline.leverage(&basis, negligible).ok_or(basis)
+    });
+    let in_doubt =
+        examined.iter().zip(&bounds).filter_map(|(one, b)| Some((one, b.as_ref().err()?)));
+    let in_doubt: Vec<_> = in_doubt.collect();
+    let measure = |cases: &[(&Examined, &Matrix)], spans: &[Span]| {
+        let cases = cases.iter().zip(spans);
+        cases.map(|((one, basis), span)| span.leverage(basis, &one.outline, negligible)).collect()
+    };
+    let mut exact = map_spans(inquiry, &in_doubt, |(one, _)| &one.case, measure).await.into_iter();
+    for (one, bound) in examined.iter_mut().zip(bounds) {
+        one.leverage = bound.ok().or_else(|| exact.next()).expect("each doubt was settled");
+    }
 }
 
 /// An orthonormal basis, then what is left of each faint column, magnified; and whether any was.
@@ -157,14 +184,17 @@ async fn magnify(
     faint: &[usize],
     sum: &mut impl SecureSum,
 ) {
-    let (mut owns, mut sent) = (Vec::new(), Vec::new());
-    for &at in faint {
-        let Examined { case, basis, .. } = &examined[at];
-        let own = inquiry.span(case).gram_in(basis);
-        sent.push(blur_evenly(&own, inquiry.seed(case, "magnified", 0)));
-        owns.push(own);
-        tokio::task::yield_now().await;
-    }
+    let seeded = |&at: &usize| (&examined[at], inquiry.seed(&examined[at].case, "magnified", 0));
+    let seeded: Vec<_> = faint.iter().map(seeded).collect();
+    let measure = |cases: &[(&Examined, Digest)], spans: &[Span]| {
+        let measure = |((one, seed), span): (&(&Examined, Digest), &Span)| {
+            let own = span.gram_in(&one.basis);
+            (blur_evenly(&own, *seed), own)
+        };
+        cases.iter().zip(spans).map(measure).collect()
+    };
+    let measured = map_spans(inquiry, &seeded, |(one, _)| &one.case, measure).await;
+    let (sent, owns): (Vec<_>, Vec<_>) = measured.into_iter().unzip();
     let totals = add(&sent, sum).await;
     for ((&at, own), (sent, total)) in faint.iter().zip(owns).zip(sent.iter().zip(totals)) {
         let scale: Vec<f64> = total.diagonal().iter().map(|length| length.max(1.0)).collect();

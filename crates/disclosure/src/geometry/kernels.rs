@@ -13,22 +13,40 @@ pub(super) struct Strip(pub [f64; BLOCK_PEOPLE]);
 
 impl Strip {
     pub const ZERO: Self = Self([0.0; BLOCK_PEOPLE]);
+
+    /// The rows that so many people take up, in whole vectors of any processor.
+    pub fn padded(people: usize) -> usize {
+        people.next_multiple_of(8)
+    }
+
+    /// Becomes one at each bit that is set, and zero elsewhere.
+    pub fn spread(&mut self, words: [u64; BLOCK_PEOPLE / 64]) {
+        Arch::new().dispatch(
+            #[inline(always)]
+            || {
+                for (ones, word) in self.0.as_chunks_mut::<64>().0.iter_mut().zip(words) {
+                    (0..64)
+                        .for_each(|bit| ones[bit] = if word & 1 << bit == 0 { 0.0 } else { 1.0 });
+                }
+            },
+        );
+    }
 }
 
-/// Adds the block's products to the upper triangle of `gram`.
-pub(super) fn add_gram(block: &[Strip], gram: &mut Matrix) {
-    Arch::new().dispatch(AddGram(block, gram));
+/// Adds the products in the block's first `rows` to the upper triangle of `gram`.
+pub(super) fn add_gram(block: &[Strip], rows: usize, gram: &mut Matrix) {
+    Arch::new().dispatch(AddGram(block, rows, gram));
 }
 
-struct AddGram<'a>(&'a [Strip], &'a mut Matrix);
+struct AddGram<'a>(&'a [Strip], usize, &'a mut Matrix);
 
 impl WithSimd for AddGram<'_> {
     type Output = ();
 
     #[inline(always)]
     fn with_simd<S: Simd>(self, simd: S) {
-        let Self(block, gram) = self;
-        let vectors = BLOCK_PEOPLE * size_of::<f64>() / size_of::<S::f64s>();
+        let Self(block, rows, gram) = self;
+        let vectors = rows * size_of::<f64>() / size_of::<S::f64s>();
         let strip = |at: usize| &S::as_simd_f64s(&block[at.min(block.len() - 1)].0).0[..vectors];
         for j in (0..block.len()).step_by(3) {
             for i in (0..=j).step_by(3) {
@@ -91,19 +109,47 @@ pub(super) fn combine(block: &[Strip], mix: &Matrix, into: &mut [Strip]) {
     );
 }
 
-/// The largest sum of squares that one person has in the block.
-pub(super) fn longest_row(block: &[Strip]) -> f64 {
+/// The largest sum of squares that one of the block's first `rows` has.
+pub(super) fn longest_row(block: &[Strip], rows: usize) -> f64 {
     Arch::new().dispatch(
         #[inline(always)]
         || {
             let mut squares = Strip::ZERO;
             for strip in block {
-                squares.0.iter_mut().zip(&strip.0).for_each(|(square, x)| *square += x * x);
+                squares.0[..rows].iter_mut().zip(&strip.0).for_each(|(square, x)| *square += x * x);
             }
             // Non-negative numbers sort as their bits do, with NaN on top.
             f64::from_bits(squares.0.iter().fold(0, |most, square| most.max(square.to_bits())))
         },
     )
+}
+
+/// The sum of `(values - shift) * strip`, where the strip is zero if the values have ended.
+pub(super) fn dot_about(values: &[f64], shift: f64, strip: &Strip) -> f64 {
+    match values.first_chunk() {
+        Some(values) => Arch::new().dispatch(DotAbout(values, shift, strip)),
+        None => values.iter().zip(&strip.0).map(|(value, x)| (value - shift) * x).sum(),
+    }
+}
+
+struct DotAbout<'a>(&'a [f64; BLOCK_PEOPLE], f64, &'a Strip);
+
+impl WithSimd for DotAbout<'_> {
+    type Output = f64;
+
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, simd: S) -> f64 {
+        let Self(values, shift, strip) = self;
+        let (shift, mut sums) = (simd.splat_f64s(shift), [simd.splat_f64s(0.0); 4]);
+        let [values, strip] = [values, &strip.0].map(|x| S::as_simd_f64s(x).0.as_chunks::<4>().0);
+        for (values, strip) in values.iter().zip(strip) {
+            for t in 0..4 {
+                sums[t] = simd.mul_add_e_f64s(simd.sub_f64s(values[t], shift), strip[t], sums[t]);
+            }
+        }
+        let [a, b, c, d] = sums;
+        simd.reduce_sum_f64s(simd.add_f64s(simd.add_f64s(a, b), simd.add_f64s(c, d)))
+    }
 }
 
 pub(super) fn dot(a: &[f64], b: &[f64]) -> f64 {

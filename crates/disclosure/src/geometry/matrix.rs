@@ -10,8 +10,9 @@ pub(crate) struct Matrix {
 
 impl Matrix {
     pub fn from_fn(rows: usize, columns: usize, mut at: impl FnMut(usize, usize) -> f64) -> Self {
-        let places = (0..columns).flat_map(|j| (0..rows).map(move |i| (i, j)));
-        Self { rows, columns, values: places.map(|(i, j)| at(i, j)).collect() }
+        let mut values = Vec::with_capacity(rows * columns);
+        (0..columns).for_each(|j| values.extend((0..rows).map(|i| at(i, j))));
+        Self { rows, columns, values }
     }
 
     pub fn zeros(rows: usize, columns: usize) -> Self {
@@ -81,7 +82,9 @@ impl Matrix {
 
     /// `self + times * other`.
     pub fn plus(&self, times: f64, other: &Self) -> Self {
-        Self::from_fn(self.rows, self.columns, |i, j| self[(i, j)] + times * other[(i, j)])
+        assert_eq!((self.rows, self.columns), (other.rows, other.columns));
+        let values = self.values.iter().zip(&other.values).map(|(a, b)| a + times * b).collect();
+        Self { values, ..*self }
     }
 
     /// The Gram matrix of the combinations of columns in `basis`: `basis' self basis`.

@@ -7,67 +7,99 @@
 use std::sync::Arc;
 
 use super::Matrix;
-use super::kernels::{BLOCK_PEOPLE, Strip, add_gram, combine, longest_row, select};
-use crate::bits::Bits;
-use crate::history::Values;
+use super::cell::{Cell, Moments};
+use super::kernels::{BLOCK_PEOPLE, Strip, add_gram, longest_row};
 
+/// So many people's covariates stay in the processor's cache while several spans use them.
+const TILE_PEOPLE: usize = 16 * BLOCK_PEOPLE;
+
+#[derive(Default)]
 pub(crate) struct Span {
     /// For each column, the one that it is a difference from, if any. The same at all sites.
     pub partners: Vec<Option<usize>>,
     pub cells: Vec<Cell>,
+    /// The moments of the first two cells together, over the second's sources, with which the
+    /// first's begin. The first cell, which has most people, is then had by subtraction.
+    pub whole: Option<Arc<Moments>>,
 }
 
-pub(crate) struct Cell {
-    pub people: Bits,
-    pub sources: Vec<Source>,
-    /// The span's columns in terms of a constant one, and then the sources.
-    pub mix: Matrix,
-}
-
-/// `(values - less - shift) / unit`.
-pub(crate) struct Source {
-    pub values: Arc<Values>,
-    pub less: Option<Arc<Values>>,
-    pub shift: f64,
-    pub unit: f64,
-}
+/// Enough of a span to bound its leverage without the people: each cell's mix and longest row.
+pub(crate) struct Outline(Vec<(Matrix, f64)>);
 
 impl Span {
-    /// The Gram matrix, and each cell's longest row of sources for [`Self::leverage`].
-    pub fn gram(&self) -> (Matrix, Vec<f64>) {
-        let mut gram = Matrix::zeros(self.partners.len(), self.partners.len());
-        let mut reaches = Vec::new();
-        for cell in &self.cells {
-            let mut sources = Matrix::zeros(cell.mix.rows(), cell.mix.rows());
-            let mut reach = 0f64;
-            cell.for_each_block(|block| {
-                add_gram(block, &mut sources);
-                reach = reach.max(longest_row(block));
-            });
-            gram = gram.plus(1.0, &symmetric(&sources).in_basis(&cell.mix));
-            reaches.push(reach);
-        }
-        (gram, reaches)
+    /// Each span's Gram matrix and outline.
+    pub fn grams(spans: &[Self]) -> Vec<(Matrix, Outline)> {
+        let of_span = |(span, moments): (&Self, Vec<Moments>)| {
+            let mut gram = Matrix::zeros(span.partners.len(), span.partners.len());
+            let mut outline = Vec::new();
+            for (cell, Moments { products, longest }) in span.cells.iter().zip(moments) {
+                gram = gram.plus(1.0, &symmetric(&products).in_basis(&cell.mix));
+                outline.push((cell.mix.clone(), longest));
+            }
+            (gram, Outline(outline))
+        };
+        spans.iter().zip(Self::moments(spans)).map(of_span).collect()
     }
 
-    /// The Gram matrix of combinations, taken from the people and not from [`Self::gram`], whose
+    /// By span and cell.
+    pub fn moments(spans: &[Self]) -> Vec<Vec<Moments>> {
+        let cells = || spans.iter().flat_map(|span| &span.cells);
+        let mut room = vec![Strip::ZERO; cells().map(|cell| cell.mix.rows()).max().unwrap_or(0)];
+        let limit = cells().map(|cell| cell.people.limit()).max().unwrap_or(0);
+        let mut all: Vec<Vec<Moments>> =
+            spans.iter().map(|span| span.cells.iter().map(Cell::no_moments).collect()).collect();
+        let wholes: Vec<_> = spans.iter().map(Self::whole_to_use).collect();
+        for first in (0..limit).step_by(TILE_PEOPLE) {
+            let tile = || first..limit.min(first + TILE_PEOPLE);
+            for ((span, whole), moments) in spans.iter().zip(&wholes).zip(&mut all) {
+                for (at, (cell, to)) in span.cells.iter().zip(moments).enumerate() {
+                    match whole.filter(|_| at == 0).map(|whole| whole.products.rows()) {
+                        Some(known) => cell.add_later_moments(known, tile(), &mut room, to),
+                        None => cell.add_moments(tile(), &mut room, to),
+                    }
+                }
+            }
+        }
+        for (whole, moments) in wholes.into_iter().zip(&mut all) {
+            if let (Some(whole), [first, second, ..]) = (whole, &mut moments[..]) {
+                first.longest += whole.longest;
+                for (i, j) in (0..whole.products.rows()).flat_map(|j| (0..=j).map(move |i| (i, j)))
+                {
+                    first.products[(i, j)] = whole.products[(i, j)] - second.products[(i, j)];
+                }
+            }
+        }
+        all
+    }
+
+    /// None for a small first cell, which the whole's rounding could swamp.
+    fn whole_to_use(&self) -> Option<&Moments> {
+        let people = |at: usize| self.cells[at].people.count();
+        self.whole.as_deref().filter(|_| 2 * people(0) > people(1))
+    }
+
+    /// The Gram matrix of combinations, taken from the people and not from [`Self::grams`], whose
     /// rounding swamps a combination that nearly cancels.
     pub fn gram_in(&self, basis: &Matrix) -> Matrix {
         let mut gram = Matrix::zeros(basis.columns(), basis.columns());
         for cell in &self.cells {
-            cell.for_each_combined(&cell.mix.times(basis), |block| add_gram(block, &mut gram));
+            let mix = cell.mix.times(basis);
+            cell.for_each_combined(&mix, |block, rows| add_gram(block, rows, &mut gram));
         }
         symmetric(&gram)
     }
 
     /// The largest leverage here, given an orthonormal basis; or a bound, if that is `negligible`.
-    pub fn leverage(&self, basis: &Matrix, reaches: &[f64], negligible: f64) -> f64 {
+    pub fn leverage(&self, basis: &Matrix, outline: &Outline, negligible: f64) -> f64 {
         let mut most = 0f64;
-        for (cell, reach) in self.cells.iter().zip(reaches) {
-            let mix = cell.mix.times(basis);
-            match reach * mix.stretch() {
-                bound if bound <= negligible => most = most.max(bound),
-                _ => cell.for_each_combined(&mix, |block| most = most.max(longest_row(block))),
+        for (cell, bound) in self.cells.iter().zip(outline.bounds(basis)) {
+            if bound <= negligible {
+                most = most.max(bound);
+            } else {
+                let mix = cell.mix.times(basis);
+                cell.for_each_combined(&mix, |block, rows| {
+                    most = most.max(longest_row(block, rows))
+                });
             }
         }
         most
@@ -82,68 +114,15 @@ impl Span {
     }
 }
 
-impl Cell {
-    /// Visits blocks of rows: a one, then the sources. Rows of zeros may lie between the people.
-    fn for_each_block(&self, mut visit: impl FnMut(&[Strip])) {
-        let mut block = vec![Strip::ZERO; 1 + self.sources.len()];
-        // Reading everyone and masking is quicker than picking, unless few are wanted.
-        if 3 * self.people.count() as usize > self.people.limit() {
-            for first in (0..self.people.limit()).step_by(BLOCK_PEOPLE) {
-                let (ones, strips) = block.split_first_mut().expect("the constant comes first");
-                for (at, ones) in (first / 64..).zip(ones.0.as_chunks_mut::<64>().0) {
-                    let word = self.people.word(at);
-                    (0..64).for_each(|bit| ones[bit] = f64::from((word >> bit & 1) as u8));
-                }
-                strips
-                    .iter_mut()
-                    .zip(&self.sources)
-                    .for_each(|(into, source)| source.mask(first, ones, into));
-                visit(&block);
-            }
-            return;
-        }
-        for people in self.people.to_vec().chunks(BLOCK_PEOPLE) {
-            if people.len() < BLOCK_PEOPLE {
-                block.fill(Strip::ZERO);
-            }
-            block[0].0[..people.len()].fill(1.0);
-            for (strip, source) in block[1..].iter_mut().zip(&self.sources) {
-                source.gather(people, strip);
-            }
-            visit(&block);
-        }
+impl Outline {
+    /// What [`Span::leverage`] gives, if it has no need of the people.
+    pub fn leverage(&self, basis: &Matrix, negligible: f64) -> Option<f64> {
+        let larger = |most: f64, bound: f64| (bound <= negligible).then_some(most.max(bound));
+        self.bounds(basis).try_fold(0.0, larger)
     }
 
-    fn for_each_combined(&self, mix: &Matrix, mut visit: impl FnMut(&[Strip])) {
-        let mut combined = vec![Strip::ZERO; mix.columns()];
-        self.for_each_block(|block| {
-            combine(block, mix, &mut combined);
-            visit(&combined);
-        });
-    }
-}
-
-impl Source {
-    fn mask(&self, first: usize, wanted: &Strip, into: &mut Strip) {
-        let from = |values: &'_ Values| first.min(values.by_place.len())..;
-        let less = self.less.as_ref().map(|less| &less.by_place[from(less)]);
-        select(
-            &self.values.by_place[from(&self.values)],
-            less,
-            self.shift,
-            self.unit,
-            wanted,
-            into,
-        );
-    }
-
-    fn gather(&self, people: &[u32], into: &mut Strip) {
-        let (values, shift, factor) = (&self.values.by_place[..], self.shift, 1.0 / self.unit);
-        let places = into.0.iter_mut().zip(people.iter().map(|&place| place as usize));
-        match self.less.as_ref().map(|less| &less.by_place[..]) {
-            None => places.for_each(|(x, at)| *x = (values[at] - shift) * factor),
-            Some(less) => places.for_each(|(x, at)| *x = (values[at] - less[at] - shift) * factor),
-        }
+    fn bounds(&self, basis: &Matrix) -> impl Iterator<Item = f64> {
+        self.0.iter().map(|(mix, longest)| longest * mix.times(basis).stretch())
     }
 }
 

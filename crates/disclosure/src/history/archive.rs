@@ -74,12 +74,12 @@ impl Archive {
         Ok(self.read(record)?.analysed)
     }
 
-    pub fn load(&mut self, record: &Record) -> io::Result<Part> {
+    pub fn load(&self, record: &Record) -> io::Result<Part> {
         let StoredPart { analysed, columns: stored, .. } = self.read(record)?;
         let mut columns = Vec::new();
         for (column, (version, mean, unit)) in record.columns.iter().zip(stored) {
             let values = self.pool.load(&column.name, version)?;
-            if analysed.without(&values.known).count() > 0 {
+            if !analysed.is_subset(&values.known) {
                 return Err(files::damaged(&self.pool.path(&column.name, version)));
             }
             columns.push(Column { values, version: Some(version), mean, unit });

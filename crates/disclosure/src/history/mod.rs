@@ -110,7 +110,7 @@ impl History {
         self.archive.analysed(record)
     }
 
-    pub(crate) fn load(&mut self, record: &Record) -> io::Result<Part> {
+    pub(crate) fn load(&self, record: &Record) -> io::Result<Part> {
         self.archive.load(record)
     }
 

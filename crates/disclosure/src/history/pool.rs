@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_study::Digest;
 use serde::{Deserialize, Serialize};
@@ -18,9 +18,11 @@ const CACHE_BYTES: usize = 192 << 20;
 
 pub(super) struct Pool {
     directory: PathBuf,
-    /// The most recently used first.
-    cache: VecDeque<(Digest, Arc<Values>)>,
+    cache: Mutex<Cache>,
 }
+
+/// The most recently used first.
+type Cache = VecDeque<(Digest, Arc<Values>)>;
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -33,14 +35,12 @@ struct Stored {
 
 impl Pool {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, cache: VecDeque::new() }
+        Self { directory, cache: Mutex::default() }
     }
 
-    pub fn load(&mut self, name: &str, version: Digest) -> io::Result<Arc<Values>> {
-        if let Some(at) = self.cache.iter().position(|(cached, _)| *cached == version) {
-            let entry = self.cache.remove(at).expect("it was just found");
-            self.cache.push_front(entry);
-            return Ok(self.cache[0].1.clone());
+    pub fn load(&self, name: &str, version: Digest) -> io::Result<Arc<Values>> {
+        if let Some(values) = self.recall(version) {
+            return Ok(values);
         }
         let Stored { known, small, bytes } = files::read(&self.path(name, version))?;
         let by_place = match small {
@@ -51,7 +51,7 @@ impl Pool {
     }
 
     /// A version of the column that agrees with `values` wherever both are known.
-    pub fn find(&mut self, name: &str, values: &Values) -> Option<Digest> {
+    pub fn find(&self, name: &str, values: &Values) -> Option<Digest> {
         let paths = files::list(&self.versions_of(name));
         let versions = paths.iter().filter_map(|path| {
             Some(Digest(blake3::Hash::from_hex(path.file_name()?.to_str()?).ok()?.into()))
@@ -97,11 +97,24 @@ impl Pool {
         Ok(version)
     }
 
-    fn remember(&mut self, version: Digest, values: Values) -> Arc<Values> {
-        self.cache.retain(|(cached, _)| *cached != version);
-        self.cache.truncate(CACHE_BYTES / size_of_val(&values.by_place[..]).max(1 << 16));
-        self.cache.push_front((version, Arc::new(values)));
-        self.cache[0].1.clone()
+    fn recall(&self, version: Digest) -> Option<Arc<Values>> {
+        let mut cache = self.cache();
+        let at = cache.iter().position(|(cached, _)| *cached == version)?;
+        let entry = cache.remove(at)?;
+        cache.push_front(entry);
+        Some(cache[0].1.clone())
+    }
+
+    fn remember(&self, version: Digest, values: Values) -> Arc<Values> {
+        let mut cache = self.cache();
+        cache.retain(|(cached, _)| *cached != version);
+        cache.truncate(CACHE_BYTES / size_of_val(&values.by_place[..]).max(1 << 16));
+        cache.push_front((version, Arc::new(values)));
+        cache[0].1.clone()
+    }
+
+    fn cache(&self) -> MutexGuard<'_, Cache> {
+        self.cache.lock().expect("no reader panicked")
     }
 
     fn versions_of(&self, name: &str) -> PathBuf {
