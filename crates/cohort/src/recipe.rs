@@ -31,7 +31,7 @@ impl Recipe {
 /// `people` are the IIDs in the store's order.
 pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Columns, TableError> {
     let Recipe { analysis, family, levels, .. } = recipe;
-    let Records { outcome, covariates, categorical, offsets, male, complete } =
+    let Records { outcome, covariates, categorical, offsets, male, eligible, complete } =
         Records::read(table, people, analysis)?;
     let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
     if *family == Family::Logistic && outcome.iter().zip(&complete).any(is_not_binary) {
@@ -53,6 +53,7 @@ pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Colu
         family: *family,
         site_intercepts: analysis.site_intercepts,
         analysed: complete,
+        eligible,
         outcome,
         covariates,
         offsets: offsets.into_iter().map(offset).collect(),

@@ -17,6 +17,8 @@ pub(crate) struct Records {
     pub categorical: Vec<Vec<Option<String>>>,
     pub offsets: BTreeMap<u8, Vec<f64>>,
     pub male: Option<Vec<f64>>,
+    /// The person is in the stratum, and lacks nothing but perhaps the outcome and its offsets.
+    pub eligible: Vec<bool>,
     /// The person is in the stratum, and lacks nothing.
     pub complete: Vec<bool>,
 }
@@ -48,16 +50,18 @@ impl Records {
             Some(level) => indicator(level)?.into_iter().map(|is| is == 1.0).collect(),
             None => vec![true; people.len()],
         };
-        for values in covariates.iter().chain([&outcome]).chain(&male) {
+        for values in covariates.iter().chain(&male) {
             complete.iter_mut().zip(values).for_each(|(is, value)| *is &= !value.is_nan());
         }
         for labels in &categorical {
             complete.iter_mut().zip(labels).for_each(|(is, label)| *is &= label.is_some());
         }
+        let eligible = complete.clone();
+        complete.iter_mut().zip(&outcome).for_each(|(is, value)| *is &= !value.is_nan());
         let offsets = offsets::read(table, people, analysis, complete.contains(&true))?;
         for values in offsets.values() {
             complete.iter_mut().zip(values).for_each(|(is, value)| *is &= !value.is_nan());
         }
-        Ok(Self { outcome, covariates, categorical, offsets, male, complete })
+        Ok(Self { outcome, covariates, categorical, offsets, male, eligible, complete })
     }
 }

@@ -50,6 +50,8 @@ pub enum Against {
     EarlierFreeze,
     Scan(String),
     Scans(Vec<String>),
+    /// Any scan, past or future, of the same model with a trait that nobody lacks.
+    CompleteTrait,
 }
 
 impl std::error::Error for Refusal {}
@@ -116,7 +118,9 @@ fn share_remedy(try_site_intercepts: bool) -> &'static str {
 fn leverage_remedy(against: &Against) -> &'static str {
     match against {
         Against::Nothing => "Merge rare categories and cap outliers; a trait needs several cases",
-        Against::Everyone | Against::EarlierFreeze => "Cap outliers, or leave out more people",
+        Against::Everyone | Against::EarlierFreeze | Against::CompleteTrait => {
+            "Cap outliers, or leave out more people"
+        }
         Against::Scan(_) | Against::Scans(_) => {
             "Use the same people and values as before, or wait until more of them have changed"
         }
@@ -129,6 +133,7 @@ impl fmt::Display for People<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Against::Nothing | Against::Everyone => f.write_str("everyone who is genotyped"),
+            Against::CompleteTrait => f.write_str("those of a trait that nobody lacks"),
             Against::EarlierFreeze => f.write_str("those of an earlier freeze"),
             Against::Scan(scan) => write!(f, "those of scan {scan}"),
             Against::Scans(scans) => write!(f, "what scans {} add up to", scans.join(", ")),
@@ -144,6 +149,7 @@ impl fmt::Display for Together<'_> {
         match self.0 {
             Against::Nothing => Ok(()),
             Against::Everyone => f.write_str(", beside everyone's allele frequencies,"),
+            Against::CompleteTrait => f.write_str(", beside a trait that nobody lacks,"),
             Against::EarlierFreeze => f.write_str(", beside an earlier freeze,"),
             Against::Scan(scan) => write!(f, ", beside scan {scan},"),
             Against::Scans(scans) => write!(f, ", beside scans {},", scans.join(", ")),

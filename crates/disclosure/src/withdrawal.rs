@@ -83,9 +83,11 @@ pub fn leave_out(
             *blake3::keyed_hash(&key.0, people[row].as_bytes()).as_bytes()
         });
     }
-    rows[..companions].iter().for_each(|&row| columns.analysed[row] = false);
-    for (analysed, person) in columns.analysed.iter_mut().zip(people) {
-        *analysed &= !withdrawn.contains(person);
+    for flags in
+        [&mut columns.analysed, &mut columns.eligible].into_iter().filter(|f| !f.is_empty())
+    {
+        rows[..companions].iter().for_each(|&row| flags[row] = false);
+        flags.iter_mut().zip(people).for_each(|(is, person)| *is &= !withdrawn.contains(person));
     }
     columns.settle();
 }

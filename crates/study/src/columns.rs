@@ -4,13 +4,15 @@ use crate::Family;
 
 /// One site's part of a scan: who is analysed, their outcome and their covariates.
 ///
-/// Every vector has one entry per person in the store's order, and is zero for people who are not
+/// Every vector has one entry per person in the store's order, and numbers are zero for those not
 /// analysed. These are participant records, so the type is neither `Debug` nor `Serialize`.
 #[derive(Clone, Default)]
 pub struct Columns {
     pub family: Family,
     pub site_intercepts: bool,
     pub analysed: Vec<bool>,
+    /// Who would be analysed if nobody lacked the outcome, or empty. Only admission reads it.
+    pub eligible: Vec<bool>,
     pub outcome: Vec<f64>,
     /// On their raw scales, without the intercept, in the same order at every site.
     pub covariates: Vec<Covariate>,
@@ -71,6 +73,7 @@ impl Columns {
     pub fn as_males_weights(&self) -> Option<Self> {
         let (male, mut weights) = (self.male.as_ref()?, self.as_weights());
         weights.analysed = male.iter().map(|&male| male == 1.0).collect();
+        weights.eligible.clear();
         weights.clear_unanalysed();
         Some(weights)
     }

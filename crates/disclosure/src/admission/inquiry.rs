@@ -19,6 +19,8 @@ pub(super) enum Case {
     Alone,
     AloneWithoutOutcome,
     Everyone,
+    /// With those who would be analysed if nobody lacked the outcome.
+    Complete,
     With(Arc<Record>),
     /// Everyone, these scans and the new one: who is analysed, and their outcomes.
     Combined(Vec<Arc<Record>>),
@@ -29,6 +31,7 @@ impl Case {
         match self {
             Self::Alone | Self::AloneWithoutOutcome => Against::Nothing,
             Self::Everyone => Against::Everyone,
+            Self::Complete => Against::CompleteTrait,
             Self::With(record) => record.name.clone().map_or(Against::EarlierFreeze, Against::Scan),
             Self::Combined(all) => {
                 Against::Scans(all.iter().flat_map(|r| r.name.clone()).collect())
@@ -51,6 +54,7 @@ impl Case {
             Self::Everyone => (2, Vec::new()),
             Self::With(record) => (3, vec![record.id]),
             Self::Combined(records) => (4, records.iter().map(|record| record.id).collect()),
+            Self::Complete => (5, Vec::new()),
         }
     }
 }
@@ -66,6 +70,8 @@ pub(super) struct Inquiry<'a> {
     pub record: Record,
     pub part: Part,
     pub everyone: Part,
+    /// The people of [`Case::Complete`].
+    pub eligible: Part,
     /// Of the new scan alone, once its columns are settled.
     pub moments: Option<Arc<Moments>>,
     /// What [`Self::difference`] has found, by record.
@@ -119,6 +125,7 @@ impl Inquiry<'_> {
     pub fn difference(&mut self, case: &Case) -> u64 {
         let record = match case {
             Case::Everyone => return self.part.analysed.xor(&self.everyone.analysed).count(),
+            Case::Complete => return self.part.analysed.xor(&self.eligible.analysed).count(),
             Case::With(record) if record.sites.contains(self.consortium.me) => record,
             _ => return self.part.analysed.count(),
         };
@@ -170,6 +177,9 @@ impl Inquiry<'_> {
             Case::Alone => columns::alone(new, used),
             Case::AloneWithoutOutcome => columns::alone(new, used - 1),
             Case::Everyone => columns::pair(new, everyone, self.moments.clone()),
+            Case::Complete => {
+                columns::pair(new, Scan { part: &self.eligible, ..everyone }, self.moments.clone())
+            }
             Case::With(_) => columns::pair(new, earlier[0], self.moments.clone()),
             Case::Combined(_) => {
                 columns::combination(&[&[everyone], &earlier[..], &[new]].concat())

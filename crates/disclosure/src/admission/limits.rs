@@ -26,7 +26,7 @@ impl Limits {
         Self { people: self.people.div_ceil(4), share, leverage, ..self }
     }
 
-    /// Against everyone. Each complete trait will be that pair again, with more columns and other
+    /// Against everyone who is eligible. Each complete trait will be that pair again, with other
     /// noise, so a scan that only just passed would bar most of them. This is 0.98 for 0.99.
     pub fn with_margin(self) -> Self {
         Self { share: self.share * self.share, ..self }

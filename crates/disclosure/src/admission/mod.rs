@@ -11,12 +11,15 @@
 //! 3. No combination of many scans is almost exactly one site or one person (`combinations`), nor
 //!    do repeats on fewer groups leave a few people over (`remainders`).
 //!
+//! "Everyone" counts as an earlier scan, and so does a trait that nobody lacks (`complete`).
+//!
 //! A site must run one admission at a time, which `&mut History` enforces. The future may be
 //! dropped at any point and run again.
 
 mod absence;
 mod columns;
 mod combinations;
+mod complete;
 mod exposure;
 mod gaps;
 mod inquiry;
@@ -120,7 +123,7 @@ pub async fn admit(
         } else {
             inquiry.part = Part::empty(inquiry.record.columns.len());
         }
-        if let Err(refusal) = apply_rules(&mut inquiry, census, sum).await {
+        if let Err(refusal) = apply_rules(&mut inquiry, request, sum).await {
             return Err(advise(&mut inquiry, refusal, sum).await);
         }
         if !request.dry_run {
@@ -198,6 +201,7 @@ async fn begin<'a>(
         record,
         part,
         everyone,
+        eligible: Part::default(),
         moments: None,
         differences: BTreeMap::new(),
         frozen: field(2),
@@ -207,7 +211,7 @@ async fn begin<'a>(
 
 async fn apply_rules(
     inquiry: &mut Inquiry<'_>,
-    census: &Census,
+    request: &Request<'_>,
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
     let pairs = inquiry.pairs();
@@ -222,8 +226,9 @@ async fn apply_rules(
     weights::settle_columns(inquiry, sum).await;
     let alone = weights::examine(inquiry, &[Case::AloneWithoutOutcome, Case::Alone], sum).await;
     judge(inquiry, &alone, inquiry.limits, sum).await?;
+    complete::check(inquiry, &request.columns.eligible, sum).await?;
 
-    let absences = Absences::new(census, inquiry.consortium);
+    let absences = Absences::new(request.census, inquiry.consortium);
     let mut alone_too = Some((&alone[1], inquiry.part.analysed.count(), true));
     let widest = pairs.iter().map(|case| inquiry.width(case)).max().unwrap_or(0);
     let per_round = (2 * ROUND_ENTRIES / (widest * (widest + 1)).max(1)).clamp(1, 4096);
@@ -275,14 +280,18 @@ async fn judge(
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
     let objections = |one: &Examined| {
-        let limits = if matches!(one.case, Case::Everyone) { limits.with_margin() } else { limits };
+        let limits = if matches!(one.case, Case::Everyone | Case::Complete) {
+            limits.with_margin()
+        } else {
+            limits
+        };
         [one.singles_out_a_person(&limits), one.view.shares_too_much(&limits)].map(u64::from)
     };
     let totals = inquiry.count(examined.iter().flat_map(objections).collect(), 1, sum).await?;
     let Some(at) = totals.iter().position(|&sites| sites > 0) else { return Ok(()) };
     let against = examined[at / 2].case.against();
     let try_site_intercepts = !inquiry.record.site_intercepts
-        && !matches!(against, Against::Everyone | Against::Scans(_));
+        && !matches!(against, Against::Everyone | Against::CompleteTrait | Against::Scans(_));
     Err(match at % 2 {
         0 => Refusal::Leverage { against },
         _ => Refusal::SiteShare { against, try_site_intercepts, try_sites: None },

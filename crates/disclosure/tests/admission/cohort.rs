@@ -109,9 +109,11 @@ impl Site {
         let outcome = &self.columns[&scan.outcome];
         let covariates: Vec<_> = scan.covariates.iter().map(|name| &self.columns[name]).collect();
         let sex = &self.columns["sex"];
-        let complete = |i: usize| covariates.iter().chain([&outcome]).all(|c| !c[i].is_nan());
-        let wanted = |i: usize| complete(i) && scan.sex.is_none_or(|wanted| sex[i] == wanted);
-        let mut analysed: Vec<bool> = (0..self.people.len()).map(wanted).collect();
+        let in_stratum = |i: usize| scan.sex.is_none_or(|wanted| sex[i] == wanted);
+        let is_eligible = |i: usize| in_stratum(i) && covariates.iter().all(|c| !c[i].is_nan());
+        let eligible: Vec<bool> = (0..self.people.len()).map(is_eligible).collect();
+        let mut analysed: Vec<bool> =
+            eligible.iter().zip(outcome).map(|(&is, y)| is && !y.is_nan()).collect();
         let binary = outcome.iter().all(|y| y.is_nan() || *y == 0.0 || *y == 1.0);
         let has = |y: f64| outcome.iter().zip(&analysed).any(|(&o, &a)| a && o == y);
         if binary && scan.site_intercepts && !(has(0.0) && has(1.0)) {
@@ -135,6 +137,7 @@ impl Site {
                 .map(covariate)
                 .collect(),
             analysed,
+            eligible,
             ..Columns::default()
         }
     }

@@ -44,6 +44,9 @@ pub async fn of_scan(
         };
         let mut males = None;
         if let Some(columns) = &columns.as_males_weights() {
+            // The males of a scan that is then refused would stay in the history, and bar others.
+            let trial = Request { dry_run: true, ..request };
+            cofit_disclosure::admit(consortium, history, &trial, sum).await?;
             let (name, recipe) = (&format!("{id} (its males)"), &recipe_of(true));
             let request = Request { name, columns, recipe, ..request };
             males = Some(cofit_disclosure::admit(consortium, history, &request, sum).await?);
