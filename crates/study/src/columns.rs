@@ -85,8 +85,7 @@ impl Columns {
             values
                 .iter_mut()
                 .zip(&self.analysed)
-                .filter(|(_, is)| !**is)
-                .for_each(|(x, _)| *x = 0.0);
+                .for_each(|(x, &is)| *x = if is { *x } else { 0.0 });
         }
     }
 }

@@ -22,21 +22,19 @@ impl<'a> Scan<'a> {
     }
 }
 
-/// The scan's intercept and its first `columns` used columns.
-pub(super) fn alone(scan: Scan, columns: usize) -> Span {
-    let used = scan.used();
-    let used = &used[..columns.min(used.len())];
+/// The scan's intercept and its first `columns` used columns. `whole` are its moments, if known.
+pub(super) fn alone(scan: Scan, columns: usize, whole: Option<Arc<Moments>>) -> Span {
     let mut cell = CellBuilder::new(&scan.part.analysed);
     cell.constant(0, 1.0);
-    for (k, &(named, column)) in used.iter().enumerate() {
-        cell.values(&[(1 + k, 1.0)], column, None);
-        cell.constant(1 + k, offset(scan.record.site_intercepts, named, column));
+    for (k, (named, column)) in (1..).zip(scan.used()) {
+        if k <= columns {
+            cell.values(&[(k, 1.0)], column, None);
+            cell.constant(k, offset(scan.record.site_intercepts, named, column));
+        } else {
+            cell.values(&[], column, None);
+        }
     }
-    Span {
-        partners: vec![None; 1 + used.len()],
-        cells: vec![cell.finish(1 + used.len())],
-        whole: None,
-    }
+    Span { partners: vec![None; 1 + columns], cells: vec![cell.finish(1 + columns)], whole }
 }
 
 /// The new scan's columns, then the earlier one's, each less the new one's of the same name.
@@ -45,7 +43,7 @@ pub(super) fn alone(scan: Scan, columns: usize) -> Span {
 /// made of the sites' means, and refusing it would let one scan bar the other model for good.
 /// `require_site_intercepts` is what closes that.
 ///
-/// `whole` are the moments of the new scan [`alone`], with all its columns.
+/// `whole` are the moments of the new scan [`alone`].
 pub(super) fn pair(new: Scan, earlier: Scan, whole: Option<Arc<Moments>>) -> Span {
     let centred = new.record.site_intercepts || earlier.record.site_intercepts;
     let (ours, theirs) = (new.used(), earlier.used());

@@ -72,7 +72,7 @@ pub(super) struct Inquiry<'a> {
     pub everyone: Part,
     /// The people of [`Case::Complete`].
     pub eligible: Part,
-    /// Of the new scan alone, once its columns are settled.
+    /// Of the new scan alone, over the columns that it uses.
     pub moments: Option<Arc<Moments>>,
     /// What [`Self::difference`] has found, by record.
     pub differences: BTreeMap<Digest, u64>,
@@ -174,8 +174,8 @@ impl Inquiry<'_> {
         let everyone = Scan { record: &Record::default(), part: &self.everyone };
         let used = self.record.columns.iter().filter(|column| column.used).count();
         match case {
-            Case::Alone => columns::alone(new, used),
-            Case::AloneWithoutOutcome => columns::alone(new, used - 1),
+            Case::Alone => columns::alone(new, used, self.moments.clone()),
+            Case::AloneWithoutOutcome => columns::alone(new, used - 1, self.moments.clone()),
             Case::Everyone => columns::pair(new, everyone, self.moments.clone()),
             Case::Complete => {
                 columns::pair(new, Scan { part: &self.eligible, ..everyone }, self.moments.clone())

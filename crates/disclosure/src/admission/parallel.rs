@@ -5,14 +5,16 @@ use rayon::prelude::*;
 use super::inquiry::{Case, Inquiry};
 use crate::geometry::Span;
 
-/// The cases that one thread takes together. A short history starts no threads.
+/// So short a list is not worth waking other threads for.
+const FEW: usize = 48;
+/// The cases that one thread takes together.
 const BATCH: usize = 8;
 /// Bounds the columns that are in memory, and the time until the future can be dropped.
 const AT_ONCE: usize = 16 * BATCH;
 
 pub(super) fn map<T: Sync, U: Send>(items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
     match items.len() {
-        ..=BATCH => items.iter().map(work).collect(),
+        ..=FEW => items.iter().map(work).collect(),
         _ => items.par_iter().with_min_len(BATCH / 2).map(work).collect(),
     }
 }
@@ -31,7 +33,7 @@ pub(super) async fn map_spans<T: Sync, U: Send>(
             Some(work(batch, &spans.collect::<Option<Vec<_>>>()?))
         };
         let found: Vec<_> = match items.len() {
-            ..=BATCH => vec![if_intact(items)],
+            ..=FEW => items.chunks(BATCH).map(if_intact).collect(),
             _ => items.par_chunks(BATCH).map(if_intact).collect(),
         };
         for (batch, found) in items.chunks(BATCH).zip(found) {

@@ -90,6 +90,7 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
         column.centre = total / weight;
     }
 
+    measure_alone(inquiry);
     let (own, _) = Span::grams(&[inquiry.span(&Case::Alone)]).remove(0);
     let sent = blur(&own, &own.diagonal(), inquiry.seed(&Case::Alone, "gram", 0));
     let total = add(&[sent], sum).await.remove(0);
@@ -98,7 +99,14 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
     for (k, column) in inquiry.record.columns[..covariates].iter_mut().enumerate() {
         column.used = pivots.contains(&(1 + k));
     }
-    inquiry.moments = Span::moments(&[inquiry.span(&Case::Alone)]).remove(0).pop().map(Arc::new);
+    if inquiry.record.columns.iter().any(|column| !column.used) {
+        measure_alone(inquiry);
+    }
+}
+
+fn measure_alone(inquiry: &mut Inquiry<'_>) {
+    let span = Span { whole: None, ..inquiry.span(&Case::Alone) };
+    inquiry.moments = Span::moments(&[span]).remove(0).pop().map(Arc::new);
 }
 
 /// Works out this site's view of each case, in one round, or two if some columns nearly cancel.

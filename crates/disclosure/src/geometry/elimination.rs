@@ -28,7 +28,7 @@ pub(crate) fn eliminate(gram: &Matrix, scale: &[f64], floor: f64, order: Order) 
     let size = gram.rows();
     let mut left = gram.clone();
     let mut remainders = Matrix::identity(size);
-    let (mut basis, mut factor) = (Matrix::zeros(size, 0), Matrix::zeros(size, 0));
+    let (mut basis, mut factor) = (Matrix::empty(size), Matrix::empty(size));
     let mut waiting: Vec<usize> = (0..size).collect();
     let mut pivots = Vec::new();
     loop {

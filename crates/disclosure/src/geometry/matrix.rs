@@ -1,5 +1,7 @@
 use std::ops::{Index, IndexMut};
 
+use pulp::{Arch, Simd, WithSimd};
+
 /// A small dense matrix, stored by column.
 #[derive(Clone)]
 pub(crate) struct Matrix {
@@ -19,8 +21,15 @@ impl Matrix {
         Self { rows, columns, values: vec![0.0; rows * columns] }
     }
 
+    /// No columns yet, and room for as many as there are rows.
+    pub fn empty(rows: usize) -> Self {
+        Self { rows, columns: 0, values: Vec::with_capacity(rows * rows) }
+    }
+
     pub fn identity(size: usize) -> Self {
-        Self::from_fn(size, size, |i, j| f64::from(i == j))
+        let mut identity = Self::zeros(size, size);
+        (0..size).for_each(|i| identity[(i, i)] = 1.0);
+        identity
     }
 
     /// A symmetric matrix, from the next values in the order of [`Self::triangle`].
@@ -71,13 +80,30 @@ impl Matrix {
 
     pub fn times(&self, other: &Self) -> Self {
         assert_eq!(self.columns, other.rows);
-        let mut product = Self::zeros(self.rows, other.columns);
-        for j in 0..other.columns {
-            for (k, &factor) in other.column(j).iter().enumerate().filter(|(_, f)| **f != 0.0) {
-                product.add_to_column(j, factor, self.column(k));
+        Arch::new().dispatch(Product(self, other))
+    }
+
+    /// Keeps four runs of `LANES` rows in registers, which overlap at the last rows. Each entry is
+    /// still added up in order and never fused, so its bits are the same on any processor.
+    #[inline(always)]
+    fn multiply<const LANES: usize>(&self, other: &Self, product: &mut Self) {
+        for first in (0..self.rows).step_by(4 * LANES) {
+            let starts = [0, 1, 2, 3].map(|run| (first + run * LANES).min(self.rows - LANES));
+            for (j, into) in product.values.chunks_exact_mut(self.rows).enumerate() {
+                let mut sums = [[0.0; LANES]; 4];
+                for (column, &factor) in self.values.chunks_exact(self.rows).zip(other.column(j)) {
+                    if factor != 0.0 {
+                        for (sums, start) in sums.iter_mut().zip(starts) {
+                            let run = &column[start..start + LANES];
+                            (0..LANES).for_each(|lane| sums[lane] += factor * run[lane]);
+                        }
+                    }
+                }
+                for (sums, start) in sums.iter().zip(starts) {
+                    into[start..start + LANES].copy_from_slice(sums);
+                }
             }
         }
-        product
     }
 
     /// `self + times * other`.
@@ -95,6 +121,23 @@ impl Matrix {
     /// At least the most by which `self` can stretch a vector's squared length.
     pub fn stretch(&self) -> f64 {
         self.times(&self.transposed()).values.iter().map(|x| x * x).sum::<f64>().sqrt()
+    }
+}
+
+struct Product<'a>(&'a Matrix, &'a Matrix);
+
+impl WithSimd for Product<'_> {
+    type Output = Matrix;
+
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, _: S) -> Matrix {
+        let Self(left, right) = self;
+        let mut product = Matrix::zeros(left.rows, right.columns);
+        match left.rows {
+            ..8 => left.multiply::<1>(right, &mut product),
+            _ => left.multiply::<8>(right, &mut product),
+        }
+        product
     }
 }
 

@@ -1,6 +1,6 @@
 //! The linear algebra of admission: what can a combination of columns single out?
 //!
-//! Anything computed from totals alone uses [`Matrix`], which is scalar and in a fixed order, so
+//! Anything computed from totals alone uses [`Matrix`], which adds in a fixed order, so
 //! that every site gets the same bits. The vector code in `kernels` sees only a site's own people.
 
 mod blur;

@@ -18,8 +18,8 @@ pub(crate) struct Span {
     /// For each column, the one that it is a difference from, if any. The same at all sites.
     pub partners: Vec<Option<usize>>,
     pub cells: Vec<Cell>,
-    /// The moments of the first two cells together, over the second's sources, with which the
-    /// first's begin. The first cell, which has most people, is then had by subtraction.
+    /// The moments of the first cell and any second one together, over the sources that both begin
+    /// with. The first cell, which has most people, is then had by subtraction.
     pub whole: Option<Arc<Moments>>,
 }
 
@@ -61,11 +61,12 @@ impl Span {
             }
         }
         for (whole, moments) in wholes.into_iter().zip(&mut all) {
-            if let (Some(whole), [first, second, ..]) = (whole, &mut moments[..]) {
+            if let (Some(whole), [first, rest @ ..]) = (whole, &mut moments[..]) {
                 first.longest += whole.longest;
                 for (i, j) in (0..whole.products.rows()).flat_map(|j| (0..=j).map(move |i| (i, j)))
                 {
-                    first.products[(i, j)] = whole.products[(i, j)] - second.products[(i, j)];
+                    let second = rest.first().map_or(0.0, |second| second.products[(i, j)]);
+                    first.products[(i, j)] = whole.products[(i, j)] - second;
                 }
             }
         }
@@ -74,7 +75,7 @@ impl Span {
 
     /// None for a small first cell, which the whole's rounding could swamp.
     fn whole_to_use(&self) -> Option<&Moments> {
-        let people = |at: usize| self.cells[at].people.count();
+        let people = |at: usize| self.cells.get(at).map_or(0, |cell| cell.people.count());
         self.whole.as_deref().filter(|_| 2 * people(0) > people(1))
     }
 

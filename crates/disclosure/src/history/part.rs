@@ -31,6 +31,18 @@ pub(crate) struct Column {
     pub unit: f64,
 }
 
+impl Values {
+    /// Whether the two are equal wherever both are known.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let runs = self.by_place.chunks(64).zip(other.by_place.chunks(64));
+        runs.enumerate().all(|(at, (ours, theirs))| {
+            let pairs = ours.iter().zip(theirs).enumerate();
+            let unequal = pairs.fold(0, |bits, (bit, (a, b))| bits | u64::from(a != b) << bit);
+            unequal & self.known.word(at) & other.known.word(at) == 0
+        })
+    }
+}
+
 impl Part {
     /// `places` gives each person's place on the roster.
     pub fn new(columns: &Columns, places: &[u32]) -> Self {
@@ -40,12 +52,9 @@ impl Part {
         let column = |by_row: &[f64]| {
             let mut by_place = vec![0.0; roster];
             rows.iter().for_each(|&row| by_place[places[row] as usize] = by_row[row]);
-            let average = |of: &dyn Fn(f64) -> f64| {
-                rows.iter().map(|&row| of(by_row[row])).sum::<f64>() / rows.len().max(1) as f64
-            };
             let first = rows.first().map_or(0.0, |&row| by_row[row]);
-            let mean = first + average(&|x| x - first);
-            let deviation = average(&|x| (x - mean) * (x - mean)).sqrt();
+            let mean = first + average(&rows, |row| by_row[row] - first);
+            let deviation = average(&rows, |row| (by_row[row] - mean).powi(2)).sqrt();
             let values = Arc::new(Values { known: analysed.clone(), by_place });
             Column {
                 values,
@@ -63,6 +72,14 @@ impl Part {
         let column = Column { values: Arc::default(), version: None, mean: 0.0, unit: 1.0 };
         Self { analysed: Bits::default(), columns: vec![column; columns] }
     }
+}
+
+/// In four sums, so that no addition waits for the one before.
+fn average(rows: &[usize], of: impl Fn(usize) -> f64) -> f64 {
+    let (fours, rest) = rows.as_chunks::<4>();
+    let mut sums = [0.0; 4];
+    fours.iter().for_each(|four| (0..4).for_each(|k| sums[k] += of(four[k])));
+    sums.into_iter().chain(rest.iter().map(|&row| of(row))).sum::<f64>() / rows.len().max(1) as f64
 }
 
 /// Tells a repeat from a change, and nothing else to anyone who lacks the key.

@@ -56,14 +56,9 @@ impl Pool {
         let versions = paths.iter().filter_map(|path| {
             Some(Digest(blake3::Hash::from_hex(path.file_name()?.to_str()?).ok()?.into()))
         });
-        versions.into_iter().find(|&version| {
-            self.load(name, version).is_ok_and(|old| {
-                let mut pairs = (0..).zip(old.by_place.iter().zip(&values.by_place));
-                pairs.all(|(at, (a, b))| {
-                    a == b || !old.known.contains(at) || !values.known.contains(at)
-                })
-            })
-        })
+        versions
+            .into_iter()
+            .find(|&version| self.load(name, version).is_ok_and(|old| old.agrees_with(values)))
     }
 
     /// Adds `values` to the version that [`Self::find`] gave, or starts one.
