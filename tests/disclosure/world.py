@@ -52,6 +52,7 @@ class World:
         table, normal = self.people, lambda: self.random.normal(size=len(self.people))
         table["age"] = self.random.uniform(-1, 1, len(table))
         table["height"] = 170 + 5 * table.age + 8 * normal() + 6 * (table.site == "d")
+        table["odd"] = table.row % 2
         table["at_d"] = (table.site == "d") * 1
         table["age_mended"] = table.age + 0.5 * self.only("g3")
         table["age_nudged"] = table.age + 1e-4 * self.only("g3")

@@ -130,3 +130,60 @@ impl Outline {
 fn symmetric(upper: &Matrix) -> Matrix {
     Matrix::from_triangle(upper.rows(), &mut upper.triangle())
 }
+
+#[cfg(test)]
+mod tests {
+    use cofit_study::Digest;
+
+    use super::super::{Source, noise};
+    use super::*;
+    use crate::history::Values;
+
+    /// Over two tiles, and not a whole number of blocks.
+    const PEOPLE: u32 = 9001;
+
+    #[test]
+    fn every_route_gives_the_plain_sums() {
+        let mut random = noise(Digest::default());
+        let columns = [(); 4].map(|()| {
+            let by_place = random.by_ref().take(PEOPLE as usize).collect();
+            Arc::new(Values { by_place, ..Values::default() })
+        });
+        let row = |at: u32| -> Vec<f64> {
+            let entries = columns.iter().map(|column| (column.by_place[at as usize] - 0.3) / 2.0);
+            [1.0].into_iter().chain(entries).collect()
+        };
+        let cell = |sources: usize, has: &dyn Fn(u32) -> bool| Cell {
+            people: (0..PEOPLE).filter(|&at| has(at)).collect(),
+            sources: Vec::from_iter(columns[..sources].iter().map(|values| Source {
+                values: values.clone(),
+                less: None,
+                shift: 0.3,
+                unit: 2.0,
+            })),
+            mix: Matrix::from_fn(1 + sources, 5, |i, j| f64::from(i == j)),
+        };
+        let alone = Span { cells: vec![cell(2, &|_| true)], ..Span::default() };
+        let whole = Span::moments(&[alone]).remove(0).pop().map(Arc::new);
+        // The first cell is picked, masked or had by subtraction, as it grows.
+        for (percent, whole) in
+            [3, 40, 97].into_iter().flat_map(|p| [(p, None), (p, whole.clone())])
+        {
+            let is_first = |at: u32| at * 37 % 100 < percent;
+            let cells = vec![cell(4, &is_first), cell(2, &|at| !is_first(at))];
+            let span = Span { partners: vec![None; 5], cells, whole };
+            let rows = (0..PEOPLE).map(|at| row(at)[..if is_first(at) { 5 } else { 3 }].to_vec());
+            let rows: Vec<Vec<f64>> = rows.collect();
+            let plain = Matrix::from_fn(5, 5, |i, j| {
+                rows.iter().filter_map(|row| Some(row.get(i)? * row.get(j)?)).sum()
+            });
+            let (gram, outline) = Span::grams(std::slice::from_ref(&span)).remove(0);
+            assert!(gram.plus(-1.0, &plain).stretch() < 1e-16, "{percent}");
+
+            let length = |row: &Vec<f64>| row.iter().map(|x| x * x).sum();
+            let longest = rows.iter().map(length).fold(0.0, f64::max);
+            assert!(outline.0.iter().any(|(_, bound)| *bound > longest - 1e-12));
+            assert!((span.leverage(&Matrix::identity(5), &outline, 0.0) - longest).abs() < 1e-12);
+        }
+    }
+}

@@ -2,6 +2,7 @@
 //! by the attacks on a running cluster.
 
 mod cohort;
+mod complete;
 mod leaks;
 mod memory;
 mod refusals;

@@ -60,6 +60,21 @@ fn a_lost_archive_is_rebuilt_from_unchanged_files_and_never_guessed() {
 }
 
 #[test]
+fn a_history_long_enough_for_several_threads_is_mended_and_its_oldest_scan_still_counts() {
+    let mut sites = six_sites();
+    sites.admit(&Scan::of("height")).unwrap();
+    for name in (0..60).map(|number| format!("trait{number}")) {
+        sites.cohort.add(&name, |r, _, _| if r.chance(0.1) { f64::NAN } else { r.normal() });
+        sites.admit(&Scan { covariates: vec!["age".into()], ..Scan::of(&name) }).unwrap();
+    }
+    assert!(edit_is_refused(&mut sites));
+    let files = fs::read_dir(sites.archive(3)).unwrap().map(|entry| entry.unwrap().path());
+    files.for_each(|path| drop(fs::remove_dir_all(path.join("columns"))));
+    sites.restart(3);
+    assert!(edit_is_refused(&mut sites));
+}
+
+#[test]
 fn an_admission_cut_at_any_round_can_be_run_again() {
     let expected = six_sites().admit(&Scan::of("height"));
     for round in 1.. {
