@@ -201,15 +201,6 @@ def test_one_stratum_of_a_trait_that_one_site_lacks(is_refused):
     is_refused(common(attack), truth, "min_difference.*a trait that nobody lacks")
 
 
-def test_the_males_of_a_refused_scan_bar_nothing(defended):
-    history = defended.cluster.state / "archive/a/records"
-    before = set(history.iterdir())
-    with pytest.raises(Refused, match="min_difference"):
-        words = ("--x-males", "0/1", "--males", "odd=1", "--build", "b38")
-        defended.rows("--pheno", "height_no_e", *words)
-    assert set(history.iterdir()) == before
-
-
 def test_two_traits_that_between_them_leave_one_site(is_refused):
     def attack(reader):
         lost = [difference(f"height_no_{sites}")(reader) for sites in ("adegh", "bci")]

@@ -42,6 +42,7 @@ def add_columns(site, table):
     table["centre"] = site
     table["uneven"] = (random.random(people) < (0.3 if site == "site02" else 0.1)).astype(int)
     table["even"] = np.arange(people) % 5 // 4
+    table["lacked"] = np.nan if site == "site02" else table["even"]
     table["few"] = np.where(np.arange(people) < 5, "yes", "no")
     table["mostly_male"] = np.where(np.arange(people) < 4, "F", "M")
     return table
@@ -193,6 +194,11 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
         assert (status["state"], status["published"]) == ("refused", 0), (model, status)
     for model in [Model("even", males="sex=1"), Model("disease", offsets="step1")]:
         assert ending(guarded, model)["state"] == "complete"
+
+
+def test_the_males_of_a_refused_scan_bar_nothing(guarded):
+    assert ending(guarded, Model("lacked", males="sex=1"))["state"] == "refused"
+    assert ending(guarded, Model("even", ["sex"]))["state"] == "complete"
 
 
 def test_differing_case_rates_get_a_notice(cluster):
