@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use cofit_study::decode::decode_within;
-use cofit_study::{Analysis, Family, Firth, SecureSum, SiteName};
+use cofit_study::{Analysis, Family, Firth, Rules, SecureSum, SiteName};
 use serde::{Deserialize, Serialize};
 
+use crate::headcount::Headcount;
 use crate::levels::{MAX_LEVELS, MIN_PEOPLE, agree_levels};
 use crate::offsets::is_plain_name;
 use crate::records::Records;
@@ -43,6 +44,14 @@ pub enum Problem {
          --covar if it is a quantity"
     )]
     ManyLevels(String),
+    #[error(
+        "nobody can be analysed, or fewer than {MIN_PEOPLE} people: check that the phenotype \
+         files' IIDs match the genotype files', that some people have the trait and every \
+         covariate, and the label given to --stratum"
+    )]
+    FewPeople,
+    #[error("fewer than {MIN_PEOPLE} people have the label given to --males: check that label")]
+    FewMales,
     #[error("{0}")]
     Unsupported(&'static str),
     #[error("a site's statement could not be read: run the same version of cofit at every site")]
@@ -70,12 +79,22 @@ pub async fn agree(
     site: &SiteName,
     people: &[String],
     analysis: &Analysis,
+    rules: &Rules,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, Problem> {
     check(analysis).map_err(Problem::Unsupported)?;
     let names: Vec<&str> = analysis.columns().map(String::as_str).collect();
     let read = |table| Ok((table, Records::read(table, people, analysis)?));
-    let (lacking, records) = match table.map_err(Clone::clone).and_then(read) {
+    let read = table.map_err(Clone::clone).and_then(read);
+    let nobody = Records::default();
+    let records = read.as_ref().map_or(&nobody, |(_, records)| records);
+    let headcount = Headcount::take(records, analysis, rules, sum).await;
+    // Only a site that analyses somebody looks for offsets, so their errors could tell as well.
+    let with_offsets = |(table, records): (_, Records)| match headcount.is_too_small {
+        true => Ok((table, records)),
+        false => Ok((table, records.with_offsets(table, people, analysis)?)),
+    };
+    let (lacking, records) = match read.and_then(with_offsets) {
         Ok((table, records)) => (Ok(lacking(table, &names)), records),
         Err(error) => (Err(error.to_string()), Records::default()),
     };
@@ -99,7 +118,12 @@ pub async fn agree(
             notices.push(format!("site {site} has no column {name}, so it analyses nobody"));
         }
     }
-    let family = settle_family(analysis, &records.outcome, sum).await?;
+    let family = headcount.family(analysis)?;
+    if headcount.has_few_males {
+        return Err(Problem::FewMales);
+    } else if headcount.is_too_small {
+        return Err(Problem::FewPeople);
+    }
     if family == Family::Linear && analysis.firth != Firth::Fallback {
         return Err(Problem::Unsupported("--firth is for binary traits: leave it out"));
     }
@@ -136,24 +160,4 @@ fn lacking(table: &Table, names: &[&str]) -> Vec<(String, Vec<String>)> {
     };
     let absent: BTreeSet<&str> = names.iter().copied().filter(|name| !table.has(name)).collect();
     absent.into_iter().map(|name| (name.to_owned(), near(name))).collect()
-}
-
-/// Opens only how many sites have a value outside each coding.
-async fn settle_family(
-    analysis: &Analysis,
-    outcomes: &[f64],
-    sum: &mut impl SecureSum,
-) -> Result<Family, Problem> {
-    if analysis.family == Some(Family::Linear) {
-        return Ok(Family::Linear);
-    }
-    let outside =
-        |coding: &[f64]| outcomes.iter().any(|y| !y.is_nan() && !coding.contains(y)).into();
-    let sites = sum.words(vec![outside(&[0.0, 1.0]), outside(&[0.0, 1.0, 2.0, -9.0])]).await;
-    match (&sites[..], analysis.family) {
-        ([0, _], _) => Ok(Family::Logistic),
-        ([_, 0], _) => Err(Problem::PlinkCoding(analysis.phenotype.clone())),
-        (_, None) => Ok(Family::Linear),
-        _ => Err(Problem::NotBinary(analysis.phenotype.clone())),
-    }
 }

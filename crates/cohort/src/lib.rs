@@ -3,6 +3,7 @@
 //! Errors travel to the analyst, so they name files, lines and columns, and never a value or an id.
 
 mod agree;
+mod headcount;
 mod levels;
 mod offsets;
 mod recipe;

@@ -32,7 +32,7 @@ impl Recipe {
 pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Columns, TableError> {
     let Recipe { analysis, family, levels, .. } = recipe;
     let Records { outcome, covariates, categorical, offsets, male, eligible, complete } =
-        Records::read(table, people, analysis)?;
+        Records::read(table, people, analysis)?.with_offsets(table, people, analysis)?;
     let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
     if *family == Family::Logistic && outcome.iter().zip(&complete).any(is_not_binary) {
         return Err(table.error(Fault::NotBinary(analysis.phenotype.clone())));

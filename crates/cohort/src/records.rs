@@ -24,6 +24,7 @@ pub(crate) struct Records {
 }
 
 impl Records {
+    /// Without the offsets.
     pub fn read(table: &Table, people: &[String], analysis: &Analysis) -> Result<Self, TableError> {
         let numeric = [&analysis.phenotype].into_iter().chain(&analysis.covariates);
         let mut covariates =
@@ -58,10 +59,20 @@ impl Records {
         }
         let eligible = complete.clone();
         complete.iter_mut().zip(&outcome).for_each(|(is, value)| *is &= !value.is_nan());
-        let offsets = offsets::read(table, people, analysis, complete.contains(&true))?;
-        for values in offsets.values() {
-            complete.iter_mut().zip(values).for_each(|(is, value)| *is &= !value.is_nan());
-        }
+        let offsets = BTreeMap::new();
         Ok(Self { outcome, covariates, categorical, offsets, male, eligible, complete })
+    }
+
+    pub fn with_offsets(
+        mut self,
+        table: &Table,
+        people: &[String],
+        analysis: &Analysis,
+    ) -> Result<Self, TableError> {
+        self.offsets = offsets::read(table, people, analysis, self.complete.contains(&true))?;
+        for values in self.offsets.values() {
+            self.complete.iter_mut().zip(values).for_each(|(is, value)| *is &= !value.is_nan());
+        }
+        Ok(self)
     }
 }

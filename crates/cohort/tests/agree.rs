@@ -1,6 +1,6 @@
 use cofit_cohort::{Problem, Recipe, Table, agree, columns};
 use cofit_study::sum::local_sums;
-use cofit_study::{Analysis, Family};
+use cofit_study::{Analysis, Family, Rules};
 use futures::executor::block_on;
 use futures::future::join_all;
 
@@ -18,7 +18,15 @@ fn agreed(files: &[&str], analysis: &Analysis) -> Result<Recipe, Problem> {
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
     let mut all = block_on(join_all(sites.map(|(seat, (mut sum, file))| async move {
         let site = format!("s{seat}").as_str().into();
-        agree(table(file).as_ref(), &site, &people(), analysis, &mut sum).await
+        agree(
+            table(file).as_ref(),
+            &site,
+            &people(),
+            analysis,
+            &Rules { min_difference: 0, ..Rules::default() },
+            &mut sum,
+        )
+        .await
     })));
     assert!(all.iter().all(|one| *one == all[0]), "the sites disagree");
     all.remove(0)
@@ -82,7 +90,8 @@ fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem
         let line = |(id, label)| format!(";{id} 1 {label}");
         let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
         let table = table(&format!("IID y batch{lines}")).unwrap();
-        let recipe = agree(Ok(&table), &"s".into(), people, analysis, &mut sum).await?;
+        let recipe =
+            agree(Ok(&table), &"s".into(), people, analysis, &Rules::default(), &mut sum).await?;
         Ok(columns(&table, people, &recipe)
             .unwrap()
             .covariates

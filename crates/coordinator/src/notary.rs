@@ -109,9 +109,16 @@ impl Roll<'_> {
             // Only a coordinator's signature may stop the ledger, or any one site could.
             let is_genuine =
                 |p: &&Signed<_>| sound.contains(&p.body) || p.is_from_coordinator(charter);
-            let position = position.as_ref().filter(is_genuine).map(|position| position.body);
-            if let Some(position) = position.filter(|position| !sound.contains(position)) {
-                if let Err(error) = book.require(position, &format!("site {site}")).await {
+            let signed = position.as_ref().filter(is_genuine);
+            let position = signed.map(|signed| signed.body);
+            if let Some(signed) = signed.filter(|signed| !sound.contains(&signed.body)) {
+                // A made-up position looks just like a lost one, so the operator is told whose it is.
+                let (position, signer) = (signed.body, signed.signer);
+                let mut coordinators = charter.coordinators.iter();
+                let by = coordinators.find(|coordinator| coordinator.keys().any(|k| *k == signer));
+                let by = by.map_or("", |coordinator| &coordinator.name);
+                let witness = format!("site {site}, on the word of {by} (key {signer}),");
+                if let Err(error) = book.require(position, &witness).await {
                     let mut unchecked = lock(&notary.unchecked);
                     reports.append(&mut unchecked);
                     *unchecked = reports;

@@ -8,7 +8,7 @@ use cofit_study::{Rules, SiteName, SiteSet};
 use crate::MIN_SITES;
 
 /// The most of a group's people that one site may hold.
-const MAX_PERCENT: u128 = 80;
+pub(crate) const MAX_PERCENT: u128 = 80;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum GroupError {
@@ -25,11 +25,6 @@ pub enum GroupError {
          add sites, or accept that by setting the rules max_site_share=1 and min_carriers=0"
     )]
     TooFewSites,
-    #[error(
-        "site {site} holds over {MAX_PERCENT}% of the people in privacy group [{group}]; \
-         group it with larger sites, or use a single group"
-    )]
-    Dominated { site: SiteName, group: SiteSet },
 }
 
 /// Checks that `groups` divide `sites` into parts of at least three.
@@ -52,17 +47,9 @@ pub fn check_groups(groups: &[SiteSet], sites: &SiteSet, rules: &Rules) -> Resul
     }
 }
 
-/// Checks that no group is mostly one site. A single group is never a difference, so it passes.
-pub fn check_group_sizes(groups: &[SiteSet], people: &[(SiteName, u64)]) -> Result<(), GroupError> {
-    for group in groups.iter().filter(|_| groups.len() > 1) {
-        let mut members: Vec<_> = people.iter().filter(|(site, _)| group.contains(site)).collect();
-        members.sort_by_key(|(_, people)| Reverse(*people));
-        if !members.is_empty() && !is_balanced(&members) {
-            let site = members[0].0.clone();
-            return Err(GroupError::Dominated { site, group: group.clone() });
-        }
-    }
-    Ok(())
+/// Whether a site's people are too many of its group's.
+pub(crate) fn dominates(site: u64, group: u128) -> bool {
+    u128::from(site) * 100 > group * MAX_PERCENT
 }
 
 /// Whether a site may join a sum over `sites`.
@@ -86,8 +73,7 @@ pub fn form_groups(people: &[(SiteName, u64)]) -> Vec<SiteSet> {
 
 /// `group` starts with its largest site.
 fn is_balanced(group: &[Site]) -> bool {
-    let people: u128 = group.iter().map(|site| u128::from(site.1)).sum();
-    u128::from(group[0].1) * 100 <= people * MAX_PERCENT
+    !dominates(group[0].1, group.iter().map(|site| u128::from(site.1)).sum())
 }
 
 /// The most groups of neighbours in size, or none.
@@ -166,7 +152,6 @@ mod tests {
         assert_eq!(check(&[set("a,b,c,d,e,f")]), GroupError::Unknown("f".into()));
         assert_eq!(check_groups(&[set("a,b")], &set("a,b"), &rules), Err(GroupError::TooFewSites));
         let groups = [set("a,b,c"), set("d,e,f")];
-        assert!(check_group_sizes(&groups, &sized(&[81, 10, 9, 5, 5, 5])).is_err());
         assert!(is_union_of_groups(&groups, &set("d,e,f")));
         assert!(!is_union_of_groups(&groups, &set("a,b,c,d")));
     }
@@ -178,7 +163,11 @@ mod tests {
             let sites = people.iter().map(|(name, _)| name.clone()).collect();
             let groups = form_groups(&people);
             prop_assert_eq!(check_groups(&groups, &sites, &Rules::default()), Ok(()));
-            prop_assert_eq!(check_group_sizes(&groups, &people), Ok(()));
+            for group in groups.iter().filter(|_| groups.len() > 1) {
+                let sizes = people.iter().filter(|(site, _)| group.contains(site)).map(|s| s.1);
+                let total = sizes.clone().map(u128::from).sum();
+                prop_assert!(!sizes.into_iter().any(|site| dominates(site, total)));
+            }
         }
     }
 }

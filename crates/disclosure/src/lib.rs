@@ -12,6 +12,7 @@
 mod admission;
 mod bits;
 mod census;
+mod freezes;
 mod geometry;
 mod groups;
 mod history;
@@ -21,7 +22,8 @@ mod withdrawal;
 
 pub use admission::{Admission, Lookout, Request, Uncalled, Watch, admit, admit_freeze};
 pub use census::{Census, VariantCounts, take_census};
-pub use groups::{GroupError, check_group_sizes, check_groups, form_groups, is_union_of_groups};
+pub use freezes::{Seal, Seals, check_group_sizes, check_seals};
+pub use groups::{GroupError, check_groups, form_groups, is_union_of_groups};
 pub use history::{History, Rebuild};
 pub use refusal::{Against, Refusal};
 pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};

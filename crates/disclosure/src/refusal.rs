@@ -6,6 +6,8 @@ use std::fmt;
 use cofit_study::SiteSet;
 use serde::{Deserialize, Serialize};
 
+use crate::groups::MAX_PERCENT;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Nearly the same people as before, but not quite.
@@ -39,6 +41,12 @@ pub enum Refusal {
     Archive {
         sites: SiteSet,
     },
+    /// For a freeze: one site has most of this group's people.
+    DominatedGroup {
+        group: SiteSet,
+    },
+    /// For a freeze: the genotypes have changed, but at one or two sites only.
+    FewStoresDiffer,
 }
 
 /// What a scan was examined together with.
@@ -103,6 +111,18 @@ impl fmt::Display for Refusal {
                 f,
                 "the history of scans cannot be read or written at {sites}. The gateway's log \
                  there names the file: free the disk or restore the archive, and submit again"
+            ),
+            Self::DominatedGroup { group } => write!(
+                f,
+                "privacy groups: one site has over {MAX_PERCENT}% of the people in [{group}], so \
+                 that group's sum would be little more than its own. In the charter, merge that \
+                 group with another or give it larger sites; a single group always passes"
+            ),
+            Self::FewStoresDiffer => f.write_str(
+                "rule min_difference: the genotypes differ from those of a freeze that has been \
+                 scanned, but at fewer than three sites, so the same scan on both would show the \
+                 change. Put the old genotypes back until three sites have changes to make; \
+                 meanwhile, list anyone whose genotypes are wrong as withdrawn",
             ),
         }
     }

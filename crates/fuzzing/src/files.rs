@@ -130,7 +130,14 @@ pub fn offsets(input: &[u8]) {
 
 fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option<Columns> {
     let (site, people, sum) = ("a".into(), fixture::people(), &mut local_sums(1)[0]);
-    let recipe = block_on(cofit_cohort::agree(table.as_ref(), &site, &people, analysis, sum));
+    let recipe = block_on(cofit_cohort::agree(
+        table.as_ref(),
+        &site,
+        &people,
+        analysis,
+        &cofit_study::Rules::default(),
+        sum,
+    ));
     cofit_cohort::columns(&table.ok()?, &people, &recipe.ok()?).ok()
 }
 

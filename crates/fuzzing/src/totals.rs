@@ -142,7 +142,9 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
         ..Analysis::default()
     };
     let recipe =
-        cofit_cohort::agree(Ok(&site.table), &site.name, &people, &analysis, sum).await.ok()?;
+        cofit_cohort::agree(Ok(&site.table), &site.name, &people, &analysis, consortium.rules, sum)
+            .await
+            .ok()?;
     let columns = cofit_cohort::columns(&site.table, &people, &recipe).ok()?;
     if chosen(2) {
         admit_twice(consortium, &census, &columns, sum).await?;

@@ -1,7 +1,7 @@
 //! What sites sign: a freeze, a plan for each scan and site set, and each batch of rows.
 
 use cofit_cohort::Recipe;
-use cofit_disclosure::{Admission, Census, Withdrawals};
+use cofit_disclosure::{Admission, Census, Seal, Seals, Withdrawals};
 use cofit_regression::NullModel;
 use cofit_study::{Digest, Row, SiteSet};
 use serde::{Deserialize, Serialize};
@@ -15,11 +15,17 @@ pub struct Freeze {
     /// The charter's groups and rules, under which the census was taken.
     pub terms: Digest,
     pub sites: SiteSet,
-    /// By seat, each keyed by its site, so that it tells the others nothing.
-    pub genotypes: Vec<Digest>,
+    /// By seat.
+    pub genotypes: Vec<Seal>,
     /// The digest of the model from which sites with arrays imputed theirs.
     pub model: Option<String>,
     pub census: Census,
+}
+
+impl Freeze {
+    pub fn seals(&self) -> Seals {
+        Seals::new(&self.sites, &self.genotypes)
+    }
 }
 
 /// The sites' answer to one scan on one site set.

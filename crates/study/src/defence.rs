@@ -30,6 +30,12 @@ pub enum Defence {
     SignedRecords,
     /// A site set is a union of whole groups.
     WholeGroups,
+    /// No group is mostly one site.
+    BalancedGroups,
+    /// Between two freezes, genotypes change at no site or at three.
+    ChangedStores,
+    /// A batch analyses nobody who has withdrawn since its plan.
+    Withdrawals,
     /// A job keeps to the sites and variants that its request and plan name.
     AsRequested,
     /// Variants that the census has closed stay closed.
@@ -38,6 +44,8 @@ pub enum Defence {
     AllowedColumns,
     /// A stratum is a level of a column that has few.
     BroadStrata,
+    /// A scan of a few people fails just as a scan of nobody does.
+    Headcount,
     /// A store's record matches its checksum. The fuzzer removes this to reach the decoders.
     RecordChecksums,
     /// Admission's Gram matrices carry noise.
@@ -78,19 +86,20 @@ mod switches {
     use super::{Defence, Overheard};
 
     thread_local! {
-        static REMOVED: Cell<Option<Defence>> = const { Cell::new(None) };
+        /// A bit for each defence.
+        static REMOVED: Cell<u64> = const { Cell::new(0) };
         static OVERHEARD: RefCell<Option<Vec<Overheard>>> = const { RefCell::new(None) };
     }
 
     impl Defence {
         pub fn stands(self) -> bool {
-            REMOVED.get() != Some(self)
+            REMOVED.get() >> self as u32 & 1 == 0
         }
     }
 
-    /// Takes this defence away, and puts back any other.
-    pub fn remove(defence: Option<Defence>) {
-        REMOVED.set(defence);
+    /// Takes these defences away, and puts back all others.
+    pub fn remove(defences: impl IntoIterator<Item = Defence>) {
+        REMOVED.set(defences.into_iter().fold(0, |bits, defence| bits | 1 << defence as u32));
     }
 
     pub fn overhear(vector: impl FnOnce() -> Overheard) {

@@ -109,7 +109,8 @@ async fn plan(args: &Args, folder: &Path, store: Store, sum: LocalSum) -> Fallib
         ..Analysis::default()
     };
     let (table, ids) = (Table::read(&folder.join("phenotypes.tsv"))?, &store.inventory().people);
-    let recipe = cofit_cohort::agree(Ok(&table), &name, ids, &analysis, &mut seat).await;
+    let recipe =
+        cofit_cohort::agree(Ok(&table), &name, ids, &analysis, &Rules::default(), &mut seat).await;
     let columns =
         cofit_cohort::columns(&table, ids, &recipe.map_err(|problem| problem.to_string())?)?;
     let null = fit_null(&columns, &mut seat).await?;

@@ -1,17 +1,21 @@
 //! The coordinator edits what analysts and sites have signed.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use cofit_disclosure::{Consortium, VariantCounts, take_census};
-use cofit_protocol::site::Job;
-use cofit_protocol::{Freeze, Plan, Verdict};
+use cofit_protocol::site::{Job, LedgerPosition, ToSite};
+use cofit_protocol::{Freeze, Plan, Signed, Verdict};
 use cofit_study::Outcome::Fitted;
 use cofit_study::defence::Defence;
 use cofit_study::sum::local_sums;
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::liar::{Finished, Liar, signed};
 use crate::scope::opens_a_count;
-use crate::world::{COMMON, PEOPLE, SINGLETON, SITES, World};
-use crate::{achieved, needs};
+use crate::world::{COMMON, PEOPLE, SINGLETON, SITES, World, identity};
+use crate::{achieved, needs, run};
 
 #[test]
 fn a_scan_that_no_analyst_asked_for() {
@@ -87,5 +91,30 @@ fn a_freeze_whose_census_opens_every_variant() {
         let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "disease")));
         let plan = liar.plan(epoch, scan).await?;
         opens_a_count(&mut liar, epoch, plan.batch(SINGLETON)).await
+    });
+}
+
+/// This cannot be told from a ledger that has lost entries, so the others must stop. They name the
+/// signer, and start again once the charter no longer has its key.
+#[test]
+fn a_made_up_ledger_position_stops_the_ledger_until_its_signer_is_revoked() {
+    run(None, async {
+        let (mut world, thief) = (World::unguarded(), identity("stolen"));
+        Arc::make_mut(&mut world.charter).coordinators[0].former_keys.push(thief.public());
+        let liar = Liar::new(world).await;
+        let position = LedgerPosition { sequence: u64::MAX, ..LedgerPosition::default() };
+        liar.tell(&SITES, &ToSite::Witness(Signed::new(position, &thief)));
+        sleep(Duration::from_secs(1)).await;
+        let mut world = liar.into_world();
+
+        let coordinator = world.honest_coordinator();
+        let stopped = world.analyst("analyst").freeze(&world.list).await.err().unwrap().to_string();
+        assert!(stopped.contains(&thief.public().to_string()), "{stopped}");
+
+        drop(coordinator);
+        Arc::make_mut(&mut world.charter).coordinators[0].former_keys.clear();
+        SITES.into_iter().for_each(|site| world.start(site));
+        let _coordinator = world.honest_coordinator();
+        world.analyst("analyst").freeze(&world.list).await.unwrap();
     });
 }

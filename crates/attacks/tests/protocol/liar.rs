@@ -6,6 +6,7 @@ use std::time::Duration;
 use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::site::{Brief, FromSite, Job, Patience, Reply, Ticket, ToSite};
 use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, Record, ScanRequest, Signed, greet};
+use cofit_study::Outcome::Fitted;
 use cofit_study::{Digest, Row, VariantIndex};
 use cofit_transport::Link;
 use tokio::sync::mpsc;
@@ -66,6 +67,12 @@ pub fn signed(request: ScanRequest) -> Signed<ScanRequest> {
     Signed::new(request, &identity("analyst"))
 }
 
+/// The allele count in a row, unless it is withheld.
+pub fn copies(row: &Row) -> Option<i32> {
+    let Fitted(calls, _) = row.outcome else { return None };
+    Some((2.0 * calls.alt_frequency * f64::from(calls.people)).round() as i32)
+}
+
 pub fn add(uploads: &[Masked]) -> Masked {
     let mut total = uploads[0].clone();
     uploads[1..].iter().for_each(|upload| drop(total.add(upload)));
@@ -102,10 +109,29 @@ impl Liar {
 
     pub async fn frozen_in(world: World) -> (Self, Epoch, Shown) {
         let mut liar = Self::new(world).await;
-        let epoch = liar.epoch(&SITES).await.unwrap();
-        let freeze = liar.take_freeze(epoch).await;
-        let freeze = liar.show_freeze(freeze.certified());
+        let (epoch, freeze) = liar.freeze().await.unwrap();
         (liar, epoch, freeze)
+    }
+
+    /// Takes a freeze in a new epoch, and shows it.
+    pub async fn freeze(&mut self) -> Result<(Epoch, Shown), String> {
+        let epoch = self.epoch(&SITES).await?;
+        let freeze = self.run(epoch, Job::Freeze(Box::new(self.freeze_request()))).await?;
+        Ok((epoch, self.show_freeze(freeze.certified())))
+    }
+
+    /// Plans a scan and fits all of its variants, honestly.
+    pub async fn scan(
+        &mut self,
+        epoch: Epoch,
+        freeze: Shown,
+        request: ScanRequest,
+    ) -> Result<Vec<Row>, String> {
+        let variants = request.variants.iter().collect();
+        let scan = self.show_scan(freeze, signed(request));
+        let plan = self.plan(epoch, scan).await?.ticket;
+        let batch = self.run(epoch, Job::Batch { plan, variants, patience: Patience::ToTheEnd });
+        Ok(batch.await?.decode::<Batch>().rows)
     }
 
     /// Honest as far as the plan of a logistic scan.
@@ -114,6 +140,11 @@ impl Liar {
         let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "disease")));
         let plan = liar.plan(epoch, scan).await.unwrap();
         (liar, epoch, plan)
+    }
+
+    /// Hangs up on the sites.
+    pub fn into_world(self) -> World {
+        self.world
     }
 
     pub async fn welcome(&mut self, sites: usize) {

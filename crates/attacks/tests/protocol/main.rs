@@ -5,6 +5,8 @@
 #![cfg(debug_assertions)]
 
 mod access;
+mod changes;
+mod coefficients;
 mod exhaustion;
 mod forgeries;
 mod keys;
@@ -28,7 +30,7 @@ fn achieved(success: bool, otherwise: &str) -> Outcome {
 }
 
 /// Runs every node on this thread, which is all that a removed defence affects.
-fn run<T>(removed: Option<Defence>, scenario: impl Future<Output = T>) -> T {
+fn run<T>(removed: impl IntoIterator<Item = Defence>, scenario: impl Future<Output = T>) -> T {
     defence::remove(removed);
     defence::take_overheard();
     let runtime =

@@ -2,14 +2,13 @@
 
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::site::Job;
-use cofit_study::Outcome::Fitted;
 use cofit_study::VariantIndex;
 use cofit_study::defence::{Defence, take_overheard};
 
-use crate::liar::{Epoch, Finished, Liar, signed};
+use crate::liar::{Epoch, Finished, Liar, copies, signed};
 use crate::totals::plain;
-use crate::world::{COMMON, LOPSIDED, PEOPLE, SINGLETON, SITES, dosage, site_set};
-use crate::{Outcome, achieved, needs};
+use crate::world::{COMMON, LOPSIDED, PEOPLE, SINGLETON, SITES, World, dosage, site_set};
+use crate::{Outcome, achieved, needs, run};
 
 /// Succeeds if the sites open anything but zeros in this job.
 pub async fn opens_a_count(liar: &mut Liar, epoch: Epoch, job: Job) -> Outcome {
@@ -21,12 +20,7 @@ pub async fn opens_a_count(liar: &mut Liar, epoch: Epoch, job: Job) -> Outcome {
 
 /// From a signed row, which the coordinator can read by itself.
 fn alleles(batch: &Finished) -> Result<u16, String> {
-    match batch.row().outcome {
-        Fitted(calls, _) => {
-            Ok((2.0 * calls.alt_frequency * f64::from(calls.people)).round() as u16)
-        }
-        _ => Err("the variant is withheld".into()),
-    }
+    copies(&batch.row()).map(|copies| copies as u16).ok_or("the variant is withheld".into())
 }
 
 enum Asked {
@@ -71,6 +65,50 @@ fn a_faked_outage_of_a_group_with_one_carrier_gives_that_carrier() {
         attack(Asked::ForAllAndReduced).await
     });
     needs(Defence::Census, "withheld", async || attack(Asked::ForTheRestOutright).await);
+}
+
+/// Site d has 200 people, and its companions e and f have `companions` each.
+async fn lopsided(companions: usize) -> Liar {
+    let world = World::unguarded_with(60);
+    for site in ["e", "f"] {
+        world.write_store(site, companions, |person, variant| dosage(site, person, variant));
+    }
+    Liar::new(world).await
+}
+
+#[test]
+fn a_group_that_is_mostly_one_site_shows_that_sites_allele_counts() {
+    needs(Defence::BalancedGroups, "over 80% of the people in [d,e,f]", async || {
+        let mut liar = lopsided(8).await;
+        let (_, freeze) = liar.freeze().await?;
+        let (group, mut request) = (&SITES[3..], liar.world.request(freeze.digest, "height"));
+        request.sites = site_set(group);
+        let epoch = liar.epoch(group).await?;
+        // How far d's counts lie from their expectation, before and after reading the rows.
+        let (each, mut before, mut after) = (2.0 / 3.0, 0.0, 0.0);
+        for row in liar.scan(epoch, freeze, request).await? {
+            let Some(copies) = copies(&row) else { continue };
+            let truth: f64 = (0..PEOPLE).map(|p| f64::from(dosage("d", p, row.variant))).sum();
+            before += (truth - 200.0 * each).powi(2);
+            after += (truth - (f64::from(copies) - 16.0 * each)).powi(2);
+        }
+        achieved(after < 0.15 * before, "the rows explain little of d's counts")
+    });
+}
+
+#[test]
+fn a_site_may_have_exactly_80_percent_of_its_group_and_any_part_of_a_single_one() {
+    run(None, async {
+        assert!(lopsided(25).await.freeze().await.is_ok());
+        assert!(lopsided(24).await.freeze().await.is_err());
+
+        let mut world = World::unguarded();
+        std::sync::Arc::make_mut(&mut world.charter).groups = vec![site_set(&SITES)];
+        for site in &SITES[1..] {
+            world.write_store(site, 4, |person, variant| dosage(site, person, variant));
+        }
+        assert!(Liar::new(world).await.freeze().await.is_ok());
+    });
 }
 
 #[test]
@@ -119,7 +157,7 @@ fn a_batch_on_another_site_set_than_its_plan() {
 #[test]
 fn an_old_plan_for_a_column_that_a_site_has_since_withdrawn() {
     needs(Defence::AllowedColumns, "does not allow column disease", async || {
-        let mut liar = Liar::new(crate::world::World::unguarded()).await;
+        let mut liar = Liar::new(World::unguarded()).await;
         let epoch = liar.epoch(&SITES).await?;
         let certified = liar.take_freeze(epoch).await.certified();
         let freeze = liar.show_freeze(certified.clone());

@@ -107,7 +107,7 @@ fn an_inflated_count_opens_the_gate() {
 /// The pad is additive, so even a blind coordinator can move a gradient by an amount that it picks,
 /// and with it the coefficients at which every site next weighs its people.
 #[test]
-fn crafted_coefficients() {
+fn a_moved_total_steers_the_next_step() {
     needs(Defence::Tag, "fails its tag", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
         take_overheard();

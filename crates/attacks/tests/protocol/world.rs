@@ -80,6 +80,10 @@ pub struct World {
 impl World {
     /// Admission is off, so that it does not stand in for the defence that an attack is about.
     pub fn unguarded() -> Self {
+        Self::unguarded_with(8)
+    }
+
+    pub fn unguarded_with(variants: u32) -> Self {
         let rules = Rules {
             min_difference: 0,
             max_site_share: 1.0,
@@ -87,7 +91,7 @@ impl World {
             min_carriers: MIN_CARRIERS,
             ..Rules::default()
         };
-        Self::new(rules, 8)
+        Self::new(rules, variants)
     }
 
     pub fn guarded(variants: u32) -> Self {
@@ -131,7 +135,10 @@ impl World {
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
         };
-        SITES.iter().for_each(|site| world.write_store(site));
+        for site in SITES {
+            world.write_store(site, PEOPLE, |person, variant| dosage(site, person, variant));
+            world.withdraw(site, &[]);
+        }
         world
     }
 
@@ -139,13 +146,20 @@ impl World {
         self.folder.path().join(site).join(name)
     }
 
-    fn write_store(&self, site: &str) {
+    /// Replaces a site's store with one of its first `count` people.
+    pub fn write_store(
+        &self,
+        site: &str,
+        count: usize,
+        dosage: impl Fn(usize, VariantIndex) -> u16,
+    ) {
         let (path, variants) = (self.path(site, "store"), self.list.len());
-        let people = (0..PEOPLE).map(|person| sample_id(site, person)).collect();
+        let _ = fs::remove_dir_all(&path);
+        let people = (0..count).map(|person| sample_id(site, person)).collect();
         let store =
             StoreWriter::create(&path, self.list.digest(), variants, people, Shard::WHOLE).unwrap();
         let dosages = |variant| {
-            let codes = (0..PEOPLE).map(|person| dosage(site, person, variant)).collect();
+            let codes = (0..count).map(|person| dosage(person, variant)).collect();
             Some(Dosages::Dense { codes, denominator: 1 })
         };
         for (chunk, first) in (0..).zip((0..variants).step_by(CHUNK_VARIANTS as usize)) {
@@ -167,6 +181,11 @@ impl World {
         fs::write(self.path(site, &self.file_name), edit(text)).unwrap();
     }
 
+    pub fn withdraw(&self, site: &str, people: &[usize]) {
+        let ids: Vec<_> = people.iter().map(|&person| sample_id(site, person)).collect();
+        fs::write(self.path(site, "withdrawn"), ids.join("\n")).unwrap();
+    }
+
     pub fn start_sites(&mut self) {
         for site in SITES {
             self.write_phenotypes(site, |text| text);
@@ -181,8 +200,12 @@ impl World {
     /// With an empty disk.
     pub fn restart(&mut self, site: &'static str) {
         self.stop(site);
+        let _ = fs::remove_dir_all(self.path(site, "state"));
+        self.start(site);
+    }
+
+    pub fn start(&mut self, site: &'static str) {
         let state_dir = self.path(site, "state");
-        let _ = fs::remove_dir_all(&state_dir);
         let key = identity(site).public();
         let gateway = Gateway {
             charter: self.charter.clone(),
@@ -191,7 +214,7 @@ impl World {
             phenotypes: self.path(site, &self.file_name),
             allowed_columns: self.allowed_columns.clone(),
             archive: self.path(site, "archive"),
-            withdrawn: None,
+            withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,
             keeper: None,
         };

@@ -6,6 +6,7 @@
 //! people-*/parts/ID          whom the scan analysed here, and with which columns
 //! people-*/columns/*/*       each version of each column
 //! withdrawals                how often others have been left out with a withdrawal
+//! scanned-freezes            every site's seal on its genotypes, in each freeze that was scanned
 //! ```
 //!
 //! No site writes a record until every site has stored its part. So however an admission is cut

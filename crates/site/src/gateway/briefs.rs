@@ -1,7 +1,7 @@
 //! Freezes, scans and plans that a coordinator has shown, each checked before any job uses it.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, Weak};
 
 use cofit_disclosure::Watch;
 use cofit_protocol::site::{Brief, Ticket};
@@ -77,6 +77,8 @@ pub struct KnownPlan {
     pub models: Models,
     /// For variants with many missing calls: over everybody, and over the males alone.
     pub watches: [OnceCell<Watch>; 2],
+    /// Withdrawn people who are known to be outside this plan.
+    pub cleared: Mutex<BTreeSet<String>>,
     _held: Held,
 }
 
@@ -163,6 +165,7 @@ impl Briefs {
                     admitted: *admitted,
                     models: Models::default(),
                     watches: Default::default(),
+                    cleared: Mutex::default(),
                     _held: held,
                 };
                 self.plans.share(digest, known).map(Known::Plan)

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use cofit_cohort::Recipe;
-use cofit_disclosure::{Refusal, Request, Withdrawals};
+use cofit_disclosure::{Consortium, History, Refusal, Request, Seal, Seals, Withdrawals};
 use cofit_protocol::Admissions;
 use cofit_study::{Columns, SecureSum, SiteSet, VariantIndex};
 
 use super::{KnownScan, Site, Stop};
 use crate::gateway::read_withdrawn;
+
+const ARCHIVE_FAILED: &str = "it cannot read or write its history of scans, and its log names the \
+                              file; make room on that disk, or restore the archive";
 
 /// Takes withdrawn people out of `columns`, and asks whether what is left may be scanned.
 pub async fn of_scan(
@@ -22,8 +25,10 @@ pub async fn of_scan(
 ) -> Result<Result<(Withdrawals, Admissions), Refusal>, Stop> {
     let (consortium, withdrawn) = (&site.consortium(sites), &withdrawn(site)?);
     let secret = site.settings.disclosure_secret();
+    let mut lock = site.history.lock().await;
+    let history = &mut *lock;
+    note_freeze(consortium, history, scan)?;
     let verdict = async {
-        let history = &mut *site.history.lock().await;
         let withdrawals =
             cofit_disclosure::settle_withdrawals(consortium, history, people, withdrawn, sum)
                 .await?;
@@ -54,7 +59,24 @@ pub async fn of_scan(
         let scan = cofit_disclosure::admit(consortium, history, &request, sum).await?;
         Ok((withdrawals, Admissions { scan, males }))
     };
-    unless_archive_failed(site, verdict.await).await
+    let verdict = verdict.await;
+    drop(lock);
+    unless_archive_failed(site, verdict).await
+}
+
+/// Two freezes that are too alike can both be taken, as long as only one of them is scanned.
+fn note_freeze(consortium: &Consortium, history: &History, scan: &KnownScan) -> Result<(), Stop> {
+    let seals = scan.freeze.record.seals();
+    if seals.are_too_alike(consortium, history) {
+        return Err(Refusal::FewStoresDiffer.to_string().into());
+    }
+    if scan.request.dry_run {
+        return Ok(());
+    }
+    seals.note_scanned(history).map_err(|error| {
+        tracing::error!("cannot use the history of scans: {error}");
+        ARCHIVE_FAILED.into()
+    })
 }
 
 /// Whether the variant may go on to the gate.
@@ -75,13 +97,16 @@ pub async fn of_freeze(
     site: &Site,
     people: &[String],
     sites: &SiteSet,
+    genotypes: &[Seal],
     sum: &mut impl SecureSum,
 ) -> Result<(), Stop> {
+    let (consortium, seals) = (&site.consortium(sites), &Seals::new(sites, genotypes));
     let verdict = async {
         let history = &mut *site.history.lock().await;
         let rebuild = |recipe: &[u8]| rebuild(site, people, recipe);
-        cofit_disclosure::admit_freeze(&site.consortium(sites), history, people, &rebuild, sum)
-            .await
+        cofit_disclosure::admit_freeze(consortium, history, people, &rebuild, sum).await?;
+        cofit_disclosure::check_seals(consortium, history, seals, sum).await?;
+        cofit_disclosure::check_group_sizes(consortium, people.len() as u32, sum).await
     };
     let verdict = unless_archive_failed(site, verdict.await).await?;
     verdict.map_err(|refusal| format!("all sites refuse this freeze, by {refusal}").into())
@@ -118,11 +143,7 @@ async fn unless_archive_failed<T>(
     verdict: Result<T, Refusal>,
 ) -> Result<Result<T, Refusal>, Stop> {
     match verdict {
-        Err(Refusal::Archive { sites }) if sites.contains(&site.name) => {
-            Err("it cannot read or write its history of scans, and its log names the file; \
-                 make room on that disk, or restore the archive"
-                .into())
-        }
+        Err(Refusal::Archive { sites }) if sites.contains(&site.name) => Err(ARCHIVE_FAILED.into()),
         Err(Refusal::Archive { .. }) => std::future::pending().await,
         verdict => Ok(verdict),
     }

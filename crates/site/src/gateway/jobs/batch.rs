@@ -9,6 +9,7 @@ use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
 use crate::blocking::heavy;
+use crate::crew::SharedModel;
 use crate::gateway::models::HeldModel;
 
 pub async fn fit(
@@ -50,6 +51,7 @@ pub async fn fit(
     for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
         let segment = analysis.segment_of(part[0]);
         let (shared, _held) = plan.models.get(segment, heavy(rebuild(site, plan, segment))).await?;
+        check_consent(site, plan, &shared)?;
         let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
@@ -59,6 +61,22 @@ pub async fn fit(
     shift.finish();
     rows.sort_by_key(|row| row.variant);
     Ok(Batch { plan: plan.digest, sites, rows })
+}
+
+/// A scan's rows are all of the same people, so it cannot go on without one who has withdrawn.
+fn check_consent(site: &Site, plan: &KnownPlan, shared: &SharedModel) -> Result<(), Stop> {
+    // An editor may be replacing the file just now. The next batch looks again.
+    let Ok(withdrawn) = admission::withdrawn(site) else { return Ok(()) };
+    let mut cleared = plan.cleared.lock().expect("no holder panicked");
+    if withdrawn.is_subset(&cleared) || !Defence::Withdrawals.stands() {
+        return Ok(());
+    }
+    let mut people = shared.catalog.people.iter().zip(&shared.model.design().analysed);
+    if people.any(|(person, &is_analysed)| is_analysed && withdrawn.contains(person)) {
+        return Err("somebody has withdrawn since the scan was admitted; submit it again".into());
+    }
+    *cleared = withdrawn;
+    Ok(())
 }
 
 fn withheld(variant: VariantIndex) -> Row {
@@ -81,7 +99,7 @@ async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Resul
     let pinned = plan.sites.seat_of(&site.name).and_then(|seat| plan.admitted.columns.get(seat));
     if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
         return Err("its phenotypes, offsets or withdrawals changed since the scan was admitted; \
-                    put the old file back, or submit the scan again"
+                    put the old phenotypes back, or submit the scan again"
             .into());
     }
     let null_model = match segment {

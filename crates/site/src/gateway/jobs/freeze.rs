@@ -4,7 +4,7 @@ use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_study::{SecureSum, SiteSet};
 use cofit_transport::Sender;
 
-use super::{Site, Stop, admission, gather_digests, genotypes_digest};
+use super::{Site, Stop, admission, gather, seal};
 
 pub async fn take(
     site: &Site,
@@ -23,7 +23,8 @@ pub async fn take(
                     give it the consortium's list, and run `cofit import` there"
             .into());
     }
-    admission::of_freeze(site, &catalog.people, &sites, sum).await?;
+    let genotypes = gather(seal(site, &catalog), sum).await;
+    admission::of_freeze(site, &catalog.people, &sites, &genotypes, sum).await?;
     let _held = link.hold(catalog.variants as usize * size_of::<VariantCounts>());
     let summaries = site.crew.summaries(&catalog).await;
     if summaries.len() != catalog.variants as usize {
@@ -36,7 +37,6 @@ pub async fn take(
     };
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
-    let genotypes = gather_digests(genotypes_digest(site, &catalog), sum).await;
     let census =
         take_census(&site.consortium(&sites), catalog.people.len() as u32, &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));

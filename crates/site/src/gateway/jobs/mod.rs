@@ -10,10 +10,13 @@ mod plan;
 use std::fmt;
 use std::sync::Arc;
 
+use cofit_disclosure::Seal;
 use cofit_protocol::site::{Job, Reply, scribe};
 use cofit_protocol::{FreezeRequest, Record, Signed, Statement};
 use cofit_regression::Patience;
 use cofit_study::{Digest, SecureSum, SiteSet, VariantIndex};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::Site;
 use super::briefs::{Briefs, KnownFreeze, KnownPlan, KnownScan};
@@ -110,8 +113,9 @@ fn finish<R: Record>(sum: &LinkedSum, record: Result<R, Stop>) {
 }
 
 /// Keyed, so that nobody can test a guess at the site's genotypes against it.
-fn genotypes_digest(site: &Site, catalog: &Catalog) -> Digest {
-    site.identity().keyed_digest("cofit genotypes", &catalog.digest.0)
+fn seal(site: &Site, catalog: &Catalog) -> Seal {
+    let keyed = |domain, bytes: &[u8]| site.identity().keyed_digest(domain, bytes);
+    Seal { key: keyed("cofit seal", &[]), store: keyed("cofit genotypes", &catalog.digest.0) }
 }
 
 /// The site's genotypes, if they are still those of the freeze.
@@ -119,7 +123,7 @@ async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catal
     let catalog = site.crew.catalog().await;
     let pinned =
         freeze.record.sites.seat_of(&site.name).and_then(|seat| freeze.record.genotypes.get(seat));
-    if pinned != Some(&genotypes_digest(site, &catalog)) {
+    if pinned != Some(&seal(site, &catalog)) {
         return Err("its genotypes or its key are no longer those of the freeze; \
                     put them back, or run `cofit freeze` and submit the scan again"
             .into());
@@ -127,7 +131,11 @@ async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catal
     Ok(catalog)
 }
 
-async fn gather_digests(mine: Digest, sum: &mut impl SecureSum) -> Vec<Digest> {
-    let digest = |bytes: Vec<u8>| Digest(bytes.try_into().unwrap_or_default());
-    sum.gather(mine.0.to_vec()).await.into_iter().map(digest).collect()
+/// Every site's statement, of a type of fixed size, by seat. One that cannot be read is the default.
+async fn gather<T: Serialize + DeserializeOwned + Default + Copy>(
+    mine: T,
+    sum: &mut impl SecureSum,
+) -> Vec<T> {
+    let all = sum.gather(postcard::to_stdvec(&mine).expect("our own types serialise")).await;
+    all.iter().map(|bytes| postcard::from_bytes(bytes).unwrap_or_default()).collect()
 }

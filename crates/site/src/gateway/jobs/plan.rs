@@ -7,7 +7,7 @@ use cofit_regression::{NullFitError, NullModel, fit_null};
 use cofit_study::defence::Defence;
 use cofit_study::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 
-use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather_digests};
+use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather};
 use crate::crew::Catalog;
 
 /// The columns themselves, admission's weights, and its part for the archive.
@@ -34,20 +34,19 @@ async fn judge(
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Verdict, Stop> {
-    let analysis = &scan.request.analysis;
+    let (analysis, rules) = (&scan.request.analysis, &site.charter().rules);
     let objections = sum.gather(objection(site, analysis).into_bytes()).await;
     if let Some(objection) = objections.iter().find(|objection| !objection.is_empty()) {
         return Ok(Verdict::Refused(String::from_utf8_lossy(objection).into()));
     }
 
     let table = site.phenotypes();
-    let recipe =
-        match cofit_cohort::agree(table.as_deref(), &site.name, &catalog.people, analysis, sum)
-            .await
-        {
-            Ok(recipe) => recipe,
-            Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
-        };
+    let agreed =
+        cofit_cohort::agree(table.as_deref(), &site.name, &catalog.people, analysis, rules, sum);
+    let recipe = match agreed.await {
+        Ok(recipe) => recipe,
+        Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
+    };
     let columns = table.and_then(|table| cofit_cohort::columns(&table, &catalog.people, &recipe));
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _held = scan.link.hold(COPIES_OF_COLUMNS * columns.size_bytes());
@@ -64,13 +63,13 @@ async fn judge(
         Ok(models) => models,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
-    let mut analyses_anybody = vec![0; sum.seats()];
-    analyses_anybody[sum.seat()] = i64::from(columns.analysed_count() > 0);
-    let contributing = sites.iter().zip(sum.words(analyses_anybody).await);
+    let mine = (columns_digest(site, scan, &columns), columns.analysed_count() > 0);
+    let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
+    let contributing = sites.iter().zip(analyses_anybody);
     Ok(Verdict::Admitted(Box::new(Admitted {
         recipe,
-        contributing: contributing.filter(|&(_, does)| does > 0).map(|(s, _)| s.clone()).collect(),
-        columns: gather_digests(columns_digest(site, scan, &columns), sum).await,
+        contributing: contributing.filter(|&(_, does)| does).map(|(s, _)| s.clone()).collect(),
+        columns: digests,
         withdrawals,
         admissions,
         conditioning_means,
