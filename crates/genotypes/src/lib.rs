@@ -14,7 +14,9 @@ mod variants;
 
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
-pub use formats::{Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files};
+pub use formats::{
+    Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files, with_companions,
+};
 pub use import::{Import, ImportReport};
 pub use input::bgzf;
 pub use record::CodeWalk;

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList};
+use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_companions};
 use cofit_study::{Digest, durable};
 
 use crate::arrays::Dispatcher;
@@ -112,13 +112,37 @@ impl Keeper {
 
     /// Changes when an input does. Reading terabytes to hash them would take as long as importing.
     fn stamp(&self) -> Option<Digest> {
-        let describe = |path: &PathBuf| {
+        let describe = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((metadata.len(), metadata.modified().ok()?))
         };
+        let files = self.files.iter().flat_map(|file| with_companions(file));
         let inputs: Option<Vec<_>> =
-            self.files.iter().chain([&self.variant_list]).map(describe).collect();
+            files.chain([self.variant_list.clone()]).map(describe).collect();
         let model = self.imputing.as_ref().map(|dispatcher| dispatcher.model());
         Some(Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mended_ids_beside_the_genotypes_are_imported_too() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name: &str, bytes: &[u8]| {
+            std::fs::write(folder.path().join(name), bytes).unwrap();
+            folder.path().join(name)
+        };
+        write("genotypes.bim", b"1 v 0 5 C A\n");
+        let (files, store) =
+            (vec![write("genotypes.bed", b"l\x1b\x01\0")], folder.path().join("s"));
+        let keeper = Keeper::new(files, write("list", b"1 5 v A C\n"), store.clone(), Shard::WHOLE);
+        for id in ["7", "007"] {
+            write("genotypes.fam", format!("0 {id}\n").as_bytes());
+            keeper.ensure().unwrap();
+            assert_eq!(Store::open(&store).unwrap().inventory().people, [id]);
+        }
     }
 }

@@ -12,7 +12,7 @@ mod vcf;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-pub use paths::{Format, find_genotype_files};
+pub use paths::{Format, find_genotype_files, with_companions};
 pub use vcf::{HaplotypeFile, NO_CALL, Phased};
 
 use crate::error::Problem;

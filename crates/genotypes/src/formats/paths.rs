@@ -67,6 +67,13 @@ pub(super) fn companion(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
     names.map(|name| path.with_file_name(name)).find(|path| path.exists())
 }
 
+/// A genotype file, and those beside it that name its variants and people.
+pub fn with_companions(path: &Path) -> Vec<PathBuf> {
+    let suffixes = split_name(path).map(|(_, f)| [f.variant_suffixes(), f.people_suffixes()]);
+    let companions = suffixes.into_iter().flatten().filter_map(|kind| companion(path, kind));
+    std::iter::once(path.to_owned()).chain(companions).collect()
+}
+
 /// A site's `genotypes.pgen` or the like, or its `genotypes.chr1.pgen`, `genotypes.chr2.pgen`, ...
 pub fn find_genotype_files(dir: &Path) -> Result<Vec<PathBuf>, InputError> {
     let unreadable = |error| InputError::unreadable(dir, error);
