@@ -5,7 +5,7 @@ use std::io::Read;
 use super::haplotypes::{Calls, no_calls};
 use super::header::Header;
 use super::typed::{self, Element, Type};
-use super::{Call, no_genotypes, of_sample, too_few_dosages};
+use super::{Call, Stated, no_genotypes, of_sample};
 use crate::Variant;
 use crate::error::Problem;
 use crate::formats::{Locator, Visitor};
@@ -111,22 +111,15 @@ impl Block<'_> {
 
     #[inline]
     fn stated_dosage(&self, person: usize, at: Locator) -> Result<Option<f64>, Problem> {
-        let (mut wanted, mut count, mut any) = (None, 0, false);
+        let mut stated = Stated::default();
         for &element in self.of(person).as_chunks().0 {
-            let value = match typed::float(element) {
-                Element::Value(value) => Some(f64::from(value)),
-                Element::Missing => None,
+            match typed::float(element) {
+                Element::Value(value) => stated.push(Some(value.into()), at),
+                Element::Missing => stated.push(None, at),
                 Element::Padding => break,
-            };
-            (count, any) = (count + 1, any || value.is_some());
-            if count == usize::from(at.allele) {
-                wanted = value;
             }
         }
-        if any && count != usize::from(at.alternates) {
-            return Err(too_few_dosages());
-        }
-        Ok(wanted)
+        stated.dosage(at)
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use super::{Call, Vcf, binary, lines, read_header};
 use crate::error::Problem;
 use crate::formats::{Locator, next_number};
-use crate::input::{Input, Packing, Stream};
+use crate::input::{Input, Stream};
 use crate::{InputError, Variant};
 
 /// The allele of a haplotype whose person has no whole call.
@@ -27,14 +27,11 @@ pub struct HaplotypeFile {
 
 impl HaplotypeFile {
     pub fn open(path: &Path) -> Result<Self, InputError> {
-        let input = Input::open(path)?;
-        let packing = Packing::of(&input)?;
-        let (header, people) =
-            read_header(&mut Stream::random(&input, packing)).map_err(|p| p.in_file(path))?;
+        let (vcf, people) = Vcf::open(Input::open(path)?)?;
         if people.is_empty() {
             return Err(InputError::new(path, "holds no people; export it with genotypes"));
         }
-        Ok(Self { vcf: Vcf { input, packing, header }, people })
+        Ok(Self { vcf, people })
     }
 
     pub fn people(&self) -> &[String] {

@@ -1,7 +1,7 @@
 //! The records of a text VCF.
 
 use super::haplotypes::{Calls, no_calls};
-use super::{Call, no_genotypes, of_sample, too_few_dosages};
+use super::{Call, Stated, no_genotypes, of_sample};
 use crate::Variant;
 use crate::error::Problem;
 use crate::formats::{Locator, Visitor, parse_position, text, visit_alleles};
@@ -188,19 +188,13 @@ impl Scanner<'_> {
     }
 
     fn stated_dosage(&mut self, at: Locator) -> Result<Option<f64>, Problem> {
-        let mut wanted = self.number()?;
-        let (mut count, mut any) = (1, wanted.is_some());
-        while self.accept(b',') {
-            let value = self.number()?;
-            (count, any) = (count + 1, any || value.is_some());
-            if count == usize::from(at.allele) {
-                wanted = value;
+        let mut stated = Stated::default();
+        loop {
+            stated.push(self.number()?, at);
+            if !self.accept(b',') {
+                return stated.dosage(at);
             }
         }
-        if any && count != usize::from(at.alternates) {
-            return Err(too_few_dosages());
-        }
-        Ok(wanted)
     }
 
     #[inline]

@@ -26,10 +26,8 @@ struct Vcf {
 }
 
 pub(super) fn open(input: Input) -> Result<Opened, InputError> {
-    let packing = Packing::of(&input)?;
-    let (header, ids) =
-        read_header(&mut Stream::random(&input, packing)).map_err(|p| p.in_file(&input.path))?;
-    Ok((ids, Box::new(Vcf { input, packing, header })))
+    let (vcf, ids) = Vcf::open(input)?;
+    Ok((ids, Box::new(vcf)))
 }
 
 fn read_header(stream: &mut Stream) -> Result<(Header, Vec<String>), Problem> {
@@ -41,6 +39,13 @@ fn read_header(stream: &mut Stream) -> Result<(Header, Vec<String>), Problem> {
 }
 
 impl Vcf {
+    fn open(input: Input) -> Result<(Self, Vec<String>), InputError> {
+        let packing = Packing::of(&input)?;
+        let (header, ids) = read_header(&mut Stream::random(&input, packing))
+            .map_err(|p| p.in_file(&input.path))?;
+        Ok((Self { input, packing, header }, ids))
+    }
+
     fn locate(&self, problem: Problem, number: u32) -> InputError {
         problem.at(&self.input.path, if self.header.is_binary { "record" } else { "line" }, number)
     }
@@ -172,12 +177,37 @@ impl Call {
     }
 }
 
-fn no_genotypes() -> Problem {
-    Problem("FORMAT has neither DS nor GT; export the file with one of them".into())
+/// One person's DS, which has a value for each ALT allele.
+#[derive(Default)]
+struct Stated {
+    wanted: Option<f64>,
+    count: usize,
+    has_value: bool,
 }
 
-fn too_few_dosages() -> Problem {
-    Problem("DS does not have one value per ALT allele; mend or split the record".into())
+impl Stated {
+    #[inline]
+    fn push(&mut self, value: Option<f64>, at: Locator) {
+        self.count += 1;
+        self.has_value |= value.is_some();
+        if self.count == usize::from(at.allele) {
+            self.wanted = value;
+        }
+    }
+
+    #[inline]
+    fn dosage(self, at: Locator) -> Result<Option<f64>, Problem> {
+        if self.has_value && self.count != usize::from(at.alternates) {
+            return Err(Problem(
+                "DS does not have one value per ALT allele; mend or split the record".into(),
+            ));
+        }
+        Ok(self.wanted)
+    }
+}
+
+fn no_genotypes() -> Problem {
+    Problem("FORMAT has neither DS nor GT; export the file with one of them".into())
 }
 
 fn of_sample(person: usize) -> impl Fn(Problem) -> Problem {
