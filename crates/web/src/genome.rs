@@ -41,17 +41,7 @@ pub fn lay_out(list: &VariantList) -> Vec<Chromosome> {
 impl Chromosome {
     /// Its variants from one position to another, ends included.
     pub fn between(&self, list: &VariantList, first: f64, last: f64) -> Range<VariantIndex> {
-        let first_that_is_not = |is_before: &dyn Fn(f64) -> bool| {
-            let Range { mut start, mut end } = self.variants;
-            while start < end {
-                let middle = start.midpoint(end);
-                match is_before(list.position(middle).into()) {
-                    true => start = middle + 1,
-                    false => end = middle,
-                }
-            }
-            start
-        };
-        first_that_is_not(&|at| at < first)..first_that_is_not(&|at| at <= last)
+        let start = list.partition_point(&self.variants, |at| f64::from(at) < first);
+        start..list.partition_point(&self.variants, |at| f64::from(at) <= last)
     }
 }

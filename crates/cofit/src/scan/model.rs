@@ -161,9 +161,7 @@ impl ModelArgs {
                 ChromosomeKey::X => (23, halved_on),
                 _ => continue,
             };
-            let first_from = |position| {
-                all.clone().find(|&v| list.get(v).position >= position).unwrap_or(all.end)
-            };
+            let first_from = |position| list.partition_point(&all, |at| at < position);
             let middle = build
                 .map(Build::hemizygous)
                 .map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));

@@ -33,7 +33,7 @@ pub(super) fn match_variants(
                 let range = chromosomes.get(&chromosome_key(variant.chromosome)).cloned();
                 current = (Some(variant.chromosome.into()), range.unwrap_or_default());
             }
-            let locus = list.at_position(current.1.clone(), variant.position);
+            let locus = list.at_position(&current.1, variant.position);
             let found = [(variant, false), (variant.swapped(), true)].into_iter().find_map(
                 |(wanted, swapped)| {
                     Some((

@@ -84,13 +84,21 @@ impl VariantList {
         self.chromosomes.clone()
     }
 
-    /// The variants at one position, given those of its chromosome.
-    pub(crate) fn at_position(&self, chromosome: Range<u32>, position: u32) -> Range<u32> {
+    /// The first of a chromosome's variants whose position is not `is_before`, or else their end.
+    pub fn partition_point(
+        &self,
+        chromosome: &Range<VariantIndex>,
+        is_before: impl Fn(u32) -> bool,
+    ) -> VariantIndex {
         let positions = &self.positions[chromosome.start as usize..chromosome.end as usize];
-        let before = positions.partition_point(|&other| other < position);
-        let here = positions[before..].iter().take_while(|&&other| other == position).count();
-        let start = chromosome.start + before as u32;
-        start..start + here as u32
+        chromosome.start + positions.partition_point(|&position| is_before(position)) as u32
+    }
+
+    /// The variants at one position, given those of its chromosome.
+    pub fn at_position(&self, chromosome: &Range<VariantIndex>, position: u32) -> Range<u32> {
+        let start = self.partition_point(chromosome, |other| other < position);
+        let here = (start..chromosome.end).take_while(|&index| self.position(index) == position);
+        start..start + here.count() as u32
     }
 }
 

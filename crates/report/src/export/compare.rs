@@ -194,12 +194,7 @@ impl<'a, L: Layout> Checker<'a, L> {
         let chromosome = self.chromosomes.get(&shown::<L>(&found[0]))?;
         let position: u32 = shown::<L>(&found[1]).parse().ok()?;
         let [reference, alternate] = L::ALLELES.map(|column| shown::<L>(&found[column]));
-        let (mut low, mut high) = (chromosome.start, chromosome.end);
-        while low < high {
-            let middle = low.midpoint(high);
-            if list.position(middle) < position { low = middle + 1 } else { high = middle }
-        }
-        (low..chromosome.end).take_while(|&index| list.position(index) == position).find(|&i| {
+        list.at_position(chromosome, position).find(|&i| {
             let variant = list.get(i);
             variant.reference.eq_ignore_ascii_case(&reference)
                 && variant.alternate.eq_ignore_ascii_case(&alternate)
