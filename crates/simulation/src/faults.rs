@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use clap::ValueEnum;
 use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -16,7 +17,8 @@ use crate::{Plant, lock};
 /// Faults begin within this time, which is about how long the scans take without them.
 const STORM_MS: u64 = 14_000;
 
-#[derive(Clone, Copy, Debug)]
+/// A change to this list gives every seed another schedule.
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum Fault {
     Crash,
     CrashLoop,
@@ -35,25 +37,13 @@ enum Fault {
     LedgerDiskFull,
 }
 
-const FAULTS: [Fault; 14] = {
-    use Fault::*;
-    [
-        Crash,
-        Crash,
-        CrashLoop,
-        EmptyDisk,
-        OldDisk,
-        Isolate,
-        Deafen,
-        CutOneLink,
-        Reset,
-        Garble,
-        Slow,
-        LedgerFailover,
-        LedgerCutOff,
-        LedgerDiskFull,
-    ]
-};
+impl Fault {
+    /// The first, a plain crash, comes up twice as often as the others.
+    fn draw(rng: &mut Rng) -> Self {
+        let faults = Self::value_variants();
+        faults[rng.usize(..faults.len() + 1).saturating_sub(1)]
+    }
+}
 
 pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
     let mut faults: Vec<_> =
@@ -88,7 +78,7 @@ async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
 
 /// Strikes at a random time, or when so many variants have been committed.
 async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>) {
-    let fault = FAULTS[rng.usize(..FAULTS.len())];
+    let fault = Fault::draw(&mut rng);
     let site = SITES[rng.usize(..SITES.len())];
     let coordinator = COORDINATORS[rng.usize(..cluster.charter.coordinators.len())];
     let worker = format!("{site}{}", rng.u8(1..=2));
