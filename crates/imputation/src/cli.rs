@@ -4,10 +4,10 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use cofit_masking::Identity;
+use cofit_study::durable::{folder_of, is_stream};
 use serde::Serialize;
 
 use crate::audit::{Audit, audit};
-use crate::error::folder_of;
 use crate::model::Model;
 use crate::panel::{Build, Custody, DEFAULT_MIN_POOL};
 use crate::site::{Array, Matching, impute_into_vcf};
@@ -158,11 +158,12 @@ impl ImputeArgs {
 
     fn impute(&self) -> Result<Imputation, Error> {
         let model = Model::open(&self.model)?;
-        let array = Array::read(
-            &self.target,
-            &model,
-            self.scratch.as_deref().unwrap_or(folder_of(&self.out)),
-        )?;
+        let beside = || match is_stream(&self.out) {
+            true => std::env::temp_dir(),
+            false => folder_of(&self.out).into(),
+        };
+        let array =
+            Array::read(&self.target, &model, &self.scratch.clone().unwrap_or_else(beside))?;
         array.matching().notices().iter().for_each(|notice| eprintln!("{notice}"));
         Ok(Imputation {
             model: model.manifest().digest().to_string(),

@@ -36,8 +36,3 @@ impl Error {
         Self::Model { path: path.into(), problem: problem.to_string() }
     }
 }
-
-/// The folder that holds `path`.
-pub(crate) fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, str};
 
-use cofit_study::Digest;
+use cofit_study::{Digest, durable};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zeroize::Zeroizing;
@@ -83,7 +83,7 @@ impl Identity {
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
         let digits = Zeroizing::new(hex::encode(self.signing.as_bytes()));
         let lasting = Zeroizing::new(hex::encode(self.lasting.as_slice()));
-        let directory = path.parent().filter(|p| *p != Path::new("")).unwrap_or(Path::new("."));
+        let directory = durable::folder_of(path);
         let write = || {
             fs::create_dir_all(directory)?;
             let mut file =

@@ -7,11 +7,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cofit_genotypes::{Variant, VariantList, VariantListBuilder};
+use cofit_study::durable::{folder_of, is_stream};
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{Block, Locus, Manifest, Release};
 use crate::Error;
-use crate::error::folder_of;
 
 const MARK: &[u8; 16] = b"cofit model v1\n\0";
 const MAX_RELEASE_BYTES: u64 = 64 << 20;
@@ -130,6 +130,9 @@ pub struct ModelWriter {
 
 impl ModelWriter {
     pub fn create(path: &Path) -> Result<Self, Error> {
+        if is_stream(path) {
+            return Err(Error::input(path, "is no ordinary file; give the model another name"));
+        }
         // Always the same name, so that crashes leave at most one behind.
         let name = TempPath::try_from_path(format!("{}.partial", path.display()))
             .map_err(Error::io(path))?;

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use cofit_study::durable::is_stream;
 use rayon::prelude::*;
 
 use super::Array;
@@ -17,9 +18,13 @@ const PIECE_DOSAGES: usize = 1 << 20;
 
 /// Returns the number of variants written. The file appears only once it is whole.
 pub fn impute_into_vcf(model: &Model, array: &Array, out: &Path) -> Result<u64, Error> {
+    if is_stream(out) {
+        return write(model, array, out);
+    }
     let partial = PathBuf::from(format!("{}.partial", out.display()));
     let written = write(model, array, &partial).and_then(|variants| {
-        fs::rename(&partial, out).map_err(Error::io(out))?;
+        let synced = File::open(&partial).and_then(|file| file.sync_all());
+        synced.and_then(|()| fs::rename(&partial, out)).map_err(Error::io(out))?;
         Ok(variants)
     });
     if written.is_err() {
@@ -53,7 +58,6 @@ fn write(model: &Model, array: &Array, path: &Path) -> Result<u64, Error> {
         written += variants as u64;
     }
     append(noodles_bgzf::io::Writer::new(Vec::new()).finish()).map_err(Error::io(path))?;
-    file.sync_all().map_err(Error::io(path))?;
     Ok(written)
 }
 

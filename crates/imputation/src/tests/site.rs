@@ -78,6 +78,16 @@ fn dosages_do_not_depend_on_allele_order_threads_or_company() {
 }
 
 #[test]
+fn a_device_is_written_to_and_not_replaced() {
+    let (folder, _, array) = setting();
+    let (array, out) = (read(&folder, &vcf_text(&array)).unwrap(), folder.path("null"));
+    std::os::unix::fs::symlink("/dev/null", &out).unwrap();
+    impute_into_vcf(&folder.model(), &array, &out).unwrap();
+    cofit_study::durable::write(&out, b"a variant list").unwrap();
+    assert!(out.is_symlink());
+}
+
+#[test]
 fn windows_give_a_store_the_dosages_of_the_whole_chromosome() {
     let (folder, _, array) = setting();
     let whole = impute(&folder, &array);

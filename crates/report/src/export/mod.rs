@@ -12,11 +12,13 @@ mod text;
 use std::io::{self, Write};
 use std::path::Path;
 
+use cofit_study::durable::is_stream;
+
 pub use compare::{Checked, Mismatch, compare};
 pub(crate) use layout::method_name;
 use layout::{Layout, Native, WithInfo};
+use output::with_suffix;
 pub(crate) use output::write_whole;
-use output::{is_stream, with_suffix};
 pub use parquet::write_parquet;
 pub(crate) use ssf::p_value;
 pub use ssf::write_ssf;

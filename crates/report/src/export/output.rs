@@ -3,6 +3,8 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use cofit_study::durable::is_stream;
+
 /// Writes a file that is whole or absent: half an export would pass for a partial scan.
 pub fn write_whole<T>(
     path: &Path,
@@ -27,13 +29,6 @@ pub fn write_whole<T>(
         draft.persist(&path).map(|_| written).map_err(|failure| failure.error)
     };
     attempt().map_err(|e| io::Error::new(e.kind(), format!("cannot write {}: {e}", path.display())))
-}
-
-/// Pipes and devices can be neither replaced nor given a sidecar.
-pub fn is_stream(path: &Path) -> bool {
-    path == Path::new("/dev/stdout")
-        || path.starts_with("/dev/fd")
-        || fs::metadata(path).is_ok_and(|file| !file.is_file())
 }
 
 pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {

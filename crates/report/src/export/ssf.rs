@@ -4,10 +4,11 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
+use cofit_study::durable::is_stream;
 use serde_json::{Value, json};
 
 use super::layout::{Cell, Layout};
-use super::output::{is_stream, with_suffix, write_whole};
+use super::output::{with_suffix, write_whole};
 use super::{tabix, write_sidecar};
 use crate::{Results, Standing};
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use cofit_study::VariantIndex;
+use cofit_study::durable::is_stream;
 use md5::{Digest, Md5};
 use noodles_bgzf::VirtualPosition;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};
@@ -15,7 +16,7 @@ use noodles_tabix::index::Indexer;
 use rayon::prelude::*;
 
 use super::layout::Layout;
-use super::output::{is_stream, with_suffix, write_whole};
+use super::output::{with_suffix, write_whole};
 use super::text;
 use crate::Results;
 
