@@ -3,6 +3,8 @@
 //! A person's dosage is a branch-free function of seven random 16-bit words, so the loop
 //! vectorises, and being integer arithmetic it gives the same answer at every vector width.
 
+pub use cofit_genotypes::MISSING;
+
 use crate::genome::{ANCESTRIES, Variant};
 use crate::people::People;
 use crate::random::{Counter, Purpose, Random};
@@ -10,7 +12,6 @@ use crate::random::{Counter, Purpose, Random};
 /// The code of one copy of the allele: dosages lie on PGEN's grid.
 pub const ONE: u16 = 16_384;
 pub const TWO: u16 = 2 * ONE;
-pub const MISSING: u16 = u16::MAX;
 
 const STREAMS: usize = 7;
 const TILE: usize = 512;

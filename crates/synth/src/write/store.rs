@@ -15,7 +15,7 @@ pub fn store(site: &Site, shard: Shard, dir: &Path) -> Result<(), StoreError> {
     let consortium = site.consortium;
     let (genome, variants) = (&consortium.genome, consortium.genome.variants());
     let source = (env!("CARGO_PKG_VERSION"), consortium.seed, &consortium.sizes, site.number);
-    let source = Digest::of("cofit synthetic site", &source);
+    let source = Digest::of("cofit synthetic site", &(source, genome.is_mostly_rare));
     let writer =
         StoreWriter::resume(dir, list_digest(genome), variants, site.ids(), shard, source)?;
     // Taken in order, so that the chunks lie on the disk nearly as a scan will read them.
