@@ -26,7 +26,7 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let named = args.scan.or_else(|| Some(read_provenance(&args.file)?.scan));
     let candidates: Vec<ScanId> = match named {
-        Some(scan) => vec![ScanId(scan)],
+        Some(scan) => vec![crate::scan::full_id(&mut analyst, &scan).await?],
         None => analyst.list().await?.into_iter().rev().map(|status| status.id).collect(),
     };
     let mut nearest: Option<Mismatch> = None;

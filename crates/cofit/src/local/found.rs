@@ -59,7 +59,7 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     let mut ports = Ports::within(args.ports.clone());
     let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
     variant_list(&cluster.roster.data, &sites, model.as_ref())?
-        .write_tsv(&cluster.directory.join("variants.tsv"))?;
+        .write_tsv(&cluster.variants_path())?;
     let people: Vec<u64> =
         sites.par_iter().map(|site| cluster.import(site, model.as_ref())).collect::<Result<_>>()?;
 
@@ -144,6 +144,10 @@ impl Cluster {
         self.directory.join("charter.toml")
     }
 
+    pub(super) fn variants_path(&self) -> PathBuf {
+        self.directory.join("variants.tsv")
+    }
+
     fn store(&self, site: &Site) -> PathBuf {
         self.state_dir(&site.gateway()).join("store")
     }
@@ -163,7 +167,7 @@ impl Cluster {
         if let Some(array) = &site.array {
             return self.check_array(&site.name, array, model);
         }
-        let list = self.directory.join("variants.tsv");
+        let list = self.variants_path();
         let keeper = Keeper::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
         if let Some(report) = keeper.ensure().with_context(|| format!("site {}", site.name))? {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
@@ -207,7 +211,7 @@ impl Cluster {
     ) -> Result<Member> {
         let (gateway, worker_key) = (site.gateway(), format!("{}-workers", site.name));
         let (gateway_key, address) = (self.new_key(&gateway.name)?, ports.address()?);
-        let variants = self.directory.join("variants.tsv");
+        let variants = self.variants_path();
         let arrays = match site.array.clone() {
             Some(file) => {
                 Some(Arrays { file, variants: variants.clone(), address: ports.address()? })

@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/charter.toml, analyst.toml, variants.tsv    DIR/keys, DIR/config    what operators would write
 //! DIR/state/NODE    all that a node writes        DIR/ledger              the embedded ledger
+//! DIR/archive/SITE  a site's history of scans     DIR/custody             a custodian's releases
 //! DIR/nodes.toml, DIR/run                         which nodes there are, and which are running
 //! ```
 
@@ -211,7 +212,7 @@ impl Cluster {
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
         if overview.freeze.is_none() {
-            let list = VariantList::read_tsv(&self.directory.join("variants.tsv"))?;
+            let list = VariantList::read_tsv(&self.variants_path())?;
             let freeze = self.analyst()?.freeze(&list).await?;
             eprintln!(
                 "freeze {:.12}: {} variants at {} sites",
@@ -224,7 +225,7 @@ impl Cluster {
     }
 
     fn show(&self, output: &Output) -> Result<()> {
-        let groups = Charter::read(&self.directory.join("charter.toml"))?.groups;
+        let groups = Charter::read(&self.charter_path())?.groups;
         let mut rows = vec![["NODE", "ROLE", "PID", "STATE DIRECTORY"].map(String::from)];
         let mut nodes = Vec::new();
         for node in &self.roster.nodes {
