@@ -46,7 +46,7 @@ pub struct Consortium<'a> {
 impl Consortium<'_> {
     /// Whether some of the charter's groups are missing from this sum.
     pub fn is_reduced(&self) -> bool {
-        self.groups.iter().any(|group| !group.is_subset(self.sites))
+        self.sites.len() < self.groups.iter().map(|group| group.len()).sum()
     }
 
     /// Every site in the charter, whether in this sum or not.

@@ -72,14 +72,14 @@ impl Format {
     pub fn encode(&self, numbers: &[f64], words: &mut Vec<i64>) {
         for (index, (number, unit)) in numbers.iter().zip(&self.units).enumerate() {
             let scaled = number / unit;
-            let first = libm::rint(scaled);
+            let first = nearest(scaled);
             match words.last_mut() {
                 // A negative lower half borrows from this one, which decoding gives back.
                 Some(word) if self.is_upper_half(index) => *word += (first as i64) << 32,
                 _ => words.push(first as i64),
             }
             if self.width == Width::Wide {
-                words.push(libm::rint((scaled - first) * SECOND_WORD) as i64);
+                words.push(nearest((scaled - first) * SECOND_WORD) as i64);
             }
         }
     }
@@ -102,9 +102,23 @@ impl Format {
     }
 }
 
+/// As `rint`, which is a call on a plain x86-64. From 2⁵² on, every float is a whole number.
+fn nearest(number: f64) -> f64 {
+    const WHOLE: f64 = (1u64 << 52) as f64;
+    let shift = if number.abs() < WHOLE { WHOLE.copysign(number) } else { 0.0 };
+    number + shift - shift
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_round_to_the_nearest_even() {
+        for size in [0.0, 0.5, 1.5, 2.5, 2.51, 4_503_599_627_370_495.5, 4.6e15 + 1.0, 4e18] {
+            assert_eq!([size, -size].map(nearest), [size, -size].map(libm::rint));
+        }
+    }
 
     #[test]
     fn a_second_word_keeps_what_the_first_loses() {

@@ -1,5 +1,7 @@
 //! What a gateway asks of its workers, and their plain answers. None of it leaves the site.
 
+use std::sync::Arc;
+
 use cofit_study::{Rules, VariantIndex};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,8 @@ pub trait Workers: Send {
 pub struct Task {
     pub(crate) chunk: u32,
     pub(crate) variants: Vec<VariantIndex>,
-    pub(crate) work: Work,
+    /// Shared, since a task is copied several times on its way to a worker.
+    pub(crate) work: Arc<Work>,
 }
 
 /// Each list has one entry per variant of the task.
@@ -227,7 +230,7 @@ impl Task {
                 && point.coefficients.len() == columns + 1
                 && point.hat_root.as_ref().is_none_or(|root| root.order() == columns + 1)
         };
-        match &self.work {
+        match self.work() {
             Work::Count | Work::CountMales | Work::Survey { .. } => true,
             Work::Multiply(genotypes) | Work::Expand(genotypes) => {
                 self.has_one_each(genotypes, genotype_suits)
@@ -275,7 +278,7 @@ impl Partials {
                 && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
         };
         let lengths = |one: &Shape| [one.pull.len(), one.tilt.len(), one.bend.len()];
-        match (self, &task.work) {
+        match (self, task.work()) {
             (Self::Counts(all), Work::Count | Work::CountMales) => task.has_one_each(all, possible),
             (Self::Surveys(all), Work::Survey { .. }) => task.has_one_each(all, |one| {
                 let mut both = one.missing.iter().chain([&one.departure]);

@@ -15,17 +15,20 @@ pub(crate) struct Rounds<'a, S, W> {
 
 impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
     /// Makes one task per chunk of the `requests`, and returns the answers in their order.
-    pub async fn ask<Request: Clone, Answer>(
+    pub async fn ask<Request, Answer>(
         &mut self,
         requests: Vec<(VariantIndex, Request)>,
         work: fn(Vec<Request>) -> Work,
         answers: fn(Partials) -> Option<Vec<Answer>>,
     ) -> Vec<Answer> {
-        let task = |requests: &[(VariantIndex, Request)]| {
-            let (variants, requests): (Vec<_>, Vec<_>) = requests.iter().cloned().unzip();
-            Task { chunk: variants[0] / CHUNK_VARIANTS, variants, work: work(requests) }
+        let (variants, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+        let mut requests = requests.into_iter();
+        let task = |variants: &[VariantIndex]| Task {
+            chunk: variants[0] / CHUNK_VARIANTS,
+            variants: variants.into(),
+            work: work(requests.by_ref().take(variants.len()).collect()).into(),
         };
-        let chunks = requests.chunk_by(|a, b| a.0 / CHUNK_VARIANTS == b.0 / CHUNK_VARIANTS);
+        let chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
         let tasks: Vec<Task> = chunks.map(task).collect();
         if tasks.is_empty() {
             return Vec::new();

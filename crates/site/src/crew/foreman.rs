@@ -279,7 +279,7 @@ impl Foreman {
     fn deliver(&mut self, id: &ErrandId, output: Output) {
         let Some(errand) = self.errands.remove(id) else { return };
         if let (Work::Fit { key, .. }, Output::Partials(partials)) = (&errand.work, &output) {
-            self.recall.lock().expect("no holder panicked").keep(*key, partials.clone());
+            self.recall.lock().expect("no holder panicked").keep(*key, partials);
         }
         drop(errand.reply.send(output));
     }

@@ -9,7 +9,8 @@ const MAX_BYTES: usize = 384 << 20;
 /// batches run again from their first round, and this site only has to mask them afresh.
 #[derive(Default)]
 pub struct Recall {
-    partials: BTreeMap<Digest, (u64, Partials)>,
+    /// Encoded: few are ever recalled, and one block is far cheaper to keep and free than hundreds.
+    partials: BTreeMap<Digest, (u64, Vec<u8>)>,
     by_age: BTreeMap<u64, Digest>,
     stored: u64,
     bytes: usize,
@@ -17,13 +18,15 @@ pub struct Recall {
 
 impl Recall {
     pub fn get(&self, task: &Digest) -> Option<Partials> {
-        self.partials.get(task).map(|(_, partials)| partials.clone())
+        self.partials.get(task).and_then(|(_, partials)| postcard::from_bytes(partials).ok())
     }
 
-    pub fn keep(&mut self, task: Digest, partials: Partials) {
+    pub fn keep(&mut self, task: Digest, partials: &Partials) {
+        let room = Vec::with_capacity(partials.size_bytes());
+        let partials = postcard::to_io(partials, room).expect("our own types serialise");
         self.forget(&task);
         self.stored += 1;
-        self.bytes += partials.size_bytes();
+        self.bytes += partials.capacity();
         self.by_age.insert(self.stored, task);
         self.partials.insert(task, (self.stored, partials));
         while self.bytes > MAX_BYTES
@@ -36,7 +39,7 @@ impl Recall {
     pub fn forget(&mut self, task: &Digest) {
         if let Some((age, partials)) = self.partials.remove(task) {
             self.by_age.remove(&age);
-            self.bytes -= partials.size_bytes();
+            self.bytes -= partials.capacity();
         }
     }
 }
