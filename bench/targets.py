@@ -5,7 +5,7 @@
 
 `journal/baseline.md` says how to build the baseline. CPU is that of every process from submitting
 until all is published, with masks, TLS and admission on, per dosage of the rows that got an estimate.
-It takes about 10 minutes on 32 idle cores and, at 20,000 variants, 13 GB of scratch space.
+It takes about 13 minutes on 32 idle cores and, at 20,000 variants, 27 GB of scratch space.
 Exits 1 if a row is wrong or plink2 disagrees with it. A missed target is only printed.
 """
 
@@ -299,37 +299,42 @@ class Bench:
         at_most("importing PGEN", 1e9 * cpu / dosages, 5, "{:.2f} ns")
 
     def threads(self):
-        """On one site as large as Borealis's largest."""
-        people = round(self.options.people * 212 / 620)
-        folder = self.draw(
-            self.scratch / "one", sites=1, people=people, variants=self.options.variants
-        )
-        rules, walls = {**NO_ADMISSION, "min_carriers": 0}, {}
-        for threads in (1, 4, 16):
+        """On one site as large as Borealis's largest, with a scan that 16 threads take seconds over."""
+        people, variants = round(self.options.people * 212 / 620), 6 * self.options.variants
+        folder = self.draw(self.scratch / "one", sites=1, people=people, variants=variants)
+        rules, paces = {**NO_ADMISSION, "min_carriers": 0}, {}
+        for threads in (1, 2, 4, 8, 16):
             with self.cluster(folder, rules=rules, threads=threads) as cluster:
-                walls[threads] = steady_seconds(cluster, Scan("disease", COVARIATES))
-            share = walls[1] / walls[threads] / threads
+                pace = paces[threads] = pace_of(cluster, Scan("disease", COVARIATES))
+            share = pace.bytes_a_second / paces[1].bytes_a_second / threads
+            name = f"a site's throughput on {threads} threads, of linear"
             if threads > 1:
-                show(
-                    f"a site's throughput on {threads} threads, of linear",
-                    f"{share:.2f}",
-                    "at least 0.85",
-                )
+                show(name, f"{share:.2f}", "at least 0.85", share >= 0.85)
+                whole = paces[1].whole_seconds / pace.whole_seconds / threads
+                show("    with the scan's start and end", f"{whole:.2f}, {pace.whole_seconds:.1f} s")
+                show("    threads busy", f"{pace.busy_threads:.1f}")
         shutil.rmtree(folder)
 
 
-def steady_seconds(cluster, scan):
-    """Seconds a byte read in the middle of a scan, which leaves out the null fit and stragglers."""
-    meter, samples = Meter(cluster.nodes()), []
+class Pace(NamedTuple):
+    # These two are from the middle of a scan, without the null fit and the last hard variants.
+    bytes_a_second: float
+    busy_threads: float
+    whole_seconds: float
+
+
+def pace_of(cluster, scan):
+    meter, worker, samples = Meter(cluster.nodes()), cluster.node(role="worker")["pid"], []
     with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(cluster.wait, cluster.submit(*scan.arguments()))
+        waiting = pool.submit(lambda: cluster.wait(cluster.submit(*scan.arguments())))
         while not waiting.done():
-            samples.append((time.monotonic(), meter.read_so_far()))
-            time.sleep(0.002)
+            samples.append((time.monotonic(), meter.read_so_far(), cpu_seconds(worker)))
+            time.sleep(0.005)
         waiting.result()
-    first, last = samples[0][1], samples[-1][1]
-    busy = [(at, read) for at, read in samples if 0.15 < (read - first) / (last - first) < 0.85]
-    return (busy[-1][0] - busy[0][0]) / (busy[-1][1] - busy[0][1])
+    (start, first, _), (end, last, _) = samples[0], samples[-1]
+    middle = [sample for sample in samples if 0.15 < (sample[1] - first) / (last - first) < 0.85]
+    seconds, read, cpu = (after - before for before, after in zip(middle[0], middle[-1]))
+    return Pace(read / seconds, cpu / seconds, end - start)
 
 
 def main():
