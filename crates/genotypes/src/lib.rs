@@ -19,7 +19,7 @@ pub use formats::{
 };
 pub use import::{Import, ImportReport};
 pub use input::bgzf;
-pub use record::CodeWalk;
+pub use record::{CodeWalk, RealWalk};
 pub use store::{
     Chunk, EncodedChunk, Inventory, Mender, Shard, Store, StoreWriter, VariantSummary,
 };

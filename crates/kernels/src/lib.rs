@@ -12,7 +12,7 @@ use cofit_regression::{Design, Partials, Task, Work};
 use cofit_study::Family;
 
 pub use self::simd::Level;
-use self::tiled::Table;
+use self::tiled::{Slab, Table};
 
 /// Which kernels run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,7 @@ pub struct Prepared {
     family: Family,
     people: usize,
     columns: usize,
+    halves_males: bool,
     form: Form,
 }
 
@@ -56,13 +57,17 @@ impl Prepared {
     pub fn with(engine: Engine, design: Design) -> Self {
         let (family, people, columns) =
             (design.family, design.analysed.len(), design.columns.len());
+        let halves_males = design.males.is_some();
         let form = match engine {
             _ if !design.is_whole() => Form::Malformed,
-            _ if design.males.is_some() => Form::Reference(design),
             Engine::Reference => Form::Reference(design),
             Engine::Tiled(level) => Form::Tiled(Box::new(Table::new(&design)), level),
         };
-        Self { family, people, columns, form }
+        Self { family, people, columns, halves_males, form }
+    }
+
+    fn level(&self) -> Option<Level> {
+        if let Form::Tiled(_, level) = self.form { Some(level) } else { None }
     }
 
     /// Roughly.
@@ -74,7 +79,7 @@ impl Prepared {
 /// One thread's buffers.
 #[derive(Default)]
 pub struct Scratch {
-    decoded: Vec<Dosages>,
+    slabs: Vec<Slab>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,34 +101,74 @@ impl KernelError {
     }
 }
 
+/// One scan's task on one chunk.
+#[derive(Clone, Copy)]
+pub struct Job<'a> {
+    pub chunk: &'a Chunk,
+    pub design: &'a Prepared,
+    pub task: &'a Task,
+}
+
 /// Answers several scans' tasks on one chunk, in order.
 pub fn run(
     chunk: &Chunk,
     work: &[(&Prepared, &Task)],
     scratch: &mut Scratch,
 ) -> Result<Vec<Partials>, KernelError> {
-    work.iter().map(|(prepared, task)| answer(chunk, prepared, task, scratch)).collect()
+    let jobs: Vec<Job> = work.iter().map(|&(design, task)| Job { chunk, design, task }).collect();
+    run_together(&jobs, scratch)
 }
 
-fn answer(
-    chunk: &Chunk,
-    prepared: &Prepared,
-    task: &Task,
-    scratch: &mut Scratch,
-) -> Result<Partials, KernelError> {
-    let is_logistic = matches!(task.work(), Work::Expand(_) | Work::Probe(_) | Work::Evaluate(_));
-    if !task.suits(prepared.columns) || (is_logistic && prepared.family != Family::Logistic) {
-        return Err(KernelError::Malformed);
-    }
-    let (people, store) = (prepared.people, chunk.people() as usize);
-    if people != store {
-        return Err(KernelError::OtherPeople { design: people, store });
-    }
-    match &prepared.form {
-        Form::Malformed => Err(KernelError::Malformed),
-        Form::Reference(design) => Ok(reference::answer(chunk, design, task)?),
-        Form::Tiled(table, level) => {
-            tiled::answer(chunk, table, *level, task, &mut scratch.decoded)
+/// Answers jobs on one store, in order. Those on one chunk share its decoding, and those of one
+/// scan share the reading of its design. Each answer has the bits that it would have alone.
+pub fn run_together(jobs: &[Job], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    let mut answers = Vec::with_capacity(jobs.len());
+    let alike = |a: &Job, b: &Job| {
+        a.design.level() == b.design.level() && a.design.people == b.design.people
+    };
+    for jobs in jobs.chunk_by(alike) {
+        let mut tiled = Vec::with_capacity(jobs.len());
+        for job @ &Job { chunk, design, task } in jobs {
+            job.check()?;
+            match &design.form {
+                Form::Malformed => return Err(KernelError::Malformed),
+                Form::Reference(design) => answers.push(reference::answer(chunk, design, task)?),
+                Form::Tiled(table, _) => tiled.push(tiled::Job { chunk, table, task }),
+            }
+        }
+        if let Some(level) = jobs[0].design.level() {
+            let tiled = tiled::answer(level, &tiled, &mut scratch.slabs);
+            answers.extend(tiled.ok_or_else(|| damage(jobs))?);
         }
     }
+    Ok(answers)
+}
+
+impl Job<'_> {
+    fn check(&self) -> Result<(), KernelError> {
+        let Prepared { family, people, columns, halves_males, .. } = *self.design;
+        let suits = match self.task.work() {
+            Work::Count | Work::Multiply(_) => true,
+            Work::CountMales => halves_males,
+            Work::Survey { .. } => !halves_males,
+            Work::Expand(_) | Work::Probe(_) | Work::Evaluate(_) => family == Family::Logistic,
+        };
+        let store = self.chunk.people() as usize;
+        if !(suits && self.task.suits(columns)) {
+            Err(KernelError::Malformed)
+        } else if people != store {
+            Err(KernelError::OtherPeople { design: people, store })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The store's own account of the record that a kernel could not read.
+fn damage(jobs: &[Job]) -> KernelError {
+    let mut decoded = Dosages::default();
+    let error = jobs.iter().find_map(|Job { chunk, task, .. }| {
+        task.variants().iter().find_map(|&variant| chunk.decode(variant, &mut decoded).err())
+    });
+    error.map_or(KernelError::Malformed, KernelError::Store)
 }

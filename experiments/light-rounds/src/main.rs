@@ -9,6 +9,7 @@ mod meters;
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,6 +44,9 @@ struct Args {
     plain: bool,
     #[arg(long, default_value_t = 20)]
     min_carriers: u32,
+    /// The most chunks that go through the people together.
+    #[arg(long, default_value = "4")]
+    together: NonZeroUsize,
     #[arg(long)]
     out: Option<PathBuf>,
 }
@@ -116,7 +120,8 @@ async fn plan(args: &Args, folder: &Path, store: Store, sum: LocalSum) -> Fallib
     let null = fit_null(&columns, &mut seat).await?;
     let model = SiteModel::new(&if args.plain { null.without_shortcuts() } else { null }, &columns);
     let prepared = Prepared::new(model.design().clone());
-    let worker = Worker { store, prepared, scratch: Scratch::default(), costs: BTreeMap::new() };
+    let (scratch, together) = (Scratch::default(), args.together.get());
+    let worker = Worker { store, prepared, scratch, together, costs: BTreeMap::new() };
     seat.words = 0;
     Ok(Site { name, people: columns.analysed_count(), model, seat, worker })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use cofit_genotypes::Store;
-use cofit_kernels::{Prepared, Scratch};
+use cofit_kernels::{Job, Prepared, Scratch};
 use cofit_regression::{Partials, Task, Work, Workers};
 use cofit_study::SecureSum;
 use cofit_study::sum::LocalSum;
@@ -19,23 +19,30 @@ pub struct Worker {
     pub store: Store,
     pub prepared: Prepared,
     pub scratch: Scratch,
+    /// The most tasks that go through the people together.
+    pub together: usize,
     pub costs: BTreeMap<&'static str, Cost>,
 }
 
 impl Worker {
-    fn charge(&mut self, kind: &'static str, since: Instant, task: &Task) {
+    fn charge(&mut self, kind: &'static str, since: Instant, tasks: &[Task]) {
         let cost = self.costs.entry(kind).or_default();
         cost.time += since.elapsed();
-        cost.variants += task.variants().len();
+        cost.variants += tasks.iter().map(|task| task.variants().len()).sum::<usize>();
     }
 
-    fn answer(&mut self, task: &Task) -> Vec<Partials> {
+    /// The tasks of one round, which are all of one kind.
+    fn answer(&mut self, tasks: &[Task]) -> Vec<Partials> {
         let started = Instant::now();
-        let chunk = self.store.read(task.chunk(), task.variants()).expect("the store is sound");
-        self.charge("read", started, task);
-        let started = Instant::now();
-        let answers = cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch);
-        let kind = match task.work() {
+        let read = |task: &Task| self.store.read(task.chunk(), task.variants());
+        let chunks: Vec<_> =
+            tasks.iter().map(read).collect::<Result<_, _>>().expect("a sound store");
+        self.charge("read", started, tasks);
+        let (started, design) = (Instant::now(), &self.prepared);
+        let jobs: Vec<_> =
+            chunks.iter().zip(tasks).map(|(chunk, task)| Job { chunk, design, task }).collect();
+        let answers = cofit_kernels::run_together(&jobs, &mut self.scratch);
+        let kind = match tasks[0].work() {
             Work::Count | Work::CountMales => "count",
             Work::Survey { .. } => "survey",
             Work::Multiply(_) => "multiply",
@@ -43,14 +50,14 @@ impl Worker {
             Work::Probe(_) => "probe",
             Work::Evaluate(_) => "full",
         };
-        self.charge(kind, started, task);
+        self.charge(kind, started, tasks);
         answers.expect("the task is sound")
     }
 }
 
 impl Workers for Worker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        tasks.iter().flat_map(|task| self.answer(task)).collect()
+        tasks.chunks(self.together).flat_map(|tasks| self.answer(tasks)).collect()
     }
 }
 

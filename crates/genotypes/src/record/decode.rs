@@ -1,6 +1,7 @@
+use super::reals::{RealWalk, set_bits};
 use super::simd::Level;
 use super::walk::{CodeWalk, Walk};
-use super::{form, gaps, layer_codes, layer_reals};
+use super::{SPARSE_ONE_IN, form, gaps, layer_codes};
 use crate::input::Cursor;
 use crate::{Dosages, MISSING};
 
@@ -36,12 +37,39 @@ impl<'a> Record<'a> {
         let fills = self.fills();
         Walk::start(self.body, self.layers, self.tail, fills, values)
     }
+
+    fn walk_reals(self, values: usize) -> Option<RealWalk<'a>> {
+        Self { denominator: 1, ..self }.walk(values).map(RealWalk::new)
+    }
 }
 
 /// Gives `None` unless the record would decode as `Dense`.
 pub(crate) fn walk(bytes: &[u8], people: u32) -> Option<CodeWalk<'_>> {
     let record = Record::parse(bytes).filter(|r| r.form == form::DENSE && !r.is_all_missing())?;
     Some(CodeWalk { denominator: record.denominator, walk: record.walk(people as usize)? })
+}
+
+/// Gives `None` unless the record would decode as `Real`.
+pub(crate) fn walk_reals(bytes: &[u8], people: u32) -> Option<RealWalk<'_>> {
+    Record::parse(bytes).filter(|record| record.form == form::REAL)?.walk_reals(people as usize)
+}
+
+/// The people who differ from the commoner homozygote and their dosages, if these are reals and
+/// as few as a sparse record's.
+pub(crate) fn list_reals(bytes: &[u8], people: u32) -> Option<(Vec<u32>, Vec<f64>)> {
+    let mut record = Record::parse(bytes).filter(|r| r.form == form::REAL && r.layers & 1 == 1)?;
+    let count = record.body.u32().ok()? as usize;
+    if count * SPARSE_ONE_IN > people as usize {
+        return None;
+    }
+    let (whole, rest) = record.body.bytes(people.div_ceil(8) as usize).ok()?.as_chunks();
+    let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    let words = whole.iter().copied().map(u64::from_le_bytes).chain([last]);
+    let mut at = Vec::with_capacity(count + 1);
+    at.extend(set_bits(words).take(count + 1).map(|person| person as u32));
+    let mut values = vec![0.0; count];
+    Record { layers: record.layers & !1, ..record }.walk_reals(count)?.next_reals(&mut values)?;
+    (at.len() == count && at.last() < Some(&people)).then_some((at, values))
 }
 
 /// An empty record is a variant that the site lacks. Gives `None` if the bytes are no record.
@@ -70,11 +98,9 @@ pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()
             Dosages::Sparse { people, base, at, codes, denominator }
         }
         form::REAL => {
-            let (mut values, fills) = (into.take_values(), layer_reals(record.homozygote));
+            let mut values = into.take_values();
             values.resize(people as usize, 0.0);
-            let mut walk =
-                Walk::start(record.body, record.layers, record.tail, fills, values.len())?;
-            walk.next_in_stages(bytemuck::cast_slice_mut(&mut values))?;
+            record.walk_reals(values.len())?.next_reals(&mut values)?;
             Dosages::Real(values)
         }
         _ => return None,

@@ -18,13 +18,15 @@ mod decode;
 mod encode;
 mod gaps;
 mod layers;
+mod reals;
 mod simd;
 #[cfg(test)]
 mod tests;
 mod walk;
 
-pub(crate) use decode::{decode, walk};
+pub(crate) use decode::{decode, list_reals, walk, walk_reals};
 pub(crate) use encode::Encoder;
+pub use reals::RealWalk;
 pub use walk::CodeWalk;
 
 #[cfg(target_endian = "big")]

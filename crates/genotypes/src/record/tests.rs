@@ -63,7 +63,18 @@ proptest! {
         let mut values = Vec::new();
         Dosages::Dense { codes, denominator }.to_f64(&mut values);
         let real = |value: f64| [value, f64::from(value as f32), 2.0 - f64::from(value as f32)][kind];
-        check_round_trip(&Dosages::Real(values.into_iter().map(real).collect()));
+        let values: Vec<f64> = values.into_iter().map(real).collect();
+        check_round_trip(&Dosages::Real(values.clone()));
+
+        let (bytes, tally) = encode(&Dosages::Real(values.clone()));
+        let mut listed = vec![f64::from(tally.commoner_homozygote); values.len()];
+        let others = values.iter().filter(|&&value| value != listed[0]).count();
+        let list = list_reals(&bytes, values.len() as u32);
+        prop_assert_eq!(list.is_some(), bytes[0] == form::REAL && others * SPARSE_ONE_IN <= values.len());
+        if let Some((at, own)) = list {
+            at.iter().zip(own).for_each(|(&person, value)| listed[person as usize] = value);
+            prop_assert_eq!(values_of(&Dosages::Real(listed)), values_of(&Dosages::Real(values)));
+        }
     }
 
     #[test]

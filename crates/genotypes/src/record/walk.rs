@@ -151,6 +151,7 @@ pub(super) fn read_codes(form: u8, bytes: &mut &[u8], codes: &mut [u16]) -> Opti
     }
 }
 
+#[inline(always)]
 pub(super) fn read_reals(form: u8, bytes: &mut &[u8], bits: &mut [u64]) -> Option<()> {
     let single = |bytes| f64::from(f32::from_le_bytes(bytes));
     match form {
@@ -161,6 +162,7 @@ pub(super) fn read_reals(form: u8, bytes: &mut &[u8], bits: &mut [u64]) -> Optio
     }
 }
 
+#[inline(always)]
 fn read<T, const WIDTH: usize>(
     bytes: &mut &[u8],
     values: &mut [T],

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::locked;
-use crate::record::{self, CodeWalk, Encoder, Tally};
+use crate::record::{self, CodeWalk, Encoder, RealWalk, Tally};
 use crate::{Dosages, StoreError};
 
 const SLACK_BYTES: usize = 64;
@@ -225,6 +225,22 @@ impl Chunk {
     /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
     pub fn walk(&self, variant: VariantIndex) -> Option<CodeWalk<'_>> {
         record::walk(self.record(variant)?, self.people)
+    }
+
+    /// The same for a variant that decodes as `Real`.
+    pub fn walk_reals(&self, variant: VariantIndex) -> Option<RealWalk<'_>> {
+        record::walk_reals(self.record(variant)?, self.people)
+    }
+
+    /// If a variant that decodes as `Real` is rare: who differs from the commoner homozygote, and
+    /// their dosages.
+    pub fn list_reals(&self, variant: VariantIndex) -> Option<(Vec<u32>, Vec<f64>)> {
+        record::list_reals(self.record(variant)?, self.people)
+    }
+
+    /// Whether anybody lacks a dosage, where the site's files have the variant.
+    pub fn has_missing(&self, variant: VariantIndex) -> bool {
+        self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
     }
 
     /// 0 if the mean over all the site's people is at most 1, else 2.

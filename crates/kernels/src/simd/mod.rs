@@ -88,9 +88,20 @@ pub(crate) trait Lanes:
         self.and(Self::of(-0.0)).or(Self::of(1.0))
     }
 
+    /// Adds halves, which the compiler can do with vectors.
     #[inline(always)]
     fn total(&self) -> f64 {
-        reals(std::slice::from_ref(self)).iter().map(|real| real.wide()).sum()
+        let (mut numbers, mut count) = ([0.0; MOST_LANES], Self::COUNT);
+        for (number, real) in numbers.iter_mut().zip(reals(std::slice::from_ref(self))) {
+            *number = real.wide();
+        }
+        while count > 1 {
+            count /= 2;
+            for lane in 0..count {
+                numbers[lane] += numbers[lane + count];
+            }
+        }
+        numbers[0]
     }
 
     /// e^x and e^x - 1, each to its last bit or two. x is held to ±80, or ±300 in float64.

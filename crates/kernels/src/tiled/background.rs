@@ -9,6 +9,7 @@ use cofit_regression::linalg::{Lower, add_scaled, dot};
 use cofit_regression::{Evaluation, Genotype, Point, Probe, Shape};
 
 use super::products::{Column, Gram, STEPS, add_products, multiply};
+use super::reel::{Feed, Reel};
 use super::table::{COVARIATES, RESIDUAL, Table, weight_of};
 use super::tile::{People, Tile};
 use super::walk::{Kernel, Walker, spare};
@@ -33,10 +34,11 @@ pub(super) struct Background {
 }
 
 impl Background {
-    /// `None` if the site is so small that visiting everyone is cheaper.
+    /// `None` if the site is so small that visiting everyone is cheaper, or if males are halved,
+    /// since those who carry nothing then differ by sex.
     pub fn of<V: Lanes>(table: &Table) -> Option<&Self> {
         let pairs = table.columns * (table.columns + 1) / 2;
-        (pairs <= MOST_PAIRS && 20 * table.people() > pairs * pairs)
+        (table.males.is_none() && pairs <= MOST_PAIRS && 20 * table.people() > pairs * pairs)
             .then(|| table.background.get_or_init(|| Self::new::<V::Wide>(table, pairs)))
     }
 
@@ -48,10 +50,9 @@ impl Background {
             own: spare(),
             pair: spare(),
         };
-        let sums = Walker::new(table, kernel)
-            .walk(People::All, &mut [()])
-            .expect("no dosages are read")
-            .remove(0);
+        let (mut walker, mut slabs) = (Walker::new(table, kernel), Vec::new());
+        let no_variants = &mut Reel::new(0, &mut slabs);
+        let sums = walker.walk(People::All, &mut [()], no_variants).expect("no dosages are read");
         let (score, sums) = sums.split_at(columns);
         let (second, sums) = sums.split_at(pairs);
         let (third, gram) = sums.split_at(columns * pairs);
@@ -241,7 +242,13 @@ impl<V: Lanes> Kernel<V> for Moments<V> {
         self.columns + (1 + self.columns) * order + Gram { order }.sums()
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, (): &mut (), sums: &mut [V]) -> Option<()> {
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        (): &mut (),
+        _: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
         let (design, steps, pairs) = (tile.design(), tile.steps, self.pairs.len());
         let each_pair = (0..self.columns).flat_map(|i| (0..=i).map(move |j| (i, j)));
         for (product, (i, j)) in self.pairs.iter_mut().zip(each_pair) {

@@ -2,16 +2,17 @@
 
 use std::f64::consts::LN_2;
 
-use cofit_regression::linalg::{Lower, add_scaled};
+use cofit_regression::linalg::Lower;
 use cofit_regression::{Evaluation, Point};
 
-use super::Request;
 use super::background::Background;
+use super::directions::Directions;
 use super::products::{Column, Gram, STEPS, add_combination, add_products};
-use super::stream::Stream;
+use super::reel::{Carriers, Feed};
 use super::table::{LEAST, Table};
-use super::tile::{People, Tile};
-use super::walk::{Kernel, Source, Walker, spare};
+use super::tile::Tile;
+use super::walk::{Kernel, Walker, spare};
+use super::{Answer, Answers, Request, Sitting};
 use crate::simd::{Doubles, EXP_LIMIT, reals, reals_mut};
 
 /// A carrier costs about as much as streaming past this many people.
@@ -21,39 +22,42 @@ const RARITY: usize = 4;
 const LOSS: usize = 0;
 const SCORE: usize = 1;
 
-pub(super) fn run<V: Doubles>(
-    table: &Table,
-    requests: &[Request<&Point>],
-) -> Option<Vec<Evaluation>> {
-    let order = table.columns + 1;
+pub(super) fn plan<'a, V: Doubles>(
+    table: &'a Table,
+    requests: Vec<Request<'a, Point>>,
+    sitting: &mut Sitting<'a, '_>,
+) -> Option<()> {
     let mut walker = Walker::new(table, Evaluator::<V> { table, columns: spare(), pair: spare() });
-    let mut evaluations = Vec::with_capacity(requests.len());
     let mut common = Vec::new();
-    for request @ &(ref stream, point) in requests {
-        let found = rare(&mut walker, table, request);
-        if found.is_none() {
-            common.push(Variant::at(stream.clone(), point));
+    for request in requests {
+        let carriers = sitting.reel.rare(request.slot, RARITY);
+        match carriers.and_then(|carriers| rare(&mut walker, table, carriers, &request)) {
+            Some(found) => sitting.answers[request.id] = Some(Answer::Evaluation(found)),
+            None => common.push(Variant::of(request)),
         }
-        evaluations.push(found);
     }
-    let totals = walker.walk(People::All, &mut common)?;
-    super::merge(evaluations, totals.iter().map(|sums| evaluation(order, sums)))
+    let answer = |variant: &Variant<V>, sums: &[f64], answers: &mut Answers| {
+        answers[variant.id] = Some(Answer::Evaluation(evaluation(table.columns + 1, sums)));
+    };
+    sitting.tours.extend(walker.tour(common, answer));
+    Some(())
 }
 
 /// Everyone as if they had the commoner homozygote, corrected for those who have not.
 fn rare<'a, V: Doubles>(
-    walker: &mut Walker<V, Evaluator<'a, V>>,
+    walker: &mut Walker<'a, V, Evaluator<'a, V>>,
     table: &Table,
-    &(ref stream, point): &Request<'a, &'a Point>,
+    carriers: &Carriers,
+    request: &Request<'a, Point>,
 ) -> Option<Evaluation> {
-    let listed = stream.rare(table.people(), RARITY).filter(|_| point.reach > 0.0)?;
-    let mut all = Background::of::<V>(table)?.evaluate::<V>(listed.base_dosage(), point)?;
-    let as_background =
-        Variant { is_background: true, ..Variant::at(listed.base_dosages(), point) };
-    let mut both = [Variant::at(listed.own_dosages(), point), as_background];
-    let [mut own, base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
-    add_scaled(&mut own, -1.0, &base);
-    all.add_scaled(1.0, &evaluation(table.columns + 1, &own));
+    let point = Some(request.asked).filter(|point| point.reach > 0.0)?;
+    let mut all = Background::of::<V>(table)?.evaluate::<V>(carriers.base, point)?;
+    let base = Variant { is_background: true, ..Variant::of(request.about(Carriers::BASE)) };
+    let mut both = [Variant::of(request.about(Carriers::OWN)), base];
+    let sums = walker.carriers(carriers, &mut both)?;
+    let (own, base) = sums.split_at(sums.len() / 2);
+    let change: Vec<f64> = own.iter().zip(base).map(|(own, base)| own - base).collect();
+    all.add_scaled(1.0, &evaluation(table.columns + 1, &change));
     Some(all)
 }
 
@@ -64,15 +68,18 @@ fn evaluation(order: usize, sums: &[f64]) -> Evaluation {
 }
 
 struct Variant<'a, V: Doubles> {
+    id: usize,
     point: &'a Point,
-    source: Source<'a, V>,
+    direction: Directions<V, 1>,
     /// These sums take carriers out of the background, so hat values must enter as they do there.
     is_background: bool,
 }
 
 impl<'a, V: Doubles> Variant<'a, V> {
-    fn at(stream: Stream<'a>, point: &'a Point) -> Self {
-        Self { point, source: Source::new(stream, &point.genotype), is_background: false }
+    fn of(request: Request<'a, Point>) -> Self {
+        let (id, point) = (request.id, request.asked);
+        let direction = Directions::new(&[request], |point| &point.genotype);
+        Self { id, point, direction, is_background: false }
     }
 }
 
@@ -162,8 +169,14 @@ impl<'a, V: Doubles> Kernel<V> for Evaluator<'a, V> {
         SCORE + self.order() + Gram { order: self.order() }.sums()
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, variant: &mut Variant<V>, sums: &mut [V]) -> Option<()> {
-        variant.source.write(tile)?;
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        variant: &mut Variant<V>,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
+        variant.direction.write_into(tile, feed)?;
         self.add_point(tile, variant, sums);
         Some(())
     }

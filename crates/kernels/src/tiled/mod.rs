@@ -1,140 +1,214 @@
 //! The fast kernels.
 //!
-//! Common variants are walked together, a tile of people at a time, so that the design is read once
-//! per task and the genotypes never leave the cache. For a rare variant only the carriers are
-//! visited, and everybody else is in the `background`.
+//! Common variants are walked together, a tile of people at a time. So a scan's design is read once
+//! for all its variants in a sitting, whatever their chunks, and a variant is decoded once for all
+//! the scans. For a rare variant only the carriers are visited, and everybody else is in the
+//! `background`.
+//!
+//! No variant's sums depend on what else is in the sitting, to the last bit.
 
 mod background;
+mod directions;
 mod evaluate;
 mod multiply;
 mod probe;
 mod products;
+mod reel;
 mod rows;
 mod series;
-mod stream;
+mod span;
 mod survey;
 mod table;
 mod tally;
 mod tile;
 mod walk;
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::iter::repeat;
 
-use cofit_genotypes::{Chunk, Dosages};
-use cofit_regression::{Partials, Task, Work};
+use cofit_genotypes::Chunk;
+use cofit_regression::{
+    Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
+};
 use cofit_study::Family;
 
-use self::stream::Stream;
+pub(crate) use self::reel::Slab;
+use self::reel::{Reel, SLAB, Slot};
 pub(crate) use self::table::Table;
-use crate::KernelError;
+use self::walk::Tour;
 use crate::simd::{Lanes, Level, Vectorised};
 
-/// Dosages on no grid are decoded whole, so many bytes of them at a time.
-const MOST_DECODED_BYTES: usize = 64 << 20;
+/// The sums of the variants that sit together take about this much at most.
+const MOST_SUMS_BYTES: usize = 16 << 20;
 
-/// A variant's dosages, and what is asked about them.
-type Request<'a, T> = (Stream<'a>, T);
-
-pub(crate) fn answer(
-    chunk: &Chunk,
-    table: &Table,
-    level: Level,
-    task: &Task,
-    decoded: &mut Vec<Dosages>,
-) -> Result<Partials, KernelError> {
-    level.run(Job { chunk, table, task, decoded })
+/// A task that suits its table and its chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Job<'a> {
+    pub chunk: &'a Chunk,
+    pub table: &'a Table,
+    pub task: &'a Task,
 }
 
-struct Job<'a> {
-    chunk: &'a Chunk,
-    table: &'a Table,
-    task: &'a Task,
-    decoded: &'a mut Vec<Dosages>,
+/// The jobs' chunks must all have the same people. `None` if some record does not decode.
+pub(crate) fn answer(level: Level, jobs: &[Job], slabs: &mut Vec<Slab>) -> Option<Vec<Partials>> {
+    let answers = level.run(Jobs { jobs, slabs })?;
+    let mut answers = answers.into_iter().map(|answer| answer.expect("every variant is answered"));
+    Some(jobs.iter().map(|job| pack(job.task, &mut answers)).collect())
 }
 
-impl Vectorised for Job<'_> {
-    type Output = Result<Partials, KernelError>;
+enum Answer {
+    Counts(Counts),
+    Survey(Survey),
+    Products(Products),
+    Shape(Shape),
+    Evaluation(Evaluation),
+}
 
-    fn run<V: Lanes<Real = f32>>(mut self) -> Self::Output {
-        let (chunk, task) = (self.chunk, self.task);
-        let origins = |enough| -> Vec<survey::Asked> {
-            let origin = |&variant| chunk.commoner_homozygote(variant).into();
-            task.variants()
-                .iter()
-                .map(origin)
-                .map(|origin| survey::Asked { origin, enough })
+/// For each job's variants in turn.
+type Answers = Vec<Option<Answer>>;
+
+fn pack(task: &Task, answers: impl Iterator<Item = Answer>) -> Partials {
+    let answers = answers.take(task.variants().len());
+    macro_rules! all {
+        ($kind:ident) => {
+            answers
+                .filter_map(|one| if let Answer::$kind(it) = one { Some(it) } else { None })
                 .collect()
         };
-        let survey = match self.table.family {
-            Family::Logistic => survey::run::<V>,
-            Family::Linear => survey::run::<V::Wide>,
+    }
+    match task.work() {
+        Work::Count | Work::CountMales => Partials::Counts(all!(Counts)),
+        Work::Survey { .. } => Partials::Surveys(all!(Survey)),
+        Work::Multiply(_) => Partials::Products(all!(Products)),
+        Work::Expand(_) | Work::Probe(_) => Partials::Shapes(all!(Shape)),
+        Work::Evaluate(_) => Partials::Evaluations(all!(Evaluation)),
+    }
+}
+
+/// What is asked about one variant.
+struct Request<'a, T> {
+    /// Its place among the answers.
+    id: usize,
+    slot: Slot,
+    asked: &'a T,
+}
+
+impl<T> Request<'_, T> {
+    fn about(&self, slot: Slot) -> Self {
+        Self { slot, ..*self }
+    }
+}
+
+/// All that one scan asks in a sitting.
+#[derive(Default)]
+struct Agenda<'a> {
+    counts: Vec<Request<'a, ()>>,
+    male_counts: Vec<Request<'a, ()>>,
+    surveys: Vec<Request<'a, u32>>,
+    products: Vec<Request<'a, Genotype>>,
+    series: Vec<Request<'a, Genotype>>,
+    /// In float32, and in float64.
+    probes: [Vec<Request<'a, Probe>>; 2],
+    points: Vec<Request<'a, Point>>,
+}
+
+impl<'a> Agenda<'a> {
+    fn add(&mut self, id: usize, slot: Slot, work: &'a Work, place: usize) {
+        match work {
+            Work::Count => self.counts.push(Request { id, slot, asked: &() }),
+            Work::CountMales => self.male_counts.push(Request { id, slot, asked: &() }),
+            Work::Survey { enough } => self.surveys.push(Request { id, slot, asked: enough }),
+            Work::Multiply(all) => self.products.push(Request { id, slot, asked: &all[place] }),
+            Work::Expand(all) => self.series.push(Request { id, slot, asked: &all[place] }),
+            Work::Probe(all) => {
+                let asked = &all[place];
+                self.probes[usize::from(asked.precise)].push(Request { id, slot, asked });
+            }
+            Work::Evaluate(all) => self.points.push(Request { id, slot, asked: &all[place] }),
+        }
+    }
+
+    /// Answers about the rare variants, and sets up tours for the others.
+    fn plan<V: Lanes>(self, table: &'a Table, sitting: &mut Sitting<'a, '_>) -> Option<()> {
+        fn each<'a, 'b, T>(
+            kernel: fn(&'a Table, Vec<Request<'a, T>>, &mut Sitting<'a, 'b>) -> Option<()>,
+            table: &'a Table,
+            requests: Vec<Request<'a, T>>,
+            sitting: &mut Sitting<'a, 'b>,
+        ) -> Option<()> {
+            if requests.is_empty() { Some(()) } else { kernel(table, requests, sitting) }
+        }
+        let survey = match table.family {
+            Family::Logistic => survey::plan::<V>,
+            Family::Linear => survey::plan::<V::Wide>,
         };
-        Ok(match task.work() {
-            Work::Count => Partials::Counts(
-                self.each(&origins(u32::MAX), survey)?.iter().map(|one| one.counts).collect(),
-            ),
-            Work::CountMales => return Err(KernelError::Malformed),
-            &Work::Survey { enough } => Partials::Surveys(self.each(&origins(enough), survey)?),
-            Work::Multiply(all) => Partials::Products(self.each(all, multiply::run::<V::Wide>)?),
-            Work::Expand(all) => Partials::Shapes(self.each(all, series::run::<V>)?),
-            Work::Probe(all) => Partials::Shapes(self.each(all, probe::run::<V>)?),
-            Work::Evaluate(all) => Partials::Evaluations(self.each(all, evaluate::run::<V::Wide>)?),
-        })
+        let [singles, doubles] = self.probes;
+        each(tally::plan::<V, false>, table, self.counts, sitting)?;
+        each(tally::plan::<V, true>, table, self.male_counts, sitting)?;
+        each(survey, table, self.surveys, sitting)?;
+        each(multiply::plan::<V::Wide>, table, self.products, sitting)?;
+        each(series::plan::<V>, table, self.series, sitting)?;
+        each(probe::plan::<V>, table, singles, sitting)?;
+        each(probe::plan::<V::Wide>, table, doubles, sitting)?;
+        each(evaluate::plan::<V::Wide>, table, self.points, sitting)
     }
 }
 
-impl Job<'_> {
-    /// Runs `kernel`, which gives `None` if a record ends too soon, on all the task's variants.
-    fn each<Asked, Answer>(
-        &mut self,
-        asked: &[Asked],
-        kernel: impl Fn(&Table, &[Request<&Asked>]) -> Option<Vec<Answer>>,
-    ) -> Result<Vec<Answer>, KernelError> {
-        let mut answers = Vec::with_capacity(asked.len());
-        while answers.len() < asked.len() {
-            let group = self.decode_from(answers.len())?;
-            let variants = &self.task.variants()[group.clone()];
-            let stream = |(&variant, decoded)| {
-                self.chunk.walk(variant).map_or_else(|| Stream::of(decoded), Stream::Packed)
-            };
-            let streams = variants.iter().zip(&*self.decoded).map(stream);
-            match kernel(self.table, &streams.zip(&asked[group]).collect::<Vec<_>>()) {
-                Some(more) => answers.extend(more),
-                None => return Err(self.damage()),
-            }
-        }
-        Ok(answers)
-    }
+/// Variants and scans that go through the people together.
+struct Sitting<'a, 'b> {
+    reel: Reel<'b>,
+    tours: Vec<Box<dyn Tour + 'a>>,
+    answers: &'b mut Answers,
+}
 
-    /// Decodes the variants that cannot be read a tile at a time, as far as memory allows.
-    fn decode_from(&mut self, first: usize) -> Result<Range<usize>, KernelError> {
-        let variants = &self.task.variants()[first..];
-        self.decoded.resize_with(variants.len().max(self.decoded.len()), Dosages::default);
-        let (mut bytes, mut end) = (0, first);
-        for (&variant, decoded) in variants.iter().zip(&mut *self.decoded) {
-            end += 1;
-            if self.chunk.walk(variant).is_none() {
-                self.chunk.decode(variant, decoded)?;
-                bytes +=
-                    if let Dosages::Real(values) = decoded { size_of_val(&values[..]) } else { 0 };
-            }
-            if bytes >= MOST_DECODED_BYTES {
-                break;
-            }
-        }
-        Ok(first..end)
-    }
+struct Jobs<'a> {
+    jobs: &'a [Job<'a>],
+    slabs: &'a mut Vec<Slab>,
+}
 
-    /// The store's own account of the record that a kernel could not read.
-    fn damage(&self) -> KernelError {
-        let mut decoded = Dosages::default();
-        let mut variants = self.task.variants().iter();
-        let error = variants.find_map(|&variant| self.chunk.decode(variant, &mut decoded).err());
-        error.map_or(KernelError::Malformed, KernelError::Store)
+impl Vectorised for Jobs<'_> {
+    type Output = Option<Answers>;
+
+    fn run<V: Lanes<Real = f32>>(self) -> Option<Answers> {
+        let places = self.jobs.iter().flat_map(|job| repeat(job).zip(0..job.task.variants().len()));
+        let mut waiting = places.peekable();
+        let mut answers = Vec::new();
+        while let Some(people) = waiting.peek().map(|(job, _)| job.table.people()) {
+            let (mut reel, mut agendas) = (Reel::new(people, self.slabs), BTreeMap::new());
+            let mut bytes = 0;
+            while bytes < MOST_SUMS_BYTES
+                && let Some((&Job { chunk, table, task }, place)) = waiting.next()
+            {
+                let key = std::ptr::from_ref(table);
+                let (_, agenda) = agendas.entry(key).or_insert((table, Agenda::default()));
+                let slot = reel.slot(chunk, task.variants()[place])?;
+                agenda.add(answers.len(), slot, task.work(), place);
+                answers.push(None);
+                bytes += size_of::<V>() * most_sums(task.work(), table.columns);
+            }
+            let mut sitting = Sitting { reel, tours: Vec::new(), answers: &mut answers };
+            for (table, agenda) in agendas.into_values() {
+                agenda.plan::<V>(table, &mut sitting)?;
+            }
+            sitting.go_round(people)?;
+        }
+        Some(answers)
     }
 }
 
-/// Fills the gaps in `answers` from `others`, in order.
-fn merge<T>(answers: Vec<Option<T>>, mut others: impl Iterator<Item = T>) -> Option<Vec<T>> {
-    answers.into_iter().map(|answer| answer.or_else(|| others.next())).collect()
+/// Roughly, for one variant.
+fn most_sums(work: &Work, columns: usize) -> usize {
+    if let Work::Evaluate(_) = work { (columns + 4).pow(2) / 2 } else { 3 * (columns + 3) }
+}
+
+impl Sitting<'_, '_> {
+    fn go_round(mut self, people: usize) -> Option<()> {
+        for start in (0..people).step_by(SLAB) {
+            for tour in &mut self.tours {
+                tour.visit(start..people.min(start + SLAB), &mut self.reel)?;
+            }
+        }
+        self.tours.into_iter().for_each(|tour| tour.finish(self.answers));
+        Some(())
+    }
 }

@@ -3,26 +3,32 @@
 use cofit_regression::{Genotype, Products};
 use cofit_study::Family;
 
-use super::Request;
+use super::directions::Directions;
 use super::products::{Column, add_products, multiply};
+use super::reel::Feed;
 use super::table::Table;
-use super::tile::{People, Tile};
-use super::walk::{Kernel, Source, Walker, spare};
+use super::tile::Tile;
+use super::walk::{Kernel, Walker, spare};
+use super::{Answer, Answers, Request, Sitting};
 use crate::simd::{Doubles, reals_mut};
 
-pub(super) fn run<V: Doubles>(
-    table: &Table,
-    requests: &[Request<&Genotype>],
-) -> Option<Vec<Products>> {
-    let mut variants: Vec<_> =
-        requests.iter().map(|(stream, genotype)| Source::new(stream.clone(), genotype)).collect();
+pub(super) fn plan<'a, V: Doubles>(
+    table: &'a Table,
+    requests: Vec<Request<'a, Genotype>>,
+    sitting: &mut Sitting<'a, '_>,
+) -> Option<()> {
+    let variants = requests.chunks(1).map(|one| Directions::new(one, |it| it)).collect();
     let kernel = Multiplier::<V> { table, columns: spare() };
-    let products = |mut sums: Vec<f64>| {
-        let last = sums.split_off(table.columns);
-        Products { with_columns: sums, with_itself: last[0], with_outcome: last[1] }
-    };
-    let totals = Walker::new(table, kernel).walk(People::All, &mut variants)?;
-    Some(totals.into_iter().map(products).collect())
+    sitting.tours.extend(Walker::new(table, kernel).tour(variants, answer));
+    Some(())
+}
+
+fn answer<V: Doubles>(variant: &Directions<V, 1>, sums: &[f64], answers: &mut Answers) {
+    let (with_columns, last) = sums.split_at(sums.len() - 2);
+    for id in variant.ids() {
+        let (with_columns, with_itself, with_outcome) = (with_columns.to_vec(), last[0], last[1]);
+        answers[id] = Some(Answer::Products(Products { with_columns, with_itself, with_outcome }));
+    }
 }
 
 struct Multiplier<'a, V> {
@@ -31,8 +37,8 @@ struct Multiplier<'a, V> {
     columns: Box<[Column<V>; 3]>,
 }
 
-impl<'a, V: Doubles> Kernel<V> for Multiplier<'a, V> {
-    type Item = Source<'a, V>;
+impl<V: Doubles> Kernel<V> for Multiplier<'_, V> {
+    type Item = Directions<V, 1>;
 
     fn sums(&self) -> usize {
         self.table.columns + 2
@@ -49,9 +55,15 @@ impl<'a, V: Doubles> Kernel<V> for Multiplier<'a, V> {
         }
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, source: &mut Source<V>, sums: &mut [V]) -> Option<()> {
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        variant: &mut Self::Item,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
         let [analysed, outcome, genotype] = &mut *self.columns;
-        source.write(tile)?;
+        variant.write_into(tile, feed)?;
         multiply(genotype, analysed, tile.genotype(), tile.steps);
         let (with_columns, last) = sums.split_at_mut(self.table.columns + 1);
         add_products(with_columns, [genotype], tile.with_genotype(), tile.steps);

@@ -5,14 +5,18 @@ use std::ops::Range;
 use cofit_regression::linalg::add_scaled;
 use cofit_regression::{Probe, Shape};
 
-use super::Request;
 use super::background::Background;
-use super::products::{Column, STEPS, add_combination, add_each, add_products};
-use super::stream::Stream;
+use super::directions::{Directions, side_by_side};
+use super::products::{Column, STEPS, add_combinations, add_each, add_products};
+use super::reel::{Carriers, Feed};
 use super::table::Table;
-use super::tile::{People, Tile};
-use super::walk::{Kernel, Source, Walker, spare};
-use crate::simd::{Lanes, Real};
+use super::tile::Tile;
+use super::walk::{Kernel, Walker, spare};
+use super::{Answer, Answers, Request, Sitting};
+use crate::simd::Lanes;
+
+/// Two variants go through the design's columns together. More would not fit the L1 cache.
+const PAIR: usize = 2;
 
 /// A carrier costs about as much as streaming past this many people.
 const RARITY: usize = 8;
@@ -30,48 +34,45 @@ const SPREAD: usize = 7;
 const DRIFT: usize = 8;
 const SCALARS: usize = 9;
 
-pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Probe>]) -> Option<Vec<Shape>> {
-    let (doubles, singles): (Vec<_>, Vec<_>) =
-        requests.iter().partition(|(_, probe)| probe.precise);
-    let mut doubles = run_at::<V::Wide>(table, &doubles)?.into_iter();
-    let mut singles = run_at::<V>(table, &singles)?.into_iter();
-    requests
-        .iter()
-        .map(|(_, probe)| if probe.precise { doubles.next() } else { singles.next() })
-        .collect()
-}
-
-fn run_at<V: Lanes>(table: &Table, requests: &[&Request<&Probe>]) -> Option<Vec<Shape>> {
-    if requests.is_empty() {
-        return Some(Vec::new());
-    }
+pub(super) fn plan<'a, V: Lanes>(
+    table: &'a Table,
+    requests: Vec<Request<'a, Probe>>,
+    sitting: &mut Sitting<'a, '_>,
+) -> Option<()> {
+    let (genotypes, departures, columns, residuals) = (spare(), spare(), spare(), spare());
     let mut walker =
-        Walker::new(table, Prober::<V> { table, columns: spare(), residuals: spare() });
-    let (mut shapes, mut common) = (Vec::with_capacity(requests.len()), Vec::new());
-    for &request @ (stream, probe) in requests {
-        let found = rare(&mut walker, table, request);
-        if found.is_none() {
-            common.push(Point::new(stream.clone(), probe));
+        Walker::new(table, Prober::<V> { table, genotypes, departures, columns, residuals });
+    let mut common = Vec::new();
+    for request in requests {
+        let carriers = sitting.reel.rare(request.slot, RARITY);
+        match carriers.and_then(|carriers| rare(&mut walker, table, carriers, &request)) {
+            Some(found) => sitting.answers[request.id] = Some(Answer::Shape(found)),
+            None => common.push(request),
         }
-        shapes.push(found);
     }
-    let totals = walker.walk(People::All, &mut common)?;
-    super::merge(shapes, totals.iter().map(|sums| shape(sums)))
+    let answer = |pair: &Pair<V>, sums: &[f64], answers: &mut Answers| {
+        for (id, sums) in pair.directions.ids().zip(sums.chunks(sums.len() / PAIR)) {
+            answers[id] = Some(Answer::Shape(shape(sums)));
+        }
+    };
+    sitting.tours.extend(walker.tour(common.chunks(PAIR).map(Pair::of).collect(), answer));
+    Some(())
 }
 
 /// Everyone as if they had the commoner homozygote, corrected for those who have not.
 fn rare<'a, V: Lanes>(
-    walker: &mut Walker<V, Prober<'a, V>>,
+    walker: &mut Walker<'a, V, Prober<'a, V>>,
     table: &Table,
-    (stream, probe): &Request<'a, &Probe>,
+    carriers: &Carriers,
+    request: &Request<Probe>,
 ) -> Option<Shape> {
-    let listed = stream.rare(table.people(), RARITY)?;
-    let mut shape = Background::of::<V>(table)?.probe::<V>(listed.base_dosage(), probe)?;
-    let mut both = [listed.own_dosages(), listed.base_dosages()].map(|all| Point::new(all, probe));
-    let [mut own, mut base] = walker.walk(People::Listed(listed.at), &mut both)?.try_into().ok()?;
+    let mut shape = Background::of::<V>(table)?.probe::<V>(carriers.base, request.asked)?;
+    let pair = Pair::of(&[Carriers::OWN, Carriers::BASE].map(|slot| request.about(slot)));
+    let mut sums = walker.carriers(carriers, &mut [pair])?.to_vec();
+    let (own, base) = sums.split_at_mut(SCALARS + 3 * table.columns);
     base[TAIL..SCALARS].fill(0.0);
-    add_scaled(&mut own, -1.0, &base);
-    shape.add(&self::shape(&own));
+    add_scaled(own, -1.0, base);
+    shape.add(&self::shape(own));
     Some(shape)
 }
 
@@ -89,50 +90,79 @@ fn shape(sums: &[f64]) -> Shape {
     }
 }
 
-struct Point<'a, V: Lanes> {
-    source: Source<'a, V>,
-    beta: f64,
-    others: Vec<V::Real>,
+struct Pair<V: Lanes> {
+    directions: Directions<V, PAIR>,
+    betas: Vec<f64>,
+    others: Vec<[V::Real; PAIR]>,
 }
 
-impl<'a, V: Lanes> Point<'a, V> {
-    fn new(stream: Stream<'a>, probe: &Probe) -> Self {
-        let others = probe.others.iter().copied().map(Real::of).collect();
-        Self { source: Source::new(stream, &probe.genotype), beta: probe.beta, others }
+impl<V: Lanes> Pair<V> {
+    fn of(requests: &[Request<Probe>]) -> Self {
+        Self {
+            directions: Directions::new(requests, |probe| &probe.genotype),
+            betas: requests.iter().map(|one| one.asked.beta).collect(),
+            others: side_by_side(requests.iter().map(|one| &one.asked.others[..]), 1.0),
+        }
     }
 }
 
 struct Prober<'a, V> {
     table: &'a Table,
-    /// Each person's leverage, their departure, and the three columns to multiply the design by.
-    columns: Box<[Column<V>; 5]>,
+    genotypes: Box<[Column<V>; PAIR]>,
+    departures: Box<[Column<V>; PAIR]>,
+    /// Each person's leverage, and room for one more column.
+    columns: Box<[Column<V>; 2]>,
     residuals: Box<[Column<V>; 2]>,
 }
 
-impl<V: Lanes> Prober<'_, V> {
+/// A variant's columns, each of which is worked on in place.
+struct Terms<'a, V> {
+    /// The genotype, and in the end w' h².
+    bend: &'a mut Column<V>,
+    /// The departure, then its exponential, and in the end y - p.
+    pull: &'a mut Column<V>,
+    /// That exponential less 1, and in the end w h.
+    tilt: &'a mut Column<V>,
+}
+
+impl<V: Lanes> Terms<'_, V> {
+    /// The factor by which the odds against each person's outcome grow. In one loop with the rest,
+    /// the chain of steps that wait for each other would be longer than a CPU can look ahead.
     #[inline(always)]
-    fn add_people(&mut self, tile: &Tile<V>, beta: V, steps: Range<usize>) -> [V; SCALARS] {
-        let [leverage, departure, pull, tilt, bend] = &mut *self.columns;
+    fn exponentiate(&mut self, tile: &Tile<V>, beta: V) {
+        for step in 0..tile.steps.min(STEPS) {
+            let against = (V::zeroed() - tile.residual()[step]).sign();
+            (self.pull[step], self.tilt[step]) =
+                (against * self.bend[step].mul_add(beta, self.pull[step])).exp();
+        }
+    }
+
+    #[inline(always)]
+    fn add_people(
+        &mut self,
+        tile: &Tile<V>,
+        leverage: &Column<V>,
+        [larger, smaller]: &[Column<V>; 2],
+        steps: Range<usize>,
+    ) -> [V; SCALARS] {
         let (mut fresh, one) = ([V::zeroed(); SCALARS], V::of(1.0));
         for step in steps.start..steps.end.min(tile.steps).min(STEPS) {
-            let (h, residual) = (tile.genotype()[step], tile.residual()[step]);
-            let (sign, null_weight) = (residual.sign(), tile.weight[step]);
-            // The odds against the person's outcome grow by this factor.
-            let (factor, growth) = (V::zeroed() - sign * h.mul_add(beta, departure[step])).exp();
+            let (h, factor, growth) = (self.bend[step], self.pull[step], self.tilt[step]);
+            let (residual, null_weight) = (tile.residual()[step], tile.weight[step]);
+            let sign = residual.sign();
             let shrink = one / residual.abs().mul_add(factor, one - residual.abs());
             let shrunk = null_weight * shrink;
-            let (change, weight) = (shrunk * growth * sign, shrunk * factor * shrink);
-            pull[step] = residual + change;
-            tilt[step] = weight * h;
-            let weighted = tilt[step] * h;
-            bend[step] = weighted * (pull[step] + pull[step] - sign);
-            let (square, size) = (h * h, tilt[step].abs());
+            let (change, weight) = (shrunk * (growth * sign), shrunk * (factor * shrink));
+            let (pull, tilt, square) = (residual + change, weight * h, h * h);
+            let (weighted, size) = (weight * square, tilt.abs());
+            let bend = weighted * pull.mul_add(V::of(2.0), V::zeroed() - sign);
+            (self.pull[step], self.tilt[step], self.bend[step]) = (pull, tilt, bend);
             fresh = [
-                self.residuals[0][step].mul_add(h, fresh[SCORE]),
-                self.residuals[1][step].mul_add(h, fresh[SCORE + 1]),
+                larger[step].mul_add(h, fresh[SCORE]),
+                smaller[step].mul_add(h, fresh[SCORE + 1]),
                 change.mul_add(h, fresh[SCORE + 2]),
                 weighted + fresh[INFORMATION],
-                bend[step].mul_add(h, fresh[INFORMATION + 1]),
+                bend.mul_add(h, fresh[INFORMATION + 1]),
                 (weighted * square)
                     .mul_add(weight.mul_add(V::of(-6.0), one), fresh[INFORMATION + 2]),
                 size.mul_add(square * square, fresh[TAIL]),
@@ -144,11 +174,11 @@ impl<V: Lanes> Prober<'_, V> {
     }
 }
 
-impl<'a, V: Lanes> Kernel<V> for Prober<'a, V> {
-    type Item = Point<'a, V>;
+impl<V: Lanes> Kernel<V> for Prober<'_, V> {
+    type Item = Pair<V>;
 
     fn sums(&self) -> usize {
-        SCALARS + 3 * self.table.columns
+        PAIR * (SCALARS + 3 * self.table.columns)
     }
 
     fn begin(&mut self, tile: &Tile<V>) {
@@ -167,27 +197,39 @@ impl<'a, V: Lanes> Kernel<V> for Prober<'a, V> {
         );
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, point: &mut Point<V>, sums: &mut [V]) -> Option<()> {
-        point.source.write(tile)?;
-        self.columns[1][..tile.steps].fill(V::zeroed());
-        if !point.others.is_empty() {
-            add_combination(&mut self.columns[1], &point.others, tile.design(), tile.steps);
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        pair: &mut Pair<V>,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
+        pair.directions.write(tile.parts(), feed, &mut self.genotypes)?;
+        self.departures.iter_mut().for_each(|column| column[..tile.steps].fill(V::zeroed()));
+        add_combinations(&mut self.departures, &pair.others, tile.design(), tile.steps);
+        let [leverage, tilt] = &mut *self.columns;
+        let columns = self.genotypes.iter_mut().zip(&mut *self.departures);
+        let sums = sums.chunks_mut(SCALARS + 3 * self.table.columns);
+        for (((bend, pull), &beta), sums) in columns.zip(&pair.betas).zip(sums) {
+            let mut terms = Terms { bend, pull, tilt };
+            V::enabled(
+                #[inline(always)]
+                || terms.exponentiate(tile, V::of(beta)),
+            );
+            V::enabled(
+                #[inline(always)]
+                || {
+                    let mut fresh = [V::zeroed(); SCALARS];
+                    for first in (0..tile.steps).step_by(RUN) {
+                        let run =
+                            terms.add_people(tile, leverage, &self.residuals, first..first + RUN);
+                        add_each(&mut fresh, run);
+                    }
+                    add_each(sums, fresh);
+                },
+            );
+            add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);
         }
-        V::enabled(
-            #[inline(always)]
-            || {
-                let mut fresh = [V::zeroed(); SCALARS];
-                for first in (0..tile.steps).step_by(RUN) {
-                    add_each(
-                        &mut fresh,
-                        self.add_people(tile, V::of(point.beta), first..first + RUN),
-                    );
-                }
-                add_each(sums, fresh);
-            },
-        );
-        let [_, _, pull, tilt, bend] = &*self.columns;
-        add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);
         Some(())
     }
 }

@@ -8,9 +8,6 @@ pub(super) const STEPS: usize = 32;
 
 pub(super) type Column<V> = [V; STEPS];
 
-/// Columns are used in runs of this many vectors, which keeps as many additions in flight.
-const RUN: usize = 8;
-
 /// `target += Σ coefficients[j] columns[j]`, on the first `steps` vectors.
 pub(super) fn add_combination<V: Lanes>(
     target: &mut Column<V>,
@@ -18,66 +15,54 @@ pub(super) fn add_combination<V: Lanes>(
     columns: &[Column<V>],
     steps: usize,
 ) {
-    V::enabled(
-        #[inline(always)]
-        move || {
-            for (run, target) in target.as_chunks_mut::<RUN>().0.iter_mut().enumerate() {
-                if run * RUN >= steps {
-                    break;
-                }
-                let mut sums = *target;
-                for (&coefficient, column) in coefficients.iter().zip(columns) {
-                    let (factor, part) = (V::splat(coefficient), &column.as_chunks::<RUN>().0[run]);
-                    for step in 0..RUN {
-                        sums[step] = part[step].mul_add(factor, sums[step]);
-                    }
-                }
-                *target = sums;
-            }
-        },
-    );
+    add_combinations(std::array::from_mut(target), coefficients.as_chunks().0, columns, steps);
 }
 
 /// The variants that go through a product together, so that each load serves several.
 pub(super) const GROUP: usize = 4;
 
 /// `targets[a] += Σ coefficients[j][a] columns[j]`.
-pub(super) fn add_combinations<V: Lanes>(
-    targets: &mut [Column<V>; GROUP],
-    coefficients: &[[V::Real; GROUP]],
+pub(super) fn add_combinations<V: Lanes, const G: usize>(
+    targets: &mut [Column<V>; G],
+    coefficients: &[[V::Real; G]],
     columns: &[Column<V>],
     steps: usize,
 ) {
+    if coefficients.is_empty() {
+        return;
+    }
     V::enabled(
         #[inline(always)]
-        move || match V::SUMS / GROUP {
-            ..4 => combine_in_runs::<V, 2>(targets, coefficients, columns, steps),
-            _ => combine_in_runs::<V, 4>(targets, coefficients, columns, steps),
+        move || match V::SUMS / G {
+            ..4 => combine_in_runs::<V, G, 2>(targets, coefficients, columns, steps),
+            4..8 => combine_in_runs::<V, G, 4>(targets, coefficients, columns, steps),
+            _ => combine_in_runs::<V, G, 8>(targets, coefficients, columns, steps),
         },
     );
 }
 
+/// Columns are used in runs of `R` vectors, which keeps `G R` additions in flight.
 #[inline(always)]
-fn combine_in_runs<V: Lanes, const R: usize>(
-    targets: &mut [Column<V>; GROUP],
-    coefficients: &[[V::Real; GROUP]],
+fn combine_in_runs<V: Lanes, const G: usize, const R: usize>(
+    targets: &mut [Column<V>; G],
+    coefficients: &[[V::Real; G]],
     columns: &[Column<V>],
     steps: usize,
 ) {
     for run in 0..steps.div_ceil(R).min(STEPS / R) {
-        let mut sums = [[V::zeroed(); R]; GROUP];
-        for a in 0..GROUP {
+        let mut sums = [[V::zeroed(); R]; G];
+        for a in 0..G {
             sums[a] = targets[a].as_chunks().0[run];
         }
         for (factors, column) in coefficients.iter().zip(columns) {
             let part: [V; R] = column.as_chunks().0[run];
-            for a in 0..GROUP {
+            for a in 0..G {
                 for step in 0..R {
                     sums[a][step] = part[step].mul_add(V::splat(factors[a]), sums[a][step]);
                 }
             }
         }
-        for a in 0..GROUP {
+        for a in 0..G {
             targets[a].as_chunks_mut().0[run] = sums[a];
         }
     }

@@ -2,52 +2,40 @@
 
 use cofit_regression::{Genotype, Shape};
 
-use super::Request;
-use super::products::{Column, GROUP, STEPS, add_combinations, add_each, add_products};
-use super::stream::Stream;
+use super::directions::Directions;
+use super::products::{Column, GROUP, STEPS, add_each, add_products};
+use super::reel::Feed;
 use super::table::Table;
-use super::tile::{People, Tile};
+use super::tile::Tile;
 use super::walk::{Kernel, Walker, spare};
-use crate::simd::{Lanes, Real};
+use super::{Answer, Answers, Request, Sitting};
+use crate::simd::Lanes;
 
 /// The score, four derivatives and the tail. A group has these for each variant in turn, and then
 /// for each column of the design the variants' bends.
 const SCALARS: usize = 6;
 
-pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Genotype>]) -> Option<Vec<Shape>> {
-    let mut groups: Vec<_> = requests.chunks(GROUP).map(|all| Group::of(table, all)).collect();
+pub(super) fn plan<'a, V: Lanes>(
+    table: &'a Table,
+    requests: Vec<Request<'a, Genotype>>,
+    sitting: &mut Sitting<'a, '_>,
+) -> Option<()> {
+    let groups = requests.chunks(GROUP).map(|all| Directions::new(all, |one| one)).collect();
     let kernel = Expander::<V> { table, factors: spare(), genotypes: spare() };
-    let totals = Walker::new(table, kernel).walk(People::All, &mut groups)?;
-    let shape = |place: usize| {
-        let (scalars, bends) = totals[place / GROUP].split_at(GROUP * SCALARS);
-        let sums = &scalars[place % GROUP * SCALARS..];
-        Shape {
+    sitting.tours.extend(Walker::new(table, kernel).tour(groups, answer));
+    Some(())
+}
+
+fn answer<V: Lanes>(group: &Directions<V, GROUP>, totals: &[f64], answers: &mut Answers) {
+    let (scalars, bends) = totals.split_at(GROUP * SCALARS);
+    for (place, (id, sums)) in group.ids().zip(scalars.chunks(SCALARS)).enumerate() {
+        answers[id] = Some(Answer::Shape(Shape {
             score: sums[0],
             information: [sums[1], sums[2], sums[3], sums[4]],
             tail: sums[5],
-            bend: bends[place % GROUP..].iter().step_by(GROUP).copied().collect(),
+            bend: bends[place..].iter().step_by(GROUP).copied().collect(),
             ..Shape::default()
-        }
-    };
-    Some((0..requests.len()).map(shape).collect())
-}
-
-struct Group<'a, V: Lanes> {
-    /// Each variant's dosages and their mean.
-    variants: Vec<(Stream<'a>, f64)>,
-    less_explained: Vec<[V::Real; GROUP]>,
-}
-
-impl<'a, V: Lanes> Group<'a, V> {
-    fn of(table: &Table, requests: &[Request<'a, &Genotype>]) -> Self {
-        let mut less_explained = vec![[Real::of(0.0); GROUP]; table.columns];
-        for (place, (_, genotype)) in requests.iter().enumerate() {
-            for (factors, part) in less_explained.iter_mut().zip(&genotype.explained) {
-                factors[place] = Real::of(-part);
-            }
-        }
-        let variants = requests.iter().map(|(stream, genotype)| (stream.clone(), genotype.mean));
-        Self { variants: variants.collect(), less_explained }
+        }));
     }
 }
 
@@ -86,8 +74,8 @@ fn powers<V: Lanes>(
     sums
 }
 
-impl<'a, V: Lanes> Kernel<V> for Expander<'a, V> {
-    type Item = Group<'a, V>;
+impl<V: Lanes> Kernel<V> for Expander<'_, V> {
+    type Item = Directions<V, GROUP>;
 
     fn sums(&self) -> usize {
         GROUP * (SCALARS + self.table.columns)
@@ -108,16 +96,19 @@ impl<'a, V: Lanes> Kernel<V> for Expander<'a, V> {
         );
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, group: &mut Group<V>, sums: &mut [V]) -> Option<()> {
-        for ((stream, mean), genotype) in group.variants.iter_mut().zip(&mut *self.genotypes) {
-            stream.next::<V>(tile.people, tile.genotype_mut().2)?.centre(*mean, genotype);
-        }
-        add_combinations(&mut self.genotypes, &group.less_explained, tile.design(), tile.steps);
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        group: &mut Self::Item,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
+        group.write(tile.parts(), feed, &mut self.genotypes)?;
         let (scalars, bends) = sums.split_at_mut(GROUP * SCALARS);
         V::enabled(
             #[inline(always)]
             || {
-                let used = &mut self.genotypes[..group.variants.len()];
+                let used = &mut self.genotypes[..group.ids().len()];
                 for (genotype, sums) in used.iter_mut().zip(scalars.chunks_mut(SCALARS)) {
                     add_each(sums, powers(tile, &self.factors, genotype));
                 }

@@ -2,13 +2,13 @@
 
 use cofit_regression::{Counts, Products, Survey};
 
-use super::Request;
 use super::products::{Column, GROUP, STEPS, add_each, add_products};
-use super::stream::{Codes, Listed, Stream};
+use super::reel::{Carriers, Feed, Slot};
 use super::table::Table;
 use super::tally::{Roll, Tally};
-use super::tile::{People, Tile};
+use super::tile::Tile;
 use super::walk::{Kernel, Walker, spare};
+use super::{Answer, Answers, Request, Sitting};
 use crate::simd::Lanes;
 
 /// Fetching a carrier's row costs about as much as streaming past this many people.
@@ -20,40 +20,36 @@ const SQUARES: usize = 1;
 const CUBES: usize = 2;
 const SCALARS: usize = 3;
 
-#[derive(Clone, Copy)]
-pub(super) struct Asked {
-    /// The variant's commoner homozygote.
-    pub origin: f64,
-    pub enough: u32,
-}
-
-pub(super) fn run<V: Lanes>(table: &Table, requests: &[Request<&Asked>]) -> Option<Vec<Survey>> {
-    let mut carriers = Walker::new(table, Surveyor::<V, 1>::new(table));
-    let mut surveys: Vec<Option<Survey>> = Vec::with_capacity(requests.len());
+/// Each request says how far carriers must be counted.
+pub(super) fn plan<'a, V: Lanes>(
+    table: &'a Table,
+    requests: Vec<Request<'a, u32>>,
+    sitting: &mut Sitting<'a, '_>,
+) -> Option<()> {
+    let mut walker = Walker::new(table, Surveyor::<V, 1>::new(table));
     let mut groups: Vec<Vec<Variant>> = Vec::new();
-    for &(ref stream, &Asked { origin, enough }) in requests {
-        surveys.push(if stream.is_absent() {
-            Some(absent(table))
-        } else if let Some(listed) = stream.rare(table.people(), RARITY) {
-            Some(rare(&mut carriers, table, listed)?)
+    for Request { id, slot, asked: &enough } in requests {
+        if sitting.reel.is_absent(slot) {
+            sitting.answers[id] = Some(Answer::Survey(absent(table)));
+        } else if let Some(carriers) = sitting.reel.rare(slot, RARITY) {
+            sitting.answers[id] = Some(Answer::Survey(rare(&mut walker, table, carriers)?));
         } else {
-            let variant = Variant { stream: stream.clone(), origin, tally: Tally::new(enough) };
+            let (origin, tally) = (sitting.reel.origin(slot), Tally::new(enough));
+            let variant = Variant { id, slot, origin, tally };
             match groups.last_mut() {
                 Some(group) if group.len() < GROUP => group.push(variant),
                 _ => groups.push(vec![variant]),
             }
-            None
-        });
+        }
     }
-    let totals =
-        Walker::new(table, Surveyor::<V, GROUP>::new(table)).walk(People::All, &mut groups)?;
-    let common = groups.iter().zip(&totals).flat_map(|(group, sums)| {
-        let one = |(place, variant): (usize, &Variant)| {
-            survey::<GROUP>(table, variant.origin, variant.tally.finish(), sums, place)
-        };
-        group.iter().enumerate().map(one)
-    });
-    super::merge(surveys, common)
+    let answer = |group: &Vec<Variant>, sums: &[f64], answers: &mut Answers| {
+        for (place, Variant { id, origin, tally, .. }) in group.iter().enumerate() {
+            let survey = survey::<GROUP>(table, *origin, tally.finish(), sums, place);
+            answers[*id] = Some(Answer::Survey(survey));
+        }
+    };
+    sitting.tours.extend(Walker::new(table, Surveyor::<V, GROUP>::new(table)).tour(groups, answer));
+    Some(())
 }
 
 fn absent(table: &Table) -> Survey {
@@ -62,20 +58,20 @@ fn absent(table: &Table) -> Survey {
 }
 
 fn rare<'a, V: Lanes>(
-    walker: &mut Walker<V, Surveyor<'a, V, 1>>,
+    walker: &mut Walker<'a, V, Surveyor<'a, V, 1>>,
     table: &Table,
-    listed: Listed<'a>,
+    carriers: &Carriers,
 ) -> Option<Survey> {
-    let (origin, tally) = (listed.base_dosage(), Tally::new(u32::MAX));
-    let mut group = [vec![Variant { stream: listed.own_dosages(), origin, tally }]];
-    let totals = walker.walk(People::Listed(listed.at), &mut group)?;
+    let (origin, tally) = (carriers.base, Tally::new(u32::MAX));
+    let mut group = [vec![Variant { id: 0, slot: Carriers::OWN, origin, tally }]];
+    let totals = walker.carriers(carriers, &mut group)?;
     let (mut counts, others) =
         (group[0][0].tally.finish(), table.analysed - group[0][0].tally.visited);
     counts.called += others;
     counts.dosage += origin * f64::from(others);
     counts.away_from_zero += if origin >= 0.5 { others } else { 0 };
     counts.away_from_two += if origin <= 1.5 { others } else { 0 };
-    Some(survey::<1>(table, origin, counts, &totals[0], 0))
+    Some(survey::<1>(table, origin, counts, totals, 0))
 }
 
 /// From the sums of a group of `G`: each variant's scalars, then for each column of the design the
@@ -105,8 +101,9 @@ fn survey<const G: usize>(
     }
 }
 
-struct Variant<'a> {
-    stream: Stream<'a>,
+struct Variant {
+    id: usize,
+    slot: Slot,
     origin: f64,
     tally: Tally,
 }
@@ -117,13 +114,12 @@ struct Surveyor<'a, V, const G: usize> {
     /// The null weights' derivatives, and the marks of the missing.
     columns: Box<[Column<V>; 2]>,
     roll: Box<Roll>,
-    codes: Box<Codes>,
 }
 
 impl<'a, V: Lanes, const G: usize> Surveyor<'a, V, G> {
     fn new(table: &'a Table) -> Self {
         let roll = Box::new(Roll::new());
-        Self { table, genotypes: spare(), columns: spare(), roll, codes: Codes::new() }
+        Self { table, genotypes: spare(), columns: spare(), roll }
     }
 }
 
@@ -151,8 +147,8 @@ fn weigh<V: Lanes>(tile: &Tile<V>, slopes: &Column<V>, column: &mut Column<V>, s
     );
 }
 
-impl<'a, V: Lanes, const G: usize> Kernel<V> for Surveyor<'a, V, G> {
-    type Item = Vec<Variant<'a>>;
+impl<V: Lanes, const G: usize> Kernel<V> for Surveyor<'_, V, G> {
+    type Item = Vec<Variant>;
 
     fn sums(&self) -> usize {
         2 * G * (SCALARS + self.table.columns)
@@ -160,17 +156,23 @@ impl<'a, V: Lanes, const G: usize> Kernel<V> for Surveyor<'a, V, G> {
 
     fn begin(&mut self, tile: &Tile<V>) {
         tile.write_slopes(&mut self.columns[0]);
-        self.roll.call(tile);
+        self.roll.call::<V>(tile.analysed());
     }
 
-    fn add(&mut self, tile: &mut Tile<V>, group: &mut Self::Item, sums: &mut [V]) -> Option<()> {
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        group: &mut Self::Item,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()> {
         let ([slopes, marks], each) = (&mut *self.columns, SCALARS + self.table.columns);
         for (place, (variant, genotype)) in group.iter_mut().zip(&mut *self.genotypes).enumerate() {
-            let span = variant.stream.next::<V>(tile.people, &mut self.codes)?;
-            let any_missing = span.centre(variant.origin, genotype);
-            variant.tally.add::<V>(&span, &self.roll, any_missing);
+            let span = tile.parts().span(feed, variant.slot)?;
+            span.centre(variant.origin, genotype);
+            variant.tally.add::<V>(span, &self.roll);
             weigh(tile, slopes, genotype, &mut sums[place * SCALARS..]);
-            if any_missing {
+            if span.any_missing {
                 let sums = &mut sums[(G + place) * each..];
                 span.mark_missing(marks);
                 weigh(tile, slopes, marks, sums);

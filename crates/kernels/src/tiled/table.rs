@@ -13,7 +13,7 @@ use super::rows::Rows;
 /// The least size of a logistic residual, so that it keeps its sign in float32.
 pub(super) const LEAST: f64 = 1e-25;
 
-// A row. The covariates follow.
+// A row. The covariates follow, and then, where males are halved, one for a male.
 /// The null fit's residual. For a logistic trait, its size is the chance of the other outcome.
 pub(super) const RESIDUAL: usize = 0;
 /// Logistic: the null fit's predictor. Linear: 1 for who is analysed.
@@ -34,6 +34,8 @@ pub(crate) struct Table {
     /// For everyone in the store. Who is not analysed has only zeros.
     pub(super) rows: Rows,
     pub(super) analysed: u32,
+    /// Their pooled share, if their dosages are halved.
+    pub(super) males: Option<f64>,
     /// Minus the null fit's log likelihood.
     pub(super) null_loss: f64,
     pub(super) background: OnceLock<Background>,
@@ -43,7 +45,8 @@ impl Table {
     /// `design` must be whole.
     pub fn new(design: &Design) -> Self {
         let (columns, people) = (design.columns.len(), design.analysed.len());
-        let (width, logistic) = (columns + 1, design.family == Family::Logistic);
+        let (males, logistic) = (design.males.as_ref(), design.family == Family::Logistic);
+        let width = columns + 1 + usize::from(males.is_some());
         let constant = design.constant();
         let (mut rows, mut row) = (Rows::zeros(people, width), vec![0.0; width]);
         let mut weights = Vec::with_capacity(design.outcome.len());
@@ -57,8 +60,11 @@ impl Table {
                 losses.push(terms.loss());
             }
             weights.push(if logistic { weight_of(row[RESIDUAL]) } else { 1.0 });
-            let covariates = row[COVARIATES..].iter_mut().zip(&design.columns[1..]);
-            covariates.for_each(|(value, column)| *value = column[place]);
+            let others = design.columns[1..].iter().chain(males.map(|males| &males.indicator));
+            row[COVARIATES..]
+                .iter_mut()
+                .zip(others)
+                .for_each(|(value, column)| *value = column[place]);
             rows.set(person, &row);
         }
         Self {
@@ -68,6 +74,7 @@ impl Table {
             constant_leverage: design.constant_leverage(total(&weights)),
             rows,
             analysed: weights.len() as u32,
+            males: males.map(|males| males.share),
             null_loss: total(&losses),
             background: OnceLock::new(),
         }

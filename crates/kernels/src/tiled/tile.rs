@@ -3,8 +3,9 @@
 use cofit_study::Family;
 
 use super::products::{Column, STEPS};
+use super::reel::{Feed, Slot};
 use super::rows::Rows;
-use super::stream::Codes;
+use super::span::Span;
 use super::table::{COVARIATES, PREDICTOR, RESIDUAL, Table};
 use crate::simd::{Lanes, MOST_LANES, Real, reals};
 
@@ -56,8 +57,10 @@ pub(super) struct Tile<V> {
     columns: usize,
     family: Family,
     pub weight: Box<Column<V>>,
-    codes: Box<Codes>,
-    pub people: usize,
+    /// Where males are halved: one for each of them, and their pooled share.
+    males: Option<(Box<Column<V>>, f64)>,
+    /// The first person's place.
+    start: usize,
     /// The vectors that hold these people. Spare lanes hold nobody.
     pub steps: usize,
 }
@@ -75,8 +78,8 @@ impl<V: Lanes> Tile<V> {
             columns: table.columns,
             family: table.family,
             weight,
-            codes: Codes::new(),
-            people: 0,
+            males: table.males.map(|share| (Box::new([V::zeroed(); STEPS]), share)),
+            start: 0,
             steps: 0,
         }
     }
@@ -103,10 +106,21 @@ impl<V: Lanes> Tile<V> {
         &self.store[COVARIATES + self.columns]
     }
 
-    /// The genotype's column to write, the design's to read, and room to decode in.
-    pub fn genotype_mut(&mut self) -> (&mut Column<V>, &[Column<V>], &mut Codes) {
+    pub fn parts(&self) -> TileParts<'_, V> {
+        TileParts {
+            design: self.design(),
+            males: &self.males,
+            start: self.start,
+            steps: self.steps,
+        }
+    }
+
+    pub fn genotype_mut(&mut self) -> (TileParts<'_, V>, &mut Column<V>) {
         let (design, rest) = self.store[COVARIATES..].split_at_mut(self.columns);
-        (&mut rest[0], design, &mut self.codes)
+        (
+            TileParts { design, males: &self.males, start: self.start, steps: self.steps },
+            &mut rest[0],
+        )
     }
 
     /// Whether each lane holds somebody who is analysed.
@@ -147,11 +161,11 @@ impl<V: Lanes> Tile<V> {
 
     /// Takes in the `people` from place `start` on.
     pub fn load(&mut self, table: &Table, people: People, start: usize) {
-        self.people = (people.count(table) - start).min(Self::PEOPLE);
-        self.steps = self.people.div_ceil(V::COUNT);
+        self.start = start;
+        self.steps = (people.count(table) - start).min(Self::PEOPLE).div_ceil(V::COUNT);
         V::enabled(
             #[inline(always)]
-            move || {
+            || {
                 for step in 0..self.steps.min(STEPS) {
                     transpose(&mut self.store, &table.rows, people, start + step * V::COUNT, step);
                     let miss = self.store[RESIDUAL][step].abs();
@@ -159,6 +173,40 @@ impl<V: Lanes> Tile<V> {
                         Family::Logistic => miss * (V::of(1.0) - miss),
                         Family::Linear => self.store[PREDICTOR][step],
                     };
+                }
+            },
+        );
+        if let Some((males, _)) = &mut self.males {
+            **males = self.store[COVARIATES + self.columns];
+        }
+    }
+}
+
+/// What it takes to make a genotype column.
+#[derive(Clone, Copy)]
+pub(super) struct TileParts<'a, V> {
+    pub design: &'a [Column<V>],
+    pub males: &'a Option<(Box<Column<V>>, f64)>,
+    start: usize,
+    pub steps: usize,
+}
+
+impl<V: Lanes> TileParts<'_, V> {
+    pub fn span<'a>(self, feed: &'a mut dyn Feed, slot: Slot) -> Option<Span<'a>> {
+        let (values, has_missing) =
+            feed.values(slot, self.start..self.start + self.steps * V::COUNT)?;
+        Some(Span::new::<V>(values, has_missing))
+    }
+
+    /// Halving moves the mean too, which is put back so that the column stays centred.
+    pub fn halve_males(self, mean: f64, centred: &mut Column<V>) {
+        let Some((males, share)) = self.males else { return };
+        V::enabled(
+            #[inline(always)]
+            move || {
+                for (centred, &male) in centred.iter_mut().zip(&males[..self.steps]) {
+                    let shift = male.mul_add(V::of(-0.5 * mean), V::of(0.5 * share * mean));
+                    *centred = centred.mul_add(male.mul_add(V::of(-0.5), V::of(1.0)), shift);
                 }
             },
         );

@@ -1,20 +1,19 @@
 //! The loop that every kernel runs in: for each tile of people, for each variant.
 
-use cofit_regression::Genotype;
+use std::ops::Range;
 
-use super::products::{Column, STEPS, add_combination};
-use super::stream::Stream;
+use super::Answers;
+use super::products::{Column, STEPS};
+use super::reel::{Carriers, Feed};
 use super::table::Table;
 use super::tile::{People, Tile};
-use crate::simd::{Lanes, Real};
+use crate::simd::Lanes;
 
 /// Sums move to float64 after so many tiles, so rounding does not grow with the site.
 const TILES_BETWEEN_TOTALS: usize = 128;
-/// The items that go together have sums of at most this size, to stay in the L2 cache.
-const SUMS_BYTES: usize = 512 << 10;
 
 pub(super) trait Kernel<V: Lanes> {
-    /// A variant or a group of them: their dosages, and what is asked.
+    /// A variant or a group of them, and what is asked.
     type Item;
 
     /// How many sums an item has.
@@ -24,57 +23,95 @@ pub(super) trait Kernel<V: Lanes> {
     fn begin(&mut self, _tile: &Tile<V>) {}
 
     /// Reads the item's dosages for this tile. `None` if there are too few.
-    fn add(&mut self, tile: &mut Tile<V>, item: &mut Self::Item, sums: &mut [V]) -> Option<()>;
+    fn add(
+        &mut self,
+        tile: &mut Tile<V>,
+        item: &mut Self::Item,
+        feed: &mut dyn Feed,
+        sums: &mut [V],
+    ) -> Option<()>;
+}
+
+/// One kernel's visit to everyone, which takes turns with others so that they share the decoding.
+pub(super) trait Tour {
+    /// Slabs of people come in order.
+    fn visit(&mut self, slab: Range<usize>, feed: &mut dyn Feed) -> Option<()>;
+
+    fn finish(self: Box<Self>, answers: &mut Answers);
 }
 
 pub(super) struct Walker<'a, V, K> {
     table: &'a Table,
     tile: Tile<V>,
     kernel: K,
+    /// Each item's in turn. The first are all zero between walks.
+    sums: Vec<V>,
+    totals: Vec<f64>,
 }
 
-impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
+impl<'a, V: Lanes, K: Kernel<V> + 'a> Walker<'a, V, K> {
     pub fn new(table: &'a Table, kernel: K) -> Self {
-        Self { table, tile: Tile::new(table), kernel }
+        Self { table, tile: Tile::new(table), kernel, sums: Vec::new(), totals: Vec::new() }
     }
 
-    /// Each item's sums over the `people`. `None` if a stream does not hold their dosages.
-    pub fn walk(&mut self, people: People, items: &mut [K::Item]) -> Option<Vec<Vec<f64>>> {
-        let mut totals = vec![vec![0.0; self.kernel.sums()]; items.len()];
-        let most = (SUMS_BYTES / (self.kernel.sums() * size_of::<V>())).max(8);
-        let together = items.len().div_ceil(items.len().div_ceil(most).max(1)).max(1);
-        for (items, totals) in items.chunks_mut(together).zip(totals.chunks_mut(together)) {
-            self.walk_together(people, items, totals)?;
-        }
-        Some(totals)
+    /// Each item's sums in turn, over the carriers.
+    pub fn carriers(&mut self, mut carriers: &Carriers, items: &mut [K::Item]) -> Option<&[f64]> {
+        self.walk(People::Listed(&carriers.at), items, &mut carriers)
     }
 
-    fn walk_together(
+    pub fn walk(
         &mut self,
         people: People,
         items: &mut [K::Item],
-        totals: &mut [Vec<f64>],
+        feed: &mut dyn Feed,
+    ) -> Option<&[f64]> {
+        self.start(items.len());
+        self.visit(people, 0..people.count(self.table), items, feed)?;
+        Some(&self.totals)
+    }
+
+    /// `answer` is given each item and its sums over everyone. `None` if there are no items.
+    pub fn tour(
+        mut self,
+        items: Vec<K::Item>,
+        answer: impl Fn(&K::Item, &[f64], &mut Answers) + 'a,
+    ) -> Option<Box<dyn Tour + 'a>> {
+        self.start(items.len());
+        (!items.is_empty()).then(|| Box::new(Touring { walker: self, items, answer }) as _)
+    }
+
+    fn start(&mut self, items: usize) {
+        self.sums.resize(items * self.kernel.sums(), V::zeroed());
+        self.totals.clear();
+        self.totals.resize(self.sums.len(), 0.0);
+    }
+
+    fn visit(
+        &mut self,
+        people: People,
+        places: Range<usize>,
+        items: &mut [K::Item],
+        feed: &mut dyn Feed,
     ) -> Option<()> {
         let (table, each) = (self.table, self.kernel.sums());
-        let mut sums = vec![V::zeroed(); each * items.len()];
-        let tiles = people.count(table).div_ceil(Tile::<V>::PEOPLE);
         // Each item asks for its share of the next tile's rows, which hides the wait for them.
         let rows_each = if items.len() < 4 { 0 } else { Tile::<V>::PEOPLE.div_ceil(items.len()) };
-        for number in 1..=tiles {
-            self.tile.load(table, people, (number - 1) * Tile::<V>::PEOPLE);
+        for start in places.step_by(Tile::<V>::PEOPLE) {
+            self.tile.load(table, people, start);
             self.kernel.begin(&self.tile);
-            let mut next_rows = number * Tile::<V>::PEOPLE..;
-            for (item, sums) in items.iter_mut().zip(sums.chunks_mut(each)) {
+            let end = start + Tile::<V>::PEOPLE;
+            let mut next_rows = end..end + Tile::<V>::PEOPLE;
+            for (item, sums) in items.iter_mut().zip(self.sums.chunks_mut(each)) {
                 for place in next_rows.by_ref().take(rows_each) {
                     table.rows.prefetch::<V>(people.row(place, &table.rows));
                 }
-                self.kernel.add(&mut self.tile, item, sums)?;
+                self.kernel.add(&mut self.tile, item, feed, sums)?;
             }
-            if number == tiles || number % TILES_BETWEEN_TOTALS == 0 {
+            if end >= people.count(table) || end % (TILES_BETWEEN_TOTALS * Tile::<V>::PEOPLE) == 0 {
                 V::enabled(
                     #[inline(always)]
                     || {
-                        for (total, sum) in totals.iter_mut().flatten().zip(&mut sums) {
+                        for (total, sum) in self.totals.iter_mut().zip(&mut self.sums) {
                             *total += std::mem::replace(sum, V::zeroed()).total();
                         }
                     },
@@ -85,31 +122,27 @@ impl<'a, V: Lanes, K: Kernel<V>> Walker<'a, V, K> {
     }
 }
 
-/// A [`Genotype`]'s column, in a kernel's precision.
-pub(super) struct Source<'a, V: Lanes> {
-    stream: Stream<'a>,
-    mean: f64,
-    less_explained: Vec<V::Real>,
+struct Touring<'a, V: Lanes, K: Kernel<V>, F> {
+    walker: Walker<'a, V, K>,
+    items: Vec<K::Item>,
+    answer: F,
 }
 
-impl<'a, V: Lanes> Source<'a, V> {
-    pub fn new(stream: Stream<'a>, genotype: &Genotype) -> Self {
-        let used =
-            genotype.explained.iter().rposition(|&part| part != 0.0).map_or(0, |last| last + 1);
-        let less_explained =
-            genotype.explained[..used].iter().map(|part| Real::of(-part)).collect();
-        Self { stream, mean: genotype.mean, less_explained }
+impl<'a, V, K, F> Tour for Touring<'a, V, K, F>
+where
+    V: Lanes,
+    K: Kernel<V> + 'a,
+    F: Fn(&K::Item, &[f64], &mut Answers),
+{
+    fn visit(&mut self, slab: Range<usize>, feed: &mut dyn Feed) -> Option<()> {
+        self.walker.visit(People::All, slab, &mut self.items, feed)
     }
 
-    /// Fills the tile's genotype column.
-    pub fn write(&mut self, tile: &mut Tile<V>) -> Option<()> {
-        let (people, steps) = (tile.people, tile.steps);
-        let (genotype, design, codes) = tile.genotype_mut();
-        self.stream.next::<V>(people, codes)?.centre(self.mean, genotype);
-        if !self.less_explained.is_empty() {
-            add_combination(genotype, &self.less_explained, design, steps);
+    fn finish(self: Box<Self>, answers: &mut Answers) {
+        let totals = self.walker.totals.chunks(self.walker.kernel.sums());
+        for (item, totals) in self.items.iter().zip(totals) {
+            (self.answer)(item, totals, answers);
         }
-        Some(())
     }
 }
 
