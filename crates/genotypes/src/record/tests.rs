@@ -107,7 +107,7 @@ prop_assert_eq!(values, expected);
     }
 
     #[test]
-    fn walks_in_steps_of_any_size_agree((codes, denominator) in grid(), step in 1..9000usize, small: bool, slack in 0..100usize) {
+    fn walks_in_steps_of_any_size_agree((codes, denominator) in grid(), step in 1..9000usize, small: bool, slack in 0..300usize) {
         let (codes, step) = (codes.repeat(7), if small { 1 + step % 200 } else { step });
         let (mut bytes, _) = encode(&Dosages::Dense { codes: codes.clone(), denominator });
         bytes.resize(bytes.len() + slack, 0xff);

@@ -132,7 +132,7 @@ impl CodeWalk<'_> {
         self.denominator
     }
 
-    /// Fills `codes` with the next people's, [`MISSING`] among them. Multiples of 32 are quickest.
+    /// Fills `codes` with the next people's, [`MISSING`] among them. Multiples of 64 are quickest.
     ///
     /// Gives `None` past the last person, or if the record contradicts itself.
     #[must_use]

@@ -20,7 +20,7 @@ use super::locked;
 use crate::record::{self, CodeWalk, Encoder, RealWalk, Tally};
 use crate::{Dosages, StoreError};
 
-const SLACK_BYTES: usize = 64;
+const SLACK_BYTES: usize = 192;
 
 /// Over all the site's people.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

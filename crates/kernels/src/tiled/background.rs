@@ -9,7 +9,7 @@ use cofit_regression::linalg::{Lower, add_scaled, dot};
 use cofit_regression::{Evaluation, Genotype, Point, Probe, Shape};
 
 use super::products::{Column, Gram, STEPS, add_products, multiply};
-use super::reel::{Feed, Reel};
+use super::reel::Feed;
 use super::table::{COVARIATES, RESIDUAL, Table, weight_of};
 use super::tile::{People, Tile};
 use super::walk::{Kernel, Walker, spare};
@@ -50,9 +50,9 @@ impl Background {
             own: spare(),
             pair: spare(),
         };
-        let (mut walker, mut slabs) = (Walker::new(table, kernel), Vec::new());
-        let no_variants = &mut Reel::new(0, &mut slabs);
-        let sums = walker.walk(People::All, &mut [()], no_variants).expect("no dosages are read");
+        let mut walker = Walker::new(table, kernel);
+        let sums =
+            walker.walk(People::All, &mut [()], &mut Feed::Nobody).expect("no dosages are read");
         let (score, sums) = sums.split_at(columns);
         let (second, sums) = sums.split_at(pairs);
         let (third, gram) = sums.split_at(columns * pairs);
@@ -242,13 +242,8 @@ impl<V: Lanes> Kernel<V> for Moments<V> {
         self.columns + (1 + self.columns) * order + Gram { order }.sums()
     }
 
-    fn add(
-        &mut self,
-        tile: &mut Tile<V>,
-        (): &mut (),
-        _: &mut dyn Feed,
-        sums: &mut [V],
-    ) -> Option<()> {
+    #[inline(always)]
+    fn add(&mut self, tile: &mut Tile<V>, (): &mut (), _: &mut Feed, sums: &mut [V]) -> Option<()> {
         let (design, steps, pairs) = (tile.design(), tile.steps, self.pairs.len());
         let each_pair = (0..self.columns).flat_map(|i| (0..=i).map(move |j| (i, j)));
         for (product, (i, j)) in self.pairs.iter_mut().zip(each_pair) {

@@ -5,13 +5,14 @@ use cofit_regression::Genotype;
 use super::Request;
 use super::products::{Column, add_combinations};
 use super::reel::{Feed, Slot};
+use super::span::Centre;
 use super::tile::{Tile, TileParts};
 use crate::simd::{Lanes, Real};
 
 /// Up to `G` variants, which go through the design's columns together.
 pub(super) struct Directions<V: Lanes, const G: usize> {
     /// Where each one's answer goes, its dosages, and their mean.
-    variants: Vec<(usize, Slot, f64)>,
+    variants: Vec<(usize, Slot, Centre<V::Real>)>,
     less_explained: Vec<[V::Real; G]>,
 }
 
@@ -33,7 +34,7 @@ pub(super) fn side_by_side<'a, R: Real, const G: usize>(
 
 impl<V: Lanes, const G: usize> Directions<V, G> {
     pub fn new<T>(requests: &[Request<T>], genotype: impl Fn(&T) -> &Genotype) -> Self {
-        let variant = |one: &Request<T>| (one.id, one.slot, genotype(one.asked).mean);
+        let variant = |one: &Request<T>| (one.id, one.slot, Centre::at(genotype(one.asked).mean));
         let explained = requests.iter().map(|one| &genotype(one.asked).explained[..]);
         Self {
             variants: requests.iter().map(variant).collect(),
@@ -46,15 +47,16 @@ impl<V: Lanes, const G: usize> Directions<V, G> {
     }
 
     /// Columns beyond the last variant are left as they were.
+    #[inline(always)]
     pub fn write(
-        &self,
+        &mut self,
         tile: TileParts<V>,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         to: &mut [Column<V>; G],
     ) -> Option<()> {
-        for (&(_, slot, mean), column) in self.variants.iter().zip(&mut *to) {
-            tile.span(feed, slot)?.centre(mean, column);
-            tile.halve_males(mean, column);
+        for ((_, slot, mean), column) in self.variants.iter_mut().zip(&mut *to) {
+            tile.span(feed, *slot)?.centre(mean, column);
+            tile.halve_males(mean.dosage, column);
         }
         add_combinations(to, &self.less_explained, tile.design, tile.steps);
         Some(())
@@ -63,7 +65,8 @@ impl<V: Lanes, const G: usize> Directions<V, G> {
 
 impl<V: Lanes> Directions<V, 1> {
     /// Fills the tile's own genotype column.
-    pub fn write_into(&self, tile: &mut Tile<V>, feed: &mut dyn Feed) -> Option<()> {
+    #[inline(always)]
+    pub fn write_into(&mut self, tile: &mut Tile<V>, feed: &mut Feed) -> Option<()> {
         let (parts, genotype) = tile.genotype_mut();
         self.write(parts, feed, std::array::from_mut(genotype))
     }

@@ -169,11 +169,12 @@ impl<'a, V: Doubles> Kernel<V> for Evaluator<'a, V> {
         SCORE + self.order() + Gram { order: self.order() }.sums()
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         variant: &mut Variant<V>,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()> {
         variant.direction.write_into(tile, feed)?;

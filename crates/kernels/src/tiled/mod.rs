@@ -33,7 +33,7 @@ use cofit_regression::{
 use cofit_study::Family;
 
 pub(crate) use self::reel::Slab;
-use self::reel::{Reel, SLAB, Slot};
+use self::reel::{Feed, Reel, SLAB, Slot};
 pub(crate) use self::table::Table;
 use self::walk::Tour;
 use crate::simd::{Lanes, Level, Vectorised};
@@ -113,6 +113,7 @@ struct Agenda<'a> {
 }
 
 impl<'a> Agenda<'a> {
+    #[inline(always)]
     fn add(&mut self, id: usize, slot: Slot, work: &'a Work, place: usize) {
         match work {
             Work::Count => self.counts.push(Request { id, slot, asked: &() }),
@@ -205,7 +206,7 @@ impl Sitting<'_, '_> {
     fn go_round(mut self, people: usize) -> Option<()> {
         for start in (0..people).step_by(SLAB) {
             for tour in &mut self.tours {
-                tour.visit(start..people.min(start + SLAB), &mut self.reel)?;
+                tour.visit(start..people.min(start + SLAB), &mut Feed::Everyone(&mut self.reel))?;
             }
         }
         self.tours.into_iter().for_each(|tour| tour.finish(self.answers));

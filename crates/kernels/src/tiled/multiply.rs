@@ -55,11 +55,12 @@ impl<V: Doubles> Kernel<V> for Multiplier<'_, V> {
         }
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         variant: &mut Self::Item,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()> {
         let [analysed, outcome, genotype] = &mut *self.columns;

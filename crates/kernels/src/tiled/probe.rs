@@ -197,11 +197,12 @@ impl<V: Lanes> Kernel<V> for Prober<'_, V> {
         );
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         pair: &mut Pair<V>,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()> {
         pair.directions.write(tile.parts(), feed, &mut self.genotypes)?;

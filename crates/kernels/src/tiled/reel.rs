@@ -7,7 +7,7 @@ use std::ops::Range;
 use cofit_genotypes::{Chunk, CodeWalk, Dosages, MISSING, RealWalk};
 use cofit_study::VariantIndex;
 
-use super::span::Values;
+use super::span::{Span, Values};
 use super::tile::MOST_PEOPLE;
 use crate::simd::MOST_LANES;
 
@@ -17,10 +17,23 @@ pub(super) const SLAB: usize = 2 * MOST_PEOPLE;
 /// A variant's place in a [`Feed`].
 pub(super) type Slot = usize;
 
-pub(super) trait Feed {
-    /// The dosages of a tile's `people`, and whether the variant has any that are missing.
-    /// Tiles come in order. `None` if the record holds too few.
-    fn values(&mut self, slot: Slot, people: Range<usize>) -> Option<(Values<'_>, bool)>;
+pub(super) enum Feed<'a, 'b> {
+    Everyone(&'a mut Reel<'b>),
+    /// People are places in the list.
+    Carriers(&'a Carriers),
+    Nobody,
+}
+
+impl Feed<'_, '_> {
+    /// The dosages of a tile's `people`. Tiles come in order. `None` if the record holds too few.
+    #[inline(always)]
+    pub fn span(&mut self, slot: Slot, people: Range<usize>) -> Option<Span<'_>> {
+        match self {
+            Self::Everyone(reel) => reel.span(slot, people),
+            Self::Carriers(carriers) => Some(carriers.span(slot, people)),
+            Self::Nobody => None,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -37,6 +50,8 @@ pub(super) struct Reel<'a> {
 
 struct Track<'a> {
     record: Record<'a>,
+    /// The denominator, if there is one.
+    grid: Option<u16>,
     origin: f64,
     has_missing: bool,
     /// The people whose dosages are at hand end here.
@@ -81,7 +96,8 @@ impl<'a> Reel<'a> {
         let origin = chunk.commoner_homozygote(variant).into();
         let is_absent = matches!(&record, Record::Listed(carriers) if carriers.base.is_nan());
         let has_missing = is_absent || chunk.has_missing(variant);
-        self.tracks.push(Track { record, origin, has_missing, end: 0, reals: Vec::new() });
+        let grid = record.denominator();
+        self.tracks.push(Track { record, grid, origin, has_missing, end: 0, reals: Vec::new() });
         self.slabs.resize(self.slabs.len().max(slot + 1), Slab([0; SLAB]));
         self.slots.insert(key, slot);
         Some(slot)
@@ -102,28 +118,28 @@ impl<'a> Reel<'a> {
     pub fn is_absent(&self, slot: Slot) -> bool {
         matches!(&self.tracks[slot].record, Record::Listed(carriers) if carriers.base.is_nan())
     }
-}
 
-impl Feed for Reel<'_> {
-    fn values(&mut self, slot: Slot, people: Range<usize>) -> Option<(Values<'_>, bool)> {
+    #[inline(always)]
+    fn span(&mut self, slot: Slot, people: Range<usize>) -> Option<Span<'_>> {
         let (track, Slab(codes)) = (&mut self.tracks[slot], &mut self.slabs[slot]);
         if people.start >= track.end {
             track.advance(self.people.min(track.end + SLAB), codes)?;
         }
         let within = people.start % SLAB..people.start % SLAB + people.len();
-        let values = match track.record.denominator() {
+        let values = match track.grid {
             Some(denominator) => Values::Codes { codes: &codes[within], denominator },
             None => Values::Reals(&track.reals[within]),
         };
-        Some((values, track.has_missing))
+        Some(Span::new(values, track.has_missing))
     }
 }
 
 impl Track<'_> {
+    #[inline(never)]
     fn advance(&mut self, end: usize, codes: &mut [u16; SLAB]) -> Option<()> {
         let people = std::mem::replace(&mut self.end, end)..end;
         let count = people.len();
-        if self.record.denominator().is_none() {
+        if self.grid.is_none() {
             self.reals.resize(SLAB, 0.0);
             self.reals[count..].fill(0.0);
         } else if count < SLAB {
@@ -199,22 +215,20 @@ impl Carriers {
     /// The slot of the carriers' own dosages, and that of the base in their place.
     pub const OWN: Slot = 0;
     pub const BASE: Slot = 1;
-}
 
-/// People are places in the list.
-impl Feed for &Carriers {
-    fn values(&mut self, slot: Slot, people: Range<usize>) -> Option<(Values<'_>, bool)> {
+    #[inline(always)]
+    fn span(&self, slot: Slot, people: Range<usize>) -> Span<'_> {
         static HOMOZYGOTES: [[u16; MOST_PEOPLE]; 2] = [[0; MOST_PEOPLE], [2; MOST_PEOPLE]];
         let values = match &self.own {
-            _ if slot == Carriers::BASE => {
+            _ if slot == Self::BASE => {
                 let codes = &HOMOZYGOTES[usize::from(self.base > 1.0)][..people.len()];
-                return Some((Values::Codes { codes, denominator: 1 }, false));
+                Values::Codes { codes, denominator: 1 }
             }
             &Own::Codes { ref codes, denominator } => {
                 Values::Codes { codes: &codes[people], denominator }
             }
             Own::Reals(values) => Values::Reals(&values[people]),
         };
-        Some((values, self.has_missing))
+        Span::new(values, self.has_missing)
     }
 }

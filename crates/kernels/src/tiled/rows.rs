@@ -1,6 +1,8 @@
 //! Numbers by person, laid out so that float32 kernels read half the bytes and float64 ones lose
 //! no bit.
 
+use std::ops::Range;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
@@ -71,6 +73,35 @@ impl Rows {
         let rests =
             if V::Real::IS_SINGLE { &[] } else { &self.rests()[person * self.width + from..] };
         V::from_split(&self.singles()[person * self.stride + from..], rests)
+    }
+
+    /// The same for `V::COUNT` people in a row, who must all be in the table.
+    #[inline(always)]
+    pub fn vectors<V: Lanes>(&self, first: usize, from: usize, to: &mut [V; MOST_LANES]) {
+        let (mut singles, mut rests) = (&self.singles()[first * self.stride + from..], &[][..]);
+        if !V::Real::IS_SINGLE {
+            rests = &self.rests()[first * self.width + from..];
+        }
+        for vector in &mut to[..V::COUNT] {
+            *vector = V::from_split(singles, rests);
+            singles = &singles[self.stride..];
+            if !V::Real::IS_SINGLE {
+                rests = &rests[self.width..];
+            }
+        }
+    }
+
+    /// Asks the memory for these people's rows.
+    #[inline(always)]
+    pub fn prefetch_all<V: Lanes>(&self, people: Range<usize>) {
+        for word in (people.start * self.stride..people.end * self.stride).step_by(16) {
+            prefetch(&self.singles, word);
+        }
+        if !V::Real::IS_SINGLE {
+            for word in (people.start * self.width..people.end * self.width).step_by(16) {
+                prefetch(&self.rests, word);
+            }
+        }
     }
 
     /// Asks the memory for what [`Self::vector`] will read of a person.

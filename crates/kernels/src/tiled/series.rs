@@ -96,11 +96,12 @@ impl<V: Lanes> Kernel<V> for Expander<'_, V> {
         );
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         group: &mut Self::Item,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()> {
         group.write(tile.parts(), feed, &mut self.genotypes)?;

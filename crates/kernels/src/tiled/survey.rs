@@ -4,6 +4,7 @@ use cofit_regression::{Counts, Products, Survey};
 
 use super::products::{Column, GROUP, STEPS, add_each, add_products};
 use super::reel::{Carriers, Feed, Slot};
+use super::span::{Centre, Values};
 use super::table::Table;
 use super::tally::{Roll, Tally};
 use super::tile::Tile;
@@ -27,14 +28,14 @@ pub(super) fn plan<'a, V: Lanes>(
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
     let mut walker = Walker::new(table, Surveyor::<V, 1>::new(table));
-    let mut groups: Vec<Vec<Variant>> = Vec::new();
+    let mut groups: Vec<Vec<Variant<V>>> = Vec::new();
     for Request { id, slot, asked: &enough } in requests {
         if sitting.reel.is_absent(slot) {
             sitting.answers[id] = Some(Answer::Survey(absent(table)));
         } else if let Some(carriers) = sitting.reel.rare(slot, RARITY) {
             sitting.answers[id] = Some(Answer::Survey(rare(&mut walker, table, carriers)?));
         } else {
-            let (origin, tally) = (sitting.reel.origin(slot), Tally::new(enough));
+            let (origin, tally) = (Centre::at(sitting.reel.origin(slot)), Tally::new(enough));
             let variant = Variant { id, slot, origin, tally };
             match groups.last_mut() {
                 Some(group) if group.len() < GROUP => group.push(variant),
@@ -42,9 +43,9 @@ pub(super) fn plan<'a, V: Lanes>(
             }
         }
     }
-    let answer = |group: &Vec<Variant>, sums: &[f64], answers: &mut Answers| {
+    let answer = |group: &Vec<Variant<V>>, sums: &[f64], answers: &mut Answers| {
         for (place, Variant { id, origin, tally, .. }) in group.iter().enumerate() {
-            let survey = survey::<GROUP>(table, *origin, tally.finish(), sums, place);
+            let survey = survey::<GROUP>(table, origin.dosage, tally.finish(), sums, place);
             answers[*id] = Some(Answer::Survey(survey));
         }
     };
@@ -63,7 +64,8 @@ fn rare<'a, V: Lanes>(
     carriers: &Carriers,
 ) -> Option<Survey> {
     let (origin, tally) = (carriers.base, Tally::new(u32::MAX));
-    let mut group = [vec![Variant { id: 0, slot: Carriers::OWN, origin, tally }]];
+    let mut group =
+        [vec![Variant { id: 0, slot: Carriers::OWN, origin: Centre::at(origin), tally }]];
     let totals = walker.carriers(carriers, &mut group)?;
     let (mut counts, others) =
         (group[0][0].tally.finish(), table.analysed - group[0][0].tally.visited);
@@ -101,10 +103,10 @@ fn survey<const G: usize>(
     }
 }
 
-struct Variant {
+struct Variant<V: Lanes> {
     id: usize,
     slot: Slot,
-    origin: f64,
+    origin: Centre<V::Real>,
     tally: Tally,
 }
 
@@ -123,32 +125,33 @@ impl<'a, V: Lanes, const G: usize> Surveyor<'a, V, G> {
     }
 }
 
-/// Adds the column's scalars, and multiplies it by the weights.
-fn weigh<V: Lanes>(tile: &Tile<V>, slopes: &Column<V>, column: &mut Column<V>, sums: &mut [V]) {
-    V::enabled(
-        #[inline(always)]
-        move || {
-            let (residual, weight) = (tile.residual(), &*tile.weight);
-            // Two sets of sums take turns, so that no addition waits for the one before it.
-            let mut fresh = [[V::zeroed(); SCALARS]; 2];
-            for step in 0..tile.steps.min(STEPS) {
-                let (g, square, [now, later]) = (column[step], column[step] * column[step], fresh);
-                column[step] = weight[step] * g;
-                let now = [
-                    residual[step].mul_add(g, now[WITH_RESIDUAL]),
-                    weight[step].mul_add(square, now[SQUARES]),
-                    (slopes[step] * g).mul_add(square, now[CUBES]),
-                ];
-                fresh = [later, now];
-            }
-            add_each(sums, fresh[0]);
-            add_each(sums, fresh[1]);
-        },
-    );
+/// Adds a column's scalars, and writes it times the weights. `at` is given each step, and what the
+/// column holds there.
+#[inline(always)]
+fn weigh<V: Lanes>(
+    tile: &Tile<V>,
+    slopes: &Column<V>,
+    column: &mut Column<V>,
+    sums: &mut [V],
+    at: impl Fn(usize, V) -> V,
+) {
+    let (residual, weight) = (tile.residual(), &*tile.weight);
+    let mut fresh = [V::zeroed(); SCALARS];
+    for step in 0..tile.steps.min(STEPS) {
+        let g = at(step, column[step]);
+        let (weighted, square) = (weight[step] * g, g * g);
+        column[step] = weighted;
+        fresh = [
+            residual[step].mul_add(g, fresh[WITH_RESIDUAL]),
+            weighted.mul_add(g, fresh[SQUARES]),
+            (slopes[step] * g).mul_add(square, fresh[CUBES]),
+        ];
+    }
+    add_each(sums, fresh);
 }
 
 impl<V: Lanes, const G: usize> Kernel<V> for Surveyor<'_, V, G> {
-    type Item = Vec<Variant>;
+    type Item = Vec<Variant<V>>;
 
     fn sums(&self) -> usize {
         2 * G * (SCALARS + self.table.columns)
@@ -159,23 +162,52 @@ impl<V: Lanes, const G: usize> Kernel<V> for Surveyor<'_, V, G> {
         self.roll.call::<V>(tile.analysed());
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         group: &mut Self::Item,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()> {
         let ([slopes, marks], each) = (&mut *self.columns, SCALARS + self.table.columns);
         for (place, (variant, genotype)) in group.iter_mut().zip(&mut *self.genotypes).enumerate() {
             let span = tile.parts().span(feed, variant.slot)?;
-            span.centre(variant.origin, genotype);
-            variant.tally.add::<V>(span, &self.roll);
-            weigh(tile, slopes, genotype, &mut sums[place * SCALARS..]);
+            variant.tally.add(span, &self.roll);
+            let scalars = &mut sums[place * SCALARS..];
+            if let (Values::Codes { codes, denominator }, false) = (span.values, span.any_missing) {
+                let centring = variant.origin.on_grid::<V>(denominator);
+                let codes = &codes[..tile.steps.min(STEPS) * V::COUNT];
+                weigh(
+                    tile,
+                    slopes,
+                    genotype,
+                    scalars,
+                    #[inline(always)]
+                    |step, _| centring.apply(V::from_codes(&codes[step * V::COUNT..])),
+                );
+                continue;
+            }
+            span.centre(&mut variant.origin, genotype);
+            weigh(
+                tile,
+                slopes,
+                genotype,
+                scalars,
+                #[inline(always)]
+                |_, g| g,
+            );
             if span.any_missing {
                 let sums = &mut sums[(G + place) * each..];
                 span.mark_missing(marks);
-                weigh(tile, slopes, marks, sums);
+                weigh(
+                    tile,
+                    slopes,
+                    marks,
+                    sums,
+                    #[inline(always)]
+                    |_, mark| mark,
+                );
                 add_products(&mut sums[SCALARS..], [marks], tile.design(), tile.steps);
             }
         }

@@ -45,14 +45,15 @@ impl<V: Lanes, const MALES: bool> Kernel<V> for Counter<MALES> {
         }
     }
 
+    #[inline(always)]
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         (_, slot, tally): &mut Self::Item,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         _: &mut [V],
     ) -> Option<()> {
-        tally.add::<V>(tile.parts().span(feed, *slot)?, &self.0);
+        tally.add(tile.parts().span(feed, *slot)?, &self.0);
         Some(())
     }
 }
@@ -107,18 +108,16 @@ impl Tally {
         Counts { dosage: self.counts.dosage + on_grid, ..self.counts }
     }
 
-    pub fn add<V: Lanes>(&mut self, span: Span, roll: &Roll) {
+    #[inline(always)]
+    pub fn add(&mut self, span: Span, roll: &Roll) {
         self.visited += roll.analysed;
-        V::enabled(
-            #[inline(always)]
-            move || match span.values {
-                Values::Codes { codes, denominator } => {
-                    self.denominator = denominator;
-                    self.add_codes(codes, roll, span.any_missing);
-                }
-                Values::Reals(values) => self.add_reals(values, roll, span.any_missing),
-            },
-        );
+        match span.values {
+            Values::Codes { codes, denominator } => {
+                self.denominator = denominator;
+                self.add_codes(codes, roll, span.any_missing);
+            }
+            Values::Reals(values) => self.add_reals(values, roll, span.any_missing),
+        }
     }
 
     #[inline(always)]

@@ -106,6 +106,7 @@ impl<V: Lanes> Tile<V> {
         &self.store[COVARIATES + self.columns]
     }
 
+    #[inline(always)]
     pub fn parts(&self) -> TileParts<'_, V> {
         TileParts {
             design: self.design(),
@@ -192,13 +193,13 @@ pub(super) struct TileParts<'a, V> {
 }
 
 impl<V: Lanes> TileParts<'_, V> {
-    pub fn span<'a>(self, feed: &'a mut dyn Feed, slot: Slot) -> Option<Span<'a>> {
-        let (values, has_missing) =
-            feed.values(slot, self.start..self.start + self.steps * V::COUNT)?;
-        Some(Span::new::<V>(values, has_missing))
+    #[inline(always)]
+    pub fn span<'a>(self, feed: &'a mut Feed, slot: Slot) -> Option<Span<'a>> {
+        feed.span(slot, self.start..self.start + self.steps * V::COUNT)
     }
 
     /// Halving moves the mean too, which is put back so that the column stays centred.
+    #[inline(always)]
     pub fn halve_males(self, mean: f64, centred: &mut Column<V>) {
         let Some((males, share)) = self.males else { return };
         V::enabled(
@@ -222,15 +223,24 @@ fn transpose<V: Lanes>(
     first: usize,
     step: usize,
 ) {
-    let mut persons = [0; MOST_LANES];
-    for (lane, person) in persons[..V::COUNT].iter_mut().enumerate() {
-        *person = people.row(first + lane, rows);
-        rows.prefetch::<V>(people.row(first + lane + AHEAD, rows));
+    let (mut persons, ahead) = ([0; MOST_LANES], first + AHEAD);
+    let in_a_row = matches!(people, People::All) && first + V::COUNT <= rows.people();
+    if in_a_row {
+        rows.prefetch_all::<V>(ahead..ahead + V::COUNT);
+    } else {
+        for (lane, person) in persons[..V::COUNT].iter_mut().enumerate() {
+            *person = people.row(first + lane, rows);
+            rows.prefetch::<V>(people.row(ahead + lane, rows));
+        }
     }
     for from in (0..rows.width()).step_by(V::COUNT) {
         let mut block = [V::zeroed(); MOST_LANES];
-        for lane in 0..V::COUNT {
-            block[lane] = rows.vector(persons[lane], from);
+        if in_a_row {
+            rows.vectors(first, from, &mut block);
+        } else {
+            for lane in 0..V::COUNT {
+                block[lane] = rows.vector(persons[lane], from);
+            }
         }
         V::transpose(&mut block);
         let columns = &mut store[from..][..=V::COUNT];

@@ -23,11 +23,13 @@ pub(super) trait Kernel<V: Lanes> {
     fn begin(&mut self, _tile: &Tile<V>) {}
 
     /// Reads the item's dosages for this tile. `None` if there are too few.
+    ///
+    /// Must be `#[inline(always)]`, as must what it calls outside [`Lanes::enabled`].
     fn add(
         &mut self,
         tile: &mut Tile<V>,
         item: &mut Self::Item,
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
         sums: &mut [V],
     ) -> Option<()>;
 }
@@ -35,7 +37,7 @@ pub(super) trait Kernel<V: Lanes> {
 /// One kernel's visit to everyone, which takes turns with others so that they share the decoding.
 pub(super) trait Tour {
     /// Slabs of people come in order.
-    fn visit(&mut self, slab: Range<usize>, feed: &mut dyn Feed) -> Option<()>;
+    fn visit(&mut self, slab: Range<usize>, feed: &mut Feed) -> Option<()>;
 
     fn finish(self: Box<Self>, answers: &mut Answers);
 }
@@ -55,15 +57,15 @@ impl<'a, V: Lanes, K: Kernel<V> + 'a> Walker<'a, V, K> {
     }
 
     /// Each item's sums in turn, over the carriers.
-    pub fn carriers(&mut self, mut carriers: &Carriers, items: &mut [K::Item]) -> Option<&[f64]> {
-        self.walk(People::Listed(&carriers.at), items, &mut carriers)
+    pub fn carriers(&mut self, carriers: &Carriers, items: &mut [K::Item]) -> Option<&[f64]> {
+        self.walk(People::Listed(&carriers.at), items, &mut Feed::Carriers(carriers))
     }
 
     pub fn walk(
         &mut self,
         people: People,
         items: &mut [K::Item],
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
     ) -> Option<&[f64]> {
         self.start(items.len());
         self.visit(people, 0..people.count(self.table), items, feed)?;
@@ -91,22 +93,30 @@ impl<'a, V: Lanes, K: Kernel<V> + 'a> Walker<'a, V, K> {
         people: People,
         places: Range<usize>,
         items: &mut [K::Item],
-        feed: &mut dyn Feed,
+        feed: &mut Feed,
     ) -> Option<()> {
         let (table, each) = (self.table, self.kernel.sums());
         // Each item asks for its share of the next tile's rows, which hides the wait for them.
-        let rows_each = if items.len() < 4 { 0 } else { Tile::<V>::PEOPLE.div_ceil(items.len()) };
+        let rows_each = match people {
+            People::All if items.len() >= 4 => Tile::<V>::PEOPLE.div_ceil(items.len()),
+            _ => 0,
+        };
         for start in places.step_by(Tile::<V>::PEOPLE) {
             self.tile.load(table, people, start);
             self.kernel.begin(&self.tile);
             let end = start + Tile::<V>::PEOPLE;
-            let mut next_rows = end..end + Tile::<V>::PEOPLE;
-            for (item, sums) in items.iter_mut().zip(self.sums.chunks_mut(each)) {
-                for place in next_rows.by_ref().take(rows_each) {
-                    table.rows.prefetch::<V>(people.row(place, &table.rows));
-                }
-                self.kernel.add(&mut self.tile, item, feed, sums)?;
-            }
+            let mut ahead = end;
+            V::enabled(
+                #[inline(always)]
+                || {
+                    for (item, sums) in items.iter_mut().zip(self.sums.chunks_exact_mut(each)) {
+                        let last = (ahead + rows_each).min(end + Tile::<V>::PEOPLE);
+                        table.rows.prefetch_all::<V>(std::mem::replace(&mut ahead, last)..last);
+                        self.kernel.add(&mut self.tile, item, feed, sums)?;
+                    }
+                    Some(())
+                },
+            )?;
             if end >= people.count(table) || end % (TILES_BETWEEN_TOTALS * Tile::<V>::PEOPLE) == 0 {
                 V::enabled(
                     #[inline(always)]
@@ -134,7 +144,7 @@ where
     K: Kernel<V> + 'a,
     F: Fn(&K::Item, &[f64], &mut Answers),
 {
-    fn visit(&mut self, slab: Range<usize>, feed: &mut dyn Feed) -> Option<()> {
+    fn visit(&mut self, slab: Range<usize>, feed: &mut Feed) -> Option<()> {
         self.walker.visit(People::All, slab, &mut self.items, feed)
     }
 
