@@ -13,6 +13,8 @@ pub struct Cohort {
     pub analysed: Vec<bool>,
     pub outcome: Vec<f64>,
     pub covariates: Vec<Vec<f64>>,
+    /// One for a male, if their dosages are halved.
+    pub male: Option<Vec<f64>>,
     /// NaN where missing.
     pub variants: Vec<Vec<f64>>,
 }
@@ -62,6 +64,7 @@ impl Cohort {
             analysed: site.iter().map(|_| rng.f64() > 0.03).collect(),
             site,
             covariates,
+            male: None,
             variants: Vec::new(),
         };
         if cohort.site_intercepts && cohort.family == Family::Logistic {

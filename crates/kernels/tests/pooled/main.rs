@@ -3,6 +3,7 @@
 mod cohort;
 mod oracle;
 mod sites;
+mod together;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -122,6 +123,28 @@ fn every_instruction_set_and_the_plain_path() {
                 check_by(Path { engine, shortcuts }, &cohort, 0);
             }
         }
+    }
+}
+
+#[test]
+fn halved_males_with_and_without_sex_as_a_covariate() {
+    for case_rate in [Some(0.2), None] {
+        let shape = Shape { sizes: &[2300, 900, 64], case_rate, ..ORDINARY };
+        check_hostile(shape, 90, |cohort, _| cohort.male = Some(cohort.covariates[1].clone()));
+        check_hostile(shape, 90, |cohort, rng| {
+            cohort.male = Some(cohort.site.iter().map(|_| f64::from(rng.u8(..3) == 0)).collect());
+        });
+    }
+}
+
+#[test]
+fn dosages_on_no_grid() {
+    for case_rate in [Some(0.2), None] {
+        let shape = Shape { sizes: &[2300, 1100, 64], case_rate, ..ORDINARY };
+        check_hostile(shape, 180, |cohort, rng| {
+            let carriers = cohort.variants.iter_mut().flatten().filter(|d| 0.0 < **d && **d < 2.0);
+            carriers.for_each(|d| *d *= 1.0 - 0.1 * rng.f64() * f64::from(rng.bool()));
+        });
     }
 }
 

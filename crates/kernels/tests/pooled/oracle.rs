@@ -127,8 +127,12 @@ impl<'a> Oracle<'a> {
 
     fn genotype(&self, variant: usize) -> Option<Vec<f64>> {
         let mean = self.calls(variant).1;
-        let dosages = self.people.iter().map(|&i| self.cohort.variants[variant][i]);
-        unexplained(&self.basis, dosages.map(|d| if d.is_nan() { mean } else { d }).collect())
+        let dosage = |&i: &usize| {
+            let filled =
+                Some(self.cohort.variants[variant][i]).filter(|d| !d.is_nan()).unwrap_or(mean);
+            filled * self.cohort.male.as_ref().map_or(1.0, |male| 1.0 - 0.5 * male[i])
+        };
+        unexplained(&self.basis, self.people.iter().map(dosage).collect())
     }
 
     fn carriers(&self, dosages: &[f64], site: usize) -> usize {

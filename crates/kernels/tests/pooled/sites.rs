@@ -9,7 +9,7 @@ use cofit_regression::{
     fit_batch, fit_null,
 };
 use cofit_study::sum::{LocalSum, local_sums};
-use cofit_study::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules};
+use cofit_study::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules, Segment};
 use futures::executor::block_on;
 use tempfile::TempDir;
 
@@ -78,6 +78,9 @@ async fn scan_at(
     let columns = columns_of(cohort, &people);
     let null = fit_null(&columns, &mut sum).await?;
     let null = if path.shortcuts { null } else { null.without_shortcuts() };
+    let on_x =
+        Segment { variants: 0..cohort.variants.len() as u32, chromosome: 23, hemizygous: true };
+    let null = null.for_segment(&on_x, &columns, &mut sum).await?;
     let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
     let (_folder, store) = store_of(cohort, &people);
     let prepared =
@@ -106,7 +109,11 @@ fn predictor_at(design: &Design, point: &Point, dosages: impl Iterator<Item = f6
         let along = |weights: &[f64]| {
             design.columns.iter().zip(weights).map(|(x, b)| x[i] * b).sum::<f64>()
         };
-        let centred = if dosage.is_nan() { 0.0 } else { dosage - point.genotype.mean };
+        let mean = point.genotype.mean;
+        let mut centred = if dosage.is_nan() { 0.0 } else { dosage - mean };
+        if let Some(males) = &design.males {
+            centred -= 0.5 * (males.indicator[i] * (centred + mean) - males.share * mean);
+        }
         let beta = point.coefficients[design.columns.len()];
         design.predictor[i]
             + along(&point.coefficients)
@@ -115,11 +122,11 @@ fn predictor_at(design: &Design, point: &Point, dosages: impl Iterator<Item = f6
     dosages.enumerate().map(person).collect()
 }
 
-fn wire(value: &impl serde::Serialize) -> Vec<u8> {
+pub fn wire(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
 }
 
-fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
+pub fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
     let mine =
         |all: &[f64]| people.iter().map(|&i| all[i] * f64::from(cohort.analysed[i])).collect();
     let covariate = |(place, all): (usize, &Vec<f64>)| Covariate {
@@ -132,11 +139,12 @@ fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
         analysed: people.iter().map(|&i| cohort.analysed[i]).collect(),
         outcome: mine(&cohort.outcome),
         covariates: cohort.covariates.iter().enumerate().map(covariate).collect(),
+        male: cohort.male.as_deref().map(mine),
         ..Columns::default()
     }
 }
 
-fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
+pub fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
     let folder = tempfile::tempdir().unwrap();
     let (ids, count) =
         (people.iter().map(usize::to_string).collect(), cohort.variants.len() as u32);

@@ -37,7 +37,7 @@ impl Fidelity {
     /// Their sums then stay out of the genotype's information, where they would only cancel.
     pub fn at_first(model: &SiteModel, column: &mut Column, start: &mut [f64]) -> Self {
         let (null, minor) = (&model.null, column.minor_mean());
-        if !(null.shortcuts && minor < RARE && column.genotype.explained.is_empty()) {
+        if !(null.leans_on_homozygotes() && minor < RARE && column.genotype.explained.is_empty()) {
             return Self { stage: Stage::Plain, kurtosis: 0.0 };
         }
         let shift =

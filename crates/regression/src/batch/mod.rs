@@ -43,8 +43,11 @@ pub async fn fit_batch(
     let mut rounds = Rounds { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
-    let surveys =
-        if null.shortcuts { Some(Surveys::take(&mut rounds, rules, variants).await) } else { None };
+    let surveys = if null.leans_on_homozygotes() {
+        Some(Surveys::take(&mut rounds, rules, variants).await)
+    } else {
+        None
+    };
     let counts = match &surveys {
         Some(surveys) => surveys.counts(),
         None => calls::count(&mut rounds, variants).await,
@@ -91,9 +94,9 @@ async fn fit_logistic(
     patience: Patience,
     rows: &mut Vec<Row>,
 ) {
-    let Unfinished { doubtful, mut climbs } = match surveys {
-        Some(surveys) => light::run(rounds, columns, surveys, patience, rows).await,
-        None => Unfinished { doubtful: columns, climbs: Vec::new() },
+    let Unfinished { doubtful, mut climbs } = match rounds.model.null.shortcuts {
+        true => light::run(rounds, columns, surveys, patience, rows).await,
+        false => Unfinished { doubtful: columns, climbs: Vec::new() },
     };
     let (model, order) = (rounds.model, rounds.model.outline().columns + 1);
     let projected = projection::project(rounds, doubtful, None, rows).await;

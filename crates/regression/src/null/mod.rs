@@ -82,6 +82,12 @@ impl NullModel {
         Self { shortcuts: false, ..self }
     }
 
+    /// Surveys, and series for those who carry nothing, work from each site's commoner homozygote.
+    /// Halved males do not share it.
+    pub(crate) fn leans_on_homozygotes(&self) -> bool {
+        self.shortcuts && self.male_share.is_none()
+    }
+
     /// Takes on the options that bear on the variants' fits only.
     pub fn with_options(self, analysis: &Analysis) -> Self {
         Self { shortcuts: !analysis.plain, firth: analysis.firth, info: analysis.info, ..self }

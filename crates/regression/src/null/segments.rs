@@ -30,8 +30,6 @@ impl NullModel {
         };
         if let Some(male) = columns.male.as_ref().filter(|_| segment.hemizygous) {
             null.male_share = Some(add(sum, vec![total(male)]).await[0] / f64::from(self.people));
-            // The shortcuts work from each site's commoner homozygote, which males do not share.
-            null.shortcuts = false;
         }
         Ok(null)
     }

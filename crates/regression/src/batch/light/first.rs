@@ -11,7 +11,7 @@ use crate::batch::rounds::Rounds;
 use crate::batch::surveys::Surveys;
 use crate::fixed::{Format, Width};
 use crate::linalg::dot;
-use crate::{Products, SiteModel, Workers};
+use crate::{Partials, Probe, Products, Shape, SiteModel, Work, Workers};
 
 /// A variant whose information is a smaller share of its raw squares needs exact sums.
 const WORST_CANCELLATION: f64 = 400.0;
@@ -29,7 +29,7 @@ const WITH_COLUMNS: usize = 4;
 pub(super) async fn round(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: &Surveys<'_>,
+    surveys: Option<&Surveys<'_>>,
 ) -> (Vec<Approach>, Vec<Column>) {
     let model = rounds.model;
     let (own, people) = (model.null.own_columns(), f64::from(model.null.people()));
@@ -42,12 +42,10 @@ pub(super) async fn round(
     };
     let formats: Vec<Format> = columns.iter().map(format).collect();
     let (mut site_means, mut mine) = (Vec::new(), Vec::new());
-    for column in &columns {
-        let survey = surveys.of(column.variant);
-        let Products { with_columns, with_outcome, with_itself } =
-            survey.centred(column.genotype.mean, model);
+    for (products, cubes) in sums(rounds, &columns, surveys).await {
+        let Products { with_columns, with_outcome, with_itself } = products;
         let mean = with_columns[0] * model.own_scale() * model.own_scale();
-        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, survey.cubes];
+        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, cubes];
         mine.push([&head, &with_columns[own..]].concat());
         site_means.push(mean);
     }
@@ -61,6 +59,31 @@ pub(super) async fn round(
         }
     }
     (approaches, doubtful)
+}
+
+/// This site's products and cubes. Where there was no survey, a probe at the null fit has them.
+async fn sums(
+    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
+    columns: &[Column],
+    surveys: Option<&Surveys<'_>>,
+) -> Vec<(Products, f64)> {
+    if let Some(surveys) = surveys {
+        let surveyed = |column: &Column| {
+            let survey = surveys.of(column.variant);
+            (survey.centred(column.genotype.mean, rounds.model), survey.cubes)
+        };
+        return columns.iter().map(surveyed).collect();
+    }
+    let request = |Column { variant, genotype, .. }: &Column| {
+        let genotype = genotype.clone();
+        (*variant, Probe { genotype, beta: 0.0, others: Vec::new(), precise: false, slack: 0.0 })
+    };
+    let unpack = |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None };
+    let shapes = rounds.ask(columns.iter().map(request).collect(), Work::Probe, unpack).await;
+    let sums = |Shape { score, information: [with_itself, cubes, ..], tilt, .. }| {
+        (Products { with_columns: tilt, with_outcome: score, with_itself }, cubes)
+    };
+    shapes.into_iter().map(sums).collect()
 }
 
 fn start(model: &SiteModel, column: &Column, totals: &[f64], site_mean: f64) -> Option<Start> {

@@ -35,7 +35,7 @@ pub(crate) struct Unfinished {
 pub(crate) async fn run(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: &Surveys<'_>,
+    surveys: Option<&Surveys<'_>>,
     patience: Patience,
     rows: &mut Vec<Row>,
 ) -> Unfinished {
