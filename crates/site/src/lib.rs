@@ -8,6 +8,7 @@ mod keeper;
 mod orders;
 mod redial;
 mod shelf;
+mod sitting;
 pub mod worker;
 
 pub use keeper::{Keeper, KeeperError};

@@ -69,3 +69,8 @@ pub enum Output {
 pub fn slots(threads: u32) -> usize {
     2 * threads as usize + 1
 }
+
+/// Small orders share a slot, so that enough of them wait at the worker to make a sitting.
+pub fn share_of_slot(variants: usize) -> f64 {
+    variants.clamp(4, 64) as f64 / 64.0
+}

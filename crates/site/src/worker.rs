@@ -8,13 +8,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_genotypes::{Chunk, Dosages, Store};
-use cofit_kernels::{Prepared, Scratch};
+use cofit_kernels::{Job, KernelError, Prepared, Scratch};
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
-use cofit_regression::Task;
+use cofit_regression::{Partials, Task};
 use cofit_study::VariantIndex;
 use cofit_transport::{Dial, Link};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use crate::Keeper;
@@ -22,6 +22,7 @@ use crate::blocking::offload;
 use crate::orders::{DesignId, FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
 use crate::redial::{Redial, link_gauge};
 use crate::shelf::Shelf;
+use crate::sitting::Waiting;
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
@@ -96,7 +97,9 @@ impl Worker {
         Ok(Bench {
             store: store.await?,
             keeper: self.keeper.clone(),
-            threads: Semaphore::new(self.threads as usize),
+            threads: self.threads as usize,
+            turns: Semaphore::new(self.threads as usize),
+            waiting: Mutex::default(),
             scratches: Mutex::default(),
             shelf: Mutex::default(),
             reading: (0..READING_LOCKS).map(|_| Default::default()).collect(),
@@ -108,7 +111,9 @@ impl Worker {
 struct Bench {
     store: Store,
     keeper: Option<Arc<Keeper>>,
-    threads: Semaphore,
+    threads: usize,
+    turns: Semaphore,
+    waiting: Mutex<Waiting<Ready>>,
     scratches: Mutex<Vec<Scratch>>,
     shelf: Mutex<Shelf>,
     /// By chunk number, so that orders for one chunk wait for one reading of it.
@@ -125,6 +130,10 @@ enum Order {
 impl Bench {
     fn shelf(&self) -> MutexGuard<'_, Shelf> {
         self.shelf.lock().expect("no holder panicked")
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, Waiting<Ready>> {
+        self.waiting.lock().expect("no holder panicked")
     }
 
     fn make_room(&self, threads: u32, designs: &BTreeMap<DesignId, Arc<Prepared>>) {
@@ -215,18 +224,54 @@ impl Bench {
             work.iter().flat_map(|(_, task)| task.variants()).copied().collect();
         wanted.sort_unstable();
         wanted.dedup();
+        let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
         let chunk = self.fetch(chunk, wanted).await?;
+        self.waiting().push(variants, Ready { chunk, work, reply });
+        self.sit().await?;
+        Ok(answer.await??.into_iter().map(Output::Partials).collect())
+    }
 
-        let _turn = self.threads.acquire().await?;
-        let bench = self.clone();
-        offload(move || {
-            let scratches = || bench.scratches.lock().expect("no kernel panicked");
-            let mut scratch = scratches().pop().unwrap_or_default();
-            let work: Vec<_> = work.iter().map(|(design, task)| (&**design, task)).collect();
-            let partials = cofit_kernels::run(&chunk, &work, &mut scratch);
-            scratches().push(scratch);
-            Ok(partials?.into_iter().map(Output::Partials).collect())
-        })
-        .await
+    /// Every order calls this once and it serves the oldest, so none is left waiting.
+    async fn sit(self: &Arc<Self>) -> Result<(), Trouble> {
+        let _turn = self.turns.acquire().await?;
+        let (bench, sitting) = (self.clone(), self.waiting().next_sitting(self.threads));
+        if !sitting.is_empty() {
+            offload(move || {
+                let scratches = || bench.scratches.lock().expect("no kernel panicked");
+                let mut scratch = scratches().pop().unwrap_or_default();
+                serve(sitting, &mut scratch);
+                scratches().push(scratch);
+            })
+            .await;
+        }
+        Ok(())
+    }
+}
+
+/// An order whose chunk has been read.
+struct Ready {
+    chunk: Arc<Chunk>,
+    work: Work,
+    reply: oneshot::Sender<Result<Vec<Partials>, KernelError>>,
+}
+
+impl Ready {
+    fn jobs(&self) -> impl Iterator<Item = Job<'_>> {
+        self.work.iter().map(|(design, task)| Job { chunk: &self.chunk, design, task })
+    }
+}
+
+fn serve(mut sitting: Vec<Ready>, scratch: &mut Scratch) {
+    let jobs: Vec<Job> = sitting.iter().flat_map(Ready::jobs).collect();
+    match cofit_kernels::run_together(&jobs, scratch) {
+        Ok(answers) => {
+            let mut answers = answers.into_iter();
+            for Ready { work, reply, .. } in sitting {
+                drop(reply.send(Ok(answers.by_ref().take(work.len()).collect())));
+            }
+        }
+        Err(error) if sitting.len() == 1 => drop(sitting.remove(0).reply.send(Err(error))),
+        // Only the order that is at fault may fail, since its chunk will be repaired.
+        Err(_) => sitting.into_iter().for_each(|order| serve(vec![order], scratch)),
     }
 }

@@ -168,10 +168,18 @@ impl SpareBuffers {
     /// A buffer of at least this length, with any contents.
     pub fn take(&self, length: usize) -> Vec<u8> {
         let length = length + SLACK_BYTES;
-        let spare = locked(&self.0).pop();
-        spare
-            .filter(|buffer| buffer.len() >= length)
-            .unwrap_or_else(|| vec![0; length + length / 4])
+        let mut spare = locked(&self.0);
+        // A few stragglers' records must not hold on to the memory of a whole chunk.
+        let suits = |buffer: &Vec<u8>| (length..=4 * length).contains(&buffer.len());
+        if let Some(place) = spare.iter().rposition(suits) {
+            return spare.remove(place);
+        }
+        // One goes for each that is made, so there are never more than were once in use together.
+        if let Some(smallest) = (0..spare.len()).min_by_key(|&place| spare[place].len()) {
+            spare.remove(smallest);
+        }
+        drop(spare);
+        vec![0; length + length / 4]
     }
 
     pub fn free(&self) {

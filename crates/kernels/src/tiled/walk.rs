@@ -117,7 +117,9 @@ impl<'a, V: Lanes, K: Kernel<V> + 'a> Walker<'a, V, K> {
                     Some(())
                 },
             )?;
-            if end >= people.count(table) || end % (TILES_BETWEEN_TOTALS * Tile::<V>::PEOPLE) == 0 {
+            if end >= people.count(table)
+                || end.is_multiple_of(TILES_BETWEEN_TOTALS * Tile::<V>::PEOPLE)
+            {
                 V::enabled(
                     #[inline(always)]
                     || {

@@ -67,12 +67,15 @@ impl Hand {
         let is_stuck = self.orders.values().any(|order| order.is_overdue);
         let slots = if is_stuck { self.threads as usize } else { orders::slots(self.threads) };
         let alike = self.orders.values().filter(|order| is_stuck || order.lot.is_query == is_query);
-        alike.count() < slots
+        let taken = |order: &Order| if is_stuck { 1.0 } else { order.slots };
+        alike.map(taken).sum::<f64>() < slots as f64
     }
 }
 
 struct Order {
     lot: Lot,
+    /// How much of a slot it takes.
+    slots: f64,
     sent: Instant,
     is_overdue: bool,
 }
@@ -224,11 +227,13 @@ impl Foreman {
                 tasks.push((model.id, task.clone()));
             }
         }
+        let variants = tasks.iter().map(|(_, task)| task.variants().len()).sum();
+        let slots = if lot.is_query { 1.0 } else { orders::share_of_slot(variants) };
         hand.sender.send::<ToWorker>(&match &self.errands[&lot.errands[0]].work {
             Work::Describe(query) => ToWorker::Describe(self.serial, lot.chunk, query.clone()),
             Work::Fit { .. } => ToWorker::Fit(self.serial, lot.chunk, tasks),
         });
-        hand.orders.insert(self.serial, Order { lot, sent: now, is_overdue: false });
+        hand.orders.insert(self.serial, Order { lot, slots, sent: now, is_overdue: false });
         true
     }
 
