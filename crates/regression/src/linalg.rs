@@ -83,11 +83,11 @@ impl Lower {
         &self.packed
     }
 
-    /// Row `i`, up to and including the diagonal.
     pub fn packed_mut(&mut self) -> &mut [f64] {
         &mut self.packed
     }
 
+    /// Row `i`, up to and including the diagonal.
     pub fn row(&self, i: usize) -> &[f64] {
         &self.packed[i * (i + 1) / 2..][..=i]
     }
