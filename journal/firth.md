@@ -46,8 +46,9 @@ opening inner products of per-site steps; we did not think the tail worth that.
   variant plain Fisher scoring ends at 9.0007 with steps of up to 5, and at 8.5771 with steps of up
   to 1. Our first guess was that BFGS jumped over maxima, but turning it off changed no mismatch.
   Strides of 0.2 halved the mismatches with a short-stepping oracle (57 to 29), at 1.8 times the
-  rounds, and would disagree with a long-stepping one instead. We kept strides of 1, or half of BETA.
+  rounds, and would disagree with a long-stepping one instead. We kept strides of 1, or half of BETA, at first.
   On the hostile cohorts 246 of 19,221 Firth rows ended at another maximum than the test's oracle;
   the test checks that each is a true maximum. In the run where we tallied them by kind, all were
   variants built to have a huge effect. The test also caps their number, and 2 of 16 other seeds exceed that cap.
   Those figures predate `numerics-review.md`, which found two causes other than the stride, and removed them.
+  It also says why the strides are now 0.5, or a tenth of BETA.

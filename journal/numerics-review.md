@@ -113,7 +113,20 @@ negative definite Hessian: they are true maxima, though at 11 the oracle's is th
 | brglm2, damped as in `tests/oracle/firth.R` | 7 | 1 | 4 |
 
 So the maximum depends on the stride, and cofit agrees with cautious scoring and with brglm2 more often than
-the numpy oracle does. We left the climb alone.
+the numpy oracle does. We left the climb alone, until a larger run showed rows at which cofit alone was different.
+
+That run had 120 cohorts of 450 to 2,700 people with a heavy-tailed or miscoded covariate, each scanned with
+and without site intercepts: 26,206 Firth rows. Those that differed from the numpy oracle were fitted again by
+brglm2, and by two monotone climbs in short steps. We did not look at rows on which cofit and the oracle agree.
+
+| the longest step of BETA | differ from the oracle | and from all three others | bytes sent |
+|---|---|---|---|
+| 1, or half of BETA | 49 | 23 | 886 MB |
+| the same, but shorter from a BETA of 3.5 on | 44 | 18 | 893 MB |
+| 0.5, or a tenth of BETA | 47 | 3 | 920 MB |
+
+We took the last. Its three rows come from one scan, where brglm2 diverges. They are 0.001 from the careful climb's,
+at a second maximum that is the higher one. `test_firth_does_not_stride_over_a_maximum` keeps one of the 23.
 
 ## What remains
 

@@ -5,7 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from oracle import Data, Scan, compare
-from scipy.special import expit
+from scipy.special import expit, logit
 
 from .cluster import NO_ADMISSION, Cluster
 from .cohorts import write_phenotypes, write_vcf
@@ -44,3 +44,25 @@ def test_firth_converges_for_carriers_whose_outcome_is_all_but_certain(cluster, 
     scan = Scan("sure", ["risk"], site_intercepts=intercepts)
     report = compare(Data(cluster.data), scan, cluster.scan(*scan.arguments()), jobs=1).require()
     assert report.kinds["FIRTH"] > 0
+
+
+def test_firth_does_not_stride_over_a_maximum(tmp_path):
+    """Of 200 variants that all but decide the trait, one on which long steps end 0.12 too low."""
+    random = np.random.default_rng(37)
+    size, rate = random.choice([150, 400, 900]), random.choice([0.05, 0.15, 0.4])
+    effects, odds = random.uniform(-10, 12, (200, 1)), random.uniform(-5, -1, (200, 1))
+    for site in "abc":
+        table = pd.DataFrame({"IID": [f"p{i}" for i in range(size)]})
+        table["skewed"], table["risk"] = (
+            np.exp(2 * random.normal(size=size)),
+            random.normal(size=size),
+        )
+        table["case"] = random.binomial(1, expit(logit(rate) + 0.5 * table["risk"]))
+        dosages = random.binomial(2, expit(odds + effects * table["case"].to_numpy()))
+        write_vcf(tmp_path / "data/sites" / site, table["IID"], [(1, "A", "C", dosages[75])])
+        write_phenotypes(tmp_path / "data/sites" / site, table)
+    scan = Scan("case", ["skewed", "risk"], site_intercepts=True)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
+        results = cluster.scan(*scan.arguments())
+    report = compare(Data(cluster.data), scan, results, engine="reference", jobs=1).require()
+    assert report.kinds["FIRTH"] == 1

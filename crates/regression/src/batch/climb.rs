@@ -308,8 +308,8 @@ impl Climb {
     /// several maxima, of which the nearest is wanted. So BETA moves by bounded steps.
     /// Returns the share of the step that is taken.
     fn set_step(&mut self, system: &System, shared: &[f64]) -> f64 {
-        let stride = if self.is_penalised() { 1.0 } else { 2.5 };
-        let reach = (stride / self.column.length.min(1.0)).max(0.5 * last(&self.base).abs());
+        let (stride, share) = if self.is_penalised() { (0.5, 0.1) } else { (2.5, 0.5) };
+        let reach = (stride / self.column.length.min(1.0)).max(share * last(&self.base).abs());
         let shrink = (reach / last(shared).abs()).min(1.0);
         self.step = system.with_own_step(shared);
         self.step.iter_mut().for_each(|part| *part *= shrink);
