@@ -8,51 +8,12 @@ import itertools
 
 import numpy as np
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, Failed
+from e2e.cluster import Cluster, Failed
 from oracle import Data, Scan, compare
 
-from .world import COMMON, LEVELS, SITES, Reader, Refused, World
+from .world import COMMON, LEVELS, SITES, WORLD, Reader, Refused
 
-WORLD = World()
 PEOPLE, GENOTYPES = WORLD.people, WORLD.genotypes
-
-
-@pytest.fixture(scope="module")
-def data(tmp_path_factory):
-    return WORLD.write(tmp_path_factory.mktemp("attacks") / "data")
-
-
-@pytest.fixture(scope="module")
-def undefended(data):
-    with Cluster(data, data.parent / "undefended", {**NO_ADMISSION, "min_carriers": 0}) as cluster:
-        yield Reader(WORLD, cluster)
-
-
-@pytest.fixture(scope="module")
-def defended(data):
-    with Cluster(data, data.parent / "defended") as cluster:
-        yield Reader(WORLD, cluster)
-
-
-@pytest.fixture
-def is_refused(undefended, defended):
-    def check(attack, truth, rule, within=1e-4):
-        assert np.abs(np.asarray(attack(undefended)) - np.asarray(truth)).max() < within
-        with pytest.raises(Refused, match=rule):
-            attack(defended)
-
-    return check
-
-
-@pytest.fixture
-def is_withheld(undefended, defended):
-    def check(attack, variant, truth):
-        assert attack(undefended)[variant] == pytest.approx(truth, abs=1e-4)
-        gleaned = attack(defended)
-        assert np.isnan(gleaned[variant])
-        assert not gleaned[COMMON].isna().any(), "ordinary variants are published"
-
-    return check
 
 
 def genome_of(person):

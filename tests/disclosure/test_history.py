@@ -9,9 +9,7 @@ import pytest
 from e2e.cluster import Cluster, until
 from e2e.cohorts import read_phenotypes, write_phenotypes
 
-from .world import SITES, Reader, Refused, World
-
-WORLD = World()
+from .world import SITES, WORLD, Reader, Refused
 
 
 @pytest.fixture(scope="module")

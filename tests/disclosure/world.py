@@ -69,6 +69,8 @@ class World:
             "women": man | self.only("e8"),
             "less_abc_and_one": self.among("abc", range(100, 200)) | self.only("d2"),
             "less_batch_and_one": self.among("defg", range(200, 260)) | self.only("a2"),
+            "less_ghi_and_b9": self.among("ghi", range(60)) | self.only("b9"),
+            "less_ghi_and_c3": self.among("ghi", range(60, 120)) | self.only("c3"),
             **{f"no_{s}": self.among(s) for s in ("e", "eh", "adegh", "bci")},
         }
         for name, blank in blanks.items():
@@ -96,6 +98,9 @@ class World:
 
     def copies_at(self, sites):
         return self.genotypes.loc[self.among(sites), COMMON].sum()
+
+
+WORLD = World()
 
 
 class Refused(Exception):

@@ -180,6 +180,7 @@ async fn admit_twice(
             rebuild,
             census,
             dry_run: false,
+            has_lost_sites: false,
         };
         let admission = admit(consortium, history, &request, sum).await.ok()?;
         let _ = VARIANTS.map(|variant| admission.allows(census, variant));

@@ -3,7 +3,7 @@
 use cofit_cohort::Recipe;
 use cofit_disclosure::{Admission, Census, Seal, Seals, Withdrawals};
 use cofit_regression::NullModel;
-use cofit_study::{Digest, Row, SiteSet};
+use cofit_study::{Analysis, Digest, Row, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{FreezeRequest, Record, Statement};
@@ -71,6 +71,21 @@ pub struct Admissions {
     pub scan: Admission,
     /// Halving the males' dosages opens as much as a scan of the males would.
     pub males: Option<Admission>,
+}
+
+impl Admissions {
+    /// Whether admission lets the variant go on to the gate.
+    pub fn allow(&self, census: &Census, analysis: &Analysis, variant: VariantIndex) -> bool {
+        let males = self.males.iter().filter(|_| analysis.is_hemizygous(variant));
+        males.chain([&self.scan]).all(|admission| admission.allows(census, variant))
+    }
+
+    /// Whether a scan that has lost a group must leave the variant until the group is back.
+    /// Withholding it would be final, and an outage may cost only time.
+    pub fn defer(&self, census: &Census, analysis: &Analysis, variant: VariantIndex) -> bool {
+        census.needs_every_group(variant)
+            || (census.carried_widely(variant) && !self.allow(census, analysis, variant))
+    }
 }
 
 impl Admitted {

@@ -171,8 +171,8 @@ impl Driver {
             (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
                 Ok(Some(Ending { state: ScanState::Complete, reason: None }))
             }
-            (Verdict::Admitted(_), Some(place)) => {
-                self.sweep(sites, plan.certified, place).await.map(|()| None)
+            (Verdict::Admitted(admitted), Some(place)) => {
+                self.sweep(sites, plan.certified, admitted.admissions, place).await.map(|()| None)
             }
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::{Brief, Job, Patience};
-use cofit_protocol::{BATCH_VARIANTS, Batch, Certified, Plan, Selection};
+use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selection};
 use cofit_study::{SiteSet, VariantIndex};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
@@ -27,6 +27,7 @@ struct Sweep {
     driver: Arc<Driver>,
     sites: SiteSet,
     plan: Arc<SharedBrief>,
+    admissions: Admissions,
     /// As it was when the sweep began.
     published: Published,
 }
@@ -53,12 +54,13 @@ impl Driver {
         self: &Arc<Self>,
         sites: &SiteSet,
         plan: Certified<Plan>,
+        admissions: Admissions,
         place: Place,
     ) -> Result<(), Stop> {
         let brief = Brief::Plan { scan: self.brief.ticket, plan };
         let plan = SharedBrief::new(&self.coordinator.switchboard, brief, Some(self.brief.clone()));
         let published = self.published().await?;
-        Arc::new(Sweep { driver: self.clone(), sites: sites.clone(), plan, published })
+        Arc::new(Sweep { driver: self.clone(), sites: sites.clone(), plan, admissions, published })
             .run(place)
             .await
     }
@@ -137,7 +139,9 @@ impl Sweep {
             .filter(|&variant| {
                 !self.published.contains(variant) && request.variants.contains(variant)
             })
-            .filter(move |&variant| !(is_reduced && census.needs_every_group(variant)))
+            .filter(move |&variant| {
+                !(is_reduced && self.admissions.defer(census, &request.analysis, variant))
+            })
     }
 
     fn adjust(&self, place: &Place) {

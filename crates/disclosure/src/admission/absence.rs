@@ -20,7 +20,7 @@ use super::weights::Examined;
 use crate::bits::Bits;
 use crate::census::Holders;
 use crate::geometry::{Order, eliminate, is_positive};
-use crate::{Census, Consortium, Refusal};
+use crate::{Census, Consortium, MIN_SITES, Refusal};
 
 /// Cover and need are given as powers of a half, down to this one.
 const LEVELS: u8 = 12;
@@ -33,15 +33,40 @@ const MAX_WORDS: usize = 2 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Withheld {
     patterns: Bits,
+    /// These are unsafe only beside a scan on some groups, which opened no rare variants.
+    if_reducible: Bits,
     /// A variant with no numbered pattern is withheld if this many sites lack it, or more.
     lacking: Option<usize>,
 }
 
 impl Withheld {
+    /// A repeat without some groups exposes each one's own sum. Where only two of its sites hold
+    /// a variant, each would learn the other's part. So the repeat keeps such variants closed,
+    /// which also leaves them open to every later scan on all sites.
+    pub(super) fn in_a_repeat(census: &Census, consortium: &Consortium) -> Self {
+        let (all, mut withheld) = (consortium.all_sites(), Self::default());
+        let left_out = consortium.groups.iter().filter(|g| g.is_disjoint(consortium.sites));
+        for group in left_out.filter(|_| consortium.rules.min_difference > 0) {
+            let seats: Vec<usize> = group.iter().flat_map(|site| all.seat_of(site)).collect();
+            for pattern in 0..census.patterns() {
+                let holders = seats.iter().filter(|&&seat| census.holds(pattern, seat)).count();
+                if (1..MIN_SITES).contains(&holders) {
+                    withheld.patterns.insert(pattern as u32);
+                }
+            }
+            let too_many = (seats.len() + 1).saturating_sub(MIN_SITES);
+            withheld.lacking = withheld.lacking.into_iter().chain([too_many]).min();
+        }
+        withheld
+    }
+
     pub fn includes(&self, census: &Census, variant: VariantIndex) -> bool {
         match census.holders(variant) {
             None => true,
-            Some(Holders::Pattern(pattern)) => self.patterns.contains(pattern as u32),
+            Some(Holders::Pattern(pattern)) => {
+                self.patterns.contains(pattern as u32)
+                    || (self.if_reducible.contains(pattern as u32) && census.reducible(variant))
+            }
             Some(Holders::AllBut(sites)) => self.lacking.is_some_and(|limit| sites >= limit),
         }
     }
@@ -144,10 +169,17 @@ impl Absences {
         };
         let questions: Vec<Question> = asked.iter().map(question).collect();
         let safe = is_safe(inquiry, "pattern", &questions, sum).await?;
-        for (patterns, _) in asked.values().zip(safe).filter(|(_, safe)| !safe) {
-            patterns
-                .iter()
-                .for_each(|&number| inquiry.record.withheld.patterns.insert(number as u32));
+        let (everyone, new) = (inquiry.consortium.all_sites(), &mut inquiry.record);
+        for (((at, _), patterns), _) in asked.iter().zip(safe).filter(|(_, safe)| !safe) {
+            let closed = match &cases[*at].0.case {
+                Case::With(earlier)
+                    if earlier.census == new.census && earlier.sites != everyone =>
+                {
+                    &mut new.withheld.if_reducible
+                }
+                _ => &mut new.withheld.patterns,
+            };
+            patterns.iter().for_each(|&number| closed.insert(number as u32));
         }
         Ok(())
     }

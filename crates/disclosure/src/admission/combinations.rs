@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use cofit_study::{Digest, SecureSum};
 
+use super::exposure::is_veiled;
 use super::inquiry::{Case, Inquiry};
 use super::weights::{Examined, examine};
 use crate::Refusal;
@@ -33,7 +34,7 @@ pub(super) async fn check(
         return Ok(());
     }
     let mut scans = inquiry.earlier();
-    scans.retain(|record| record.name.is_some());
+    scans.retain(|record| record.name.is_some() && !is_veiled(inquiry.consortium, record));
     let scans = &scans[..];
     sketch_history(inquiry, scans).await;
     let (named, people_explained) = name_related(inquiry);

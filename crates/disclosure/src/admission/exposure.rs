@@ -9,11 +9,14 @@ use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
 use super::narrowing::{Question, is_safe};
 use super::weights::Examined;
-use crate::Refusal;
-use crate::geometry::{Order, eliminate};
+use crate::geometry::{Order, eliminate, is_positive};
+use crate::history::Record;
+use crate::{Consortium, Refusal};
 
 /// An outcome counts as repeated if what is new in it weighs less than this many people.
 const FEW_PEOPLE: f64 = 10.0;
+/// Two sites with this much of a mixture's weight keep any other's share of it under 0.99.
+const VEIL: f64 = 0.01;
 
 /// Records which groups could not bear to have their own sum of the new scan exposed.
 pub(super) async fn find_fragile_groups(
@@ -40,7 +43,7 @@ pub(super) async fn find_fragile_groups(
         }));
     }
     let safe = is_safe(inquiry, "group", &questions, sum).await?;
-    inquiry.record.populous = populous(inquiry, &groups, sum).await?;
+    find_populous_groups(inquiry, &groups, with_outcome, sum).await?;
     let sites_of = |safe: &[bool]| -> SiteSet {
         let fragile = groups.iter().zip(safe).filter(|(_, safe)| !**safe);
         fragile.flat_map(|(group, _)| group.iter().cloned()).collect()
@@ -50,32 +53,62 @@ pub(super) async fn find_fragile_groups(
     Ok(())
 }
 
-async fn populous(
+async fn find_populous_groups(
     inquiry: &mut Inquiry<'_>,
     groups: &[&SiteSet],
+    Examined { view, .. }: &Examined,
     sum: &mut impl SecureSum,
-) -> Result<SiteSet, Refusal> {
+) -> Result<(), Refusal> {
     let (limits, people) = (inquiry.limits, inquiry.part.analysed.count());
-    let inside = groups.iter().map(|group| group.contains(inquiry.consortium.me));
-    let mine = inside.flat_map(|inside| limits.counted(if inside { people } else { 0 })).collect();
-    let totals = inquiry.count(mine, limits.people, sum).await?;
-    let counted = groups.iter().zip(totals.as_chunks().0);
-    let enough = counted.filter(|(_, counts)| counts[1] > 0 && limits.allows_difference(**counts));
-    Ok(enough.flat_map(|(group, _)| group.iter().cloned()).collect())
+    let veils = people >= limits.people.max(1) && is_positive(&view.own.plus(-VEIL, &view.pooled));
+    let [counted, has_some] = limits.counted(people);
+    let say = |group: &&SiteSet| match group.contains(inquiry.consortium.me) {
+        true => [counted, has_some, veils.into()],
+        false => [0; 3],
+    };
+    let totals = inquiry.count(groups.iter().flat_map(say).collect(), limits.people, sum).await?;
+    let sites_where = |holds: &dyn Fn([u64; 3]) -> bool| -> SiteSet {
+        let chosen = groups.iter().zip(totals.as_chunks().0).filter(|(_, totals)| holds(**totals));
+        chosen.flat_map(|(group, _)| group.iter().cloned()).collect()
+    };
+    inquiry.record.populous =
+        sites_where(&|[people, sites, _]| sites > 0 && limits.allows_difference([people, sites]));
+    inquiry.record.veiling = sites_where(&|[.., sites]| sites >= 2);
+    Ok(())
+}
+
+/// Whether the earlier scan's part at the new one's sites can never be had by itself, so that
+/// nothing follows from subtracting the two there.
+///
+/// That part is fragile, so no repeat may leave it out and bare it. And the rest is a single group,
+/// which veils it. Without this, one trait that a site lacks would keep every later scan in a
+/// consortium of two groups from going on without the other.
+pub(super) fn is_veiled(consortium: &Consortium, earlier: &Record) -> bool {
+    let is_the_rest = |group: &SiteSet| earlier.sites.difference(consortium.sites).eq(group.iter());
+    consortium.sites.is_subset(&earlier.fragile)
+        && consortium.groups.iter().any(|g| is_the_rest(g) && g.is_subset(&earlier.veiling))
 }
 
 /// The limits for rule 1, which counts people at the new scan's sites only.
 ///
 /// Where the other scan also has a populous group that this one leaves out, the two are far apart
 /// already. It takes a third scan, of that group, or a column that is zero there, to bare the
-/// difference that is counted here. Rule 2 is not loosened.
-pub(super) fn limits_for_people(inquiry: &Inquiry<'_>, case: &Case) -> Limits {
+/// difference that is counted here. Two repeats of wider scans bare no more than that, and they are
+/// what an outage makes of any two scans in flight. Rule 2 is not loosened.
+pub(super) fn limits_for_people(inquiry: &Inquiry<'_>, case: &Case, is_repeat: bool) -> Limits {
     let is_far_apart = match case {
         Case::Everyone => inquiry.record.name.is_some() && inquiry.consortium.is_reduced(),
-        Case::With(earlier) => !earlier.populous.is_subset(inquiry.consortium.sites),
+        Case::With(earlier) => {
+            is_wider_scan(inquiry, case) || (is_repeat && !earlier.repeats.is_empty())
+        }
         _ => false,
     };
     if is_far_apart { inquiry.limits.narrowed() } else { inquiry.limits }
+}
+
+/// Whether the case is with a scan that has a populous group which the new one leaves out.
+pub(super) fn is_wider_scan(inquiry: &Inquiry<'_>, case: &Case) -> bool {
+    matches!(case, Case::With(earlier) if !earlier.populous.is_subset(inquiry.consortium.sites))
 }
 
 /// Refuses a scan that repeats an earlier one without a group that was fragile in it.

@@ -106,6 +106,11 @@ impl Inquiry<'_> {
         std::iter::once(Case::Everyone).chain(earlier).collect()
     }
 
+    /// Whether the rules' verdicts on this case do not count.
+    pub fn waives(&self, case: &Case) -> bool {
+        matches!(case, Case::With(earlier) if super::exposure::is_veiled(self.consortium, earlier))
+    }
+
     /// Adds counts of up to `most` each, unless some site has had a fault.
     pub async fn count(
         &mut self,

@@ -64,6 +64,8 @@ pub struct Request<'a> {
     pub census: &'a Census,
     /// Gives the verdict, and leaves the history as it was.
     pub dry_run: bool,
+    /// It was asked for on more sites, and will run on them once they are back.
+    pub has_lost_sites: bool,
 }
 
 /// Leave to run. It is the same at every site, and needs nothing else to be used after a restart.
@@ -221,7 +223,11 @@ async fn apply_rules(
         (Case::With(earlier), (_, false)) if earlier.name.is_some() => Some(earlier),
         _ => None,
     });
-    remainders::check(inquiry, &same.collect::<Vec<_>>())?;
+    remainders::note_repeats(&mut inquiry.record, &same.collect::<Vec<_>>());
+    // `pairs` starts with everyone.
+    if request.has_lost_sites || !inquiry.record.repeats.is_empty() || !differences[0].1 {
+        inquiry.record.withheld = Withheld::in_a_repeat(request.census, inquiry.consortium);
+    }
 
     weights::settle_columns(inquiry, sum).await;
     let alone = weights::examine(inquiry, &[Case::AloneWithoutOutcome, Case::Alone], sum).await;
@@ -238,13 +244,14 @@ async fn apply_rules(
         let mut cases = Vec::from_iter(alone_too.take());
         for (examined, &(people, differs)) in examined.iter().zip(differences) {
             exposure::check(inquiry.consortium.sites, examined, !differs)?;
-            cases.push((examined, people, differs));
+            cases.extend((!inquiry.waives(&examined.case)).then_some((examined, people, differs)));
         }
         absences.withhold(inquiry, &cases, sum).await?;
     }
     combinations::check(inquiry, new_people, sum).await?;
     remainders::find_close_pairs(inquiry, sum).await?;
-    exposure::find_fragile_groups(inquiry, &alone[0], &alone[1], sum).await
+    exposure::find_fragile_groups(inquiry, &alone[0], &alone[1], sum).await?;
+    remainders::check(inquiry)
 }
 
 /// Rule 1. Returns how many of this site's people differ in each case, and whether any site's do.
@@ -259,8 +266,12 @@ async fn compare_people(
     let totals = inquiry.count(mine, limits.people, sum).await?;
     let totals = totals.as_chunks().0;
     // Where a scan is as close as everyone is, naming the scan is the more helpful.
-    let held_to = |at: usize| exposure::limits_for_people(inquiry, &cases[at]);
-    let Some(at) = (0..totals.len()).rfind(|&at| !held_to(at).allows_difference(totals[at])) else {
+    let mut same = cases.iter().zip(totals).filter(|(_, [_, sites])| *sites == 0);
+    let is_repeat = same.any(|(case, _)| exposure::is_wider_scan(inquiry, case));
+    let held_to = |at: usize| exposure::limits_for_people(inquiry, &cases[at], is_repeat);
+    let fails =
+        |&at: &usize| !held_to(at).allows_difference(totals[at]) && !inquiry.waives(&cases[at]);
+    let Some(at) = (0..totals.len()).rfind(fails) else {
         return Ok(people.into_iter().zip(totals.iter().map(|&[_, sites]| sites > 0)).collect());
     };
     let (against, min_difference) = (cases[at].against(), inquiry.consortium.rules.min_difference);
@@ -285,7 +296,8 @@ async fn judge(
         } else {
             limits
         };
-        [one.singles_out_a_person(&limits), one.view.shares_too_much(&limits)].map(u64::from)
+        [one.singles_out_a_person(&limits), one.view.shares_too_much(&limits)]
+            .map(|objects| u64::from(objects && !inquiry.waives(&one.case)))
     };
     let totals = inquiry.count(examined.iter().flat_map(objections).collect(), 1, sum).await?;
     let Some(at) = totals.iter().position(|&sites| sites > 0) else { return Ok(()) };

@@ -1,7 +1,8 @@
 //! Two scans that are far apart in some groups, and a few people apart in another.
 //!
 //! Repeating both on the first groups alone leaves those few people as the remainder. Their sites
-//! take no part in the repeats, so the pair is noted when its second scan is admitted.
+//! take no part in the repeats, so the pair is noted when its second scan is admitted. Whichever
+//! of the four scans comes last is refused.
 
 use std::sync::Arc;
 
@@ -11,45 +12,83 @@ use super::inquiry::{Case, Inquiry};
 use crate::history::{ClosePair, Record};
 use crate::{Against, Refusal};
 
-/// Takes the earlier scans that have the new one's people at its sites, and refuses it if it is
-/// the last repeat that some close pair needs.
-pub(super) fn check(inquiry: &mut Inquiry<'_>, same: &[&Arc<Record>]) -> Result<(), Refusal> {
-    let new = &mut inquiry.record;
+/// Takes the earlier scans that have the new one's people at its sites.
+pub(super) fn note_repeats(new: &mut Record, same: &[&Arc<Record>]) {
     new.has_new_people = same.iter().all(|earlier| earlier.sites != new.sites);
     let wider = same.iter().filter(|e| e.has_new_people && !e.sites.is_subset(&new.sites));
     new.repeats = wider.map(|earlier| earlier.id).collect();
-    if new.repeats.is_empty() {
+}
+
+/// Refuses the new scan if it is the last that some close pair needs.
+pub(super) fn check(inquiry: &Inquiry<'_>) -> Result<(), Refusal> {
+    let (new, least) = (&inquiry.record, inquiry.limits.narrowed().people);
+    if !new.has_new_people || (new.repeats.is_empty() && new.close_pairs.is_empty()) {
         return Ok(());
     }
-    let (new, records) = (&inquiry.record, inquiry.history.records());
-    let repeats: Vec<&Record> =
-        records.iter().map(Arc::as_ref).chain([new]).filter(|r| !r.repeats.is_empty()).collect();
+    let records = inquiry.history.records();
+    let records: Vec<&Record> = records.iter().map(Arc::as_ref).chain([new]).collect();
     for second in &records {
-        for pair in second.close_pairs.iter().filter(|pair| !pair.close.is_subset(&new.sites)) {
-            let is_repeated = new.repeats.iter().any(|id| [pair.first, second.id].contains(id));
-            if !is_repeated || pair.apart.is_disjoint(&new.sites) {
+        for pair in &second.close_pairs {
+            let is_news = second.id == new.id
+                || new.repeats.iter().any(|id| [pair.first, second.id].contains(id));
+            let Some(first) = inquiry.history.get(&pair.first).filter(|_| is_news) else {
                 continue;
-            }
-            let Some(first) = inquiry.history.get(&pair.first) else { continue };
-            if can_subtract(first, pair, &repeats) && can_subtract(second, pair, &repeats) {
-                let names = first.name.iter().chain(&second.name).cloned().collect();
-                let sites = pair.close.difference(&new.sites).cloned().collect();
-                return Err(Refusal::ExposesGroup { against: Against::Scans(names), sites });
+            };
+            let scans = [first.as_ref(), second].map(|scan| Repeated::among(&records, scan));
+            let bare = |(group, _): &(SiteSet, u64)| {
+                // A repeat that includes the group helps nobody to single it out.
+                let helps = !new.sites.is_superset(group) || second.id == new.id;
+                remainder(pair, group, &scans).filter(|(_, people)| helps && *people < least)
+            };
+            if let Some((sites, _)) = pair.differences.iter().find_map(bare) {
+                let against = first.name.iter().chain(&second.name).cloned().collect();
+                let against = Against::Scans(against);
+                return Err(match second.id == new.id {
+                    true => Refusal::FewPeopleDiffer {
+                        against,
+                        min_difference: inquiry.consortium.rules.min_difference,
+                    },
+                    false => Refusal::ExposesGroup { against, sites },
+                });
             }
         }
     }
     Ok(())
 }
 
-/// Whether one scan of a pair has few people, or has been repeated, wherever the two are far apart.
-fn can_subtract(scan: &Record, pair: &ClosePair, repeats: &[&Record]) -> bool {
-    let helps = |r: &&&Record| r.repeats.contains(&scan.id) && !pair.close.is_subset(&r.sites);
-    let repeated: SiteSet =
-        repeats.iter().filter(helps).flat_map(|r| r.sites.iter().cloned()).collect();
-    pair.apart.intersection(&scan.populous).all(|site| repeated.contains(site))
+/// A scan, and the site sets on which its people have been summed apart, before it or since.
+struct Repeated<'a> {
+    scan: &'a Record,
+    on: Vec<&'a SiteSet>,
 }
 
-/// Records the earlier scans from which the new one differs by only a few people in some group.
+impl<'a> Repeated<'a> {
+    fn among(records: &[&'a Record], scan: &'a Record) -> Self {
+        let is_repeat = |r: &&&Record| r.repeats.contains(&scan.id) || scan.widens.contains(&r.id);
+        Self { scan, on: records.iter().filter(is_repeat).map(|r| &r.sites).collect() }
+    }
+
+    fn covers(&self, group: &SiteSet, without: &SiteSet) -> bool {
+        self.on.iter().any(|sites| sites.is_superset(group) && sites.is_disjoint(without))
+    }
+}
+
+/// The sites and people of a pair's difference that are left, once the repeats without `target`
+/// are taken off. `None` if there are no such repeats.
+fn remainder(pair: &ClosePair, target: &SiteSet, scans: &[Repeated; 2]) -> Option<(SiteSet, u64)> {
+    let can_subtract = |group: &SiteSet| {
+        let covered = scans.each_ref().map(|one| one.covers(group, target));
+        let is_sparse = |at: usize| scans[at].scan.populous.is_disjoint(group);
+        covered.contains(&true) && (0..2).all(|at| covered[at] || is_sparse(at))
+    };
+    let left: Vec<_> = pair.differences.iter().filter(|(group, _)| !can_subtract(group)).collect();
+    let sites = left.iter().flat_map(|(group, _)| group.iter().cloned()).collect();
+    let people = left.iter().fold(0, |sum: u64, (_, people)| sum.saturating_add(*people));
+    (left.len() < pair.differences.len()).then_some((sites, people))
+}
+
+/// Records the earlier scans from which the new one differs by only a few people in some group,
+/// and those on fewer sites from which it differs by nobody there.
 pub(super) async fn find_close_pairs(
     inquiry: &mut Inquiry<'_>,
     sum: &mut impl SecureSum,
@@ -69,15 +108,21 @@ pub(super) async fn find_close_pairs(
     }
     let totals = inquiry.count(mine, least, sum).await?;
     for (record, counts) in earlier.iter().zip(totals.chunks(groups.len())) {
-        let sites_with = |people: std::ops::Range<u64>| -> SiteSet {
-            let chosen = groups.iter().zip(counts).filter(|(_, count)| people.contains(count));
-            chosen.flat_map(|(group, _)| group.iter().cloned()).collect()
-        };
-        // With many groups, the difference can be small in every one of them.
-        let many = counts.iter().copied().max().unwrap_or(0).min(least);
-        let (close, apart) = (sites_with(1..many), sites_with(many..u64::MAX));
-        if !close.is_empty() {
-            inquiry.record.close_pairs.push(ClosePair { first: record.id, close, apart });
+        let differing = || groups.iter().zip(counts).filter(|(_, people)| **people > 0);
+        if record.sites.is_subset(consortium.sites)
+            && differing().all(|(group, _)| group.is_disjoint(&record.sites))
+        {
+            inquiry.record.widens.push(record.id);
+        }
+        if differing().any(|(_, &people)| people < least) {
+            let differences = differing().map(|(&group, &n)| (group.clone(), n.min(least)));
+            let is_absent = |group: &&SiteSet| {
+                group.is_disjoint(consortium.sites) && group.is_subset(&record.populous)
+            };
+            let absent = consortium.groups.iter().filter(is_absent).map(|g| (g.clone(), least));
+            let pair =
+                ClosePair { first: record.id, differences: differences.chain(absent).collect() };
+            inquiry.record.close_pairs.push(pair);
         }
     }
     Ok(())

@@ -30,11 +30,15 @@ pub(crate) struct Record {
     pub fragile_outcome: SiteSet,
     /// The sites of groups in which it analyses enough people to pass rule 1 against nobody.
     pub populous: SiteSet,
+    /// The sites of groups in which two sites each hold a fair part of every mixture of its columns.
+    pub veiling: SiteSet,
     /// Whether it is the first scan of these people on these sites. That one stands for the others
     /// in `repeats` and `close_pairs`.
     pub has_new_people: bool,
     /// Earlier scans on more sites, which have this one's people at its sites.
     pub repeats: Vec<Digest>,
+    /// Earlier scans on fewer sites, whose people this one has at their sites.
+    pub widens: Vec<Digest>,
     pub close_pairs: Vec<ClosePair>,
     /// Whether the scan is new only in which sites it takes from which earlier scans.
     pub recombines_sites: bool,
@@ -46,10 +50,8 @@ pub(crate) struct Record {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ClosePair {
     pub first: Digest,
-    /// The sites of those groups.
-    pub close: SiteSet,
-    /// The sites of the groups in which the two differ by many.
-    pub apart: SiteSet,
+    /// Each group in which the two differ, and by how many people, up to "enough".
+    pub differences: Vec<(SiteSet, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

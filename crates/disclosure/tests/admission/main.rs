@@ -5,6 +5,7 @@ mod cohort;
 mod complete;
 mod leaks;
 mod memory;
+mod outages;
 mod refusals;
 mod sites;
 mod watch;

@@ -154,47 +154,6 @@ fn dropping_a_group_that_holds_one_case() {
     sites.admit(&Scan::of("y")).unwrap();
 }
 
-/// Scans `height`, and `near`, which lacks `close` people at each site of the first group and
-/// `apart` at each of the second. Then the first group leaves.
-fn two_scans_then_one_group(close: [usize; 3], apart: usize) -> (Sites, [Scan; 2]) {
-    let mut sites = six_sites();
-    sites.cohort.add("other", |random, _, _| random.normal());
-    sites.copy("other", "near", |site, person| person < *close.get(site).unwrap_or(&apart));
-    let scans = ["height", "near"].map(|y| Scan { covariates: vec!["age".into()], ..Scan::of(y) });
-    for scan in &scans {
-        sites.admit(scan).unwrap();
-    }
-    sites.present = sites.groups[1].clone();
-    (sites, scans)
-}
-
-#[test]
-fn repeats_without_a_group_in_which_two_scans_differ_by_one_person() {
-    let exposed = |sites: &Sites| {
-        let against = Against::Scans(vec!["height".into(), "near".into()]);
-        Err(Refusal::ExposesGroup { against, sites: sites.groups[0].clone() })
-    };
-    let (mut sites, [height, near]) = two_scans_then_one_group([1, 0, 0], 60);
-    sites.admit(&height).unwrap();
-    assert_eq!(sites.admit(&near), exposed(&sites));
-
-    // One repeat is enough if the other scan has nobody in the second group.
-    let (mut sites, [height, _]) = two_scans_then_one_group([1, 0, 0], usize::MAX);
-    assert_eq!(sites.admit(&height), exposed(&sites));
-
-    for harmless in [[0; 3], [10; 3]] {
-        let (mut sites, [height, near]) = two_scans_then_one_group(harmless, 60);
-        sites.admit(&height).unwrap();
-        sites.admit(&near).unwrap();
-    }
-}
-
-#[test]
-fn a_rerun_on_one_group_still_needs_a_quarter_of_the_difference_there() {
-    let (mut sites, [height, _]) = two_scans_then_one_group([60; 3], 8);
-    assert!(matches!(sites.admit(&height), Err(Refusal::FewPeopleDiffer { .. })));
-}
-
 #[test]
 fn a_variant_at_which_two_scans_differ_by_one_person_is_withheld() {
     let mut sites = six_sites();

@@ -147,6 +147,7 @@ impl Seat<'_> {
             rebuild: &|recipe| Some(self.data.columns_of(&postcard::from_bytes(recipe).ok()?)),
             census: self.census.unwrap(),
             dry_run,
+            has_lost_sites: false,
         };
         admit(consortium, history, &request, sum).await
     }

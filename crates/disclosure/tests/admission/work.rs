@@ -95,7 +95,10 @@ fn a_rerun_without_a_group_may_keep_only_part_of_its_difference_from_other_scans
     sites.admit(&of("gappy")).unwrap();
     sites.present = sites.groups[0].clone();
     sites.admit(&of("gappy")).unwrap();
-    let too_close = sites.admit(&of("whole"));
+    sites.admit(&of("whole")).unwrap();
+    // Only repeats of wider scans may be that close to each other.
+    sites.copy("whole", "narrow", |_, person| person < 10);
+    let too_close = sites.admit(&of("narrow"));
     assert!(matches!(too_close, Err(cofit_disclosure::Refusal::FewPeopleDiffer { .. })));
 }
 

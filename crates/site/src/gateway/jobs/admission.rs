@@ -46,6 +46,7 @@ pub async fn of_scan(
             rebuild: &|recipe| rebuild(site, people, recipe),
             census: &scan.freeze.record.census,
             dry_run: scan.request.dry_run,
+            has_lost_sites: *sites != scan.request.sites,
         };
         let mut males = None;
         if let Some(columns) = &columns.as_males_weights() {
@@ -88,8 +89,7 @@ pub fn allows(
     variant: VariantIndex,
 ) -> bool {
     let census = &scan.freeze.record.census;
-    let males = admissions.males.iter().filter(|_| scan.request.analysis.is_hemizygous(variant));
-    males.chain([&admissions.scan]).all(|admission| admission.allows(census, variant))
+    admissions.allow(census, &scan.request.analysis, variant)
         && (!site.consortium(sites).is_reduced() || census.reducible(variant))
 }
 

@@ -33,12 +33,12 @@ pub async fn fit(
         return Err(objection.into());
     }
     let census = &plan.scan.freeze.record.census;
-    let must_wait = sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v));
+    let (analysis, admissions) = (&request.analysis, &plan.admitted.admissions);
+    let must_wait =
+        sites != request.sites && variants.iter().any(|&v| admissions.defer(census, analysis, v));
     if must_wait && Defence::Census.stands() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
-    let analysis = &request.analysis;
-    let admissions = &plan.admitted.admissions;
     let may_open = |&variant: &VariantIndex| {
         admission::allows(site, &plan.scan, &sites, admissions, variant)
             || !Defence::Census.stands()

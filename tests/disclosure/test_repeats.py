@@ -1,0 +1,34 @@
+"""Attacks that repeat scans without a group, as an outage would."""
+
+import numpy as np
+import pytest
+
+from .world import COMMON, SITES, WORLD
+
+
+@pytest.mark.parametrize(
+    "victim, order, rule",
+    [("b9", (SITES, "ghi"), "privacy groups"), ("c3", ("ghi", SITES), "min_difference.*add up to")],
+    ids=["repeats last", "repeats first"],
+)
+def test_two_scans_that_differ_in_one_person_outside_a_group(is_refused, victim, order, rule):
+    def attack(reader):
+        def left_out(sites):
+            whole = reader.scan("height", sites=sites).copies
+            return whole - reader.scan(f"height_less_ghi_and_{victim}", sites=sites).copies
+
+        first, second = map(left_out, order)
+        return np.abs(first - second)[COMMON]
+
+    is_refused(attack, WORLD.genotypes.loc[victim, COMMON], rule)
+
+
+def test_a_variant_that_two_sites_of_the_absent_group_hold(is_withheld, defended):
+    variant = "lacked by e"
+    at = lambda site: WORLD.genotypes.loc[WORLD.among(site), variant].sum()
+
+    def attack_by_d(reader):
+        return reader.scan("level0").copies - reader.scan("level0", sites="abcghi").copies - at("d")
+
+    is_withheld(attack_by_d, variant, at("f"))
+    assert defended.scan("level1").rows.STATUS[variant] == "OK", "later scans do not pay for it"
