@@ -159,6 +159,20 @@ class Cluster:
     def wait(self, scan_id, check=True):
         return self.run("scan", "wait", scan_id, check=check)
 
+    def hold_midway(self, scan_id, name, burst_s=0.03):
+        """Lets a paused node run in bursts until some rows are out, and leaves it paused."""
+        pid = self.node(name=name)["pid"]
+
+        def burst():
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(burst_s)
+            os.kill(pid, signal.SIGSTOP)
+            status = self.scan_status(scan_id)
+            return status["published"] > 0 and status
+
+        status = until(burst, "the first rows")
+        assert status["state"] == "running" and status["published"] < status["variants"]
+
     def results(self, scan_id, out=None):
         """Exports what is published so far, and returns the file."""
         out = out or self.state.parent / f"{self.state.name}-{scan_id}.tsv"

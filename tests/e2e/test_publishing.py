@@ -2,13 +2,12 @@
 
 import os
 import signal
-import time
 
 import pandas as pd
 import pytest
 from oracle import Data, Scan, compare, read_results
 
-from .cluster import Cluster, processes_under, synth, until
+from .cluster import Cluster, processes_under, synth
 from .cohorts import COVARIATES
 
 VARIANTS = 30_000
@@ -45,25 +44,13 @@ def test_the_status_of_a_complete_scan(cluster, finished):
     assert len(status["bytes_up"]) == 4 and min(status["bytes_up"].values()) > VARIANTS
 
 
-def hold_half_done(cluster, scan_id, gateway_pid):
-    """Lets a stopped gateway run in blinks, so that the scan cannot finish unseen."""
-
-    def blink():
-        os.kill(gateway_pid, signal.SIGCONT)
-        time.sleep(0.003)
-        os.kill(gateway_pid, signal.SIGSTOP)
-        return cluster.scan_status(scan_id)["published"]
-
-    until(blink, "the first batch")
-
-
 def test_a_killed_coordinator_resumes(cluster, finished):
     coordinator = cluster.node(role="coordinator")["name"]
     gateway_pid = cluster.node(role="gateway", site="site01")["pid"]
     os.kill(gateway_pid, signal.SIGSTOP)
     try:
         scan_id = cluster.submit(*SCAN.arguments())
-        hold_half_done(cluster, scan_id, gateway_pid)
+        cluster.hold_midway(scan_id, "site01-gateway", burst_s=0.003)
         before = read_results(cluster.results(scan_id))
         assert 0 < len(before) < VARIANTS
         cluster.kill(coordinator)

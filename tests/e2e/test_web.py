@@ -15,7 +15,6 @@ import pytest
 
 from .browser import Browser, fetch, invitation, sign_in
 from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
-from .test_publishing import hold_half_done
 
 VARIANTS = 30_000
 HOSTILE = "<img src=x onerror=alert(1)>"
@@ -127,7 +126,7 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
     os.kill(gateway, signal.SIGSTOP)
     try:
         scan_id = cluster.submit("--pheno", "disease")
-        hold_half_done(cluster, scan_id, gateway)
+        cluster.hold_midway(scan_id, "site02-gateway", burst_s=0.003)
         visit(browser, invitation(cluster, scan_id))
         browser.wait_for("#figures", "site02, unreachable")
         browser.wait_for("#legend", "Not in yet")

@@ -1,11 +1,8 @@
 import json
-import os
-import signal
 import socket
-import time
 from pathlib import Path
 
-from e2e.cluster import cofit, until
+from e2e.cluster import cofit
 
 ROOT = Path(__file__).parents[2]
 
@@ -35,18 +32,3 @@ def doctor(config, **options):
         line = f"{found['level']}: {found['finding']} -> {found['remedy']}\n"
         by_subject[found["subject"]] = by_subject.get(found["subject"], "") + line
     return by_subject
-
-
-def hold_midway(cluster, scan_id, worker):
-    """Lets a paused worker run in short bursts until some rows are out, and leaves it paused."""
-    pid = cluster.node(name=worker)["pid"]
-
-    def burst():
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(0.03)
-        os.kill(pid, signal.SIGSTOP)
-        status = cluster.scan_status(scan_id)
-        return status["published"] > 0 and status
-
-    status = until(burst, "the first rows")
-    assert status["state"] == "running" and status["published"] < status["variants"]

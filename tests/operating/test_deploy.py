@@ -11,7 +11,7 @@ from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from oracle import Data, Scan, compare
 
 from .slurm import Slurm
-from .support import ROOT, doctor, hold_midway
+from .support import ROOT, doctor
 
 UNITS = sorted((ROOT / "deploy/systemd").glob("*.service"))
 
@@ -42,7 +42,7 @@ def test_a_scan_outlives_its_slurm_jobs(tmp_path, slurm):
         brake = "site02-worker-1"
         cluster.signal(brake, signal.SIGSTOP)
         scan_id = cluster.submit("--pheno", "disease", "--covar", "age,sex")
-        hold_midway(cluster, scan_id, brake)
+        cluster.hold_midway(scan_id, brake)
         slurm.run("scancel", first)
         slurm.wait_for(lambda: "worker threads: 2" in site(), "the first job to leave")
 

@@ -13,7 +13,7 @@ from e2e.ports import free_port
 from e2e.settings import amend, settings_of
 from oracle import Data, Scan, compare
 
-from .support import doctor, hold_midway, names, restart
+from .support import doctor, names, restart
 
 GATEWAY, WORKER, COORDINATOR = "site02-gateway", "site02-worker-1", "coordinator-1"
 
@@ -54,7 +54,7 @@ def test_a_scan_goes_on_across_a_rotation_of_every_role(tmp_path):
     with consortium(tmp_path, variants=30000) as cluster:
         cluster.signal(WORKER, signal.SIGSTOP)
         scan_id = cluster.submit("--pheno", "disease", "--covar", "age")
-        hold_midway(cluster, scan_id, WORKER)
+        cluster.hold_midway(scan_id, WORKER)
         early = cluster.results(scan_id, tmp_path / "early.tsv")
 
         for config, role, name in [
@@ -89,7 +89,8 @@ def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
         restart_all(cluster)
         cluster.run("verify", before)
         if how == "new":
-            stopped = cluster.wait(cluster.submit("--pheno", "first"), check=False)
+            stale = cluster.submit("--pheno", "first", "--site-timeout", "2s")
+            stopped = cluster.wait(stale, check=False)
             assert "cofit freeze" in stopped.stderr
             cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
 
