@@ -14,5 +14,5 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     defence::remove(Some(Defence::RecordChecksums));
-    TARGET(input);
+    cofit_fuzzing::run(*TARGET, input);
 });

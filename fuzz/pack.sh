@@ -2,7 +2,7 @@
 # After fuzz/run.sh: packs enough inputs to reach all the code that it reached.
 set -euo pipefail
 cd "$(dirname "$0")"
-program=$PWD/target/$(rustc --print host-tuple)/release/fuzz
+program=${PROGRAM:-$PWD/target/release/fuzz}
 cover=$(mktemp -d)
 for target in $(ls corpus); do
   mkdir -p "$cover/$target" "work/$target/corpus" "work/cover/$target"

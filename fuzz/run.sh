@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Fuzzes each target on one core, on the stable toolchain. Needs `cargo install --locked cargo-fuzz`.
+# Fuzzes each target on one core, on the stable toolchain. Needs a C++ compiler, for libFuzzer.
 #
 #   fuzz/run.sh [SECONDS [TARGET...]]      600 seconds and every target by default
 #
-# It starts from fuzz/corpus and fuzz/cover.tar.gz (which fuzz/pack.sh renews), and works
-# in fuzz/work/TARGET, where `log` has the fuzzer's output.
+# JOBS (8) targets run at once; name one several times to give it several cores. PROGRAM names a
+# fuzzer that was built elsewhere. Each starts from fuzz/corpus and fuzz/cover.tar.gz (which
+# fuzz/pack.sh renews), and works in fuzz/work/TARGET, where the fuzzer's log is.
 # An input that fails is left there too: mend the fault, and add the input to the corpus.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -12,21 +13,25 @@ seconds=${1:-600}
 targets=("${@:2}")
 ((${#targets[@]})) || mapfile -t targets < <(ls corpus)
 
-cp ../Cargo.lock .
-cargo fuzz build --fuzz-dir . --sanitizer none --debug-assertions --codegen-units 16
-program=$PWD/target/$(rustc --print host-tuple)/release/fuzz
+if [[ -z ${PROGRAM:-} ]]; then
+  cp ../Cargo.lock .
+  RUSTC_WRAPPER=$PWD/instrument.sh cargo build --release
+  PROGRAM=$PWD/target/release/fuzz
+fi
 mkdir -p work/cover
 tar -xzf cover.tar.gz -C work/cover
 
 fuzz() {
-  local work=work/$1 verdict=clean
+  local work=work/$1 verdict=clean TIMEFORMAT='processor seconds: %0U + %0S'
+  local log=$work/log-$BASHPID
   mkdir -p "$work/corpus" "work/cover/$1"
-  COFIT_FUZZ=$1 RAYON_NUM_THREADS=1 nice "$program" "$work/corpus" "corpus/$1" \
-    "work/cover/$1" -max_total_time="$seconds" -max_len=4096 -len_control=10 -timeout=30 -rss_limit_mb=2048 \
-    -artifact_prefix="$work/" >"$work/log" 2>&1 || verdict="FAILED, see fuzz/$work/log"
-  echo "$1: $verdict: $(grep '^#[0-9]' "$work/log" | tail -1)"
+  { time COFIT_FUZZ=$1 RAYON_NUM_THREADS=1 nice "$PROGRAM" "$work/corpus" "corpus/$1" \
+    "work/cover/$1" -max_total_time="$seconds" -max_len=4096 -len_control=10 -timeout=60 \
+    -rss_limit_mb=2048 -close_fd_mask=1 -print_final_stats=1 -artifact_prefix="$work/"; } >"$log" 2>&1 ||
+    verdict="FAILED, see fuzz/$log"
+  echo "$1: $verdict; inputs:$(sed -n 's/.*number_of_executed_units://p' "$log"); $(tail -1 "$log")"
   [[ $verdict == clean ]]
 }
 export -f fuzz
-export program seconds
+export PROGRAM seconds
 printf '%s\n' "${targets[@]}" | xargs -P "${JOBS:-8}" -n 1 bash -c 'fuzz "$0"'

@@ -25,3 +25,20 @@ pub fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
 pub fn edited<T: Serialize + DeserializeOwned>(sound: &T, edits: &[u8]) -> Option<T> {
     postcard::from_bytes(&apply(postcard::to_stdvec(sound).expect("it serialises"), edits)).ok()
 }
+
+/// For files in which nothing may move. A place counts only the bytes in or beside data, since
+/// most of a database's page is empty.
+pub fn overwrite(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
+    let is_used = |&at: &usize| bytes[at..].iter().take(2).any(|&byte| byte != 0);
+    let places: Vec<usize> = (0..bytes.len()).filter(is_used).collect();
+    for &[low, high, action, value] in edits.as_chunks().0 {
+        let at = places[usize::from(u16::from_le_bytes([low, high])) % places.len()];
+        let new: &[u8] = match action % 4 {
+            0 => &[0xfe, 0xff, 0xff, 0xff, value & 0x0f],
+            1 => &[bytes[at] ^ value],
+            _ => &[value],
+        };
+        bytes[at..].iter_mut().zip(new).for_each(|(to, byte)| *to = *byte);
+    }
+    bytes
+}

@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use cofit_cohort::{Table, TableError};
 use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
-use cofit_masking::Identity;
-use cofit_protocol::Charter;
 use cofit_report::{Provenance, Results};
 use cofit_study::sum::local_sums;
 use cofit_study::{Analysis, Calls, Columns, Estimate, Level, Method, Outcome, Row, Segment};
@@ -17,7 +15,7 @@ use crate::fixture;
 /// Parts one input into the files of a set.
 const SEPARATOR: &[u8] = b"\n=====\n";
 
-fn split(input: &[u8]) -> (&[u8], &[u8]) {
+pub fn split(input: &[u8]) -> (&[u8], &[u8]) {
     let at = input.windows(SEPARATOR.len()).position(|window| window == SEPARATOR);
     at.map_or((input, &[]), |at| (&input[..at], &input[at + SEPARATOR.len()..]))
 }
@@ -90,10 +88,10 @@ pub fn tables(input: &[u8]) {
         let again = VariantList::from_bytes(&list.to_bytes()).expect("a list reads back");
         assert_eq!(again.digest(), list.digest());
     }
-    let _ = cofit_report::compare(&results(), file.path());
+    let _ = cofit_report::compare(&plain_results(), file.path());
 }
 
-fn results() -> Results {
+pub fn plain_results() -> Results {
     let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
     let cohort = results.add_cohort(fixture::site_set(), 10);
     let calls = Calls { people: 10, alt_frequency: 0.5, info: None };
@@ -139,14 +137,4 @@ fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option
         sum,
     ));
     cofit_cohort::columns(&table.ok()?, &people, &recipe.ok()?).ok()
-}
-
-/// A charter or a key file.
-pub fn settings(input: &[u8]) {
-    let file = file_of(input, ".toml");
-    let _ = Identity::load(file.path());
-    if let Ok(charter) = Charter::read(file.path()) {
-        let again = Charter::read(file_of(charter.to_toml().as_bytes(), ".toml").path());
-        assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
-    }
 }

@@ -7,8 +7,10 @@ use std::sync::LazyLock;
 use cofit_cohort::Table;
 use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter, Variant, VariantList};
 use cofit_kernels::{Prepared, Scratch};
+use cofit_masking::Identity;
+use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_regression::{Partials, Task, Workers};
-use cofit_study::{Digest, SiteName, SiteSet, VariantIndex};
+use cofit_study::{Digest, Rules, SiteName, SiteSet, VariantIndex};
 use tempfile::TempDir;
 
 pub const SITES: [&str; 3] = ["a", "b", "c"];
@@ -61,42 +63,79 @@ fn is_case(site: &str, person: usize) -> bool {
     random("disease", site, person) < 80
 }
 
-fn table(site: &str) -> Table {
-    let mut text = "IID\tdisease\theight\tage\n".to_owned();
+pub fn phenotypes(site: &str) -> String {
+    let mut text = "IID\tdisease\theight\tage\tsex\tbatch\n".to_owned();
     for person in 0..PEOPLE {
-        let [height, age] = ["height", "age"].map(|column| random(column, site, person));
+        let [height, age, batch] =
+            ["height", "age", "batch"].map(|column| random(column, site, person));
         let age = if person % 9 == 8 { "NA".into() } else { age.to_string() };
-        writeln!(text, "{person}\t{}\t{height}\t{age}", u8::from(is_case(site, person)))
+        let (disease, sex) = (u8::from(is_case(site, person)), ["f", "m"][person % 2]);
+        writeln!(text, "{person}\t{disease}\t{height}\t{age}\t{sex}\tb{}", batch % 3)
             .expect("memory");
     }
-    Table::parse("phenotypes.tsv", text.as_bytes()).expect("the table is sound")
+    text
+}
+
+/// As REGENIE's step 1 writes them.
+pub fn predictions(site: &str) -> String {
+    let ids: String = (0..PEOPLE).map(|person| format!(" {person}_{person}")).collect();
+    let line = |chromosome: u8| {
+        let value =
+            |person| f64::from(random(&format!("offset {chromosome}"), site, person)) / 999.0;
+        (0..PEOPLE)
+            .fold(format!("\n{chromosome}"), |line, person| format!("{line} {}", value(person)))
+    };
+    format!("FID_IID{ids}{}{}\n", line(1), line(23))
+}
+
+fn table(site: &str) -> Table {
+    Table::parse("phenotypes.tsv", phenotypes(site).as_bytes()).expect("the table is sound")
+}
+
+pub fn identity(name: &str) -> Identity {
+    Identity::from_seed(Digest::of("identity", name).0)
+}
+
+pub fn charter() -> Charter {
+    let member = |name| Member::new(name, identity(name).public());
+    Charter {
+        name: "fuzzed".into(),
+        groups: vec![site_set()],
+        rules: Rules { min_carriers: 6, min_difference: 6, ..Rules::default() },
+        sites: SITES.map(member).into(),
+        analysts: vec![member("analyst")],
+        coordinators: vec![Coordinator::new("hub", "memory", identity("hub").public())],
+        custodian: None,
+    }
 }
 
 /// Hard calls, fractions with gaps, a sparse variant, reals, a separated variant and an absent one.
-pub fn write_store(folder: &Path, site: &str) {
+pub fn dosages(site: &str) -> [Option<Dosages>; 6] {
     let dense = |denominator, code: &dyn Fn(usize, u16) -> u16| {
         let codes =
             (0..PEOPLE).map(|person| code(person, random("dosage", site, person))).collect();
         Some(Dosages::Dense { codes, denominator })
     };
     let reals = (0..PEOPLE).map(|person| f64::from(random("real", site, person)).sqrt() / 8.0);
-    let variants = [
+    [
         dense(1, &|_, random| random % 3),
         dense(255, &|person, random| [MISSING, 0, 255, 0, random, 2 * random][person % 6]),
         dense(1, &|person, _| u16::from(person % 20 == 0)),
         Some(Dosages::Real(reals.collect())),
         dense(1, &|person, random| u16::from(is_case(site, person)) * (random % 2)),
         dense(1, &|_, random| random / 100).filter(|_| site != "c"),
-    ];
-    let written = StoreWriter::create(
-        folder,
-        Digest::default(),
-        variants.len() as u32,
-        people(),
-        Shard::WHOLE,
-    )
-    .and_then(|store| store.put_chunk(0, variants).and_then(|()| store.finish()));
-    written.expect("the store is sound");
+    ]
+}
+
+pub fn new_store(folder: &Path) -> StoreWriter {
+    let list = variant_list();
+    StoreWriter::create(folder, list.digest(), list.len(), people(), Shard::WHOLE)
+        .expect("room for it")
+}
+
+pub fn write_store(folder: &Path, site: &str) {
+    let store = new_store(folder);
+    store.put_chunk(0, dosages(site)).and_then(|()| store.finish()).expect("the store is sound");
 }
 
 /// The real kernels, without a link.

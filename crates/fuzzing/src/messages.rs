@@ -1,17 +1,19 @@
 //! Bytes from a peer, through a real link, as each kind of message and each signed record.
 
 use cofit_imputation::model::Release;
-use cofit_masking::{Handshake, Identity};
+use cofit_masking::Handshake;
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::site::{Brief, FromSite, Reply, ToSite};
-use cofit_protocol::{Batch, Certified, Charter, Freeze, Member, Plan, Record, ScanRequest};
-use cofit_study::{Digest, Rules};
+use cofit_protocol::{Batch, Certified, Checkup, Freeze, Plan, Record, ScanRequest};
+use cofit_site::orders::{Joining, Report, ToWorker};
+use cofit_study::Digest;
 use cofit_transport::Link;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, duplex};
 
+use crate::consortium::in_virtual_time;
 use crate::edits::edited;
-use crate::fixture::{SITES, site_set};
+use crate::fixture::{charter, identity};
 use crate::worker::SOUND;
 
 pub fn link(input: &[u8]) {
@@ -19,7 +21,7 @@ pub fn link(input: &[u8]) {
     // Half of the inputs are one whole frame, so that few are wasted on a wrong length.
     let framed = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
     let stream = if kind < 128 { &framed } else { bytes };
-    match kind % 11 {
+    match kind % 16 {
         0 => receive(stream, at_site),
         1 => receive(stream, at_coordinator),
         2 => receive(stream, |request| {
@@ -34,14 +36,16 @@ pub fn link(input: &[u8]) {
         7 => receive(stream, drop::<Batch>),
         8 => _ = edited(&SOUND[0].census, bytes).map(|census| census.needs_every_group(1)),
         9 => receive(stream, |release: Release| assert!(release.check().is_err())),
+        11 => receive(stream, drop::<ToWorker>),
+        12 => receive(stream, drop::<Joining>),
+        13 => receive(stream, drop::<Report>),
+        14 => receive(stream, drop::<Checkup>),
         _ => drop(edited(&SOUND[0].null_model, bytes).map(|model| model.notices())),
     }
 }
 
 fn receive<T: DeserializeOwned>(stream: &[u8], handle: impl Fn(T)) {
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.expect("a runtime").block_on(async {
+    in_virtual_time(async {
         let (near, mut far) = duplex(stream.len() + 1);
         far.write_all(stream).await.expect("the pipe has room");
         let mut link = Link::over(near, cofit_masking::PublicKey::from_bytes([0; 32]));
@@ -49,23 +53,6 @@ fn receive<T: DeserializeOwned>(stream: &[u8], handle: impl Fn(T)) {
             handle(message);
         }
     });
-}
-
-fn identity() -> Identity {
-    Identity::from_seed([1; 32])
-}
-
-fn charter() -> Charter {
-    let sites = SITES.map(|site| Member::new(site, identity().public())).into();
-    Charter {
-        name: String::new(),
-        groups: vec![site_set()],
-        rules: Rules::default(),
-        sites,
-        analysts: Vec::new(),
-        coordinators: Vec::new(),
-        custodian: None,
-    }
 }
 
 fn examine(request: &ScanRequest) {
@@ -88,8 +75,8 @@ fn at_site(message: ToSite) {
         },
         ToSite::Propose(_, sites) => drop(charter().check_site_set(&sites)),
         ToSite::Offers(_, offers) => {
-            let (handshake, _) = Handshake::begin(&identity(), Digest::default());
-            assert!(handshake.pair(0, &[identity().public()], &offers).is_err());
+            let (handshake, _) = Handshake::begin(&identity("a"), Digest::default());
+            assert!(handshake.pair(0, &[identity("a").public()], &offers).is_err());
         }
         ToSite::Total { total, .. } => assert!(total.words() <= total.size_bytes()),
         _ => {}

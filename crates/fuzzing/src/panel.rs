@@ -10,6 +10,7 @@ use cofit_imputation::model::{Block, ChunkEntry, Manifest, Model, ModelWriter, R
 use cofit_imputation::site::{Array, impute_into_vcf};
 use cofit_masking::Identity;
 
+use crate::consortium::{Files, files_under, folder_of};
 use crate::edits::{apply, edited};
 use crate::files::file_of;
 use crate::fixture::{random, scratch};
@@ -84,4 +85,19 @@ pub fn model(input: &[u8]) {
     if let Ok(array) = Array::read(target.path(), &model, folder.path()) {
         let _ = impute_into_vcf(&model, &array, &folder.path().join("imputed.vcf.gz"));
     }
+}
+
+/// The custodian's record of an earlier release, which each new build is compared with.
+pub fn custody(edits: &[u8]) {
+    static RELEASED: LazyLock<Files> = LazyLock::new(|| {
+        let folder = scratch();
+        build(MAP, &folder.path().join("model")).expect("the panel is sound");
+        files_under(folder.path())
+    });
+    let mut files = RELEASED.clone();
+    let is_record = |path: &Path| path.extension().is_some_and(|extension| extension == "release");
+    let (_, record) = files.iter_mut().find(|(path, _)| is_record(path)).expect("it was recorded");
+    *record = apply(record.clone(), edits);
+    let other_map = b"pos chr cM\n1 1 0\n240000 1 1\n";
+    build(other_map, &folder_of(&files).path().join("model"));
 }

@@ -1,13 +1,14 @@
 //! What a worker reads: its store, and its gateway's orders.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
-use cofit_genotypes::{Chunk, Dosages, Store};
+use cofit_genotypes::{Chunk, Dosages, EncodedChunk, Store};
 use cofit_kernels::{Prepared, Scratch};
 use cofit_regression::{Design, Task};
 
 use crate::edits::{apply, edited};
-use crate::fixture::{CONSORTIUM, VARIANTS, scratch, write_store};
+use crate::fixture::{CONSORTIUM, PEOPLE, VARIANTS, dosages, new_store, scratch, write_store};
 use crate::totals::{Outcome, scan};
 
 /// Logistic and linear, with and without site intercepts.
@@ -50,7 +51,11 @@ pub fn store(input: &[u8]) {
             std::fs::write(&path, apply(bytes, edits)).expect("room for it");
         }
     }
-    let Ok(store) = Store::open(folder.path()) else { return };
+    read_store(folder.path());
+}
+
+fn read_store(folder: &Path) {
+    let Ok(store) = Store::open(folder) else { return };
     let _ = (store.summary(0), store.check(0));
     let Ok(chunk) = store.read(0, &VARIANTS) else { return };
     for variant in VARIANTS {
@@ -60,4 +65,16 @@ pub fn store(input: &[u8]) {
         }
     }
     SOUND[0].tasks.iter().take(4).for_each(|task| work(&chunk, SOUND[0].design.clone(), task));
+}
+
+/// A chunk that an imputing worker sends, which its gateway stores and the workers then read.
+pub fn imputed(edits: &[u8]) {
+    let mut sound = EncodedChunk::new(PEOPLE);
+    sound.push_all(dosages("a")).expect("the dosages are sound");
+    let Some(chunk) = edited(&sound, edits) else { return };
+    let folder = scratch();
+    let store = new_store(folder.path());
+    if store.put_encoded(0, &chunk).and_then(|()| store.finish()).is_ok() {
+        read_store(folder.path());
+    }
 }

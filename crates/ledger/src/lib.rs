@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use copy::{backup, restore};
 pub use error::{LedgerError, Result};
 pub use memory::{MemoryLedger, Snapshot};
-pub use postgres::PostgresLedger;
+pub use postgres::{PostgresLedger, check_url};
 pub use record::{Entry, Record, Selection};
 pub use sqlite::{SqliteLedger, run_keeper_if_asked};
 

@@ -5,7 +5,7 @@ mod blocking;
 mod crew;
 pub mod gateway;
 mod keeper;
-mod orders;
+pub mod orders;
 mod redial;
 mod shelf;
 mod sitting;

@@ -46,7 +46,7 @@ pub enum Defence {
     BroadStrata,
     /// A scan of a few people fails just as a scan of nobody does.
     Headcount,
-    /// A store's record matches its checksum. The fuzzer removes this to reach the decoders.
+    /// Stores and archives match their checksums. The fuzzer removes this to reach the decoders.
     RecordChecksums,
     /// Admission's Gram matrices carry noise.
     Blur,

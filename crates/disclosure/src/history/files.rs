@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use cofit_study::defence::Defence;
 use cofit_study::{Digest, durable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,8 +18,9 @@ pub(super) fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> io::Result
 
 pub(super) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     let bytes = fs::read(path).map_err(|error| named(path, error))?;
-    let checked =
-        bytes.split_last_chunk().filter(|(b, sum)| Digest::of_bytes(FORMAT, b).0 == **sum);
+    let checked = bytes.split_last_chunk().filter(|(body, sum)| {
+        Digest::of_bytes(FORMAT, body).0 == **sum || !Defence::RecordChecksums.stands()
+    });
     checked.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(|| damaged(path))
 }
 

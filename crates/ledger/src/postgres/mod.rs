@@ -42,6 +42,11 @@ struct Turn<'a> {
     failures: u64,
 }
 
+/// Reads a URL as [`PostgresLedger::open`] does, and connects to nothing.
+pub fn check_url(url: &str) -> Result<()> {
+    url::hosts(url).map(drop)
+}
+
 impl PostgresLedger {
     /// Opens the ledger in the URL's database, creating the schema `cofit` if need be.
     /// With several hosts, it waits out a failover.

@@ -1,7 +1,8 @@
 //! The one program: every role of a consortium, and every command of its people.
+//! It is a library only so that the fuzzer can reach its settings and options.
 
 mod charter;
-mod config;
+pub mod config;
 mod demo;
 mod doctor;
 mod exporter;
@@ -10,7 +11,7 @@ mod ledger;
 mod local;
 mod node;
 mod output;
-mod scan;
+pub mod scan;
 mod verify;
 mod web;
 
@@ -35,7 +36,7 @@ New here? Run `cofit demo`. Or step by step, as in docs/analysing.md:
 /// Exact, private genome-wide association studies across a consortium's sites.
 #[derive(Parser)]
 #[command(version, long_version = long_version(), after_help = FIRST_STEPS)]
-struct Cli {
+pub struct Cli {
     /// Print one JSON object on standard output
     #[arg(long, global = true, help_heading = "For every command")]
     json: bool,
@@ -104,7 +105,7 @@ fn long_version() -> &'static str {
     format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), cofit_protocol::PROTOCOL_VERSION).leak()
 }
 
-fn main() -> ExitCode {
+pub fn main() -> ExitCode {
     cofit_ledger::run_keeper_if_asked();
     let cli = Cli::parse();
     let output = Output::new(cli.json);

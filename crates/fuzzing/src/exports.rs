@@ -1,0 +1,72 @@
+//! What `cofit verify` is given: an export in any format, and its provenance.
+
+use std::fs;
+use std::sync::LazyLock;
+
+use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
+
+use crate::consortium::{PAST, in_virtual_time};
+use crate::edits::{apply, overwrite};
+use crate::files::plain_results;
+use crate::fixture::scratch;
+use crate::nodes::recorded_analyst;
+
+struct Export {
+    results: &'static Results,
+    bytes: Vec<u8>,
+    provenance: Vec<u8>,
+}
+
+/// With an INFO column and without.
+static RESULTS: LazyLock<[Results; 2]> = LazyLock::new(|| {
+    let scanned = in_virtual_time(recorded_analyst(None).results(&PAST.scan));
+    [scanned.expect("the answers are sound"), plain_results()]
+});
+
+static SOUND: LazyLock<Vec<Export>> = LazyLock::new(|| {
+    let export = |results: &'static Results, name: &str| {
+        let folder = scratch();
+        let path = folder.path().join(name);
+        let written = match name {
+            "parquet" => write_parquet(results, &path),
+            "ssf" => write_ssf(results, &path).map(drop),
+            _ => write_tsv(results, &path),
+        };
+        written.expect("room for it");
+        compare(results, &path).expect("an export passes");
+        let provenance = fs::read(folder.path().join(format!("{name}.provenance.json")));
+        Export {
+            results,
+            bytes: fs::read(path).expect("it exists"),
+            provenance: provenance.unwrap_or_default(),
+        }
+    };
+    let formats = ["parquet", "tsv", "ssf", "tsv.gz"].into_iter();
+    formats.flat_map(|name| RESULTS.iter().map(move |results| export(results, name))).collect()
+});
+
+pub fn parquet(input: &[u8]) {
+    let Some((&which, edits)) = input.split_first() else { return };
+    let Export { results, bytes, .. } = &SOUND[usize::from(which % 2)];
+    // Its offsets are absolute, so most edits that move bytes end at the first of them.
+    let edit = if which & 2 == 0 { overwrite } else { apply };
+    verify(results, &edit(bytes.clone(), edits), &[]);
+}
+
+/// cofit's own columns, packed or not, and GWAS-SSF.
+pub fn text(input: &[u8]) {
+    let Some((&which, edits)) = input.split_first() else { return };
+    let Export { results, bytes, provenance } = &SOUND[2 + usize::from(which % 8) % 6];
+    match which & 8 {
+        0 => verify(results, &apply(bytes.clone(), edits), provenance),
+        _ => verify(results, bytes, &apply(provenance.clone(), edits)),
+    }
+}
+
+fn verify(results: &Results, export: &[u8], provenance: &[u8]) {
+    let folder = scratch();
+    let path = folder.path().join("export");
+    fs::write(&path, export).expect("room for it");
+    fs::write(path.with_extension("provenance.json"), provenance).expect("room for it");
+    let _ = (read_provenance(&path), compare(results, &path));
+}

@@ -1,0 +1,63 @@
+//! What people type: settings files, ledger URLs and command lines.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use clap::Parser;
+use cofit::config::{
+    AnalystConfig, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, WorkerConfig,
+};
+use cofit::scan::{SubmitArgs, requests};
+use cofit_masking::Identity;
+use cofit_protocol::Charter;
+use tokio::time::timeout;
+
+use crate::consortium::in_virtual_time;
+use crate::files::{file_of, split};
+use crate::nodes::recorded_analyst;
+
+/// A charter, a key file, a list of withdrawals, or any role's settings.
+pub fn settings(input: &[u8]) {
+    let file = file_of(input, ".toml");
+    let path = file.path();
+    let _ = (Identity::load(path), cofit_site::gateway::read_withdrawn(path));
+    if let Ok(charter) = Charter::read(path) {
+        let again = Charter::read(file_of(charter.to_toml().as_bytes(), ".toml").path());
+        assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
+    }
+    let _ = (Loaded::<AnalystConfig>::read(path), Loaded::<CustodianConfig>::read(path));
+    let _ = Loaded::<GatewayConfig>::read(path).and_then(|gateway| gateway.store_keeper());
+    let _ = Loaded::<WorkerConfig>::read(path).and_then(|worker| worker.store_keeper());
+    if let Ok(url) = Loaded::<CoordinatorConfig>::read(path).map(|config| config.ledger_url()) {
+        // Its certificates may be any file on the machine, and some of those never end.
+        if url.split_once('?').is_none_or(|(_, options)| !options.contains(['/', '%'])) {
+            let _ = cofit_ledger::check_url(&url);
+        }
+    }
+}
+
+/// A command line, a word to a line, and a file for `--extract` or `--traits`. Those of `scan submit`
+/// go on to be resolved against a freeze.
+pub fn options(input: &[u8]) {
+    let (line, listed) = split(input);
+    let (line, file) = (String::from_utf8_lossy(line), file_of(listed, ".txt"));
+    let mut words = vec![OsString::from("cofit")];
+    for word in line.lines() {
+        match word.split('=').next() {
+            Some(option @ ("--extract" | "--traits")) => {
+                words.extend([option.into(), file.path().into()])
+            }
+            _ => words.push(word.into()),
+        }
+    }
+    if !line.starts_with('-') {
+        return drop(cofit::Cli::try_parse_from(words));
+    }
+    let Ok(args) = SubmitArgs::try_parse_from(words) else { return };
+    let mut analyst = recorded_analyst(None);
+    let made = async { timeout(Duration::from_secs(1), requests(&mut analyst, &args)).await };
+    let made = in_virtual_time(made).expect("every answer is on record");
+    for request in made.iter().flatten() {
+        let _ = (request.analysis.check_size(), request.analysis.to_string(), request.id());
+    }
+}
