@@ -1,5 +1,5 @@
 //! The one program: every role of a consortium, and every command of its people.
-//! It is a library only so that the fuzzer can reach its settings and options.
+//! It is a library only so that tests and the fuzzer can reach its settings and options.
 
 mod charter;
 pub mod config;
@@ -9,7 +9,7 @@ mod exporter;
 mod genotypes;
 mod ledger;
 mod local;
-mod node;
+pub mod node;
 mod output;
 pub mod scan;
 mod verify;

@@ -83,18 +83,8 @@ pub fn gateway(args: &Args) -> Result<()> {
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
-    let identity = config.identity(&settings.key)?;
-    let mut gateway = Gateway {
-        charter: config.charter(&settings.charter)?,
-        identity: identity.clone(),
-        state_dir: config.path(&settings.state_dir),
-        phenotypes: config.path(&settings.phenotypes),
-        allowed_columns: settings.allowed_columns.clone(),
-        archive: config.path(&settings.archive),
-        withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
-        keeper: config.store_keeper()?,
-        peer_memory_bytes: peer_memory_bytes(settings.peer_memory_mb),
-    };
+    let mut gateway = configured_gateway(&config)?;
+    let identity = gateway.identity.clone();
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
         Exporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers =
@@ -104,6 +94,21 @@ pub fn gateway(args: &Args) -> Result<()> {
         }
         let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
         Err(error.into())
+    })
+}
+
+pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
+    let settings = &config.settings;
+    Ok(Gateway {
+        charter: config.charter(&settings.charter)?,
+        identity: config.identity(&settings.key)?,
+        state_dir: config.path(&settings.state_dir),
+        phenotypes: config.path(&settings.phenotypes),
+        allowed_columns: settings.allowed_columns.clone(),
+        archive: config.path(&settings.archive),
+        withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
+        keeper: config.store_keeper()?,
+        peer_memory_bytes: peer_memory_bytes(settings.peer_memory_mb),
     })
 }
 

@@ -9,6 +9,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use cofit_study::Analysis;
+use cofit_study::lines_within;
 use flate2::read::MultiGzDecoder;
 
 use crate::table::{Fault, number};
@@ -61,12 +62,16 @@ fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
     })
 }
 
+/// A line has an entry for each person: room for five million.
+const MAX_LINE_BYTES: u64 = 256 << 20;
+
 fn fill(
     lines: impl BufRead,
     people: &[String],
     offsets: &mut BTreeMap<u8, Vec<f64>>,
 ) -> Result<(), Fault> {
-    let mut lines = lines.lines().map(|line| line.map_err(|e| Fault::NoOffsets(e.to_string())));
+    let mut lines = lines_within(lines, MAX_LINE_BYTES)
+        .map(|line| line.map_err(|e| Fault::NoOffsets(e.to_string())));
     let places = match_people(&lines.next().transpose()?.unwrap_or_default(), people)?;
     let mut lacking: Vec<u8> = offsets.keys().copied().collect();
     for (line, text) in (2..).zip(lines) {

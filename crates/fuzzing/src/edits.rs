@@ -12,8 +12,8 @@ pub fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
         match action % 8 {
             0 => bytes.insert(at, value),
             1 => drop(bytes.drain(at..bytes.len().min(at + 1 + usize::from(value)))),
-            // The largest varint of 32 bits, and a float's exponent.
-            2 => drop(bytes.splice(at..=at, [0xff, 0xff, 0xff, 0xff, value & 0x0f])),
+            // The largest varints of 32 bits, of either sign, and a float's exponent.
+            2 => drop(bytes.splice(at..=at, [0xff ^ value >> 7, 0xff, 0xff, 0xff, value & 0x0f])),
             3 => bytes[at..].iter_mut().zip([value | 0xe0, 0x7f]).for_each(|(to, byte)| *to = byte),
             4 => bytes[at] ^= value,
             _ => bytes[at] = value,

@@ -6,6 +6,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
 use cofit_genotypes::{ChromosomeKey, chromosome_key};
+use cofit_study::lines_within;
 use flate2::bufread::MultiGzDecoder;
 
 use crate::Error;
@@ -19,13 +20,18 @@ pub struct GeneticMap(BTreeMap<ChromosomeKey, ChromosomeMap>);
 #[derive(Default)]
 pub struct ChromosomeMap(Vec<(u32, f64)>);
 
+const MAX_LINE_BYTES: u64 = 1 << 16;
+
 impl GeneticMap {
     pub fn read(path: &Path) -> Result<Self, Error> {
         let mut file = BufReader::new(File::open(path).map_err(Error::io(path))?);
         if file.fill_buf().map_err(Error::io(path))?.starts_with(&[0x1f, 0x8b]) {
-            return Self::parse(path, BufReader::new(MultiGzDecoder::new(file)).lines());
+            return Self::parse(
+                path,
+                lines_within(BufReader::new(MultiGzDecoder::new(file)), MAX_LINE_BYTES),
+            );
         }
-        Self::parse(path, file.lines())
+        Self::parse(path, lines_within(file, MAX_LINE_BYTES))
     }
 
     fn parse(path: &Path, lines: impl Iterator<Item = io::Result<String>>) -> Result<Self, Error> {

@@ -43,10 +43,13 @@ impl Pool {
             return Ok(values);
         }
         let Stored { known, small, bytes } = files::read(&self.path(name, version))?;
-        let by_place = match small {
+        let by_place: Vec<f64> = match small {
             true => bytes.into_iter().map(f64::from).collect(),
             false => bytes.as_chunks().0.iter().map(|&value| f64::from_le_bytes(value)).collect(),
         };
+        if (by_place.len()..known.limit()).any(|at| known.contains(at as u32)) {
+            return Err(files::damaged(&self.path(name, version)));
+        }
         Ok(self.remember(version, Values { known, by_place }))
     }
 

@@ -80,8 +80,12 @@ impl Store {
     fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {
         let OpenChunk { file, records_offset: mut offset, entries } = self.open_chunk(chunk)?;
         let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
-        let mut bytes =
-            self.spare_buffers.take(wanted.map(|(entry, _)| entry.length as usize).sum());
+        let length: u64 = wanted.map(|(entry, _)| u64::from(entry.length)).sum();
+        // A chunk that a worker imputed has a table of the worker's own making.
+        if length > file.metadata().map_err(|error| self.unreadable(chunk, error))?.len() {
+            return Err(self.corrupt(chunk, "the data file is cut short".into()));
+        }
+        let mut bytes = self.spare_buffers.take(length as usize);
         let mut spans = vec![None; entries.len()];
         let mut filled = 0;
         for (slot, entry) in entries.iter().enumerate() {

@@ -1,0 +1,126 @@
+//! Records every message that leaves the sites in a troubled run, and searches it for what must stay.
+//!
+//! The run has real `cofit` processes, mutual TLS, and a [`tap`] that holds everyone's keys. No key
+//! gives a site's unmasked words, so the run is then repeated with a [`twin`] of each gateway inside
+//! this test, where they can be overheard. The twins must give the same rows, bit for bit. They
+//! also have their masks off and a careless file name, so the search must find their leaks.
+//! A release build has no way to do that, so there this suite is empty.
+#![cfg(debug_assertions)]
+
+mod cluster;
+mod cohort;
+mod search;
+mod tap;
+mod twin;
+
+use std::collections::BTreeSet;
+use std::io::Write;
+
+use cluster::Cluster;
+use cohort::{SITES, measurements, sample_id};
+use search::{Leak, Needles, leaks};
+use tap::Sent;
+
+const MODEL: &str = "--covar age,weight --site-intercepts";
+
+/// A freeze, a cut link, an empty disk, a site lost for good, and the errors most likely to quote a
+/// file. Gives the results of the scans that have any.
+fn troubled_run(cluster: &mut Cluster) -> [String; 2] {
+    cluster.start_gateways();
+    cluster.run("freeze --variants state/variants.tsv");
+
+    cluster.tap.hold("b", 0);
+    let whole = cluster.submit(&format!("--pheno disease {MODEL}"));
+    cluster.tap.wait_until_held();
+    cluster.tap.cut_and_hold("c", 2);
+    cluster.tap.wait_until_held();
+    cluster.kill("c");
+    cluster.empty_disk("c");
+    cluster.start("c");
+    assert_eq!(cluster.ending(&whole), "complete");
+
+    cluster.tap.hold("f", 0);
+    let reduced =
+        cluster.submit(&format!("--pheno height {MODEL} --on-site-loss reduce --site-timeout 8s"));
+    cluster.tap.wait_until_held();
+    cluster.kill("f");
+    assert_eq!(cluster.ending(&reduced), "incomplete");
+    cluster.start("f");
+
+    make_mistakes(cluster);
+    [whole, reduced].map(|scan| cluster.results(&scan))
+}
+
+fn make_mistakes(cluster: &mut Cluster) {
+    let (person, [age, ..]) = (sample_id("d", 7), measurements("d", 7));
+    cluster.tap.hold("d", 0);
+    let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
+    cluster.tap.wait_until_held();
+    cluster.kill("d");
+    cluster.add_to_phenotypes("d", &format!("{person}\t{age}\t1\t1\t1\n"));
+    cluster.start("d");
+    assert_ne!(cluster.ending(&scan), "complete");
+
+    for line in [format!("{person}\t{age}\n"), format!("x\t{age} years, {person}\t1\t1\t1\n")] {
+        cluster.add_to_phenotypes("d", &line);
+        let scan = cluster.submit(&format!("--pheno disease {MODEL}"));
+        assert_eq!(cluster.ending(&scan), "failed", "{line}");
+    }
+    cluster.add_to_phenotypes("d", "");
+    let by_label = ["IID", "height"].map(|column| format!("disease --cat-covar {column}"));
+    for mistake in ["IID", "age", "weigt", &by_label[0], &by_label[1], "disease --stratum age=1"] {
+        let scan = cluster.submit(&format!("--pheno {mistake} {MODEL}"));
+        assert_ne!(cluster.ending(&scan), "complete", "{mistake}");
+    }
+}
+
+#[test]
+fn nothing_private_leaves_a_site_and_every_planted_leak_is_found() {
+    let mut cluster = Cluster::found();
+    let rows = troubled_run(&mut cluster);
+    cluster.check_that_all_passes_the_tap();
+    let real = cluster.tap.take();
+    let links: BTreeSet<_> = real.iter().map(|sent| sent.link).collect();
+    assert!(links.len() >= SITES.len() + 4, "the dropouts did not happen");
+    assert!(search::limbs(&real).len() > 200_000, "the recording lacks the uploads");
+    assert!(real.iter().any(|sent| !search::unpacked(&sent.bytes).is_empty()), "nor the census");
+    let on_one_group =
+        rows[1].lines().filter(|row| row.contains("\tOK\t") && row.matches(',').count() == 2);
+    assert!(on_one_group.count() > 1000, "the scan was not reduced");
+
+    cluster.change_to_twins(&format!("{} is {}.tsv", sample_id("a", 1), measurements("a", 1)[0]));
+    assert!(troubled_run(&mut cluster) == rows, "the twins' words are not the true ones");
+    let (careless, needles) = (cluster.tap.take(), Needles::new(&cluster.overheard()));
+
+    assert_eq!(leaks(&real, &needles), BTreeSet::new());
+    let all = [Leak::SampleId, Leak::Measurement, Leak::PlainWord, Leak::RepeatedWord];
+    assert_eq!(leaks(&careless, &needles), all.into());
+    one_stray_value_is_found(&real, &needles);
+}
+
+/// Alone, at an odd place, packed or not.
+fn one_stray_value_is_found(real: &[Sent], needles: &Needles) {
+    let upload = real.iter().find(|sent| sent.upload().is_some()).unwrap();
+    let [text, ..] = measurements("e", 3);
+    let age: f64 = text.parse().unwrap();
+    let word = needles.words[needles.words.len() / 2];
+    for (leak, stray) in [
+        (Leak::SampleId, sample_id("e", 3).into_bytes()),
+        (Leak::Measurement, text.into_bytes()),
+        (Leak::Measurement, age.to_be_bytes().into()),
+        (Leak::Measurement, ((age * 2f64.powi(50)) as i64).to_le_bytes().into()),
+        (Leak::PlainWord, word.to_le_bytes().into()),
+        (Leak::PlainWord, postcard::to_stdvec(&(word as i64)).unwrap()),
+    ] {
+        let padded = [&stray[..], &[0; 500]].concat();
+        let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+        gzip.write_all(&padded).unwrap();
+        for bytes in [gzip.finish().unwrap(), zstd::encode_all(&padded[..], 3).unwrap(), padded] {
+            let sent = Sent { bytes: [&[9, 2, 3], &bytes[..], &[4]].concat(), ..upload.clone() };
+            assert_eq!(leaks(&[sent], needles), [leak].into());
+        }
+    }
+    let mut longer = upload.clone();
+    longer.bytes.push(0);
+    assert!(leaks(&[upload.clone(), longer], needles).contains(&Leak::UploadSize));
+}

@@ -1,0 +1,132 @@
+//! Looks through what the sites sent, at every offset and inside whatever is packed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io::Read;
+
+use cofit_study::defence::Overheard;
+
+use crate::cohort::{SITES, measurements, people, sample_id};
+use crate::tap::Sent;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leak {
+    SampleId,
+    Measurement,
+    PlainWord,
+    /// Masked words are noise, so one that comes twice had no mask or an old one.
+    RepeatedWord,
+    /// The sites' uploads of one round differ in length, though their cohorts are their own affair.
+    UploadSize,
+}
+
+pub struct Needles {
+    /// Each is known by its last eight bytes, so that chance finds none.
+    tails: HashMap<[u8; 8], Leak>,
+    /// The contributions and totals that could not turn up by chance.
+    pub words: Vec<u64>,
+    /// All of them. A word such as 0 or 12 could be anywhere by right, but never inside an upload.
+    limbs: HashSet<u64>,
+}
+
+impl Needles {
+    pub fn new(plain: &[Overheard]) -> Self {
+        let (mut tails, words) = (HashMap::new(), distinctive_words(plain));
+        let mut seek =
+            |leak, bytes: &[u8]| tails.extend(bytes.last_chunk().map(|&tail| (tail, leak)));
+        for (site, person) in SITES.iter().flat_map(|site| people(site).map(move |p| (site, p))) {
+            seek(Leak::SampleId, sample_id(site, person).as_bytes());
+            let [row, next_row] = [person, person + 1].map(|person| measurements(site, person));
+            for (column, text) in row.iter().enumerate() {
+                let neighbours = [&next_row[column], &row[(column + 1) % row.len()]];
+                encodings(text, neighbours).iter().for_each(|bytes| seek(Leak::Measurement, bytes));
+            }
+        }
+        for bytes in words.iter().flat_map(|&word| as_integer(word)) {
+            seek(Leak::PlainWord, &bytes);
+        }
+        Self { tails, words, limbs: plain.iter().flat_map(|vector| vector.limbs.clone()).collect() }
+    }
+}
+
+fn as_integer(word: u64) -> [Vec<u8>; 4] {
+    let varints = [postcard::to_stdvec(&word), postcard::to_stdvec(&(word as i64))];
+    let [unsigned, signed] = varints.map(Result::unwrap);
+    [word.to_le_bytes().into(), word.to_be_bytes().into(), unsigned, signed]
+}
+
+/// As text, as a double, and in fixed point. A single's four bytes would turn up by chance, so it is
+/// sought together with its neighbour in a column or a row.
+fn encodings(text: &str, neighbours: [&String; 2]) -> Vec<Vec<u8>> {
+    let value: f64 = text.parse().unwrap();
+    let single = |text: &str| text.parse::<f32>().unwrap().to_le_bytes();
+    let scaled = (40..=56).map(|bits| (value * 2f64.powi(bits)).round() as u64);
+    // The sums of reals keep the fraction in a limb of its own.
+    let integers = scaled.chain([value.to_bits(), (value.fract() * 2f64.powi(64)) as u64]);
+    let mut all: Vec<_> = integers.filter(|&word| is_varied(word)).flat_map(as_integer).collect();
+    all.extend(neighbours.map(|next| [single(text), single(next)].concat()));
+    all.push(text.as_bytes()[..8].into());
+    all
+}
+
+/// Packed flags such as 0x0101010101010100 are words too, and any table of flags has them.
+fn is_varied(word: u64) -> bool {
+    let bytes = word.to_le_bytes().into_iter().filter(|byte| !matches!(byte, 0 | 255));
+    bytes.collect::<BTreeSet<_>>().len() >= 6
+}
+
+/// A word that only one site fills is left out: that is how sites gather the digests and messages
+/// that they then sign in public.
+fn distinctive_words(plain: &[Overheard]) -> Vec<u64> {
+    let mut by_place = BTreeMap::<_, Vec<u64>>::new();
+    for vector in plain {
+        for (at, &limb) in vector.limbs.iter().enumerate().filter(|(_, limb)| **limb != 0) {
+            by_place.entry((vector.header, at)).or_default().push(limb);
+        }
+    }
+    let summed = by_place.into_values().filter(|words| words.iter().any(|word| *word != words[0]));
+    summed.flatten().filter(|&word| is_varied(word)).collect()
+}
+
+/// Every zstd or gzip stream that starts anywhere in `bytes`, as far as it goes.
+pub fn unpacked(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let unpack = |at: usize| {
+        let (packed, mut plain) = (&bytes[at..], Vec::new());
+        let _ = match packed {
+            [0x28, 0xb5, 0x2f, 0xfd, ..] => {
+                zstd::Decoder::new(packed).unwrap().single_frame().read_to_end(&mut plain)
+            }
+            [0x1f, 0x8b, 8, ..] => flate2::read::GzDecoder::new(packed).read_to_end(&mut plain),
+            _ => return None,
+        };
+        Some(plain).filter(|plain| !plain.is_empty())
+    };
+    (0..bytes.len()).filter_map(unpack).collect()
+}
+
+pub fn limbs(sent: &[Sent]) -> Vec<u64> {
+    let mut limbs = Vec::new();
+    for (.., masked) in sent.iter().filter_map(Sent::upload) {
+        limbs.extend(masked.bytes().as_chunks().0.iter().map(|&limb| u64::from_le_bytes(limb)));
+    }
+    limbs
+}
+
+pub fn leaks(sent: &[Sent], needles: &Needles) -> BTreeSet<Leak> {
+    let (mut leaks, mut sizes) = (BTreeSet::new(), BTreeMap::new());
+    for one in sent {
+        for bytes in unpacked(&one.bytes).iter().chain([&one.bytes]) {
+            leaks.extend(bytes.windows(8).filter_map(|window| needles.tails.get(window)));
+        }
+        if let Some((ticket, round, _)) = one.upload()
+            && *sizes.entry((ticket, round)).or_insert(one.bytes.len()) != one.bytes.len()
+        {
+            leaks.insert(Leak::UploadSize);
+        }
+    }
+    let mut seen = HashSet::new();
+    for limb in limbs(sent) {
+        leaks.extend(needles.limbs.contains(&limb).then_some(Leak::PlainWord));
+        leaks.extend((!seen.insert(limb)).then_some(Leak::RepeatedWord));
+    }
+    leaks
+}
