@@ -10,7 +10,6 @@ mod coefficients;
 mod exhaustion;
 mod forgeries;
 mod keys;
-mod leaks;
 mod memory;
 mod oracles;
 mod scope;

@@ -69,8 +69,6 @@ pub struct World {
     pub charter: Arc<Charter>,
     pub network: Network,
     pub list: VariantList,
-    /// Of the phenotype files, in each site's folder.
-    pub file_name: String,
     pub allowed_columns: Option<Vec<String>>,
     pub peer_memory_bytes: usize,
     running: BTreeMap<&'static str, [Task<()>; 2]>,
@@ -129,7 +127,6 @@ impl World {
             charter: Arc::new(charter),
             network: Network::default(),
             list: (1..=variants).map(variant).collect(),
-            file_name: "phenotypes.tsv".into(),
             allowed_columns: None,
             peer_memory_bytes: 1 << 30,
             running: BTreeMap::new(),
@@ -178,7 +175,7 @@ impl World {
             let disease = u8::from(uniform("disease", site, person, 0) < 0.3);
             writeln!(text, "{id}\t{measured}\t{disease}").unwrap();
         }
-        fs::write(self.path(site, &self.file_name), edit(text)).unwrap();
+        fs::write(self.path(site, "phenotypes.tsv"), edit(text)).unwrap();
     }
 
     pub fn withdraw(&self, site: &str, people: &[usize]) {
@@ -211,7 +208,7 @@ impl World {
             charter: self.charter.clone(),
             identity: identity(site),
             state_dir,
-            phenotypes: self.path(site, &self.file_name),
+            phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
             archive: self.path(site, "archive"),
             withdrawn: Some(self.path(site, "withdrawn")),

@@ -4,6 +4,7 @@
 mod compare;
 mod layout;
 mod output;
+mod pages;
 mod parquet;
 mod ssf;
 mod tabix;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, Once};
 
 use parquet::basic::{Compression, ZstdLevel};
-use parquet::column::reader::ColumnReader;
+use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::column::writer::ColumnWriter;
 use parquet::data_type::ByteArray;
 use parquet::errors::{ParquetError, Result};
@@ -21,6 +21,7 @@ use parquet::schema::parser::parse_message_type;
 use super::compare::unreadable;
 use super::layout::{Cell, Layout, Native, WithInfo};
 use super::output::write_whole;
+use super::pages::CheckedPages;
 use crate::Results;
 
 const PROVENANCE_KEY: &str = "cofit.provenance";
@@ -227,7 +228,10 @@ fn read_rows<L: Layout>(
     let (mut columns, mut number) = (empty_columns::<L>(), 0u64);
     for group in 0..file.num_row_groups() {
         let group = file.get_row_group(group).map_err(unreadable)?;
-        let readers = (0..columns.len()).map(|column| group.get_column_reader(column));
+        let readers = found.iter().enumerate().map(|(place, column)| {
+            let pages = CheckedPages(group.get_column_page_reader(place)?);
+            Ok(get_column_reader(column.clone(), Box::new(pages)))
+        });
         let mut readers = readers.collect::<Result<Vec<_>>>().map_err(unreadable)?;
         loop {
             for (column, reader) in columns.iter_mut().zip(&mut readers) {
