@@ -4,10 +4,13 @@ set -euo pipefail
 cd "$(dirname "$0")"
 program=${PROGRAM:-$PWD/target/release/fuzz}
 cover=$(mktemp -d)
-for target in $(ls corpus); do
-  mkdir -p "$cover/$target" "work/$target/corpus" "work/cover/$target"
-  COFIT_FUZZ=$target RAYON_NUM_THREADS=1 "$program" -merge=1 -use_counters=0 \
-    "$cover/$target" "work/$target/corpus" "work/cover/$target" 2>"work/$target/pack.log"
-done
+merge() {
+  mkdir -p "$cover/$1" "work/$1/corpus" "work/cover/$1"
+  COFIT_FUZZ=$1 RAYON_NUM_THREADS=1 "$program" -merge=1 -use_counters=0 \
+    "$cover/$1" "work/$1/corpus" "work/cover/$1" >"work/$1/pack.log" 2>&1
+}
+export -f merge
+export program cover
+ls corpus | xargs -P "${JOBS:-8}" -n 1 bash -c 'merge "$0"'
 tar -C "$cover" --sort=name --mtime=@0 --owner=0 --group=0 --numeric-owner -cf - . | gzip -9n >cover.tar.gz
 rm -r "$cover"
