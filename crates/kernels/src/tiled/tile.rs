@@ -1,5 +1,7 @@
 //! A few hundred people's rows, turned into columns. One tile serves all the variants of a task.
 
+use std::ops::Range;
+
 use cofit_study::Family;
 
 use super::products::{Column, STEPS};
@@ -164,11 +166,44 @@ impl<V: Lanes> Tile<V> {
     pub fn load(&mut self, table: &Table, people: People, start: usize) {
         self.start = start;
         self.steps = (people.count(table) - start).min(Self::PEOPLE).div_ceil(V::COUNT);
+        let rows = &table.rows;
+        let in_a_row = match people {
+            People::All => ((rows.people() - start) / V::COUNT).min(self.steps),
+            People::Listed(_) => 0,
+        };
+        for from in (0..rows.width()).step_by(V::COUNT) {
+            let (store, first) = (&mut self.store[..], |step| start + step * V::COUNT);
+            transpose(
+                store,
+                from,
+                0..in_a_row,
+                #[inline(always)]
+                |step, block| {
+                    if from == 0 {
+                        rows.prefetch_all::<V>(first(step) + AHEAD..first(step + 1) + AHEAD);
+                    }
+                    rows.vectors(first(step), from, block);
+                },
+            );
+            transpose(
+                store,
+                from,
+                in_a_row..self.steps,
+                #[inline(always)]
+                |step, block| {
+                    for (place, vector) in (first(step)..).zip(&mut block[..V::COUNT]) {
+                        if from == 0 {
+                            rows.prefetch::<V>(people.row(place + AHEAD, rows));
+                        }
+                        *vector = rows.vector(people.row(place, rows), from);
+                    }
+                },
+            );
+        }
         V::enabled(
             #[inline(always)]
             || {
                 for step in 0..self.steps.min(STEPS) {
-                    transpose(&mut self.store, &table.rows, people, start + step * V::COUNT, step);
                     let miss = self.store[RESIDUAL][step].abs();
                     self.weight[step] = match self.family {
                         Family::Logistic => miss * (V::of(1.0) - miss),
@@ -214,38 +249,25 @@ impl<V: Lanes> TileParts<'_, V> {
     }
 }
 
-/// Fills one step of the columns with the people from place `first` on.
-#[inline(always)]
+/// Fills some `steps` of the columns for a row's places `from` on. `read` gives a step's rows.
 fn transpose<V: Lanes>(
     store: &mut [Column<V>],
-    rows: &Rows,
-    people: People,
-    first: usize,
-    step: usize,
+    from: usize,
+    steps: Range<usize>,
+    read: impl Fn(usize, &mut [V; MOST_LANES]),
 ) {
-    let (mut persons, ahead) = ([0; MOST_LANES], first + AHEAD);
-    let in_a_row = matches!(people, People::All) && first + V::COUNT <= rows.people();
-    if in_a_row {
-        rows.prefetch_all::<V>(ahead..ahead + V::COUNT);
-    } else {
-        for (lane, person) in persons[..V::COUNT].iter_mut().enumerate() {
-            *person = people.row(first + lane, rows);
-            rows.prefetch::<V>(people.row(ahead + lane, rows));
-        }
-    }
-    for from in (0..rows.width()).step_by(V::COUNT) {
-        let mut block = [V::zeroed(); MOST_LANES];
-        if in_a_row {
-            rows.vectors(first, from, &mut block);
-        } else {
-            for lane in 0..V::COUNT {
-                block[lane] = rows.vector(persons[lane], from);
+    V::enabled(
+        #[inline(always)]
+        move || {
+            let columns = &mut store[from..][..=V::COUNT];
+            for step in steps.start..steps.end.min(STEPS) {
+                let mut block = [V::zeroed(); MOST_LANES];
+                read(step, &mut block);
+                V::transpose(&mut block);
+                for (lane, &numbers) in block[..V::COUNT].iter().enumerate() {
+                    columns[lane + usize::from(from + lane >= COVARIATES)][step] = numbers;
+                }
             }
-        }
-        V::transpose(&mut block);
-        let columns = &mut store[from..][..=V::COUNT];
-        for (lane, &numbers) in block[..V::COUNT].iter().enumerate() {
-            columns[lane + usize::from(from + lane >= COVARIATES)][step] = numbers;
-        }
-    }
+        },
+    );
 }
