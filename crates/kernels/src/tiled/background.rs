@@ -31,6 +31,8 @@ pub(super) struct Background {
     /// The longest row of covariates, and Σ w leverage².
     longest: f64,
     kurtosis: f64,
+    /// The least of w'' / w, over everyone. It is positive if the trait is rare.
+    flatness: f64,
 }
 
 impl Background {
@@ -59,12 +61,12 @@ impl Background {
         let entry = |at: usize| (at / pairs, at % pairs);
         let fourth =
             (0..pairs * pairs).map(entry).map(|(i, j)| gram[Gram::place(i.max(j), i.min(j))]);
-        let (mut longest, mut kurtosis) = (0.0f64, 0.0);
+        let (mut longest, mut heaviest, mut kurtosis) = (0.0f64, 0.0f64, 0.0);
         for person in 0..table.people() {
             let residual = table.rows.get(person).nth(RESIDUAL).unwrap_or(0.0);
             let squares: f64 =
                 table.rows.get(person).skip(COVARIATES).map(|value| value * value).sum();
-            longest = longest.max(squares);
+            (longest, heaviest) = (longest.max(squares), heaviest.max(weight_of(residual)));
             kurtosis += weight_of(residual) * (squares + table.constant_leverage).powi(2);
         }
         Self {
@@ -76,6 +78,7 @@ impl Background {
             fourth: fourth.collect(),
             longest: longest.sqrt(),
             kurtosis,
+            flatness: 1.0 - 6.0 * heaviest,
         }
     }
 
@@ -101,13 +104,24 @@ impl Background {
         let squares = |vector: &[f64]| dot(vector, &times(&self.second, vector)).max(0.0);
         let (reach, along_squares) = (self.largest(&departure), squares(&along));
         let growth = reach.exp();
-        if reach > 0.1 || growth * reach.powi(3) / 6.0 * along_squares > probe.slack {
+        if reach > 0.1 {
+            return None;
+        }
+        let fourth_along = contract::<V>(&self.fourth, &outer(&along));
+        let by_reach = growth * reach.powi(3) / 6.0 * along_squares <= probe.slack;
+        // Few people come near the reach. If weights are small, the fourth moments bound Σ w δ² h².
+        let by_moments = || {
+            let both = dot(&departure, &times(&fourth_along, &departure)).abs() / self.flatness;
+            let in_score = reach * reach / 24.0 * (both * squares(&departure)).sqrt();
+            growth * reach / 6.0 * both <= probe.slack
+                && growth * in_score <= probe.slack * probe.beta.abs()
+        };
+        if !(by_reach || (self.flatness > 0.01 && by_moments())) {
             return None;
         }
         let series = self.series::<V>(&departure);
         let pull = series.score(self, &departure);
         let tilt = times(&series.terms(self, [1.0, 1.0, 0.5]), &along);
-        let fourth_along = contract::<V>(&self.fourth, &outer(&along));
         let mut bend = times(&contract::<V>(&self.third, &along), &along);
         add_scaled(&mut bend, 1.0, &times(&fourth_along, &departure));
         let fourth = dot(&along, &times(&fourth_along, &along));

@@ -88,6 +88,13 @@ impl NullModel {
         self.shortcuts && self.male_share.is_none()
     }
 
+    /// Roughly Σ w' / Σ w, from the case rate and how far the people's risks spread about it.
+    pub(crate) fn weight_growth(&self) -> f64 {
+        let rate = self.outcome_scale.centre;
+        let evenness = self.leverage.weight / (f64::from(self.people) * rate * (1.0 - rate));
+        ((1.0 - 2.0 * rate) * evenness * evenness).clamp(-1.0, 1.0)
+    }
+
     /// Takes on the options that bear on the variants' fits only.
     pub fn with_options(self, analysis: &Analysis) -> Self {
         Self { shortcuts: !analysis.plain, firth: analysis.firth, info: analysis.info, ..self }

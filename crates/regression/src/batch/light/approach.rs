@@ -9,7 +9,7 @@ use super::shape::{Pooled, Round};
 use crate::batch::calls::Column;
 use crate::batch::climb::{Climb, wald};
 use crate::linalg::add_scaled;
-use crate::{Genotype, Probe, SiteModel};
+use crate::{Genotype, NullModel, Probe, SiteModel};
 
 /// A fit ends when the bound on its error is below this. True errors are several times smaller.
 const TOLERANCE: f64 = 4e-7;
@@ -31,12 +31,18 @@ const NEAR: f64 = 0.6;
 const STRIDE: f64 = 1.5;
 /// The least mean dosage of the minor allele for which a series is likely to be enough.
 const COMMON: f64 = 0.04;
+/// Where a guess at a series' error passes this, fewer than half of the fits end with it.
+const SERIES_REACH: f64 = 2.2e-7;
+/// No guess is made if the information changes by more than this power of e.
+const FAR_CHANGE: f64 = 2.0;
 
 /// What the first round found.
 pub(super) struct Start {
     pub explained: Vec<f64>,
     /// A bound on the direction's size, for anybody.
     pub largest: f64,
+    /// The length of `explained`, in whitened columns.
+    pub explained_length: f64,
     pub score: f64,
     pub information: f64,
     /// The information's derivative, if the variant is rare.
@@ -58,6 +64,10 @@ pub(super) struct Approach {
     largest_direction: f64,
     largest_departure: f64,
     cancellation: f64,
+    /// A guess at the information's relative change per unit of BETA, at the null fit.
+    growth: f64,
+    /// A bound on what the design explains of anybody's genotype, at the null fit.
+    largest_explained: f64,
 }
 
 pub(super) enum Progress {
@@ -67,10 +77,17 @@ pub(super) enum Progress {
 }
 
 impl Approach {
-    pub fn new(column: Column, start: Start) -> Self {
+    pub fn new(null: &NullModel, column: Column, start: Start) -> Self {
         let is_rare = column.minor_mean() < COMMON;
-        let slope = if is_rare { start.cubes / start.information } else { 0.0 };
-        let beta = exponential_step(start.score / start.information, slope);
+        let growth = match is_rare {
+            true => start.cubes / start.information,
+            // In equilibrium, a genotype's third moment is its variance times 1 - mean.
+            false => null.weight_growth() * (1.0 - column.genotype.mean),
+        };
+        let newton = start.score / start.information;
+        let beta = exponential_step(newton, growth);
+        // The guess for a common variant is too rough to call it separated.
+        let beta = if is_rare || beta.is_finite() { beta } else { newton };
         Self {
             direction: Genotype { mean: column.genotype.mean, explained: start.explained },
             column,
@@ -81,6 +98,10 @@ impl Approach {
             largest_direction: start.largest,
             largest_departure: beta.abs() * start.largest,
             cancellation: start.cancellation,
+            growth,
+            largest_explained: start
+                .largest
+                .min(start.explained_length * null.leverage.longest_row()),
         }
     }
 
@@ -88,8 +109,40 @@ impl Approach {
         self.beta.abs() < LIMIT && self.se < LIMIT
     }
 
-    pub fn suits_series(&self) -> bool {
-        self.column.minor_mean() >= COMMON && self.beta.abs() < NEAR
+    /// Whether a series is likely to end the fit. Its errors grow with the bend, and with BETA.
+    pub fn suits_series(&self, null: &NullModel) -> bool {
+        let variance = self.scale / null.leverage.weight;
+        let (step, bend) = (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
+        let error = step * step * step * (self.se + 0.25 * step) * (bend + 0.2);
+        self.column.minor_mean() >= COMMON && error < SERIES_REACH
+    }
+
+    /// Moves the covariates and turns the direction to suit the first probe's BETA, as a series
+    /// would have. The bend that this needs is guessed, so it can cost a probe but never accuracy.
+    ///
+    /// A genotype's variance changes with its mean by the factor `growth`, if it is rare or in
+    /// equilibrium. So the bend is that multiple of what the design explains, plus a constant.
+    pub fn anticipate(&mut self, model: &SiteModel) {
+        let (null, beta, change) = (&model.null, self.beta, self.growth * self.beta);
+        if change.abs() > FAR_CHANGE {
+            return;
+        }
+        let (lean, follow) = match change.abs() < 1e-4 {
+            true => (beta, -0.5 * beta * beta),
+            false => {
+                let lean = libm::expm1(change) / self.growth;
+                (lean, (beta - lean) / self.growth)
+            }
+        };
+        let constant = null.weight_growth() * self.scale / null.leverage.weight;
+        let mut bend: Vec<f64> = self.direction.explained.iter().map(|a| self.growth * a).collect();
+        bend[0] += constant / model.outline().constant;
+        let largest = self.growth.abs() * self.largest_explained + constant.abs();
+        add_scaled(&mut self.direction.explained, lean, &bend);
+        self.others = bend.iter().map(|part| (follow + beta * lean) * part).collect();
+        self.largest_departure += follow.abs() * largest;
+        self.largest_direction += lean.abs() * largest;
+        self.se *= libm::exp(-0.5 * change);
     }
 
     fn single_error(&self) -> f64 {

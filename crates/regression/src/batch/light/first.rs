@@ -54,7 +54,7 @@ pub(super) async fn round(
     let (mut approaches, mut doubtful) = (Vec::new(), Vec::new());
     for ((column, totals), site_mean) in columns.into_iter().zip(totals).zip(site_means) {
         match start(model, &column, &totals, site_mean) {
-            Some(start) => approaches.push(Approach::new(column, start)),
+            Some(start) => approaches.push(Approach::new(&model.null, column, start)),
             None => doubtful.push(column),
         }
     }
@@ -98,6 +98,7 @@ fn start(model: &SiteModel, column: &Column, totals: &[f64], site_mean: f64) -> 
         explained: [&[site_mean][..null.own_columns()], shared].concat(),
         // A dosage is within 2 of any mean of dosages.
         largest: 2.0 + dot(covariates, covariates).sqrt() * null.leverage.longest,
+        explained_length: (totals[SQUARES] - information).max(0.0).sqrt(),
         score: totals[SCORE],
         information,
         cubes: totals[CUBES],

@@ -44,7 +44,8 @@ pub(crate) async fn run(
     let (hopeful, mut astray): (Vec<_>, Vec<_>) =
         approaches.into_iter().partition(Approach::is_hopeful);
     let (common, mut going): (Vec<_>, Vec<_>) =
-        hopeful.into_iter().partition(Approach::suits_series);
+        hopeful.into_iter().partition(|approach| approach.suits_series(&model.null));
+    going.iter_mut().for_each(|approach| approach.anticipate(model));
     going.extend(round(rounds, Round::Series, Grain::Coarse, common, rows, &mut astray).await);
     going.sort_by_key(|approach| approach.column.variant);
     for probe in 0..MOST_PROBES {
