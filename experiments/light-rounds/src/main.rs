@@ -9,7 +9,6 @@ mod meters;
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,7 +20,7 @@ use cofit_kernels::{Prepared, Scratch};
 use cofit_regression::{Patience, SiteModel, fit_batch, fit_null};
 use cofit_report::{Provenance, Results};
 use cofit_study::sum::{LocalSum, local_sums};
-use cofit_study::{Analysis, Outcome, Row, Rules, SiteName};
+use cofit_study::{Analysis, Level, Outcome, Row, Rules, Segment, SiteName};
 use futures::executor::block_on;
 use futures::future::try_join_all;
 
@@ -42,11 +41,14 @@ struct Args {
     /// Full rounds for every variant.
     #[arg(long)]
     plain: bool,
+    /// Halve the dosages of those who have 1 in this column, as on X, at every variant.
+    #[arg(long)]
+    males: Option<String>,
     #[arg(long, default_value_t = 20)]
     min_carriers: u32,
-    /// The most chunks that go through the people together.
-    #[arg(long, default_value = "4")]
-    together: NonZeroUsize,
+    /// The most variants of several chunks that go through the people together.
+    #[arg(long, default_value_t = 192)]
+    together: usize,
     #[arg(long)]
     out: Option<PathBuf>,
 }
@@ -110,6 +112,7 @@ async fn plan(args: &Args, folder: &Path, store: Store, sum: LocalSum) -> Fallib
         phenotype: args.pheno.clone(),
         covariates: args.covar.clone(),
         site_intercepts: args.site_intercepts,
+        males: args.males.clone().map(|column| Level { column, label: "1".into() }),
         ..Analysis::default()
     };
     let (table, ids) = (Table::read(&folder.join("phenotypes.tsv"))?, &store.inventory().people);
@@ -118,9 +121,11 @@ async fn plan(args: &Args, folder: &Path, store: Store, sum: LocalSum) -> Fallib
     let columns =
         cofit_cohort::columns(&table, ids, &recipe.map_err(|problem| problem.to_string())?)?;
     let null = fit_null(&columns, &mut seat).await?;
+    let on_x = Segment { variants: 0..u32::MAX, chromosome: 23, hemizygous: true };
+    let null = null.for_segment(&on_x, &columns, &mut seat).await?;
     let model = SiteModel::new(&if args.plain { null.without_shortcuts() } else { null }, &columns);
     let prepared = Prepared::new(model.design().clone());
-    let (scratch, together) = (Scratch::default(), args.together.get());
+    let (scratch, together) = (Scratch::default(), args.together);
     let worker = Worker { store, prepared, scratch, together, costs: BTreeMap::new() };
     seat.words = 0;
     Ok(Site { name, people: columns.analysed_count(), model, seat, worker })

@@ -19,7 +19,7 @@ pub struct Worker {
     pub store: Store,
     pub prepared: Prepared,
     pub scratch: Scratch,
-    /// The most tasks that go through the people together.
+    /// The most variants of several chunks that go through the people together.
     pub together: usize,
     pub costs: BTreeMap<&'static str, Cost>,
 }
@@ -57,7 +57,18 @@ impl Worker {
 
 impl Workers for Worker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        tasks.chunks(self.together).flat_map(|tasks| self.answer(tasks)).collect()
+        let (mut answers, mut left) = (Vec::new(), &tasks[..]);
+        while !left.is_empty() {
+            let mut variants = 0;
+            let fits = |task: &&Task| {
+                variants += task.variants().len();
+                variants <= self.together
+            };
+            let sitting;
+            (sitting, left) = left.split_at(left.iter().take_while(fits).count().max(1));
+            answers.extend(self.answer(sitting));
+        }
+        answers
     }
 }
 

@@ -3,7 +3,7 @@
 use cofit_regression::Genotype;
 
 use super::Request;
-use super::products::{Column, add_combinations};
+use super::products::{Column, combine};
 use super::reel::{Feed, Slot};
 use super::span::Centre;
 use super::tile::{Tile, TileParts};
@@ -58,7 +58,7 @@ impl<V: Lanes, const G: usize> Directions<V, G> {
             tile.span(feed, *slot)?.centre(mean, column);
             tile.halve_males(mean.dosage, column);
         }
-        add_combinations(to, &self.less_explained, tile.design, tile.steps);
+        combine::<V, G, true>(to, &self.less_explained, tile.design, tile.steps);
         Some(())
     }
 }

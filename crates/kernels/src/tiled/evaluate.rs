@@ -7,7 +7,7 @@ use cofit_regression::{Evaluation, Point};
 
 use super::background::Background;
 use super::directions::Directions;
-use super::products::{Column, Gram, STEPS, add_combination, add_products};
+use super::products::{Column, Gram, STEPS, add_products, write_combination};
 use super::reel::{Carriers, Feed};
 use super::table::{LEAST, Table};
 use super::tile::Tile;
@@ -124,8 +124,7 @@ impl<V: Doubles> Evaluator<'_, V> {
         let steps = tile.steps.min(STEPS);
         squares[..steps].fill(V::zeroed());
         for row in 0..root.order() {
-            whitened[..steps].fill(V::zeroed());
-            add_combination(whitened, root.row(row), tile.with_genotype(), steps);
+            write_combination(whitened, root.row(row), tile.with_genotype(), steps);
             for step in 0..steps {
                 squares[step] = whitened[step].mul_add(whitened[step], squares[step]);
             }
@@ -143,8 +142,7 @@ impl<V: Doubles> Evaluator<'_, V> {
     fn add_point(&mut self, tile: &Tile<V>, variant: &Variant<V>, sums: &mut [V]) {
         let point = variant.point;
         let (columns, steps) = (tile.with_genotype(), tile.steps);
-        self.columns[2][..steps].fill(V::zeroed());
-        add_combination(&mut self.columns[2], &point.coefficients, columns, steps);
+        write_combination(&mut self.columns[2], &point.coefficients, columns, steps);
         reals_mut(&mut sums[LOSS..])[0] += V::enabled(
             #[inline(always)]
             || self.weigh(tile),

@@ -7,7 +7,7 @@ use cofit_regression::{Probe, Shape};
 
 use super::background::Background;
 use super::directions::{Directions, side_by_side};
-use super::products::{Column, STEPS, add_combinations, add_each, add_products};
+use super::products::{Column, STEPS, add_each, add_products, combine};
 use super::reel::{Carriers, Feed};
 use super::table::Table;
 use super::tile::Tile;
@@ -206,8 +206,7 @@ impl<V: Lanes> Kernel<V> for Prober<'_, V> {
         sums: &mut [V],
     ) -> Option<()> {
         pair.directions.write(tile.parts(), feed, &mut self.genotypes)?;
-        self.departures.iter_mut().for_each(|column| column[..tile.steps].fill(V::zeroed()));
-        add_combinations(&mut self.departures, &pair.others, tile.design(), tile.steps);
+        combine::<V, PAIR, false>(&mut self.departures, &pair.others, tile.design(), tile.steps);
         let [leverage, tilt] = &mut *self.columns;
         let columns = self.genotypes.iter_mut().zip(&mut *self.departures);
         let sums = sums.chunks_mut(SCALARS + 3 * self.table.columns);

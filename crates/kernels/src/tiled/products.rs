@@ -8,42 +8,47 @@ pub(super) const STEPS: usize = 32;
 
 pub(super) type Column<V> = [V; STEPS];
 
-/// `target += Σ coefficients[j] columns[j]`, on the first `steps` vectors.
-pub(super) fn add_combination<V: Lanes>(
+/// `target = Σ coefficients[j] columns[j]`, on the first `steps` vectors.
+pub(super) fn write_combination<V: Lanes>(
     target: &mut Column<V>,
     coefficients: &[V::Real],
     columns: &[Column<V>],
     steps: usize,
 ) {
-    add_combinations(std::array::from_mut(target), coefficients.as_chunks().0, columns, steps);
+    combine::<V, 1, false>(
+        std::array::from_mut(target),
+        coefficients.as_chunks().0,
+        columns,
+        steps,
+    );
 }
 
 /// The variants that go through a product together, so that each load serves several.
 pub(super) const GROUP: usize = 4;
 
-/// `targets[a] += Σ coefficients[j][a] columns[j]`.
-pub(super) fn add_combinations<V: Lanes, const G: usize>(
+/// `targets[a] = Σ coefficients[j][a] columns[j]`, or `+=` if it `ADDS`.
+pub(super) fn combine<V: Lanes, const G: usize, const ADDS: bool>(
     targets: &mut [Column<V>; G],
     coefficients: &[[V::Real; G]],
     columns: &[Column<V>],
     steps: usize,
 ) {
-    if coefficients.is_empty() {
+    if ADDS && coefficients.is_empty() {
         return;
     }
     V::enabled(
         #[inline(always)]
         move || match V::SUMS / G {
-            ..4 => combine_in_runs::<V, G, 2>(targets, coefficients, columns, steps),
-            4..8 => combine_in_runs::<V, G, 4>(targets, coefficients, columns, steps),
-            _ => combine_in_runs::<V, G, 8>(targets, coefficients, columns, steps),
+            ..4 => combine_in_runs::<V, G, 2, ADDS>(targets, coefficients, columns, steps),
+            4..8 => combine_in_runs::<V, G, 4, ADDS>(targets, coefficients, columns, steps),
+            _ => combine_in_runs::<V, G, 8, ADDS>(targets, coefficients, columns, steps),
         },
     );
 }
 
 /// Columns are used in runs of `R` vectors, which keeps `G R` additions in flight.
 #[inline(always)]
-fn combine_in_runs<V: Lanes, const G: usize, const R: usize>(
+fn combine_in_runs<V: Lanes, const G: usize, const R: usize, const ADDS: bool>(
     targets: &mut [Column<V>; G],
     coefficients: &[[V::Real; G]],
     columns: &[Column<V>],
@@ -51,7 +56,7 @@ fn combine_in_runs<V: Lanes, const G: usize, const R: usize>(
 ) {
     for run in 0..steps.div_ceil(R).min(STEPS / R) {
         let mut sums = [[V::zeroed(); R]; G];
-        for a in 0..G {
+        for a in 0..if ADDS { G } else { 0 } {
             sums[a] = targets[a].as_chunks().0[run];
         }
         for (factors, column) in coefficients.iter().zip(columns) {
