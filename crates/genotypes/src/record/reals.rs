@@ -1,14 +1,14 @@
 //! Decodes dosages that are on no grid. Their layers are those of hard calls, so the vector code
-//! for those serves, and only the tail's values are put in place one by one.
+//! for those serves, and the tail's values are merged in afterwards.
 
+use super::layers::count;
 use super::simd::{Level, widely};
 use super::walk::{Tail, Walk, read_reals};
-use crate::MISSING;
 
 /// So many people are decoded together, within the first-level cache.
 const PIECE: usize = 1024;
 /// The code that stands for a value of the tail.
-const IN_TAIL: u16 = 3;
+pub(super) const IN_TAIL: u16 = 3;
 
 /// A [`CodeWalk`](super::CodeWalk) for reals.
 #[derive(Clone)]
@@ -33,26 +33,33 @@ impl<'a> RealWalk<'a> {
     /// Gives `None` past the last person, or if the record contradicts itself.
     #[must_use]
     pub fn next_reals(&mut self, values: &mut [f64]) -> Option<()> {
-        let (mut codes, mut listed) = ([0; PIECE], [0; PIECE]);
+        let mut calls = [0; PIECE];
         for values in values.chunks_mut(PIECE) {
-            let codes = &mut codes[..values.len()];
-            self.calls.next_codes(Level::best(), codes)?;
-            widely(|| {
-                for (value, &code) in values.iter_mut().zip(&*codes) {
-                    *value = f64::from(if code == MISSING { f32::NAN } else { code.into() });
-                }
-            });
-            let mut in_layers = [u64::MAX; PIECE / 64];
-            let mask = &mut bytemuck::cast_slice_mut(&mut in_layers)[..values.len().div_ceil(8)];
-            let listed = &mut listed[..values.len() - Level::best().peel(codes, IN_TAIL, mask)];
-            widely(|| read_reals(self.form, &mut self.tail, listed))?;
-            let places = set_bits(in_layers.into_iter().map(|word| !word));
-            for (&bits, place) in listed.iter().zip(places) {
-                values[place] = f64::from_bits(bits);
-            }
+            let calls = &mut calls[..values.len()];
+            self.calls.next_codes(Level::best(), calls)?;
+            let listed = count(calls, |call| call == IN_TAIL);
+            let bits = bytemuck::cast_slice_mut(&mut values[..listed]);
+            widely(|| read_reals(self.form, &mut self.tail, bits))?;
+            Level::best().merge(values, listed, calls);
         }
         Some(())
     }
+}
+
+/// Makes `values[start..]` from the back, out of the `calls` and the `listed` values at the front.
+/// Gives how many of those are left.
+pub(super) fn merge_down_to(
+    start: usize,
+    values: &mut [f64],
+    mut listed: usize,
+    calls: &[u16],
+) -> usize {
+    for place in (start..values.len()).rev() {
+        listed -= usize::from(calls[place] == IN_TAIL);
+        let choices = [0.0, 1.0, 2.0, values[listed], f64::NAN];
+        values[place] = choices[usize::from(calls[place].min(IN_TAIL + 1))];
+    }
+    listed
 }
 
 /// The places of the bits that are set, in order.

@@ -107,6 +107,23 @@ prop_assert_eq!(values, expected);
     }
 
     #[test]
+    fn every_instruction_set_merges_reals(calls in prop::collection::vec(prop::sample::select(vec![0, 1, 2, 3, 3, MISSING]), 0..99)) {
+        let value = |(place, &call): (usize, &u16)| match call {
+            reals::IN_TAIL => 0.01 * place as f64,
+            MISSING => f64::NAN,
+            _ => call.into(),
+        };
+        let expected: Vec<f64> = calls.iter().enumerate().map(value).collect();
+        for level in Level::available() {
+            let mut values: Vec<f64> = expected.iter().zip(&calls).filter(|(_, call)| **call == reals::IN_TAIL).map(|(&value, _)| value).collect();
+            let listed = values.len();
+            values.resize(calls.len(), 7.0);
+            level.merge(&mut values, listed, &calls);
+            prop_assert_eq!(values_of(&Dosages::Real(values)), values_of(&Dosages::Real(expected.clone())));
+        }
+    }
+
+    #[test]
     fn walks_in_steps_of_any_size_agree((codes, denominator) in grid(), step in 1..9000usize, small: bool, slack in 0..300usize) {
         let (codes, step) = (codes.repeat(7), if small { 1 + step % 200 } else { step });
         let (mut bytes, _) = encode(&Dosages::Dense { codes: codes.clone(), denominator });

@@ -9,6 +9,7 @@ mod x86;
 use std::sync::LazyLock;
 
 use super::layers::{peel_from, restore_down_to};
+use super::reals::merge_down_to;
 use super::walk::Walk;
 
 /// An instruction set that this CPU has. All give the same results.
@@ -94,6 +95,23 @@ impl Level {
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 { deposits: true } => by_depth!(walk_avx2),
             _ => 0,
+        }
+    }
+
+    /// Replaces `values` with the `calls`. Those that stand for the tail take the `listed` values
+    /// at the front, of which there is one for each.
+    pub fn merge(self, values: &mut [f64], listed: usize, calls: &[u16]) {
+        let whole = if matches!(self.0, Instructions::Portable) { 0 } else { values.len() / 8 * 8 };
+        let listed = merge_down_to(whole, values, listed, calls);
+        // SAFETY: as in `peel`.
+        match self.0 {
+            Instructions::Portable => debug_assert_eq!(listed, 0),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2 { .. } => unsafe {
+                x86::merge_avx2(values, listed, &calls[..whole])
+            },
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512 => unsafe { x86::merge_avx512(values, listed, &calls[..whole]) },
         }
     }
 

@@ -4,6 +4,8 @@ use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast, cast_slice, cast_slice_mut, pod_read_unaligned};
 
+use crate::record::reals::IN_TAIL;
+
 fn load<V: Pod>(values: &[u16], at: usize) -> Option<V> {
     Some(pod_read_unaligned(cast_slice(values.get(at..at + size_of::<V>() / 2)?)))
 }
@@ -76,6 +78,48 @@ pub fn restore_avx2(values: &mut [u16], mut kept: usize, fill: u16, mask: &[u8])
     }
     Some(kept)
 }
+
+#[target_feature(enable = "avx512f,popcnt")]
+pub fn merge_avx512(values: &mut [f64], mut listed: usize, calls: &[u16]) {
+    let dosages = cast([0.0, 1.0, 2.0, 0.0, 0.0, 0.0, 0.0, f64::NAN]);
+    for (step, &calls) in calls.as_chunks::<8>().0.iter().enumerate().rev() {
+        let calls = _mm512_cvtepu16_epi64(cast(calls));
+        let in_tail = _mm512_cmpeq_epi64_mask(calls, _mm512_set1_epi64(IN_TAIL.into()));
+        listed -= in_tail.count_ones() as usize;
+        let own = pod_read_unaligned(cast_slice(&values[listed..listed + 8]));
+        let merged = _mm512_mask_expand_pd(_mm512_permutexvar_pd(calls, dosages), in_tail, own);
+        values[8 * step..8 * step + 8].copy_from_slice(&cast::<_, [f64; 8]>(merged));
+    }
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub fn merge_avx2(values: &mut [f64], mut listed: usize, calls: &[u16]) {
+    // The lower half of each of these is zero, so one shuffle of upper halves looks them up.
+    let upper = |dosage: f64| (dosage.to_bits() >> 32) as u32;
+    let dosages = cast([0, upper(1.0), upper(2.0), 0, 0, 0, 0, upper(f64::NAN)]);
+    for (step, &calls) in calls.as_chunks::<4>().0.iter().enumerate().rev() {
+        let calls = _mm256_cvtepu16_epi64(_mm_cvtsi64_si128(cast(calls)));
+        let in_tail = cast(_mm256_cmpeq_epi64(calls, _mm256_set1_epi64x(IN_TAIL.into())));
+        let mask = _mm256_movemask_pd(in_tail) as usize & 15;
+        listed -= mask.count_ones() as usize;
+        let own = pod_read_unaligned(cast_slice(&values[listed..listed + 4]));
+        let own = _mm256_permutevar8x32_epi32(own, cast(SPREAD_DOUBLES[mask]));
+        let whole = _mm256_permutevar8x32_epi32(dosages, _mm256_slli_epi64::<32>(calls));
+        let merged = _mm256_blendv_pd(cast(whole), cast(own), in_tail);
+        values[4 * step..4 * step + 4].copy_from_slice(&cast::<_, [f64; 4]>(merged));
+    }
+}
+
+/// For each mask of four doubles, the shuffle of halves that spreads values to the set lanes.
+static SPREAD_DOUBLES: [[u32; 8]; 16] = {
+    let (mut table, mut entry) = ([[0; 8]; 16], 0);
+    while entry < 16 * 8 {
+        let (bits, half) = (entry / 8, entry % 8);
+        table[bits][half] = 2 * (bits & ((1 << (half / 2)) - 1)).count_ones() + half as u32 % 2;
+        entry += 1;
+    }
+    table
+};
 
 /// For each mask of eight lanes, the byte shuffle that packs the set lanes, and its inverse.
 static GATHER: [[u16; 8]; 256] = shuffles(true);
