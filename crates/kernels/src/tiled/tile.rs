@@ -260,7 +260,7 @@ fn transpose<V: Lanes>(
         #[inline(always)]
         move || {
             let columns = &mut store[from..][..=V::COUNT];
-            for step in steps.start..steps.end.min(STEPS) {
+            for step in steps.take_while(|&step| step < STEPS) {
                 let mut block = [V::zeroed(); MOST_LANES];
                 read(step, &mut block);
                 V::transpose(&mut block);
