@@ -1,6 +1,6 @@
 //! Vectors of numbers, so that each kernel is written once for every instruction set.
 //!
-//! All of cofit's unsafe code is here. It rests on one rule: the x86 types are private to this
+//! All of the crate's unsafe code is here. It rests on one rule: the x86 types are private to this
 //! module, and only [`Level::run`] names them, after it has asked the CPU.
 
 mod portable;
