@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -184,15 +184,24 @@ pub fn custodian(args: &Args) -> Result<()> {
     })
 }
 
-/// By default half of the machine's memory, or 8 GB where the system does not tell.
+/// By default half of what the process may use, or 8 GB where the system does not tell.
 fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
-    let half_of_machine = || {
-        let report = std::fs::read_to_string("/proc/meminfo").ok()?;
-        let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-        Some(kilobytes.parse::<usize>().ok()? * 1024 / 2)
-    };
+    let half = || Some(usable_memory_bytes(|path| std::fs::read_to_string(path).ok())? / 2);
     let set = setting_mb.map(|megabytes| megabytes.get() as usize * 1_000_000);
-    set.or_else(half_of_machine).unwrap_or(8_000_000_000)
+    set.or_else(half).unwrap_or(8_000_000_000)
+}
+
+/// The machine's memory, or less if a cgroup holds the process to less, as systemd's does.
+fn usable_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
+    let report = read(Path::new("/proc/meminfo"))?;
+    let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+    let machine = kilobytes.parse::<usize>().ok()? * 1024;
+    let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit = |group| {
+        read(&Path::new("/sys/fs/cgroup").join(group).join("memory.max"))?.trim().parse().ok()
+    };
+    Path::new(own).ancestors().filter_map(limit).chain([machine]).min()
 }
 
 fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
@@ -226,4 +235,26 @@ async fn listen(
     let links =
         cofit_transport::listen(address, identity, Arc::new(move |key| allowed.contains(key)));
     links.await.with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_cgroup_bounds_the_usable_memory() {
+        let usable = |slice: &'static str| {
+            usable_memory_bytes(|path| {
+                let text = match path.to_str()? {
+                    "/proc/meminfo" => "MemTotal:    1000 kB\nMemFree:    10 kB\n",
+                    "/proc/self/cgroup" => "0::/system.slice/cofit-gateway.service\n",
+                    "/sys/fs/cgroup/system.slice/cofit-gateway.service/memory.max" => "max\n",
+                    "/sys/fs/cgroup/system.slice/memory.max" => slice,
+                    _ => return None,
+                };
+                Some(text.into())
+            })
+        };
+        assert_eq!([usable("4096\n"), usable("max\n")], [Some(4096), Some(1_024_000)]);
+    }
 }
