@@ -21,6 +21,8 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
 | **Disclosure** | |
 | [admission](admission.md) | How are scans that would single somebody out recognised? |
+| [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
+| [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
 | [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
 | **Fitting** | |

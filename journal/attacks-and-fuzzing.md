@@ -28,8 +28,8 @@ ignored it still fails, since the epoch's id differs and the group key does not 
 | a site's allowed columns were checked only when planning | an old plan ran on after the site withdrew a column | checked for each batch |
 | a stratum could be any value of any column | `age=43.1234` failed differently from a stratum of nobody, before admission: who takes part | columns of over 100 values are refused |
 
-The last is narrowed, not closed. A rare label in a column of few values can still pick one person, and whether the scan
-then fails at the levels or at admission shows whether that person has a value in another column.
+The last was narrowed, and only [later](small-leaks.md) closed. A rare label in a column of few values could still pick one person, and whether the scan
+then failed at the levels or at admission showed whether that person has a value in another column.
 
 ## Fuzzing
 

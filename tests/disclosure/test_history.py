@@ -52,7 +52,9 @@ def test_a_dry_run_is_audited_and_bars_nothing(reader):
     refused = cluster.run("scan", "submit", "--pheno", "height_no_e", "--dry-run", check=False)
     assert refused.returncode != 0 and "min_difference" in refused.stderr
     audit = Path(cluster.node(role="gateway", site="a")["state_dir"], "audit")
-    assert sum(log.read_text().count("dry run") for log in audit.iterdir()) == 2
+    audit = "".join(log.read_text() for log in audit.iterdir())
+    assert audit.count("dry run") == 2
+    assert ": it would be admitted" in audit and ": refused: rule min_difference" in audit
 
 
 def test_an_edit_is_refused_after_every_state_directory_of_a_group_is_lost(reader):

@@ -1,5 +1,7 @@
 //! What sites sign: a freeze, a plan for each scan and site set, and each batch of rows.
 
+use std::fmt;
+
 use cofit_cohort::Recipe;
 use cofit_disclosure::{Admission, Census, Seal, Seals, Withdrawals};
 use cofit_regression::NullModel;
@@ -47,6 +49,17 @@ pub enum Verdict {
     Refused(String),
     /// The columns cannot be fitted.
     Failed(String),
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Admitted(_) => f.write_str("admitted"),
+            Self::Admissible(_) => f.write_str("it would be admitted"),
+            Self::Refused(reason) => write!(f, "refused: {reason}"),
+            Self::Failed(reason) => write!(f, "failed: {reason}"),
+        }
+    }
 }
 
 /// All that a site needs to fit batches, so that a restart costs no new rounds.

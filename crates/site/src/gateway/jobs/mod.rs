@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use cofit_disclosure::Seal;
 use cofit_protocol::site::{Job, Reply, scribe};
-use cofit_protocol::{FreezeRequest, Record, Signed, Statement};
+use cofit_protocol::{FreezeRequest, Plan, Record, Signed, Statement};
 use cofit_regression::Patience;
 use cofit_study::{Digest, SecureSum, SiteSet, VariantIndex};
 use serde::Serialize;
@@ -73,6 +73,9 @@ impl Assignment {
             }
             Self::Plan(scan) => {
                 let record = heavy(plan::make(&site, &scan, sites, &mut sum)).await;
+                if let Ok(Plan { verdict, .. }) = &record {
+                    sum.outlet.note(&format!("verdict on {}: {verdict}", scan.request.id()));
+                }
                 finish(&sum, record);
             }
             Self::Batch(plan, variants, patience) => {
