@@ -23,7 +23,7 @@ person's site is not among them. The hole is older than the looser rule 1, and d
 
 A pair is noted where a group's part of the difference is under a quarter of `min_difference` (`admission/remainders.rs`).
 The price is that after a site is lost, the second of two such scans cannot go on without its group. How often that happens
-was not measured then; [a second reading](reduced-scans.md) did, and found two more orders of the same attack.
+was not measured then; [a second reading](reduced-scans.md) did, and found that it worked in most other orders.
 
 Still open, by reasoning and not by trial: strata that add up to a repeat, and two scans with the same people in the absent
 group that differ there in one value. The first needs rule 3 to reason for an absent group, and the second needs rule 2 for
