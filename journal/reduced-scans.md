@@ -34,7 +34,7 @@ It was not what stopped ordinary scans: none of 355 at 620,000 people, and 2 of 
 - Two repeats were held to the full `min_difference` from each other, though each may be within a quarter of it from the other's wide scan. They now get the quarter too.
 - With two groups, one earlier trait that a site lacks barred that site's group from *every* later reduction: over those three sites the two scans differ by one site.
   But that part of the earlier scan is fragile, so it is never bared. The comparison is now waived, if two sites of the other group veil every column.
-  We first tried to waive it for any number of groups. Several repeats then add up to the hidden part (by reasoning), so it holds for one absent group and a wholly fragile rest.
+  Our first thought was to waive it for any number of groups. But several repeats then add up to the hidden part (reasoned, not built), so it holds for one absent group and a wholly fragile rest.
 
 Two groups remain a poor place to reduce: one run of the ten still stopped all 30. Most of the rest seem to be scans of one sex, or complete traits beside them, whose difference
 is a mixture of just three sites' counts. They wait for the group, and lose nothing.

@@ -23,7 +23,7 @@ people who changed at each variant. It needs the old store or a digest for each 
 way to match variants across lists. We built the rule that needs none of that: stores change at no site or at three. It stops the likely accident, and
 not three sites with one correction each.
 
-Comparing with *every* earlier freeze was the first design. It would have barred a site from mending its first import, so only freezes on
+Comparing with *every* earlier freeze was our first thought. It would have barred a site from mending its first import, so only freezes on
 which a scan was put to admission count. A site with a new key gives a new digest for the same store, so each digest travels with a mark of its key.
 
 ## A stratum of one
