@@ -11,7 +11,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::Pod;
 
-pub(crate) trait Real: Pod {
+pub(crate) trait Real: Pod + PartialOrd {
     /// The bits after the binary point.
     const FRACTION_BITS: u32;
     const IS_SINGLE: bool = Self::FRACTION_BITS == 23;
@@ -107,8 +107,7 @@ pub(crate) trait Lanes:
     /// e^x and e^x - 1, each to its last bit or two. x is held to ±80, or ±300 in float64.
     #[inline(always)]
     fn exp(self) -> (Self, Self) {
-        let (limit, bias, terms) =
-            if Self::Real::IS_SINGLE { (80.0, 127.0, 7) } else { (EXP_LIMIT, 1023.0, 13) };
+        let (limit, bias) = if Self::Real::IS_SINGLE { (80.0, 127.0) } else { (EXP_LIMIT, 1023.0) };
         let x = self.max(Self::of(-limit)).min(Self::of(limit));
         // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
         let rounder = Self::of(1.5 * (1u64 << Self::Real::FRACTION_BITS) as f64 + bias);
@@ -116,14 +115,23 @@ pub(crate) trait Lanes:
         let halvings = rounder - rounded;
         let rest = halvings.mul_add(Self::of(LN_2_HEAD), x);
         let rest = halvings.mul_add(Self::of(LN_2_TAIL), rest);
-        let mut series = Self::of(INVERSE_FACTORIALS[terms]);
-        for term in (2..terms).rev() {
-            series = series.mul_add(rest, Self::of(INVERSE_FACTORIALS[term]));
-        }
-        let (series, power) = (series.mul_add(rest * rest, rest), rounded.shift_to_exponent());
+        let (series, power) = (rest.small_exp_less_one(), rounded.shift_to_exponent());
         (series.mul_add(power, power), series.mul_add(power, power - Self::of(1.0)))
     }
+
+    /// e^x - 1, for x within ±[`SMALL_EXPONENT`].
+    #[inline(always)]
+    fn small_exp_less_one(self) -> Self {
+        let terms = if Self::Real::IS_SINGLE { 7 } else { 13 };
+        let mut series = Self::of(INVERSE_FACTORIALS[terms]);
+        for term in (2..terms).rev() {
+            series = series.mul_add(self, Self::of(INVERSE_FACTORIALS[term]));
+        }
+        series.mul_add(self * self, self)
+    }
 }
+
+pub(crate) const SMALL_EXPONENT: f64 = std::f64::consts::LN_2 / 2.0;
 
 /// Small enough that no product of two exponentials leaves float64's range.
 pub(crate) const EXP_LIMIT: f64 = 300.0;

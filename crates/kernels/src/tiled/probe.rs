@@ -13,7 +13,7 @@ use super::table::Table;
 use super::tile::Tile;
 use super::walk::{Kernel, Walker, spare};
 use super::{Answer, Answers, Request, Sitting};
-use crate::simd::Lanes;
+use crate::simd::{Lanes, Real, SMALL_EXPONENT, reals};
 
 /// Two variants go through the design's columns together. More would not fit the L1 cache.
 const PAIR: usize = 2;
@@ -119,26 +119,61 @@ struct Prober<'a, V> {
 struct Terms<'a, V> {
     /// The genotype, and in the end w' h².
     bend: &'a mut Column<V>,
-    /// The departure, then its exponential, and in the end y - p.
+    /// The departure, and in the end y - p.
     pull: &'a mut Column<V>,
-    /// That exponential less 1, and in the end w h.
+    /// The share by which the odds against the person's outcome grow, and in the end w h.
     tilt: &'a mut Column<V>,
 }
 
 impl<V: Lanes> Terms<'_, V> {
-    /// The factor by which the odds against each person's outcome grow. In one loop with the rest,
-    /// the chain of steps that wait for each other would be longer than a CPU can look ahead.
+    #[inline(always)]
+    fn exponent(&self, tile: &Tile<V>, beta: V, step: usize) -> V {
+        let against = (V::zeroed() - tile.residual()[step]).sign();
+        against * self.bend[step].mul_add(beta, self.pull[step])
+    }
+
+    /// Writes the odds' growth if every exponent is small, as a common variant's are, and says
+    /// whether they were.
+    #[inline(always)]
+    fn exponentiate_small(&mut self, tile: &Tile<V>, beta: V) -> bool {
+        let mut most = V::zeroed();
+        for step in 0..tile.steps.min(STEPS) {
+            let x = self.exponent(tile, beta, step);
+            (self.tilt[step], most) = (x.small_exp_less_one(), most.max(x * x));
+        }
+        let limit = Real::of(SMALL_EXPONENT * SMALL_EXPONENT);
+        reals(&[most]).iter().fold(true, |all, &square| all & (square <= limit))
+    }
+
+    /// Writes the odds' growth, and in place of the departure the factor itself. In one loop with
+    /// the rest, the chain of steps that wait for each other would be longer than a CPU looks ahead.
     #[inline(always)]
     fn exponentiate(&mut self, tile: &Tile<V>, beta: V) {
         for step in 0..tile.steps.min(STEPS) {
-            let against = (V::zeroed() - tile.residual()[step]).sign();
-            (self.pull[step], self.tilt[step]) =
-                (against * self.bend[step].mul_add(beta, self.pull[step])).exp();
+            (self.pull[step], self.tilt[step]) = self.exponent(tile, beta, step).exp();
         }
     }
 
     #[inline(always)]
-    fn add_people(
+    fn add_all<const SMALL: bool>(
+        &mut self,
+        tile: &Tile<V>,
+        leverage: &Column<V>,
+        residuals: &[Column<V>; 2],
+        sums: &mut [V],
+    ) {
+        let mut fresh = [V::zeroed(); SCALARS];
+        for first in (0..tile.steps).step_by(RUN) {
+            add_each(
+                &mut fresh,
+                self.add_people::<SMALL>(tile, leverage, residuals, first..first + RUN),
+            );
+        }
+        add_each(sums, fresh);
+    }
+
+    #[inline(always)]
+    fn add_people<const SMALL: bool>(
         &mut self,
         tile: &Tile<V>,
         leverage: &Column<V>,
@@ -147,7 +182,8 @@ impl<V: Lanes> Terms<'_, V> {
     ) -> [V; SCALARS] {
         let (mut fresh, one) = ([V::zeroed(); SCALARS], V::of(1.0));
         for step in steps.start..steps.end.min(tile.steps).min(STEPS) {
-            let (h, factor, growth) = (self.bend[step], self.pull[step], self.tilt[step]);
+            let (h, growth) = (self.bend[step], self.tilt[step]);
+            let factor = if SMALL { growth + one } else { self.pull[step] };
             let (residual, null_weight) = (tile.residual()[step], tile.weight[step]);
             let sign = residual.sign();
             let shrink = one / residual.abs().mul_add(factor, one - residual.abs());
@@ -212,22 +248,12 @@ impl<V: Lanes> Kernel<V> for Prober<'_, V> {
         let sums = sums.chunks_mut(SCALARS + 3 * self.table.columns);
         for (((bend, pull), &beta), sums) in columns.zip(&pair.betas).zip(sums) {
             let mut terms = Terms { bend, pull, tilt };
-            V::enabled(
-                #[inline(always)]
-                || terms.exponentiate(tile, V::of(beta)),
-            );
-            V::enabled(
-                #[inline(always)]
-                || {
-                    let mut fresh = [V::zeroed(); SCALARS];
-                    for first in (0..tile.steps).step_by(RUN) {
-                        let run =
-                            terms.add_people(tile, leverage, &self.residuals, first..first + RUN);
-                        add_each(&mut fresh, run);
-                    }
-                    add_each(sums, fresh);
-                },
-            );
+            if 1.5 * beta.abs() < SMALL_EXPONENT && terms.exponentiate_small(tile, V::of(beta)) {
+                terms.add_all::<true>(tile, leverage, &self.residuals, sums);
+            } else {
+                terms.exponentiate(tile, V::of(beta));
+                terms.add_all::<false>(tile, leverage, &self.residuals, sums);
+            }
             add_products(&mut sums[SCALARS..], [pull, tilt, bend], tile.design(), tile.steps);
         }
         Some(())

@@ -17,9 +17,11 @@ const SCALARS: usize = 6;
 
 pub(super) fn plan<'a, V: Lanes>(
     table: &'a Table,
-    requests: Vec<Request<'a, Genotype>>,
+    mut requests: Vec<Request<'a, Genotype>>,
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
+    // A group goes through as many columns as any of its directions has.
+    requests.sort_by_key(|one| one.asked.explained.iter().rposition(|&part| part != 0.0));
     let groups = requests.chunks(GROUP).map(|all| Directions::new(all, |one| one)).collect();
     let kernel = Expander::<V> { table, factors: spare(), genotypes: spare() };
     sitting.tours.extend(Walker::new(table, kernel).tour(groups, answer));

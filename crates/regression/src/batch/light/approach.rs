@@ -33,6 +33,8 @@ const STRIDE: f64 = 1.5;
 const COMMON: f64 = 0.04;
 /// Where a guess at a series' error passes this, fewer than half of the fits end with it.
 const SERIES_REACH: f64 = 2.2e-7;
+/// The share of the information that a series' direction may leave to its tilt.
+const MOST_TILT: f64 = 3e-5;
 /// No guess is made if the information changes by more than this power of e.
 const FAR_CHANGE: f64 = 2.0;
 
@@ -54,6 +56,8 @@ pub(super) struct Start {
 pub(super) struct Approach {
     pub column: Column,
     pub direction: Genotype,
+    /// The direction's tilt at the null fit, in the units of a pooled shape, if it was trimmed.
+    pub tilt: Vec<f64>,
     /// The information at the null fit. Sums travel as multiples of it.
     pub scale: f64,
     /// The point to probe: `beta` times the direction, and `others` times the design's columns.
@@ -91,6 +95,7 @@ impl Approach {
         Self {
             direction: Genotype { mean: column.genotype.mean, explained: start.explained },
             column,
+            tilt: Vec::new(),
             scale: start.information,
             beta,
             others: Vec::new(),
@@ -115,6 +120,20 @@ impl Approach {
         let (step, bend) = (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
         let error = step * step * step * (self.se + 0.25 * step) * (bend + 0.2);
         self.column.minor_mean() >= COMMON && error < SERIES_REACH
+    }
+
+    /// Takes the last columns out of the direction, as far as they explain next to nothing. That
+    /// spares a series their products. What they would have explained is its tilt, known already.
+    pub fn trim(&mut self) {
+        let (explained, mut room) = (&mut self.direction.explained, MOST_TILT * self.scale);
+        self.tilt = vec![0.0; explained.len()];
+        for (part, tilt) in explained.iter_mut().zip(&mut self.tilt).skip(1).rev() {
+            room -= *part * *part;
+            if room < 0.0 {
+                break;
+            }
+            *tilt = std::mem::take(part) / self.scale.sqrt();
+        }
     }
 
     /// Moves the covariates and turns the direction to suit the first probe's BETA, as a series

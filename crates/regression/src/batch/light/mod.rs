@@ -43,8 +43,9 @@ pub(crate) async fn run(
     let (approaches, doubtful) = first::round(rounds, columns, surveys).await;
     let (hopeful, mut astray): (Vec<_>, Vec<_>) =
         approaches.into_iter().partition(Approach::is_hopeful);
-    let (common, mut going): (Vec<_>, Vec<_>) =
+    let (mut common, mut going): (Vec<_>, Vec<_>) =
         hopeful.into_iter().partition(|approach| approach.suits_series(&model.null));
+    common.iter_mut().for_each(Approach::trim);
     going.iter_mut().for_each(|approach| approach.anticipate(model));
     going.extend(round(rounds, Round::Series, Grain::Coarse, common, rows, &mut astray).await);
     going.sort_by_key(|approach| approach.column.variant);
@@ -74,7 +75,7 @@ async fn round(
     let totals = rounds.add(&vec![&layout.format; shapes.len()], mine.collect()).await;
     let mut going = Vec::new();
     for ((mut approach, shape), totals) in approaches.into_iter().zip(shapes).zip(totals) {
-        let pooled = layout.open(&totals, &shape, approach.scale);
+        let pooled = layout.open(&totals, &shape, approach.scale, &approach.tilt);
         match pooled.map_or(Progress::Astray, |pooled| approach.advance(rounds.model, &pooled)) {
             Progress::Arrived(estimate) => {
                 let Column { variant, calls, .. } = approach.column;

@@ -9,7 +9,7 @@ use crate::{Shape, SiteModel};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Round {
-    /// At the null fit, where there is no pull and no tilt, and derivatives are cheap.
+    /// At the null fit, where there is no pull, the tilt is known, and derivatives are cheap.
     Series,
     Probe,
 }
@@ -106,8 +106,9 @@ impl<'a> Layout<'a> {
         numbers
     }
 
-    /// `mine` is this site's shape. `None` if some site's was out of range.
-    pub fn open(&self, totals: &[f64], mine: &Shape, scale: f64) -> Option<Pooled> {
+    /// `mine` is this site's shape. A series is not asked for its tilt, which is `known`.
+    /// `None` if some site's shape was out of range.
+    pub fn open(&self, totals: &[f64], mine: &Shape, scale: f64, known: &[f64]) -> Option<Pooled> {
         let (wholes, halves) = totals.split_at(2 + self.own_pairs.len());
         let (&[tail, second, third, a, b], shared) = halves.split_first_chunk()?;
         let (null, own) = (&self.model.null, self.own(mine, scale));
@@ -119,6 +120,9 @@ impl<'a> Layout<'a> {
         });
         for (place, vector) in vectors[self.sent()].iter_mut().enumerate() {
             vector[first..].copy_from_slice(&shared[place * length..][..length]);
+        }
+        if self.round == Round::Series {
+            vectors[TILT].copy_from_slice(known);
         }
         let mut products = [[0.0; 3]; 3];
         for (place, (a, b)) in PAIRS.into_iter().enumerate() {
