@@ -1,4 +1,4 @@
-//! The orders that have been read and wait for a thread, which takes several at a time.
+//! The orders that wait for a thread, which takes several at a time.
 //!
 //! A visit to everyone costs more for reading the design than for a variant or two. So a hard
 //! batch, with a few variants from each of many chunks, is far cheaper in one sitting.

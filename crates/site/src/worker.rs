@@ -27,6 +27,8 @@ use crate::sitting::Waiting;
 type Trouble = Box<dyn Error + Send + Sync>;
 
 const READING_LOCKS: usize = 1024;
+/// So few records are read by the thread that computes, since waking another would cost more.
+const FEW_VARIANTS: usize = 8;
 
 pub struct Worker {
     pub gateway_address: String,
@@ -113,7 +115,7 @@ struct Bench {
     keeper: Option<Arc<Keeper>>,
     threads: usize,
     turns: Semaphore,
-    waiting: Mutex<Waiting<Ready>>,
+    waiting: Mutex<Waiting<(Records, Ready)>>,
     scratches: Mutex<Vec<Scratch>>,
     shelf: Mutex<Shelf>,
     /// By chunk number, so that orders for one chunk wait for one reading of it.
@@ -132,7 +134,7 @@ impl Bench {
         self.shelf.lock().expect("no holder panicked")
     }
 
-    fn waiting(&self) -> MutexGuard<'_, Waiting<Ready>> {
+    fn waiting(&self) -> MutexGuard<'_, Waiting<(Records, Ready)>> {
         self.waiting.lock().expect("no holder panicked")
     }
 
@@ -225,8 +227,13 @@ impl Bench {
         wanted.sort_unstable();
         wanted.dedup();
         let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
-        let chunk = self.fetch(chunk, wanted).await?;
-        self.waiting().push(variants, Ready { chunk, work, reply });
+        let records = if variants > FEW_VARIANTS {
+            Records::Read(self.fetch(chunk, wanted).await?)
+        } else {
+            let shelved = self.shelf().find(chunk, &wanted);
+            shelved.map_or(Records::Unread(chunk, wanted), Records::Read)
+        };
+        self.waiting().push(variants, (records, Ready { work, reply }));
         self.sit().await?;
         Ok(answer.await??.into_iter().map(Output::Partials).collect())
     }
@@ -239,38 +246,54 @@ impl Bench {
             offload(move || {
                 let scratches = || bench.scratches.lock().expect("no kernel panicked");
                 let mut scratch = scratches().pop().unwrap_or_default();
-                serve(sitting, &mut scratch);
+                serve(
+                    sitting.into_iter().filter_map(|order| bench.read(order)).collect(),
+                    &mut scratch,
+                );
                 scratches().push(scratch);
             })
             .await;
         }
         Ok(())
     }
+
+    fn read(&self, (records, order): (Records, Ready)) -> Option<(Arc<Chunk>, Ready)> {
+        let read = match records {
+            Records::Read(chunk) => Ok(chunk),
+            Records::Unread(number, wanted) => self.store.read(number, &wanted).map(Arc::new),
+        };
+        match read {
+            Ok(chunk) => return Some((chunk, order)),
+            Err(error) => drop(order.reply.send(Err(error.into()))),
+        }
+        None
+    }
 }
 
-/// An order whose chunk has been read.
+enum Records {
+    Read(Arc<Chunk>),
+    Unread(u32, Vec<VariantIndex>),
+}
+
+/// An order that waits for a thread.
 struct Ready {
-    chunk: Arc<Chunk>,
     work: Work,
     reply: oneshot::Sender<Result<Vec<Partials>, KernelError>>,
 }
 
-impl Ready {
-    fn jobs(&self) -> impl Iterator<Item = Job<'_>> {
-        self.work.iter().map(|(design, task)| Job { chunk: &self.chunk, design, task })
+fn serve(mut sitting: Vec<(Arc<Chunk>, Ready)>, scratch: &mut Scratch) {
+    let mut jobs = Vec::new();
+    for (chunk, order) in &sitting {
+        jobs.extend(order.work.iter().map(|(design, task)| Job { chunk, design, task }));
     }
-}
-
-fn serve(mut sitting: Vec<Ready>, scratch: &mut Scratch) {
-    let jobs: Vec<Job> = sitting.iter().flat_map(Ready::jobs).collect();
     match cofit_kernels::run_together(&jobs, scratch) {
         Ok(answers) => {
             let mut answers = answers.into_iter();
-            for Ready { work, reply, .. } in sitting {
+            for (_, Ready { work, reply }) in sitting {
                 drop(reply.send(Ok(answers.by_ref().take(work.len()).collect())));
             }
         }
-        Err(error) if sitting.len() == 1 => drop(sitting.remove(0).reply.send(Err(error))),
+        Err(error) if sitting.len() == 1 => drop(sitting.remove(0).1.reply.send(Err(error))),
         // Only the order that is at fault may fail, since its chunk will be repaired.
         Err(_) => sitting.into_iter().for_each(|order| serve(vec![order], scratch)),
     }
