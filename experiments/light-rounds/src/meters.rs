@@ -1,6 +1,7 @@
 //! A site's workers and its seat at the sum, with meters on both.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use cofit_genotypes::Store;
@@ -31,7 +32,7 @@ impl Worker {
         cost.variants += tasks.iter().map(|task| task.variants().len()).sum::<usize>();
     }
 
-    /// The tasks of one round, which are all of one kind.
+    /// Tasks of one kind. A worker would also run a chunk's series and probes in one sitting.
     fn answer(&mut self, tasks: &[Task]) -> Vec<Partials> {
         let started = Instant::now();
         let read = |task: &Task| self.store.read(task.chunk(), task.variants());
@@ -63,6 +64,7 @@ impl Workers for Worker {
             let fits = |task: &&Task| {
                 variants += task.variants().len();
                 variants <= self.together
+                    && discriminant(task.work()) == discriminant(left[0].work())
             };
             let sitting;
             (sitting, left) = left.split_at(left.iter().take_while(fits).count().max(1));

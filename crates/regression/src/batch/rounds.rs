@@ -13,23 +13,38 @@ pub(crate) struct Rounds<'a, S, W> {
     pub workers: &'a mut W,
 }
 
+/// One for each chunk of the `requests`.
+pub(crate) fn tasks<Request>(
+    requests: Vec<(VariantIndex, Request)>,
+    work: fn(Vec<Request>) -> Work,
+) -> Vec<Task> {
+    let (variants, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+    let mut requests = requests.into_iter();
+    let task = |variants: &[VariantIndex]| Task {
+        chunk: variants[0] / CHUNK_VARIANTS,
+        variants: variants.into(),
+        work: work(requests.by_ref().take(variants.len()).collect()).into(),
+    };
+    variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS).map(task).collect()
+}
+
 impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
-    /// Makes one task per chunk of the `requests`, and returns the answers in their order.
+    /// Returns the answers in the order of the `requests`.
     pub async fn ask<Request, Answer>(
         &mut self,
         requests: Vec<(VariantIndex, Request)>,
         work: fn(Vec<Request>) -> Work,
         answers: fn(Partials) -> Option<Vec<Answer>>,
     ) -> Vec<Answer> {
-        let (variants, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-        let mut requests = requests.into_iter();
-        let task = |variants: &[VariantIndex]| Task {
-            chunk: variants[0] / CHUNK_VARIANTS,
-            variants: variants.into(),
-            work: work(requests.by_ref().take(variants.len()).collect()).into(),
-        };
-        let chunks = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
-        let tasks: Vec<Task> = chunks.map(task).collect();
+        self.run(tasks(requests, work), answers).await
+    }
+
+    /// Returns the answers in the order of the tasks' variants.
+    pub async fn run<Answer>(
+        &mut self,
+        tasks: Vec<Task>,
+        answers: fn(Partials) -> Option<Vec<Answer>>,
+    ) -> Vec<Answer> {
         if tasks.is_empty() {
             return Vec::new();
         }

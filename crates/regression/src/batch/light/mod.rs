@@ -11,6 +11,8 @@ mod bound;
 mod first;
 mod shape;
 
+use std::iter::{repeat, zip};
+
 use cofit_study::{Outcome, Row, SecureSum};
 
 use self::approach::{Approach, Progress};
@@ -18,7 +20,7 @@ use self::shape::{Grain, Layout, Round};
 use super::Patience;
 use super::calls::Column;
 use super::climb::Climb;
-use super::rounds::Rounds;
+use super::rounds::{Rounds, tasks};
 use super::surveys::Surveys;
 use crate::{Partials, Shape, Work, Workers};
 
@@ -47,11 +49,9 @@ pub(crate) async fn run(
         hopeful.into_iter().partition(|approach| approach.suits_series(&model.null));
     common.iter_mut().for_each(Approach::trim);
     going.iter_mut().for_each(|approach| approach.anticipate(model));
-    going.extend(round(rounds, Round::Series, Grain::Coarse, common, rows, &mut astray).await);
-    going.sort_by_key(|approach| approach.column.variant);
-    for probe in 0..MOST_PROBES {
-        let grain = if probe == 0 { Grain::Coarse } else { Grain::Fine };
-        going = round(rounds, Round::Probe, grain, going, rows, &mut astray).await;
+    going = round(rounds, Grain::Coarse, common, going, rows, &mut astray).await;
+    for _ in 1..MOST_PROBES {
+        going = round(rounds, Grain::Fine, Vec::new(), going, rows, &mut astray).await;
     }
     // Those that went astray mostly end in Firth's fit, which takes many rounds.
     if patience == Patience::ToTheEnd {
@@ -60,23 +60,28 @@ pub(crate) async fn run(
     Unfinished { doubtful, climbs: going.into_iter().map(|one| one.into_climb(model)).collect() }
 }
 
-/// Returns those that need another round.
+/// A series for some and a probe for others, at once, so that a worker reads the chunk and the
+/// design once for both. Returns those that need another round, in order.
 async fn round(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    round: Round,
     grain: Grain,
-    approaches: Vec<Approach>,
+    expanded: Vec<Approach>,
+    probed: Vec<Approach>,
     rows: &mut Vec<Row>,
     astray: &mut Vec<Approach>,
 ) -> Vec<Approach> {
-    let layout = Layout::new(rounds.model, round, grain, rounds.sum.seats());
-    let shapes = ask(rounds, round, &approaches).await;
-    let mine = approaches.iter().zip(&shapes).map(|(one, shape)| layout.numbers(shape, one.scale));
-    let totals = rounds.add(&vec![&layout.format; shapes.len()], mine.collect()).await;
+    let (model, seats) = (rounds.model, rounds.sum.seats());
+    let shapes = ask(rounds, &expanded, &probed).await;
+    let [series, probe] =
+        [Round::Series, Round::Probe].map(|kind| Layout::new(model, kind, grain, seats));
+    let all: Vec<_> = zip(repeat(&series), expanded).chain(zip(repeat(&probe), probed)).collect();
+    let formats: Vec<_> = all.iter().map(|(layout, _)| &layout.format).collect();
+    let mine = zip(&all, &shapes).map(|((layout, one), shape)| layout.numbers(shape, one.scale));
+    let totals = rounds.add(&formats, mine.collect()).await;
     let mut going = Vec::new();
-    for ((mut approach, shape), totals) in approaches.into_iter().zip(shapes).zip(totals) {
+    for (((layout, mut approach), shape), totals) in zip(all, shapes).zip(totals) {
         let pooled = layout.open(&totals, &shape, approach.scale, &approach.tilt);
-        match pooled.map_or(Progress::Astray, |pooled| approach.advance(rounds.model, &pooled)) {
+        match pooled.map_or(Progress::Astray, |pooled| approach.advance(model, &pooled)) {
             Progress::Arrived(estimate) => {
                 let Column { variant, calls, .. } = approach.column;
                 rows.push(Row { variant, outcome: Outcome::Fitted(calls, estimate) });
@@ -85,24 +90,18 @@ async fn round(
             Progress::Astray => astray.push(approach),
         }
     }
+    going.sort_by_key(|approach| approach.column.variant);
     going
 }
 
 async fn ask(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    round: Round,
-    approaches: &[Approach],
+    expanded: &[Approach],
+    probed: &[Approach],
 ) -> Vec<Shape> {
-    let unpack = |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None };
-    let (each, seats) = (approaches.iter(), rounds.sum.seats());
-    match round {
-        Round::Series => {
-            let requests = each.map(|one| (one.column.variant, one.direction.clone())).collect();
-            rounds.ask(requests, Work::Expand, unpack).await
-        }
-        Round::Probe => {
-            let requests = each.map(|one| (one.column.variant, one.probe(seats))).collect();
-            rounds.ask(requests, Work::Probe, unpack).await
-        }
-    }
+    let directions = expanded.iter().map(|one| (one.column.variant, one.direction.clone()));
+    let mut all = tasks(directions.collect(), Work::Expand);
+    let probes = probed.iter().map(|one| (one.column.variant, one.probe(rounds.sum.seats())));
+    all.extend(tasks(probes.collect(), Work::Probe));
+    rounds.run(all, |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None }).await
 }
