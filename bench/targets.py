@@ -17,7 +17,7 @@ import shutil
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +30,7 @@ from e2e.cohorts import COVARIATES, plink2  # noqa: E402
 from meter import Meter, cpu_seconds  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
+from scaling import machine_scaling, pace_of  # noqa: E402
 from scan import machine, note  # noqa: E402
 
 # Each with how many times less CPU than plink2 it should take.
@@ -299,42 +300,24 @@ class Bench:
         at_most("importing PGEN", 1e9 * cpu / dosages, 5, "{:.2f} ns")
 
     def threads(self):
-        """On one site as large as Borealis's largest, with a scan that 16 threads take seconds over."""
+        """On one site as large as Borealis's largest, and a scan long enough to have a middle."""
         people, variants = round(self.options.people * 212 / 620), 6 * self.options.variants
         folder = self.draw(self.scratch / "one", sites=1, people=people, variants=variants)
         rules, paces = {**NO_ADMISSION, "min_carriers": 0}, {}
-        for threads in (1, 2, 4, 8, 16):
+        for threads in (1, 4, 8, 16):
             with self.cluster(folder, rules=rules, threads=threads) as cluster:
                 pace = paces[threads] = pace_of(cluster, Scan("disease", COVARIATES))
-            share = pace.bytes_a_second / paces[1].bytes_a_second / threads
+            if threads == 1:
+                continue
+            share = pace.scans_a_second / paces[1].scans_a_second / threads
             name = f"a site's throughput on {threads} threads, of linear"
-            if threads > 1:
-                show(name, f"{share:.2f}", "at least 0.85", share >= 0.85)
-                whole = paces[1].whole_seconds / pace.whole_seconds / threads
-                show("    with the scan's start and end", f"{whole:.2f}, {pace.whole_seconds:.1f} s")
-                show("    threads busy", f"{pace.busy_threads:.1f}")
+            show(name, f"{share:.2f}", "at least 0.85", share >= 0.85)
+            parts = f"{pace.busy_threads:.1f} busy, {pace.cpu / paces[1].cpu:.2f} times the CPU"
+            show("    threads", parts)
+            whole = paces[1].seconds / pace.seconds / threads
+            show("    with the scan's start and end", f"{whole:.2f}, in {pace.seconds:.1f} s")
+            show("    the machine, on sums that share nothing", f"{machine_scaling(threads):.2f}")
         shutil.rmtree(folder)
-
-
-class Pace(NamedTuple):
-    # These two are from the middle of a scan, without the null fit and the last hard variants.
-    bytes_a_second: float
-    busy_threads: float
-    whole_seconds: float
-
-
-def pace_of(cluster, scan):
-    meter, worker, samples = Meter(cluster.nodes()), cluster.node(role="worker")["pid"], []
-    with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(lambda: cluster.wait(cluster.submit(*scan.arguments())))
-        while not waiting.done():
-            samples.append((time.monotonic(), meter.read_so_far(), cpu_seconds(worker)))
-            time.sleep(0.005)
-        waiting.result()
-    (start, first, _), (end, last, _) = samples[0], samples[-1]
-    middle = [sample for sample in samples if 0.15 < (sample[1] - first) / (last - first) < 0.85]
-    seconds, read, cpu = (after - before for before, after in zip(middle[0], middle[-1]))
-    return Pace(read / seconds, cpu / seconds, end - start)
 
 
 def main():

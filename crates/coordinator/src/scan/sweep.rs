@@ -18,9 +18,6 @@ use crate::lock;
 use crate::sites::{Attempts, Failure, Finished, SharedBrief};
 
 const MAX_HARD_JOBS: usize = 32;
-/// Hard variants take dozens of rounds, one after another. Towards the end of a scan they set out
-/// in ever smaller batches, so that few of them are left when the pass is over.
-const HARD_PER_BATCH_LEFT: usize = 4;
 const ADJUSTMENT: Duration = Duration::from_millis(500);
 
 struct Sweep {
@@ -121,7 +118,7 @@ impl Sweep {
                 hard.extend(fitted.hard);
             }
 
-            let enough = (HARD_PER_BATCH_LEFT * batches_left).clamp(1, BATCH_VARIANTS as usize);
+            let enough = if batches_left > 0 { BATCH_VARIANTS as usize } else { 1 };
             while hard.len() >= enough && hard_jobs < MAX_HARD_JOBS {
                 let gathered =
                     std::iter::from_fn(|| hard.pop_first()).take(BATCH_VARIANTS as usize);
