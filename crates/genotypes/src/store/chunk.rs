@@ -174,9 +174,11 @@ impl SpareBuffers {
         if let Some(place) = spare.iter().rposition(suits) {
             return spare.remove(place);
         }
-        // One goes for each that is made, so there are never more than were once in use together.
-        if let Some(smallest) = (0..spare.len()).min_by_key(|&place| spare[place].len()) {
-            spare.remove(smallest);
+        // The new one replaces one of its own kind, so of each size there are never more than were
+        // once in use together. Giving up a larger one would only have it made again.
+        let is_outgrown = |buffer: &Vec<u8>| (length / 4..length).contains(&buffer.len());
+        if let Some(place) = spare.iter().position(is_outgrown) {
+            spare.remove(place);
         }
         drop(spare);
         vec![0; length + length / 4]
