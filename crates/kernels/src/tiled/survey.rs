@@ -10,7 +10,7 @@ use super::tally::{Roll, Tally};
 use super::tile::Tile;
 use super::walk::{Kernel, Walker, spare};
 use super::{Answer, Answers, Request, Sitting};
-use crate::simd::Lanes;
+use crate::simd::{Lanes, Real};
 
 /// Fetching a carrier's row costs about as much as streaming past this many people.
 const RARITY: usize = 25;
@@ -144,7 +144,12 @@ fn weigh<V: Lanes>(
         fresh = [
             residual[step].mul_add(g, fresh[WITH_RESIDUAL]),
             weighted.mul_add(g, fresh[SQUARES]),
-            (slopes[step] * g).mul_add(square, fresh[CUBES]),
+            // Only a linear trait is surveyed in float64, and it has no use for cubes.
+            if V::Real::IS_SINGLE {
+                (slopes[step] * g).mul_add(square, fresh[CUBES])
+            } else {
+                fresh[CUBES]
+            },
         ];
     }
     add_each(sums, fresh);
