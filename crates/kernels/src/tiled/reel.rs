@@ -11,8 +11,9 @@ use super::span::{Span, Values};
 use super::tile::MOST_PEOPLE;
 use crate::simd::MOST_LANES;
 
-/// A whole number of tiles, at any width.
-pub(super) const SLAB: usize = 2 * MOST_PEOPLE;
+/// A whole number of tiles, at any width. With fewer, scans that sit together fetch their sums
+/// more often. With more, a chunk's slabs crowd the L2 cache.
+pub(super) const SLAB: usize = 4 * MOST_PEOPLE;
 
 /// A variant's place in a [`Feed`].
 pub(super) type Slot = usize;
