@@ -28,13 +28,23 @@ pub(super) fn has_avx512() -> bool {
 #[target_feature(enable = "avx2,fma,popcnt")]
 #[inline(never)]
 fn with_avx2<R>(body: impl FnOnce() -> R) -> R {
+    align_stack();
     body()
 }
 
 #[target_feature(enable = "avx2,fma,popcnt,avx512f,avx512bw,avx512dq,avx512vl")]
 #[inline(never)]
 fn with_avx512<R>(body: impl FnOnce() -> R) -> R {
+    align_stack();
     body()
+}
+
+/// Without this the compiler spills vectors to wherever the stack happens to be. One that then lies
+/// across two pages is very slow to store.
+#[inline(always)]
+fn align_stack() {
+    let mut line = std::mem::MaybeUninit::<__m512>::uninit();
+    std::hint::black_box(line.as_mut_ptr());
 }
 
 #[inline(always)]
