@@ -18,6 +18,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [mask-recovery](mask-recovery.md) | When a site is lost in mid-round: fresh masks, or shares? |
 | [masking-cost](masking-cost.md) | What do masks cost? |
 | [attacks-and-fuzzing](attacks-and-fuzzing.md) | Does each defence stop its attack, and what did fuzzing find? |
+| [peer-memory](peer-memory.md) | How is the memory that a peer can take bounded? |
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
 | **Disclosure** | |
 | [admission](admission.md) | How are scans that would single somebody out recognised? |

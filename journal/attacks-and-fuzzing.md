@@ -31,6 +31,25 @@ ignored it still fails, since the epoch's id differs and the group key does not 
 The last was narrowed, and only [later](small-leaks.md) closed. A rare label in a column of few values could still pick one person, and whether the scan
 then failed at the levels or at admission showed whether that person has a value in another column.
 
+## Searching what leaves the sites
+
+The first search ran all nodes in one process. The one in `crates/cofit/tests/leaks` runs the real program, behind a tap that holds every key and ends
+each TLS link. The difficulty is to know the sites' true words, since no key that is on disk opens an upload.
+
+| way | why not |
+|---|---|
+| have the program write them out | a switch in the shipped program |
+| tap the workers' links too | the gateway recentres and rescales what they send, and the null fit and admission never pass them |
+| have the tap forge each epoch's keys | the coordinator would no longer be adding the sites' real uploads |
+| run it all again with the gateways inside the test (chosen) | twice the time, 40 seconds |
+
+Sums are exact, so the second run must give the first one's rows bit for bit, and that shows its words to be the true ones. It has its masks off and a
+phenotype file named after a participant, so it is also the run in which the search must find leaks.
+
+Its first finding was false: the word `0x0101010101010100`, of packed counts, is also eight bytes of the census's table. A word is now sought outside uploads
+only if it has six different bytes. Inside them every word is. Not sought: encodings of under eight bytes, which chance would find, and what a site sends to a
+panel's custodian, which is chunk numbers.
+
 ## Fuzzing
 
 The readers and decoders were the expected place for faults, and had one. The target that paid was the least conventional: `totals`

@@ -103,7 +103,9 @@ fn one_stray_value_is_found(real: &[Sent], needles: &Needles) {
     let upload = real.iter().find(|sent| sent.upload().is_some()).unwrap();
     let [text, ..] = measurements("e", 3);
     let age: f64 = text.parse().unwrap();
-    let word = needles.words[needles.words.len() / 2];
+    // A smaller word's varint has under eight bytes, and is not sought.
+    let word =
+        *needles.words.iter().find(|&&word| (word as i64).unsigned_abs() >= 1 << 49).unwrap();
     for (leak, stray) in [
         (Leak::SampleId, sample_id("e", 3).into_bytes()),
         (Leak::Measurement, text.into_bytes()),
