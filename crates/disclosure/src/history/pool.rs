@@ -123,3 +123,16 @@ impl Pool {
         self.versions_of(name).join(version.to_string())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_with_fewer_values_than_people_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let values = Values { known: [0, 2].into_iter().collect(), by_place: vec![0.5; 2] };
+        let version = Pool::new(folder.path().into()).store("age", None, &values).unwrap();
+        assert!(Pool::new(folder.path().into()).load("age", version).is_err());
+    }
+}
