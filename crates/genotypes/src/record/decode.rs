@@ -33,7 +33,7 @@ impl<'a> Record<'a> {
             && self.fills().get(usize::from(self.tail)) == Some(&MISSING)
     }
 
-    fn walk(self, values: usize) -> Option<Walk<'a, u16>> {
+    fn walk(self, values: usize) -> Option<Walk<'a>> {
         let fills = self.fills();
         Walk::start(self.body, self.layers, self.tail, fills, values)
     }

@@ -1,42 +1,21 @@
 //! Peeling a value off a vector, and putting it back. Both work in place.
 
-use super::{simd, walk};
+use super::simd;
 
-pub(super) trait Value: Copy + Default + PartialEq {
-    /// Takes `values` from the front of a tail's bytes.
-    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [Self]) -> Option<()>;
-
+pub(super) trait Value: Copy + PartialEq {
     /// Moves the values that differ from `fill` to the front, and sets their bits in `mask`, which
     /// has one bit per value. Gives their number.
     fn peel(values: &mut [Self], fill: Self, mask: &mut [u8]) -> usize {
         peel_from(0, 0, values, fill, mask)
     }
-
-    /// Undoes `peel`, given the `kept` values at the front. Gives `None` if the mask has another
-    /// number of bits set.
-    fn restore(values: &mut [Self], kept: usize, fill: Self, mask: &[u8]) -> Option<()> {
-        (restore_down_to(0, values, kept, fill, mask)? == 0).then_some(())
-    }
 }
 
 /// The bits of a real.
-impl Value for u64 {
-    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [u64]) -> Option<()> {
-        walk::read_reals(form, bytes, values)
-    }
-}
+impl Value for u64 {}
 
 impl Value for u16 {
-    fn read_tail(form: u8, bytes: &mut &[u8], values: &mut [u16]) -> Option<()> {
-        walk::read_codes(form, bytes, values)
-    }
-
     fn peel(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
         simd::Level::best().peel(values, fill, mask)
-    }
-
-    fn restore(values: &mut [u16], kept: usize, fill: u16, mask: &[u8]) -> Option<()> {
-        simd::Level::best().restore(values, kept, fill, mask)
     }
 }
 

@@ -13,14 +13,14 @@ pub(super) const IN_TAIL: u16 = 3;
 /// A [`CodeWalk`](super::CodeWalk) for reals.
 #[derive(Clone)]
 pub struct RealWalk<'a> {
-    calls: Walk<'a, u16>,
+    calls: Walk<'a>,
     form: u8,
     tail: &'a [u8],
 }
 
 impl<'a> RealWalk<'a> {
     /// `calls` has the layers of a grid whose denominator is 1.
-    pub(super) fn new(mut calls: Walk<'a, u16>) -> Self {
+    pub(super) fn new(mut calls: Walk<'a>) -> Self {
         let Tail::Listed(form, tail) = calls.tail else {
             return Self { calls, form: super::tail::DOUBLES, tail: &[] };
         };

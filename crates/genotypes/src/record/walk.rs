@@ -1,6 +1,5 @@
 //! Decodes a record's layers from front to back, any number of people at a time.
 
-use super::layers::Value;
 use super::simd::{Level, prefetch_after, widely};
 use super::tail;
 use crate::MISSING;
@@ -11,34 +10,34 @@ const PIECE: usize = 4096;
 
 /// Where decoding has got to in one layer.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Layer<'a, T> {
-    pub fill: T,
+pub(super) struct Layer<'a> {
+    pub fill: u16,
     /// The layer's bits and all of the record after them, so that wide loads seldom fall short.
     pub bits: &'a [u8],
     pub position: usize,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Tail<'a, T> {
-    Uniform(T),
+pub(super) enum Tail<'a> {
+    Uniform(u16),
     /// The values that are still to come, in one of the forms of [`tail`].
     Listed(u8, &'a [u8]),
 }
 
 #[derive(Clone)]
-pub(super) struct Walk<'a, T> {
-    pub layers: [Layer<'a, T>; 4],
+pub(super) struct Walk<'a> {
+    pub layers: [Layer<'a>; 4],
     pub depth: usize,
-    pub tail: Tail<'a, T>,
+    pub tail: Tail<'a>,
     pub remaining: usize,
 }
 
-impl<'a, T: Value> Walk<'a, T> {
+impl<'a> Walk<'a> {
     pub fn start(
         mut body: Cursor<'a>,
         written: u8,
         tail: u8,
-        fills: [T; 4],
+        fills: [u16; 4],
         people: usize,
     ) -> Option<Self> {
         let (mut layers, mut depth, mut values) = ([Layer::default(); 4], 0, people);
@@ -55,7 +54,7 @@ impl<'a, T: Value> Walk<'a, T> {
     }
 
     /// Restores the layers one after another, from the tail outwards.
-    pub fn next_in_stages(&mut self, values: &mut [T]) -> Option<()> {
+    fn next_in_stages(&mut self, values: &mut [u16]) -> Option<()> {
         self.remaining = self.remaining.checked_sub(values.len())?;
         for piece in values.chunks_mut(PIECE) {
             self.restore_from(0, piece.len(), piece)?;
@@ -64,11 +63,11 @@ impl<'a, T: Value> Walk<'a, T> {
     }
 
     /// Restores the first `count` values, and may overwrite the others.
-    fn restore_from(&mut self, depth: usize, count: usize, values: &mut [T]) -> Option<()> {
+    fn restore_from(&mut self, depth: usize, count: usize, values: &mut [u16]) -> Option<()> {
         if depth == self.depth {
             match &mut self.tail {
                 Tail::Uniform(fill) => values[..count].fill(*fill),
-                Tail::Listed(form, bytes) => T::read_tail(*form, bytes, &mut values[..count])?,
+                Tail::Listed(form, bytes) => read_codes(*form, bytes, &mut values[..count])?,
             }
             return Some(());
         }
@@ -77,7 +76,7 @@ impl<'a, T: Value> Walk<'a, T> {
         self.restore_from(depth + 1, kept, values)?;
         // Whole vectors are quicker than a ragged end, and the mask is clear beyond `count`.
         let rounded = values.len().min(count.next_multiple_of(32));
-        T::restore(
+        Level::best().restore(
             &mut values[..rounded],
             kept,
             self.layers[depth].fill,
@@ -86,7 +85,7 @@ impl<'a, T: Value> Walk<'a, T> {
     }
 }
 
-impl<T> Layer<'_, T> {
+impl Layer<'_> {
     /// Moves the next `count` bits to the start of `words`, and gives how many of them are set.
     fn take(&mut self, count: usize, words: &mut [u64]) -> Option<usize> {
         let (first, shift) = (self.position / 8, self.position % 8);
@@ -106,7 +105,7 @@ impl<T> Layer<'_, T> {
     }
 }
 
-impl Walk<'_, u16> {
+impl Walk<'_> {
     pub fn next_codes(&mut self, level: Level, codes: &mut [u16]) -> Option<()> {
         if codes.len() > self.remaining {
             return None;
@@ -123,7 +122,7 @@ impl Walk<'_, u16> {
 /// so that no variant is ever whole in memory.
 #[derive(Clone)]
 pub struct CodeWalk<'a> {
-    pub(super) walk: Walk<'a, u16>,
+    pub(super) walk: Walk<'a>,
     pub(super) denominator: u16,
 }
 
@@ -141,7 +140,7 @@ impl CodeWalk<'_> {
     }
 }
 
-pub(super) fn read_codes(form: u8, bytes: &mut &[u8], codes: &mut [u16]) -> Option<()> {
+fn read_codes(form: u8, bytes: &mut &[u8], codes: &mut [u16]) -> Option<()> {
     match form {
         tail::BYTES => {
             read(bytes, codes, |[byte]| if byte == u8::MAX { MISSING } else { byte.into() })

@@ -23,7 +23,7 @@ pub fn deposits_quickly() -> bool {
 #[inline]
 #[target_feature(enable = "sse,bmi2,popcnt")]
 fn steps<const DEPTH: usize>(
-    layers: &mut [Layer<u16>; DEPTH],
+    layers: &mut [Layer; DEPTH],
     codes: &mut [u16],
     tail: &mut &[u8],
     width: usize,
@@ -85,7 +85,7 @@ fn steps<const DEPTH: usize>(
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-pub fn walk_avx512<const DEPTH: usize>(walk: &mut Walk<u16>, codes: &mut [u16]) -> usize {
+pub fn walk_avx512<const DEPTH: usize>(walk: &mut Walk, codes: &mut [u16]) -> usize {
     let layers = walk.layers.first_chunk_mut::<DEPTH>().expect("there are four layers");
     let mut fills = [_mm512_setzero_si512(); DEPTH];
     for depth in 0..DEPTH {
@@ -121,7 +121,7 @@ pub fn walk_avx512<const DEPTH: usize>(walk: &mut Walk<u16>, codes: &mut [u16]) 
 }
 
 #[target_feature(enable = "avx2,bmi2,popcnt")]
-pub fn walk_avx2<const DEPTH: usize>(walk: &mut Walk<u16>, codes: &mut [u16]) -> usize {
+pub fn walk_avx2<const DEPTH: usize>(walk: &mut Walk, codes: &mut [u16]) -> usize {
     let layers = walk.layers.first_chunk_mut::<DEPTH>().expect("there are four layers");
     let mut fills = [_mm256_setzero_si256(); DEPTH];
     for depth in 0..DEPTH {

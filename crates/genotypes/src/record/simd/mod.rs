@@ -74,7 +74,7 @@ impl Level {
     }
 
     /// Decodes as many of the first codes as it has a shortcut for, and gives their number.
-    pub fn walk(self, walk: &mut Walk<u16>, codes: &mut [u16]) -> usize {
+    pub fn walk(self, walk: &mut Walk, codes: &mut [u16]) -> usize {
         macro_rules! by_depth {
             ($walk:ident) => {
                 // SAFETY: as in `peel`.
