@@ -14,7 +14,7 @@ alternative: they were settled by what each would open.
 - **Males coded 0/1.** Halving the dosages as they are read would have let the fast kernels run
   unchanged. But where ALT is the commoner allele, every male would then be 1 away from the commoner
   homozygote and count as a carrier, which turns the gate off. So the gate and the mean use the stored 0/2
-  dosages, and halving comes after, in the reference kernels only.
+  dosages, and halving comes after, [in the kernels](kernels.md#off-the-fast-path).
 - **The difference between the two codings** is the males' sum, for every covariate. Treating sex as one
   more column would miss those products, so the males are admitted as a scan.
 - **Categorical levels** have to be agreed by name. A column of ids or dates would send people's values to
