@@ -34,7 +34,7 @@ from oracle import Data, Scan, compare  # noqa: E402
 from oracle.readers import Plink  # noqa: E402
 from targets import run, store_bytes  # noqa: E402
 
-COMMIT = "ef06899c64e3b14a782591cf5dd6b65cdc3f5750"
+COMMIT = "89184f6804e0dd0fba0d2ce136cb5c1380459d6a"
 PATCHES = sorted(path.stem for path in HERE.glob("*.patch"))
 
 
