@@ -24,8 +24,7 @@ columns) and one loop over people each. Any number of covariates takes the same 
 | decoding all layers at once with AVX2, Xeon held to AVX2 | decoding 27% | 15% | needs a quick `pdep`, so AMD before Zen 3 keeps the old way |
 
 The losers here are single lines in the history, not designs, so `experiments/` has only the harness. The
-real alternatives stay selectable in the program: `--plain` for full rounds, and `COFIT_SIMD=reference`
-for float64 throughout and no use of sparseness.
+real alternatives (float64, full rounds, no use of sparseness) are measured in [trade-offs.md](trade-offs.md).
 
 ## Not built
 

@@ -30,8 +30,9 @@ twelfth of its values is left out, so an all-fractional variant is plain words. 
 person in 16 differs from the homozygote, gaps replace the first layer and the variant decodes as
 sparse. Those two thresholds come from counting bytes, and were not tuned.
 
-We expected a trade-off between size and speed, and found none. Layers are smaller than zstd's
-output, and decode faster than words can be copied, because a sixth as much comes from memory.
+On these data there is no trade-off between size and speed. Layers are smaller than zstd's output, and
+decode faster than words can be copied, because a sixth as much comes from memory. On dosages that an
+imputation program wrote there is one: [zstd on top of layers](trade-offs.md#compression-against-disk-rate).
 
 Whole stores, index included, against the PGEN that they came from:
 
@@ -47,6 +48,35 @@ The last row misses the aim of 1.25. Each variant costs 25 bytes of table and 6 
 300 people do not spread, and PGEN stores a variant as its difference from a neighbour in linkage.
 We do not, so that any one variant can be read alone. At 0.354 bytes, all of Borealis is a
 projected 2.0 TB.
+
+## Genotypes in linkage
+
+`cofit synth` draws each variant by itself, which denies PGEN its best trick. `bench/store_size.py` has
+plink2 write PGEN files, without phase, from a megabase of a coalescent simulation of Europeans, and from
+Debian's real genotypes. The panel for imputing has 2,500 people. The ratio is to the `.pgen` and `.psam`,
+since a store lists its people too. Import times are CPU, the range of three runs at a load of about 40.
+
+| data | variants, of 20,000 people | PGEN, bytes a dosage | ratio | of 4,500 people | of 1,000 | import of 20,000, ns | of 1,000 |
+|---|---|---|---|---|---|---|---|
+| imputed by minimac4 | 5,893 | 0.480 | 0.96 | 0.97 | 1.04 | 1.5-2.0 | 3.7-4.1 |
+| imputed by Beagle | 5,893 | 0.190 | 0.94 | 0.96 | 1.14 | 1.2-1.3 | 3.4-3.6 |
+| minimac4's best guesses | 5,893 | 0.061 | 1.05 | 1.14 | **1.75** | 0.8-0.9 | 2.5-2.6 |
+| sequenced, all variants | 50,662 | 0.008 | 1.16 | **1.39** | **2.15** | 0.5-0.6 | 1.9 |
+| sequenced, 20 alleles or more | 5,603 | 0.064 | 1.06 | 1.16 | **1.55** | 0.9-1.2 | 3.9-4.2 |
+| array (so few variants that start-up is most of the import) | 207 | 0.219 | 1.06 | 1.09 | **1.28** | **6.5-9.6** | **20-25** |
+
+| real data | people | variants | PGEN, bytes a dosage | ratio | import, ns, nine runs |
+|---|---|---|---|---|---|
+| related mice, array | 1,940 | 10,300 | 0.117 | **1.55** | 1.6-2.7 |
+| liver cohort, array | 427 | 352,035 | 0.196 | **1.56** | 4.3-**6.8** |
+| 1000 Genomes Europeans, array | 379 | 54,051 | 0.143 | **1.81** | 4.8-**6.9** |
+| the same project, sequenced | 300 | 24,990 | 0.071 | **2.91** | **5.8-7.3** |
+
+So 1.25 holds for imputed dosages at every size tried, and for hard calls at 20,000 people. It is
+**missed for hard calls of small cohorts, and on all four real files**, which are small. Of the excess, about
+40 bytes a variant are the table and the record's header: nearly all of it in the three human files, and a third
+in the mice, whose long haplotypes suit PGEN. At nine million variants those bytes are 0.4 GB. We left
+it: the checksum is what lets one variant be read alone, and a smaller one would not reach 1.25 either.
 
 ## Decoding
 
