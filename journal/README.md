@@ -10,6 +10,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | **Running a scan** | |
 | [jobs-and-epochs](jobs-and-epochs.md) | How can one mechanism recover every joint computation? |
 | [shared-pass](shared-pass.md) | How do scans share their reading, and how much is in flight? |
+| [thread-scaling](thread-scaling.md) | What keeps a worker's threads busy, and what does a gateway cost? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |

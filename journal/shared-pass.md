@@ -6,7 +6,7 @@ Scans that run together should read and decode each chunk once. One job for seve
 it, but then one scan's refusal, lost site or hard variant would be everybody's. So jobs stay apart,
 and meet at the gateway: the coordinator starts the same batch for all of an analyst's scans at the
 same moment, and the gateway puts whatever tasks are queued for a chunk into one order. An idle worker
-would take the first task before the others arrive, so with several scans a chunk lingers for 4 ms.
+would take the first task before the others arrive, so tasks [wait for each other](#keeping-scans-in-step).
 
 Sites admit scans one at a time, so scans submitted together are ready one after another, and on a
 small freeze the first would be done before the second began. A pass therefore does not set out while
@@ -92,3 +92,22 @@ Each scan has its own weights and its own people, so even its gate and calls are
 need the kernels to walk several designs' tiles in step, and only the first of a scan's rounds is reliably in
 step with the others'. That would save about 5%, and was not built. Nothing here reaches 0.7: that needs a
 lone scan to spend a third of its time on reading and decoding, and it spends less than a fifth.
+
+## Keeping scans in step
+
+The section above was wrong to stop there. Logging what each order held showed that ten scans seldom met: an order
+served 2.4 to 4.7 of them in the first round, and 2.7 to 4.1 of eight in the second. Four milliseconds of lingering
+are less than it takes a coordinator to start ten jobs, and their later rounds drift further.
+
+| | scans in an order: survey | series | |
+|---|---|---|---|
+| lingering for 4 ms | 2.4 to 4.7 | 2.7 to 4.1 | |
+| a *company*: a batch's tasks wait for every other scan's job on that batch, for at most 0.4 s | 4.7 to 4.9 | 4.1 | alike at all sites, and still half |
+| **and questions about missing calls have slots of their own** | 7.4 to 8.7 | 7.1 | the ideal is 10 and 8 |
+
+Some scans first ask a worker who lacks a call. That question queued behind whole orders at the slowest site, and the
+rest of the company gave up waiting. The averages count the hard variants' small orders too.
+
+A job that is at the workers is not waited for, so a straggler catches up with the next round instead of staying one
+behind. An order for many scans takes longer, so it gets more time before it counts as overdue.
+[The kernels](kernels.md) say what a worker makes of such an order.
