@@ -32,6 +32,7 @@ from oracle import Data, Scan, compare, read_results  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
 from scaling import machine_scaling, pace_of  # noqa: E402
 from scan import machine, note  # noqa: E402
+from threadpoolctl import threadpool_limits  # noqa: E402
 
 # Each with how many times less CPU than plink2 it should take.
 TRAITS = {
@@ -110,7 +111,8 @@ def extract(folder, rows, out):
 
 
 def _refit(folder, scan, results, rows):
-    return compare(Data(folder), scan, results, sample=rows, jobs=1)
+    with threadpool_limits(1):
+        return compare(Data(folder), scan, results, sample=rows, jobs=1)
 
 
 class Bench:
