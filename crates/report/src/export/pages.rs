@@ -1,35 +1,105 @@
-//! Keeps from the Parquet library the pages for which it would allocate whatever they claim.
+//! The Parquet library allocates whatever a page claims to need. So it is told that the pages are
+//! not packed, and they are unpacked and checked here.
 
+use std::fs::File;
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use parquet::basic::Compression;
 use parquet::basic::Encoding::{DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY};
 use parquet::column::page::{Page, PageMetadata, PageReader};
+use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::serialized_reader::SerializedPageReader;
 
-pub struct CheckedPages(pub Box<dyn PageReader>);
+/// Writers make pages of about one megabyte.
+const MAX_PAGE_BYTES: usize = 64 << 20;
 
-fn check(page: Page) -> Result<Page> {
-    // No value of our columns takes under four bytes.
-    let problem =
+pub fn column_reader(file: &Arc<File>, chunk: &ColumnChunkMetaData) -> Result<ColumnReader> {
+    if chunk.byte_range().1 > file.metadata()?.len() {
+        return Err(problem("a column claims to be longer than the file"));
+    }
+    let as_stored =
+        chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
+    let pages = SerializedPageReader::new(file.clone(), &as_stored, 0, None)?;
+    let pages = CheckedPages { pages, compression: chunk.compression() };
+    Ok(get_column_reader(chunk.column_descr_ptr(), Box::new(pages)))
+}
+
+fn problem(what: &str) -> ParquetError {
+    ParquetError::General(what.into())
+}
+
+struct CheckedPages {
+    pages: SerializedPageReader<File>,
+    compression: Compression,
+}
+
+impl CheckedPages {
+    fn check(&self, mut page: Page) -> Result<Page> {
+        match &mut page {
+            Page::DataPageV2 { is_compressed: false, .. } => {}
+            Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. } => {
+                let levels = *def_levels_byte_len as usize + *rep_levels_byte_len as usize;
+                let (levels, values) =
+                    buf.split_at_checked(levels).ok_or(problem("a page is cut short"))?;
+                *buf = [levels, &self.unpack(values)?].concat().into();
+            }
+            Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => {
+                *buf = self.unpack(buf)?.into()
+            }
+        }
+        // No value of our columns takes under four bytes.
         if page.is_dictionary_page() && page.num_values() as usize > page.buffer().len() / 4 {
-            "a dictionary claims more values than it holds"
+            return Err(problem("a dictionary claims more values than it holds"));
         } else if [DELTA_BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY].contains(&page.encoding()) {
-            "its text has a delta encoding; write it plain or with a dictionary"
-        } else {
-            return Ok(page);
-        };
-    Err(ParquetError::General(problem.into()))
+            return Err(problem(
+                "its text has a delta encoding; write it plain or with a dictionary",
+            ));
+        }
+        Ok(page)
+    }
+
+    fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>> {
+        let (mut plain, too_large) =
+            (Vec::new(), || problem("a page is too large; write smaller ones"));
+        match self.compression {
+            _ if packed.is_empty() => {}
+            Compression::UNCOMPRESSED => plain.extend(packed),
+            Compression::ZSTD(_) => {
+                zstd::Decoder::with_buffer(packed)?
+                    .take(MAX_PAGE_BYTES as u64 + 1)
+                    .read_to_end(&mut plain)?;
+            }
+            Compression::SNAPPY => {
+                if snap::raw::decompress_len(packed).map_err(io::Error::other)? > MAX_PAGE_BYTES {
+                    return Err(too_large());
+                }
+                plain =
+                    snap::raw::Decoder::new().decompress_vec(packed).map_err(io::Error::other)?;
+            }
+            _ => {
+                return Err(problem(
+                    "it is packed with neither zstd nor snappy; write it with one",
+                ));
+            }
+        }
+        if plain.len() > MAX_PAGE_BYTES { Err(too_large()) } else { Ok(plain) }
+    }
 }
 
 impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        self.0.get_next_page()?.map(check).transpose()
+        self.pages.get_next_page()?.map(|page| self.check(page)).transpose()
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        self.0.peek_next_page()
+        self.pages.peek_next_page()
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.0.skip_next_page()
+        self.pages.skip_next_page()
     }
 }
 
@@ -38,5 +108,47 @@ impl Iterator for CheckedPages {
 
     fn next(&mut self) -> Option<Result<Page>> {
         self.get_next_page().transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parquet::column::reader::get_typed_column_reader;
+    use parquet::data_type::Int64Type;
+    use parquet::file::properties::{WriterProperties, WriterVersion};
+    use parquet::file::writer::SerializedFileWriter;
+    use parquet::schema::parser::parse_message_type;
+
+    use super::*;
+
+    #[test]
+    fn what_other_writers_pack_is_read() {
+        let schema = Arc::new(parse_message_type("message m { optional int64 N; }").unwrap());
+        let values: Vec<i64> = (0..5000).map(|row| row % 7).collect();
+        for compression in
+            [Compression::UNCOMPRESSED, Compression::SNAPPY, Compression::ZSTD(Default::default())]
+        {
+            for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+                let file = Arc::new(tempfile::tempfile().unwrap());
+                let how = WriterProperties::builder()
+                    .set_compression(compression)
+                    .set_writer_version(version);
+                let mut writer =
+                    SerializedFileWriter::new(&*file, schema.clone(), how.build().into()).unwrap();
+                let mut group = writer.next_row_group().unwrap();
+                let mut column = group.next_column().unwrap().unwrap();
+                column.typed::<Int64Type>().write_batch(&values, Some(&[1; 5000]), None).unwrap();
+                column.close().unwrap();
+                let group = group.close().unwrap();
+                writer.close().unwrap();
+
+                let (reader, mut read) =
+                    (column_reader(&file, group.column(0)).unwrap(), Vec::new());
+                get_typed_column_reader::<Int64Type>(reader)
+                    .read_records(9999, Some(&mut Vec::new()), None, &mut read)
+                    .unwrap();
+                assert_eq!(read, values);
+            }
+        }
     }
 }

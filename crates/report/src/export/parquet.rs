@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, Once};
 
 use parquet::basic::{Compression, ZstdLevel};
-use parquet::column::reader::{ColumnReader, get_column_reader};
+use parquet::column::reader::ColumnReader;
 use parquet::column::writer::ColumnWriter;
 use parquet::data_type::ByteArray;
 use parquet::errors::{ParquetError, Result};
@@ -21,7 +21,7 @@ use parquet::schema::parser::parse_message_type;
 use super::compare::unreadable;
 use super::layout::{Cell, Layout, Native, WithInfo};
 use super::output::write_whole;
-use super::pages::CheckedPages;
+use super::pages::column_reader;
 use crate::Results;
 
 const PROVENANCE_KEY: &str = "cofit.provenance";
@@ -220,18 +220,15 @@ fn read_rows<L: Layout>(
     file: File,
     mut take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
-    let file = SerializedFileReader::new(file).map_err(unreadable)?;
-    let found = file.metadata().file_metadata().schema_descr().columns();
+    let footer = SerializedFileReader::new(file.try_clone().map_err(unreadable)?);
+    let (footer, file) = (footer.map_err(unreadable)?, Arc::new(file));
+    let found = footer.metadata().file_metadata().schema_descr().columns();
     if !found.iter().map(|column| column.path().string()).eq(L::COLUMNS.iter().copied()) {
         return Err("its columns are not those of a cofit export; export the scan again".into());
     }
     let (mut columns, mut number) = (empty_columns::<L>(), 0u64);
-    for group in 0..file.num_row_groups() {
-        let group = file.get_row_group(group).map_err(unreadable)?;
-        let readers = found.iter().enumerate().map(|(place, column)| {
-            let pages = CheckedPages(group.get_column_page_reader(place)?);
-            Ok(get_column_reader(column.clone(), Box::new(pages)))
-        });
+    for group in footer.metadata().row_groups() {
+        let readers = group.columns().iter().map(|chunk| column_reader(&file, chunk));
         let mut readers = readers.collect::<Result<Vec<_>>>().map_err(unreadable)?;
         loop {
             for (column, reader) in columns.iter_mut().zip(&mut readers) {
