@@ -4,7 +4,8 @@
 
 Exports show only what was published. The audit logs also show the sums that were begun and
 dropped, and work that was done twice. They are the sites' own word, so this is weaker evidence.
-Put each gateway's log in RECORD/logs as NAME.audit, before any disk is emptied; repeats do no harm.
+Put each gateway's log in RECORD/logs as SITE-gateway*.audit, before any disk is emptied; repeats do
+no harm.
 """
 
 import re
@@ -18,6 +19,7 @@ from .record import Record
 EPOCH = re.compile(r"#(\d+) is an epoch of (\S+)")
 JOB = re.compile(r"#(\d+) in epoch #(\d+) is (?:\d+ variants of scan (\w+), from number (\d+))?")
 ROUND = re.compile(r"#(\d+) sent round (\d+):")
+SIGNED = re.compile(r"#(\d+) sent its signature")
 
 # How far the sites' clocks may be from the client's.
 SKEW_S = 0.5
@@ -37,6 +39,11 @@ class Job:
     scan: str
     first_variant: int
     rounds: list = field(default_factory=list)
+    signed: bool = False
+
+    @property
+    def site(self):
+        return self.log.split("-gateway")[0]
 
 
 def read_jobs(history):
@@ -55,6 +62,8 @@ def read_jobs(history):
                 begun.append(jobs[peer, found[1]])
             elif (found := ROUND.match(event)) and (peer, found[1]) in jobs:
                 jobs[peer, found[1]].rounds.append(int(found[2]))
+            elif (found := SIGNED.match(event)) and (peer, found[1]) in jobs:
+                jobs[peer, found[1]].signed = True
         yield from begun
 
 
@@ -69,6 +78,17 @@ def no_round_is_uploaded_twice(history, data):
     for job in read_jobs(history):
         if len(set(job.rounds)) != len(job.rounds):
             yield f"{job.log}: a job of scan {job.scan} sent rounds {job.rounds}"
+
+
+def every_signed_batch_is_in_every_log(history, data):
+    """A sum is signed only once all have uploaded, which none does before its log has the job."""
+    batches = [job for job in read_jobs(history) if job.scan]
+    logged = {(job.site, job.scan, job.first_variant, *sorted(job.epoch.sites)) for job in batches}
+    for job in (job for job in batches if job.signed):
+        sites = sorted(job.epoch.sites)
+        for site in sites:
+            if (site, job.scan, job.first_variant, *sites) not in logged:
+                yield f"{site} logged no {job.scan} from {job.first_variant}, which {job.site} signed"
 
 
 def published_variants_are_not_fitted_again(history, data):
@@ -97,6 +117,7 @@ def _resumed_batches(history):
 CHECKS = [
     every_sum_is_over_whole_groups,
     no_round_is_uploaded_twice,
+    every_signed_batch_is_in_every_log,
     published_variants_are_not_fitted_again,
 ]
 

@@ -44,7 +44,7 @@ def accepted_scans_are_kept_once(history, data):
         for scan in history.scans:
             if scan.submit.end < call.start and scan.id not in listed:
                 yield f"{scan.id} was accepted, but is not listed at {call.start:.1f}"
-        if len(listed) > sum(submit.start < call.end for submit in submits):
+        if len(listed) > sum(len(submit.traits) for submit in submits if submit.start < call.end):
             yield f"{len(listed)} scans are listed at {call.start:.1f}, more than were submitted"
 
 
@@ -92,14 +92,12 @@ def rows_match_the_pooled_fit(history, data):
 
 
 def _shut_out(history, data, row):
-    """A variant that a site lacks has people of its own, who must differ enough from those of
-    every earlier scan, reduced ones too (docs/disclosure.md). The oracle knows no history."""
-    if row["STATUS"] != "WITHHELD" or not history.may_have_reduced:
-        return False
-    if any(row[name] != "NA" for name in COLUMNS[6:13]):
+    """Once `--sites` has left a group out, a variant that one of that group's sites lacks may be
+    withheld (docs/disclosure.md), and the oracle knows no history. A fault excuses nothing."""
+    if row["STATUS"] != "WITHHELD" or any(row[name] != "NA" for name in COLUMNS[6:13]):
         return False
     variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
-    places = (site.places for site in data.sites.values())
+    places = (data.sites[site].places for site in history.uninvited)
     return any(variant not in held and variant.swapped() not in held for held in places)
 
 

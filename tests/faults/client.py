@@ -6,6 +6,7 @@ Needs nothing but Python 3.11, so it runs beside any consortium made by `cofit s
 """
 
 import argparse
+import itertools
 import os
 import random
 import subprocess
@@ -25,6 +26,8 @@ ANALYSES = [
     ["--pheno", "height", "--covar", "age,sex,PC1,PC2", "--site-intercepts"],
     ["--pheno", "disease", "--covar", "age,sex"],
 ]
+# Submitted in one command, so that the sites take their batches together.
+TOGETHER = ["--pheno", "disease", "rare_disease", "height", "--covar", "age,sex,PC1,PC2"]
 UNDER_WAY = ("queued", "running")
 
 
@@ -103,7 +106,7 @@ class Client:
     def finish(self):
         """Once all is mended: sees every scan to its end, and asks for everything once more."""
         calls = self.record.calls()
-        for scan in (call.answer["id"] for call in calls if call.verb == "submit" and call.ok):
+        for scan in (scan for call in calls for scan in call.accepted):
             if not self.wait(scan) and self.resume(scan):
                 self.wait(scan)
             self.status(scan)
@@ -116,16 +119,21 @@ class Client:
 
 
 class Workload:
-    """Several analysts, each with one scan in flight at all times, until `stop`."""
+    """Several analysts, each with one scan in flight at all times, until `stop`. With `together`,
+    one more submits three traits at a time. All use one key."""
 
-    def __init__(self, client, seed, analysts=3, short_timeout_s=10, look_every_s=1.0):
+    def __init__(
+        self, client, seed, analysts=3, short_timeout_s=10, look_every_s=1.0, together=False
+    ):
         self.client, self.short_timeout_s, self.look_every_s = client, short_timeout_s, look_every_s
         self._stopped = threading.Event()
-        self._pool = ThreadPoolExecutor(analysts)
+        self._pool = ThreadPoolExecutor(analysts + 1)
         self._analysts = [
             self._pool.submit(self._work, number, random.Random(f"{seed}/{number}"))
             for number in range(analysts)
         ]
+        if together:
+            self._analysts.append(self._pool.submit(self._work_together, random.Random(seed)))
 
     def stop(self):
         self._stopped.set()
@@ -133,14 +141,25 @@ class Workload:
             analyst.result()
         self._pool.shutdown()
 
+    def _on_loss(self, number):
+        short = ["--site-timeout", f"{self.short_timeout_s}s", "--on-site-loss"]
+        return [[], [*short, "reduce"], [*short, "refuse"]][number % 3]
+
     def _work(self, number, draw):
-        short = ["--site-timeout", f"{self.short_timeout_s}s"]
-        on_loss = [[], [*short, "--on-site-loss", "reduce"], [*short, "--on-site-loss", "refuse"]]
         while not self._stopped.is_set():
-            if scan := self.client.submit(*draw.choice(ANALYSES), *on_loss[number % 3]):
+            if scan := self.client.submit(*draw.choice(ANALYSES), *self._on_loss(number)):
                 self._follow(scan, draw)
             else:
                 self._stopped.wait(self.look_every_s)
+
+    def _work_together(self, draw):
+        for turn in itertools.count(1):
+            words = ["scan", "submit", *TOGETHER, "--site-intercepts", *self._on_loss(turn)]
+            scans = self.client.run(*words).accepted
+            with ThreadPoolExecutor(len(scans) + 1) as pool:
+                list(pool.map(self._follow, scans, [random.Random(draw.random()) for _ in scans]))
+            if self._stopped.wait(self.look_every_s):
+                return
 
     def _follow(self, scan, draw):
         threading.Thread(target=self.client.wait, args=[scan], daemon=True).start()
@@ -165,6 +184,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=300, help="how long to submit scans for")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--analysts", type=int, default=3)
+    parser.add_argument("--together", action="store_true", help="also submit three traits at once")
     parser.add_argument("--short-timeout", type=int, default=10, metavar="SECONDS")
     parser.add_argument("--look-every", type=float, default=1, metavar="SECONDS")
     options = parser.parse_args()
@@ -173,9 +193,8 @@ def main():
     charter = tomllib.loads(charter_path.read_text())
     record = Record.create(options.record, charter["groups"], charter["rules"]["min_carriers"])
     client = Client(options.profile, record)
-    workload = Workload(
-        client, options.seed, options.analysts, options.short_timeout, options.look_every
-    )
+    pace = (options.short_timeout, options.look_every)
+    workload = Workload(client, options.seed, options.analysts, *pace, options.together)
     time.sleep(options.seconds)
     workload.stop()
     client.finish()

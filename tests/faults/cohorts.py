@@ -4,17 +4,19 @@ from e2e.cluster import synth
 
 
 def draw_cohorts(folder, seed, sites=6, people=2000, variants=12_000, **options):
-    """Everyone has `disease`, and every third person lacks `height`.
+    """Everyone has `disease` and `rare_disease`, and every third person lacks `height`.
 
     The few gaps that `cofit synth` leaves in a small group would be refused under `min_difference`.
+    Every site has a rare case, since with site intercepts it would otherwise analyse nobody.
     The default number of variants is more than a scan ever has in flight.
     """
     synth(folder, seed=seed, sites=sites, people=people, variants=variants, **options)
     for path in folder.glob("sites/*/phenotypes.tsv"):
         header, *rows = (line.split("\t") for line in path.read_text().splitlines())
-        disease, height = header.index("disease"), header.index("height")
+        disease, rare, height = map(header.index, ("disease", "rare_disease", "height"))
         for number, row in enumerate(rows):
             row[disease] = row[disease].replace("NA", "0")
+            row[rare] = "1" if number % 400 == 1 else row[rare].replace("NA", "0")
             row[height] = row[height] if number % 3 else "NA"
         path.write_text("".join("\t".join(row) + "\n" for row in [header, *rows]))
     return folder

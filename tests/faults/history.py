@@ -65,8 +65,13 @@ class History:
         self.refitted, self.worst_error = 0, 0.0
 
         submits = (call for call in self.calls if call.verb == "submit" and call.ok)
-        self.scans = [ScanHistory(c.answer["id"], c, self._analysis(c)) for c in submits]
-        self.may_have_reduced = any(scan.may_reduce or scan.analysis.sites for scan in self.scans)
+        self.scans = [
+            ScanHistory(scan, submit, self._analysis(submit, trait))
+            for submit in submits
+            for scan, trait in zip(submit.accepted, submit.traits, strict=True)
+        ]
+        invited = [set(scan.analysis.sites) for scan in self.scans if scan.analysis.sites]
+        self.uninvited = {site for sites in invited for site in self.sites - sites}
         exports = {name: Export(record.export(name)) for name in self._export_names()}
         for scan in self.scans:
             scan.calls = [call for call in self.calls if scan.id in call.words]
@@ -91,10 +96,10 @@ class History:
     def _export_names(self):
         return {call.export for call in self.calls if call.export}
 
-    def _analysis(self, submit):
+    def _analysis(self, submit, trait):
         covariates, sites = submit.option("--covar"), submit.option("--sites")
         return Scan(
-            submit.option("--pheno"),
+            trait,
             tuple(covariates.split(",")) if covariates else (),
             submit.option("--model"),
             "--site-intercepts" in submit.words,

@@ -13,6 +13,7 @@ import hashlib
 import json
 import threading
 from dataclasses import asdict, dataclass
+from itertools import takewhile
 from pathlib import Path
 from typing import Optional
 
@@ -43,6 +44,19 @@ class Call:
 
     def option(self, name, default=None):
         return self.words[self.words.index(name) + 1] if name in self.words else default
+
+    @property
+    def traits(self):
+        """What a `submit` asked for: one scan of each."""
+        after = self.words[self.words.index("--pheno") + 1 :]
+        return list(takewhile(lambda word: not word.startswith("--"), after))
+
+    @property
+    def accepted(self):
+        """The ids that a `submit` printed, in the order of its traits."""
+        if self.verb != "submit" or not self.ok:
+            return []
+        return self.answer["ids"] if len(self.traits) > 1 else [self.answer["id"]]
 
 
 @dataclass

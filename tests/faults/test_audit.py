@@ -42,6 +42,7 @@ def start_from_scratch(log):
 PLANTS = {
     audit.every_sum_is_over_whole_groups: lambda log: log.replace(",site05", ""),
     audit.no_round_is_uploaded_twice: lambda log: log.replace("sent round 1:", "sent round 0:"),
+    audit.every_signed_batch_is_in_every_log: lambda log: log[: len(log) // 2],
     audit.published_variants_are_not_fitted_again: start_from_scratch,
 }
 

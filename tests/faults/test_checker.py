@@ -9,6 +9,7 @@ from oracle.comparison import COLUMNS
 
 from . import checker
 from .checker import CHECKS, Verdict
+from .client import Workload
 from .cohorts import draw_cohorts
 from .record import Record
 from .rig import Rig
@@ -46,7 +47,7 @@ class Forgery:
         return self.record
 
     def last(self, verb, scan=None):
-        about = (call for call in self.calls if not scan or scan in [*call.words, _id(call)])
+        about = (call for call in self.calls if not scan or scan in [*call.words, *call.accepted])
         return [call for call in about if call.verb == verb][-1]
 
     def answer(self, call, **changes):
@@ -72,16 +73,20 @@ class Forgery:
 
         self.rows(change, scan)
 
+    def withhold_one_that_a_site_lacks(self):
+        def change(rows):
+            fitted = (r for r in rows if r["STATUS"] == "OK")
+            lacked = (r for r in fitted if int(r["N"]) - int(r["N_CALLED"]) > 99)
+            next(lacked).update(dict.fromkeys(COLUMNS[6:13], "NA"), STATUS="WITHHELD")
+
+        self.rows(change)
+
     def submitted_with(self, option, value):
         words = self.last("submit", self.reduced).words
         words[words.index(option) + 1] = value
 
     def write(self, name, text):
         (self.record.folder / name).write_text(text)
-
-
-def _id(call):
-    return call.answer["id"] if call.verb == "submit" else None
 
 
 def plus(amount):
@@ -112,6 +117,7 @@ PLANTS = {
         "a BETA off by 2e-6": lambda f: f.row(BETA=plus(2e-6)),
         "a person too many": lambda f: f.row(N=lambda text: int(text) + 1),
         "an estimate withheld": lambda f: f.row(**WITHHELD),
+        "a variant that a site lacks withheld": Forgery.withhold_one_that_a_site_lacks,
         "a reduced fit declared full": lambda f: f.row(f.reduced, SITES=lambda _: EVERYONE),
     },
     checker.only_whole_groups_are_opened: {
@@ -166,3 +172,10 @@ def test_a_planted_error_is_caught(truth, tmp_path, check, error):
     assert not Verdict(truth[0].data, forgery.save(), [check]).broken
     PLANTS[check][error](forgery)
     assert Verdict(truth[0].data, forgery.save(), [check]).broken
+
+
+def test_traits_that_are_submitted_together_are_each_checked(truth, tmp_path):
+    with Rig(truth[0].data, tmp_path) as rig:
+        Workload(rig.client, seed=1, analysts=0, together=True).stop()
+        scans = rig.check().history.scans
+    assert [scan.analysis.pheno for scan in scans] == ["disease", "rare_disease", "height"]
