@@ -13,6 +13,7 @@ from e2e.cohorts import write_phenotypes, write_vcf
 SITES = list("abcdefghi")  # Largest first, so the groups are abc, def and ghi.
 COMMON = [f"common{k}" for k in range(40)]
 LEVELS = [f"level{k}" for k in range(10)]
+TYPO = 23  # As large as a scan of one group may have, by itself.
 
 
 class World:
@@ -75,6 +76,19 @@ class World:
         }
         for name, blank in blanks.items():
             table[f"height_{name}"] = table.height.mask(blank)
+        self._plant_veiled_traits(normal)
+
+    def _plant_veiled_traits(self, normal):
+        """Traits that vary little in def. Site c lacks them, so that abc is fragile."""
+        table, gaps = self.people, self.among("ab", range(300, 360))
+        for name in ("dose", "load"):
+            values = pd.Series(normal() * np.where(self.among("cdef"), 0.18, 1), table.index)
+            table[name] = values.mask(gaps | self.among("c"))
+            # A scan of abc needs a few people at c to pass the gate.
+            table[f"{name}_again"] = values.mask(gaps | self.among("c", range(70, 1000)))
+        table["dose_typo"] = table.dose_again + TYPO * self.only("b7")
+        table["load_part"] = normal() + 0 * table.load_again
+        table["load_rest_typo"] = table.load_again - table.load_part + TYPO * self.only("b8")
 
     def write(self, data):
         for site in SITES:

@@ -12,6 +12,7 @@ use cofit_study::{Digest, SecureSum};
 
 use super::exposure::is_veiled;
 use super::inquiry::{Case, Inquiry};
+use super::limits::Limits;
 use super::weights::{Examined, examine};
 use crate::Refusal;
 use crate::geometry::{Matrix, Order, Sketch, Sketches, eliminate};
@@ -34,7 +35,7 @@ pub(super) async fn check(
         return Ok(());
     }
     let mut scans = inquiry.earlier();
-    scans.retain(|record| record.name.is_some() && !is_veiled(inquiry.consortium, record));
+    scans.retain(|record| record.name.is_some());
     let scans = &scans[..];
     sketch_history(inquiry, scans).await;
     let (named, people_explained) = name_related(inquiry);
@@ -53,14 +54,30 @@ pub(super) async fn check(
     }
     related.sort();
     related.dedup();
+    let mut related: Vec<_> = related.iter().map(|&at| scans[at].clone()).collect();
+    let limits = inquiry.limits.near_exact();
+    if related.iter().any(|record| is_veiled(inquiry.consortium, record)) {
+        // A veil hides a site, but not a person.
+        judge_together(inquiry, related.clone(), Limits { share: 1.0, ..limits }, sum).await?;
+        related.retain(|record| !is_veiled(inquiry.consortium, record));
+    }
+    judge_together(inquiry, related, limits, sum).await
+}
+
+async fn judge_together(
+    inquiry: &mut Inquiry<'_>,
+    related: Vec<Arc<Record>>,
+    limits: Limits,
+    sum: &mut impl SecureSum,
+) -> Result<(), Refusal> {
     if related.is_empty() {
         return Ok(());
     }
-    let case = Case::Combined(related.iter().map(|&at| scans[at].clone()).collect());
-    let examined = examine(inquiry, &[case], sum).await;
-    super::judge(inquiry, &examined, inquiry.limits.near_exact(), sum).await?;
+    let scans = related.len() + 2;
+    let examined = examine(inquiry, &[Case::Combined(related)], sum).await;
+    super::judge(inquiry, &examined, limits, sum).await?;
     let Examined { case, total, .. } = &examined[0];
-    if leaves_few_people(total, related.len() + 2, inquiry.limits.people) {
+    if leaves_few_people(total, scans, limits.people) {
         let min_difference = inquiry.consortium.rules.min_difference;
         return Err(Refusal::FewPeopleDiffer { against: case.against(), min_difference });
     }

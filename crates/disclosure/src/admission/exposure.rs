@@ -9,13 +9,13 @@ use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
 use super::narrowing::{Question, is_safe};
 use super::weights::Examined;
-use crate::geometry::{Order, eliminate, is_positive};
+use crate::geometry::{Matrix, Order, eliminate, is_positive};
 use crate::history::Record;
 use crate::{Consortium, Refusal};
 
 /// An outcome counts as repeated if what is new in it weighs less than this many people.
 const FEW_PEOPLE: f64 = 10.0;
-/// Two sites with this much of a mixture's weight keep any other's share of it under 0.99.
+/// A group veils a scan if two of its sites each hold this much of every mixture's weight.
 const VEIL: f64 = 0.01;
 
 /// Records which groups could not bear to have their own sum of the new scan exposed.
@@ -77,16 +77,28 @@ async fn find_populous_groups(
     Ok(())
 }
 
-/// Whether the earlier scan's part at the new one's sites can never be had by itself, so that
-/// nothing follows from subtracting the two there.
+/// Whether the earlier scan's part at the new one's sites comes only with another group's.
 ///
 /// That part is fragile, so no repeat may leave it out and bare it. And the rest is a single group,
 /// which veils it. Without this, one trait that a site lacks would keep every later scan in a
 /// consortium of two groups from going on without the other.
+///
+/// A veil may hide a site, but is never trusted with a person: it is thin beside an outlier, and
+/// other scans can add up to it.
 pub(super) fn is_veiled(consortium: &Consortium, earlier: &Record) -> bool {
     let is_the_rest = |group: &SiteSet| earlier.sites.difference(consortium.sites).eq(group.iter());
     consortium.sites.is_subset(&earlier.fragile)
         && consortium.groups.iter().any(|g| is_the_rest(g) && g.is_subset(&earlier.veiling))
+}
+
+/// A pair's Gram matrix, with the least that the veiling group adds to it.
+pub(super) fn with_veil(total: &Matrix, partners: &[Option<usize>]) -> Matrix {
+    // The earlier scan's columns start at the partner of the intercept, each less its partner.
+    let first = partners.iter().position(Option::is_some).unwrap_or(partners.len());
+    let earlier = Matrix::from_fn(total.rows(), total.rows(), |i, j| {
+        f64::from(j >= first && (i == j || partners[j] == Some(i)))
+    });
+    total.plus(2.0 * VEIL, &total.in_basis(&earlier))
 }
 
 /// The limits for rule 1, which counts people at the new scan's sites only.
@@ -103,7 +115,8 @@ pub(super) fn limits_for_people(inquiry: &Inquiry<'_>, case: &Case, is_repeat: b
         }
         _ => false,
     };
-    if is_far_apart { inquiry.limits.narrowed() } else { inquiry.limits }
+    let limits = if is_far_apart { inquiry.limits.narrowed() } else { inquiry.limits };
+    if inquiry.has_veil(case) { Limits { sites: 1, ..limits } } else { limits }
 }
 
 /// Whether the case is with a scan that has a populous group which the new one leaves out.

@@ -106,8 +106,8 @@ impl Inquiry<'_> {
         std::iter::once(Case::Everyone).chain(earlier).collect()
     }
 
-    /// Whether the rules' verdicts on this case do not count.
-    pub fn waives(&self, case: &Case) -> bool {
+    /// Whether the case is a pair whose earlier scan an absent group veils.
+    pub fn has_veil(&self, case: &Case) -> bool {
         matches!(case, Case::With(earlier) if super::exposure::is_veiled(self.consortium, earlier))
     }
 

@@ -244,7 +244,7 @@ async fn apply_rules(
         let mut cases = Vec::from_iter(alone_too.take());
         for (examined, &(people, differs)) in examined.iter().zip(differences) {
             exposure::check(inquiry.consortium.sites, examined, !differs)?;
-            cases.extend((!inquiry.waives(&examined.case)).then_some((examined, people, differs)));
+            cases.push((examined, people, differs));
         }
         absences.withhold(inquiry, &cases, sum).await?;
     }
@@ -269,9 +269,7 @@ async fn compare_people(
     let mut same = cases.iter().zip(totals).filter(|(_, [_, sites])| *sites == 0);
     let is_repeat = same.any(|(case, _)| exposure::is_wider_scan(inquiry, case));
     let held_to = |at: usize| exposure::limits_for_people(inquiry, &cases[at], is_repeat);
-    let fails =
-        |&at: &usize| !held_to(at).allows_difference(totals[at]) && !inquiry.waives(&cases[at]);
-    let Some(at) = (0..totals.len()).rfind(fails) else {
+    let Some(at) = (0..totals.len()).rfind(|&at| !held_to(at).allows_difference(totals[at])) else {
         return Ok(people.into_iter().zip(totals.iter().map(|&[_, sites]| sites > 0)).collect());
     };
     let (against, min_difference) = (cases[at].against(), inquiry.consortium.rules.min_difference);
@@ -296,8 +294,7 @@ async fn judge(
         } else {
             limits
         };
-        [one.singles_out_a_person(&limits), one.view.shares_too_much(&limits)]
-            .map(|objects| u64::from(objects && !inquiry.waives(&one.case)))
+        [one.singles_out_a_person(&limits), one.singles_out_this_site(&limits)].map(u64::from)
     };
     let totals = inquiry.count(examined.iter().flat_map(objections).collect(), 1, sum).await?;
     let Some(at) = totals.iter().position(|&sites| sites > 0) else { return Ok(()) };

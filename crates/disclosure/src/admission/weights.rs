@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use cofit_study::{Digest, SecureSum};
 
+use super::exposure::with_veil;
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
 use super::parallel::{map, map_spans};
@@ -32,6 +33,8 @@ pub(super) struct Examined {
     pub basis: Matrix,
     /// This site's view, in that basis.
     pub view: View,
+    /// The view with an absent group's weight added, if one veils the earlier scan of a pair.
+    veiled: Option<View>,
     pub outline: Outline,
     /// At least the largest leverage at this site.
     pub leverage: f64,
@@ -67,6 +70,11 @@ impl View {
 impl Examined {
     pub fn singles_out_a_person(&self, limits: &Limits) -> bool {
         limits.leverage < 1.0 && self.leverage > limits.leverage
+    }
+
+    pub fn singles_out_this_site(&self, limits: &Limits) -> bool {
+        self.view.shares_too_much(limits)
+            && self.veiled.as_ref().is_none_or(|view| view.shares_too_much(limits))
     }
 }
 
@@ -135,10 +143,14 @@ pub(super) async fn examine(
     });
     let (mut examined, mut faint) = (Vec::new(), Vec::new());
     for (at, ((total, local), found)) in totals.into_iter().zip(locals).zip(views).enumerate() {
-        let ((_, outline, _), (view, scale, basis, is_faint)) = (local, found);
+        let ((own, outline, partners), (view, scale, basis, is_faint)) = (local, found);
         faint.extend(is_faint.then_some(at));
         let case = cases[at].clone();
-        examined.push(Examined { case, total, scale, basis, view, outline, leverage: 0.0 });
+        let veiled = inquiry
+            .has_veil(&case)
+            .then(|| view_of(own, &sent[at], &with_veil(&total, &partners), &scale))
+            .flatten();
+        examined.push(Examined { case, total, scale, basis, view, veiled, outline, leverage: 0.0 });
     }
     if !faint.is_empty() {
         magnify(inquiry, &mut examined, &faint, sum).await;
@@ -147,6 +159,12 @@ pub(super) async fn examine(
         find_leverages(inquiry, &mut examined).await;
     }
     examined
+}
+
+/// `None` if some column is too faint to be judged without [`magnify`].
+fn view_of(own: Matrix, sent: &Matrix, total: &Matrix, scale: &[f64]) -> Option<View> {
+    let (basis, is_faint) = first_basis(total, scale);
+    (!is_faint).then(|| View::new(own, sent, total).in_basis(&basis))
 }
 
 /// Reads a case's people again only where its outline leaves a doubt.

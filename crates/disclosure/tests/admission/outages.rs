@@ -156,3 +156,42 @@ fn a_scan_that_was_asked_for_on_some_groups_costs_a_wider_one_only_what_it_opene
     let wider = sites.admit(&of("gappy")).unwrap();
     assert_eq!([0, 1].map(|variant| wider.allows(&census, variant)), [false, true]);
 }
+
+/// Scans `lacked`, which the third site lacks, on both groups. Then the second group leaves.
+fn veiled() -> Sites {
+    let mut cohort = Cohort::new(&[900; 6], 4);
+    cohort.add("height", |r, _, _| r.normal());
+    let mut sites = Sites::new(cohort, Rules::default());
+    sites.copy("height", "lacked", |site, person| site == 2 || person < 100);
+    sites.admit(&of("lacked")).unwrap();
+    sites.present = sites.groups[0].clone();
+    sites
+}
+
+#[test]
+fn a_veil_does_not_hide_a_few_people() {
+    for (at_third, passes) in [(10, false), (70, true)] {
+        let mut sites = veiled();
+        sites.copy("height", "near", |site, person| match site {
+            2 => person >= at_third,
+            _ => person < 100,
+        });
+        match sites.admit(&of("near")) {
+            Ok(_) => assert!(passes),
+            Err(refusal) => assert!(!passes && matches!(refusal, Refusal::FewPeopleDiffer { .. })),
+        }
+    }
+}
+
+#[test]
+fn a_veil_hides_only_as_much_of_a_site_as_it_weighs() {
+    for (spread_at_third, passes) in [(1.0, true), (6.0, false)] {
+        let mut sites = veiled();
+        sites.copy("height", "wide", |_, person| person < 100);
+        (100..900).for_each(|person| *sites.value("wide", 2, person) *= spread_at_third);
+        match sites.admit(&of("wide")) {
+            Ok(_) => assert!(passes),
+            Err(refusal) => assert!(!passes && matches!(refusal, Refusal::SiteShare { .. })),
+        }
+    }
+}
