@@ -3,10 +3,14 @@
 //! Repeating both on the first groups alone leaves those few people as the remainder. Their sites
 //! take no part in the repeats, so the pair is noted when its second scan is admitted. Whichever
 //! of the four scans comes last is refused.
+//!
+//! A repeat also gives, by subtraction, the groups that it leaves out. It does so for its own scan,
+//! and for any *twin*: a scan with the same people in those groups.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cofit_study::{SecureSum, SiteSet};
+use cofit_study::{Digest, SecureSum, SiteSet};
 
 use super::inquiry::{Case, Inquiry};
 use crate::history::{ClosePair, Record};
@@ -22,28 +26,32 @@ pub(super) fn note_repeats(new: &mut Record, same: &[&Arc<Record>]) {
 /// Refuses the new scan if it is the last that some close pair needs.
 pub(super) fn check(inquiry: &Inquiry<'_>) -> Result<(), Refusal> {
     let (new, least) = (&inquiry.record, inquiry.limits.narrowed().people);
-    if !new.has_new_people || (new.repeats.is_empty() && new.close_pairs.is_empty()) {
+    if !new.has_new_people {
         return Ok(());
     }
     let records = inquiry.history.records();
-    let records: Vec<&Record> = records.iter().map(Arc::as_ref).chain([new]).collect();
+    let records = records.iter().map(Arc::as_ref).filter(|record| record.has_new_people);
+    let records: Vec<&Record> = records.chain([new]).collect();
+    let (now, before) = (Repeats::among(&records), Repeats::among(&records[..records.len() - 1]));
+    let changed = new.repeats.iter().chain([&new.id]);
+    let changed: BTreeSet<Digest> =
+        changed.flat_map(|&id| now.twins_of(id).map(|(twin, _)| twin).chain([id])).collect();
     for second in &records {
         for pair in &second.close_pairs {
-            let is_news = second.id == new.id
-                || new.repeats.iter().any(|id| [pair.first, second.id].contains(id));
+            let is_news = changed.contains(&pair.first) || changed.contains(&second.id);
             let Some(first) = inquiry.history.get(&pair.first).filter(|_| is_news) else {
                 continue;
             };
-            let scans = [first.as_ref(), second].map(|scan| Repeated::among(&records, scan));
-            let bare = |(group, _): &(SiteSet, u64)| {
-                // A repeat that includes the group helps nobody to single it out.
-                let helps = !new.sites.is_superset(group) || second.id == new.id;
-                remainder(pair, group, &scans).filter(|(_, people)| helps && *people < least)
+            let bare = |group: &SiteSet, repeats: &Repeats| {
+                remainder(pair, group, [first, second], repeats).filter(|(_, n)| *n < least)
             };
-            if let Some((sites, _)) = pair.differences.iter().find_map(bare) {
+            let newly_bare = |(group, _): &(SiteSet, u64)| {
+                bare(group, &now).filter(|_| second.id == new.id || bare(group, &before).is_none())
+            };
+            if let Some((sites, _)) = pair.differences.iter().find_map(newly_bare) {
                 let against = first.name.iter().chain(&second.name).cloned().collect();
                 let against = Against::Scans(against);
-                return Err(match second.id == new.id {
+                return Err(match sites.is_subset(&new.sites) {
                     true => Refusal::FewPeopleDiffer {
                         against,
                         min_difference: inquiry.consortium.rules.min_difference,
@@ -56,29 +64,60 @@ pub(super) fn check(inquiry: &Inquiry<'_>) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// A scan, and the site sets on which its people have been summed apart, before it or since.
-struct Repeated<'a> {
-    scan: &'a Record,
-    on: Vec<&'a SiteSet>,
+/// By scan, where else its people have been summed, before it or since.
+#[derive(Default)]
+struct Repeats<'a> {
+    /// The site sets of its repeats.
+    on: BTreeMap<Digest, Vec<&'a SiteSet>>,
+    twins: BTreeMap<Digest, Vec<(Digest, &'a SiteSet)>>,
 }
 
-impl<'a> Repeated<'a> {
-    fn among(records: &[&'a Record], scan: &'a Record) -> Self {
-        let is_repeat = |r: &&&Record| r.repeats.contains(&scan.id) || scan.widens.contains(&r.id);
-        Self { scan, on: records.iter().filter(is_repeat).map(|r| &r.sites).collect() }
+impl<'a> Repeats<'a> {
+    fn among(records: &[&'a Record]) -> Self {
+        let sites: BTreeMap<_, _> = records.iter().map(|r| (r.id, &r.sites)).collect();
+        let mut found = Self::default();
+        for record in records {
+            for &wider in &record.repeats {
+                found.on.entry(wider).or_default().push(&record.sites);
+            }
+            let narrower = record.widens.iter().flat_map(|id| sites.get(id));
+            found.on.entry(record.id).or_default().extend(narrower);
+            for (twin, groups) in &record.twins {
+                found.twins.entry(*twin).or_default().push((record.id, groups));
+                found.twins.entry(record.id).or_default().push((*twin, groups));
+            }
+        }
+        found
     }
 
-    fn covers(&self, group: &SiteSet, without: &SiteSet) -> bool {
-        self.on.iter().any(|sites| sites.is_superset(group) && sites.is_disjoint(without))
+    fn twins_of(&self, scan: Digest) -> impl Iterator<Item = (Digest, &'a SiteSet)> {
+        self.twins.get(&scan).into_iter().flatten().copied()
+    }
+
+    /// Whether the scan's part in `group` can be had without its part in `target`: from a repeat
+    /// with the one and not the other, or from what a repeat with only the other leaves over.
+    fn cover(&self, scan: &Record, group: &SiteSet, target: &SiteSet) -> bool {
+        let parts = |id: Digest, with: &SiteSet, without: &SiteSet| {
+            let mut on = self.on.get(&id).into_iter().flatten();
+            on.any(|sites| sites.is_superset(with) && sites.is_disjoint(without))
+        };
+        let mut alike = self.twins_of(scan.id).chain([(scan.id, &scan.sites)]);
+        parts(scan.id, group, target)
+            || alike.any(|(id, same)| same.is_superset(group) && parts(id, target, group))
     }
 }
 
-/// The sites and people of a pair's difference that are left, once the repeats without `target`
-/// are taken off. `None` if there are no such repeats.
-fn remainder(pair: &ClosePair, target: &SiteSet, scans: &[Repeated; 2]) -> Option<(SiteSet, u64)> {
+/// The sites and people of a pair's difference that are left, once all that can be had without
+/// `target` is taken off. `None` if nothing can.
+fn remainder(
+    pair: &ClosePair,
+    target: &SiteSet,
+    scans: [&Record; 2],
+    repeats: &Repeats,
+) -> Option<(SiteSet, u64)> {
     let can_subtract = |group: &SiteSet| {
-        let covered = scans.each_ref().map(|one| one.covers(group, target));
-        let is_sparse = |at: usize| scans[at].scan.populous.is_disjoint(group);
+        let covered = scans.map(|scan| repeats.cover(scan, group, target));
+        let is_sparse = |at: usize| scans[at].populous.is_disjoint(group);
         covered.contains(&true) && (0..2).all(|at| covered[at] || is_sparse(at))
     };
     let left: Vec<_> = pair.differences.iter().filter(|(group, _)| !can_subtract(group)).collect();
@@ -88,7 +127,7 @@ fn remainder(pair: &ClosePair, target: &SiteSet, scans: &[Repeated; 2]) -> Optio
 }
 
 /// Records the earlier scans from which the new one differs by only a few people in some group,
-/// and those on fewer sites from which it differs by nobody there.
+/// and those from which it differs by nobody in some.
 pub(super) async fn find_close_pairs(
     inquiry: &mut Inquiry<'_>,
     sum: &mut impl SecureSum,
@@ -113,6 +152,12 @@ pub(super) async fn find_close_pairs(
             && differing().all(|(group, _)| group.is_disjoint(&record.sites))
         {
             inquiry.record.widens.push(record.id);
+        }
+        let same = groups.iter().zip(counts).filter(|(_, people)| **people == 0);
+        let same: SiteSet =
+            same.flat_map(|(group, _)| group.intersection(&record.sites).cloned()).collect();
+        if !same.is_empty() {
+            inquiry.record.twins.push((record.id, same));
         }
         if differing().any(|(_, &people)| people < least) {
             let differences = differing().map(|(&group, &n)| (group.clone(), n.min(least)));

@@ -39,6 +39,8 @@ pub(crate) struct Record {
     pub repeats: Vec<Digest>,
     /// Earlier scans on fewer sites, whose people this one has at their sites.
     pub widens: Vec<Digest>,
+    /// Earlier scans that have this one's people in some groups, with those groups' sites.
+    pub twins: Vec<(Digest, SiteSet)>,
     pub close_pairs: Vec<ClosePair>,
     /// Whether the scan is new only in which sites it takes from which earlier scans.
     pub recombines_sites: bool,

@@ -195,3 +195,43 @@ fn a_veil_hides_only_as_much_of_a_site_as_it_weighs() {
         }
     }
 }
+
+#[test]
+fn a_repeat_of_a_twin_does_not_bare_one_person_in_any_order() {
+    let orders = (0..256).map(|n| [n & 3, n >> 2 & 3, n >> 4 & 3, n >> 6]);
+    for order in orders.filter(|order| (0..4).all(|step| order.contains(&step))) {
+        for (lacking, is_safe) in [([61, 60, 60], false), ([85; 3], true)] {
+            let mut cohort = Cohort::new(&[500, 500, 500, 400, 400, 400], 1);
+            for name in ["twin", "wide", "narrow"] {
+                cohort.add(name, |r, _, _| r.normal());
+                cohort.blank(name, |_, _, person| person >= 300);
+            }
+            cohort.blank("wide", |_, site, person| site < 3 && person < 60);
+            cohort.blank("narrow", |_, site, person| site < 3 && person < lacking[site]);
+            let mut sites = Sites::new(cohort, Rules::default());
+            let site_sets = [sites.present.clone(), sites.groups[0].clone()];
+            let mut admit = |&step: &usize| {
+                sites.present = site_sets[step / 2].clone();
+                sites.admit(&of(["twin", "wide", "twin", "narrow"][step])).is_ok()
+            };
+            assert_eq!(order.iter().all(&mut admit), is_safe, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn two_outages_do_not_add_up_to_the_group_that_stayed() {
+    let mut cohort = Cohort::new(&[500; 9], 5);
+    cohort.add("whole", |r, _, _| r.normal());
+    cohort.add("near", |r, _, _| r.normal());
+    let mut sites = Sites::new(cohort, Rules::default());
+    let groups = sites.groups.clone();
+    let gaps = |site: usize| if site < 3 { usize::from(site == 0) } else { 60 };
+    sites.cohort.blank("near", |_, site, person| person < gaps(site));
+    let mut admitted = Vec::new();
+    for present in [&[0, 1, 2][..], &[0, 1], &[0, 2]] {
+        sites.present = present.iter().flat_map(|&at| groups[at].iter().cloned()).collect();
+        admitted.extend(["whole", "near"].map(|name| sites.admit(&of(name)).is_ok()));
+    }
+    assert_eq!(admitted, [true, true, true, true, true, false]);
+}
