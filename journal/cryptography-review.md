@@ -59,3 +59,34 @@ people at the defaults, and no fewer.
 - **TLS.** Keys are pinned both ways, possession is proved, and there is no resumption. A TLS signature cannot pass for one of a
   digest. The NIST curves are accepted as well as X25519, which does no harm.
 - **Tickets** are random, work once, expire, and are bound to a purpose. Seals are compared in constant time.
+
+## A second reading, of the rules for outages
+
+Somebody who had written none of them read the changes in [going on without a group](reduced-scans.md), [the small leaks](small-leaks.md) and the rule for
+complete traits. Each attack was run on real clusters, from published rows, against the rules before and after those changes.
+
+| attack | gave | before the changes | after | now |
+|---|---|---|---|---|
+| a veiled scan, then a narrower one with one outlying value | 39 of a person's 40 genotypes | refused | **worked** | refused |
+| the same, with the narrower trait split in two | at least 37 of 40 | refused | **worked** | refused |
+| a wide scan and a narrow one, one person apart there; a third scan and its repeat give the other group's part | 40 of 40 | **worked** in two orders of three | **worked** in all three | refused in all 24 (simulated sites) |
+| two reruns that differ in 27 people, on three traits whose values are known | 135 of 135 | refused, but the same sums came out of the absent group, to 1e-11 | **worked** | **works**; in the threat model |
+
+**The veil** waived every verdict on a pair, because the absent group holds 2% of the *earlier* scan. That bounds nothing in the new one, where
+one person may hold 45%. Now the tests about people stand, in pairs and in combinations, and the share is judged with that 2% added. Removing
+the veil would have been simpler, but it is what lets a consortium of two groups go on.
+
+**Remainders** knew only a repeat that *holds* a group. One that leaves a group out gives that group's part just as well, and for every scan with the same people
+there. Two ordinary outages, of different groups, do it too. Records now note such twins. Strata that add up to a repeat are still not recognised.
+
+**The quarter** stays, since taking it from two reruns would leave the same 25 people bare in the absent group. The search met in the middle, over 3^14 sums.
+
+Neither mend cost a scan in `examples/outages.rs`: 18 runs, with 6 to 14 sites and 20,000 or 100,000 people, stopped 131 of 708 scans in flight both before and after, and
+refused the same number on all sites. Six sites with 100,000 people (seeds 1 to 10) stopped 58 of 294, not the 84 measured earlier; we did not look for the cause. Nothing was run at 620,000.
+
+Tried, and found sound: `local up` on six sets of uneven sites, two of them at the edge of 80%; a freeze and scans after a site lost its state, and its archive as well. A site that
+imports the same people in another order is refused a new freeze until it puts the files back. A cluster from before these changes could read none of its records, and only warned.
+
+Read, and not attacked: the new verdicts and the sizes of their rounds follow from totals and shared records; `if_reducible` opens only variants that the narrower scan could not;
+the rule for complete traits only refuses more. The refusal benchmark's workload is the same, draw for draw, and its history now faces every rule. That is how the
+product behaves, but it also keeps out the scans that used to bar others. The rate rests on one trait in 28 being both complete and lacked by some site.

@@ -35,6 +35,7 @@ It was not what stopped ordinary scans: none of 355 at 620,000 people, and 2 of 
 - With two groups, one earlier trait that a site lacks barred that site's group from *every* later reduction: over those three sites the two scans differ by one site.
   But that part of the earlier scan is fragile, so it is never bared. The comparison is now waived, if two sites of the other group veil every column.
   Our first thought was to waive it for any number of groups. But several repeats then add up to the hidden part (reasoned, not built), so it holds for one absent group and a wholly fragile rest.
+  That waiver gave away a person, and [was narrowed](cryptography-review.md#a-second-reading-of-the-rules-for-outages).
 
 Two groups remain a poor place to reduce: one run of the ten still stopped all 30. Most of the rest seem to be scans of one sex, or complete traits beside them, whose difference
 is a mixture of just three sites' counts. They wait for the group, and lose nothing.

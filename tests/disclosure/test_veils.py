@@ -1,4 +1,4 @@
-"""A scan on one group, beside a wider one whose other group hides too little of an outlier."""
+"""A scan on one group, beside a wider one whose other groups hide too little."""
 
 import pytest
 
@@ -26,3 +26,12 @@ def test_one_value_is_mistyped_in_a_narrower_scan(
     with pytest.raises(Refused, match=f"max_leverage.*beside {beside}"):
         attack(defended)
     defended.scan(f"{whole}_again", sites="abc")
+
+
+def test_a_third_scan_and_its_repeat_give_the_other_groups_part(is_refused):
+    def attack(reader):
+        others = reader.scan("height").copies - reader.scan("height", sites="abc").copies
+        narrow = reader.scan("height_less_abc_and_b7", sites="abc").copies
+        return (reader.scan("height_less_abc").copies - others - narrow)[COMMON]
+
+    is_refused(attack, WORLD.genotypes.loc["b7", COMMON], "min_difference.*add up to")

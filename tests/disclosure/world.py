@@ -72,6 +72,8 @@ class World:
             "less_batch_and_one": self.among("defg", range(200, 260)) | self.only("a2"),
             "less_ghi_and_b9": self.among("ghi", range(60)) | self.only("b9"),
             "less_ghi_and_c3": self.among("ghi", range(60, 120)) | self.only("c3"),
+            "less_abc": self.among("abc", range(100, 200)),
+            "less_abc_and_b7": self.among("abc", range(100, 200)) | self.only("b7"),
             **{f"no_{s}": self.among(s) for s in ("e", "eh", "adegh", "bci")},
         }
         for name, blank in blanks.items():
