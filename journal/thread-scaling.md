@@ -53,3 +53,9 @@ neither changed the whole scan's 38 to 41 seconds, so neither is worth a depende
 
 With 3,000 people, a restarted gateway peaked at 35, 71 and 84 MB in scans of 0.2, 1 and 3 million variants. The first step looks like growth, but the shortest
 scan has fewer batches than the 1,024 that may be under way. Beyond that a gateway takes 7 bytes a variant, a coordinator 26, and a gateway that is taking a freeze 32.
+
+## A lone scan still reads twice
+
+Copying chunks from the page cache is a tenth of a lone scan, so we let it keep them as several scans do. With 0, 48, 128 and 320 MB a thread it read
+9.0, 8.4, 5.8 and 4.5 GB, and took 28.4-29.6, 29.7-30.5, 29.4-29.6 and 28.8-30.4 CPU seconds (three alternating runs, busy Xeon). Nothing was gained, and it
+was not kept. Mapping the store would spare the copy, but a damaged or shortened file would then kill the worker with a signal; we did not build that.
