@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+from e2e.cluster import Cluster
 
-from .world import COMMON, SITES, WORLD
+from .world import COMMON, SITES, WORLD, Reader, World
 
 
 @pytest.mark.parametrize(
@@ -32,3 +33,15 @@ def test_a_variant_that_two_sites_of_the_absent_group_hold(is_withheld, defended
 
     is_withheld(attack_by_d, variant, at("f"))
     assert defended.scan("level1").rows.STATUS[variant] == "OK", "later scans do not pay for it"
+
+
+def test_missing_calls_cost_nothing_where_a_repeat_kept_the_variant_closed(tmp_path):
+    world, variant = World(), "lacked by e"
+    world.lacking[variant] = "ef"
+    world.genotypes.loc[world.among("d", range(390)), variant] = np.nan
+    with Cluster(world.write(tmp_path / "data"), tmp_path / "state") as cluster:
+        status = lambda *words, **more: reader.scan(*words, **more).rows.STATUS[variant]
+        reader = Reader(world, cluster)
+        assert status("level0") == "OK"
+        assert status("level0", sites="abcghi") == "WITHHELD"
+        assert status("level1") == "OK"

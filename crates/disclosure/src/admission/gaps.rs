@@ -13,9 +13,9 @@ use std::sync::{Arc, Mutex, Weak};
 use cofit_study::{Columns, Digest, SecureSum, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use super::Admission;
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;
+use super::{Admission, Withheld};
 use crate::bits::Bits;
 use crate::history::{Rebuild, Record, Snapshot, fingerprint};
 use crate::tally::tally;
@@ -28,6 +28,16 @@ pub(super) struct Neighbour {
     margin: u64,
     /// `None` is everyone.
     earlier: Option<Earlier>,
+    /// What it kept closed, if it ran on fewer sites under this census.
+    reduced: Option<Withheld>,
+}
+
+impl Neighbour {
+    /// What a scan never opened cannot be subtracted from anything.
+    fn may_have_opened(&self, census: &Census, variant: VariantIndex) -> bool {
+        let opens = |kept: &Withheld| census.reducible(variant) && !kept.includes(census, variant);
+        self.reduced.as_ref().is_none_or(opens)
+    }
 }
 
 /// Enough of a record to find its people again, so that a plan outlasts every archive.
@@ -61,9 +71,16 @@ pub(super) async fn find_neighbours(
     let rounded = |people: u64| people & !0 << (60 - people.leading_zeros().min(60));
     let mine = cases.iter().map(|case| rounded(inquiry.difference(case))).collect();
     let totals = inquiry.count(mine, u32::MAX.into(), sum).await?;
+    let (everyone, digest) = (inquiry.consortium.all_sites(), inquiry.record.census);
     let neighbour = |(case, people): (&Case, u64)| Neighbour {
         margin: (people + 1).saturating_sub(limits.people).max(1),
         earlier: if let Case::With(record) = case { Some((&**record).into()) } else { None },
+        reduced: match case {
+            Case::With(record) if record.sites != everyone && record.census == digest => {
+                Some(record.withheld.clone())
+            }
+            _ => None,
+        },
     };
     let apart = cases.iter().zip(totals).filter(|&(_, people)| people > 0);
     let mut neighbours: Vec<_> =
@@ -173,7 +190,9 @@ impl Watch {
             let rows = Bits::from_words(uncalled).to_vec();
             let uncalled =
                 rows.iter().filter_map(|&row| self.places.get(row as usize).copied()).collect();
-            for neighbour in &self.neighbours[..admission.neighbours_within(census, variant)] {
+            let near = &admission.neighbours[..admission.neighbours_within(census, variant)];
+            let near = near.iter().zip(&self.neighbours);
+            for (_, neighbour) in near.filter(|(one, _)| one.may_have_opened(census, variant)) {
                 mine.extend(
                     limits.counted(self.analysed.differences_outside(neighbour, &uncalled)),
                 );
