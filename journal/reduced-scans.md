@@ -63,3 +63,11 @@ to be `WITHHELD` where admission closed them, which is final; now they are `REFU
 
 Outages still cost later scans a little: 5 of 360 were refused, as before, against 2 with no outages. And a `--sites` scan of people whom nobody has scanned yet still opens these
 variants, so a wider scan of them must withhold them. It now withholds only the common ones, since no reduced scan opens the others.
+
+## What the outside check still found
+
+One variant in 12,000 was fitted before an outage and withheld after it. The reduced scan had kept it closed, as it should. But the check on missing calls still held
+later scans against that scan, and found one site between them. It now skips a scan on fewer sites that never opened the variant.
+
+Writing the test for that showed a leak. A site whose file has a variant but not one call, as merged files do, counted as holding it. A repeat without that site's group
+then gave one neighbour the other's exact allele count. The census now counts such a site as lacking the variant. A site with only a few calls still counts as a holder.

@@ -24,8 +24,8 @@ def test_two_scans_that_differ_in_one_person_outside_a_group(is_refused, victim,
     is_refused(attack, WORLD.genotypes.loc[victim, COMMON], rule)
 
 
-def test_a_variant_that_two_sites_of_the_absent_group_hold(is_withheld, defended):
-    variant = "lacked by e"
+@pytest.mark.parametrize("variant", ["lacked by e", "uncalled at e"])
+def test_a_variant_that_two_sites_of_the_absent_group_hold(is_withheld, defended, variant):
     at = lambda site: WORLD.genotypes.loc[WORLD.among(site), variant].sum()
 
     def attack_by_d(reader):

@@ -48,6 +48,7 @@ class World:
         g["failed batch"] = np.where(self.among("defg", range(200, 260)), np.nan, self.common())
         g["other batch"] = np.where(self.among("abfh", range(230, 320)), np.nan, self.common())
         g["twin"] = g["common0"].mask(self.only("f6"), (g["common0"] + 1) % 3)
+        g["uncalled at e"] = g["lacked by e"].mask(self.among("e"))
 
     def _plant_columns(self):
         table, normal = self.people, lambda: self.random.normal(size=len(self.people))

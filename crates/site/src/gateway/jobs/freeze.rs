@@ -30,15 +30,16 @@ pub async fn take(
     if summaries.len() != catalog.variants as usize {
         return Err("its workers described too few or too many variants".into());
     }
+    let people = catalog.people.len() as u32;
     let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
-        present,
+        // A site without a single call hides no other, any more than one that lacks the variant.
+        present: present && missing < people,
         carriers,
         missing,
     };
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
-    let census =
-        take_census(&site.consortium(&sites), catalog.people.len() as u32, &counts, sum).await;
+    let census = take_census(&site.consortium(&sites), people, &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, census })
 }
