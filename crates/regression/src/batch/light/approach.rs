@@ -15,7 +15,9 @@ use crate::{Genotype, NullModel, Probe, SiteModel};
 const TOLERANCE: f64 = 4e-7;
 /// Beyond this SE a few people decide the fit, and the bound is sharp. It then counts four times.
 const FEW_PEOPLE: f64 = 0.2;
-/// The share of that which the sites may spend on expanding their non-carriers' sums.
+/// A probe at a guessed point may take a long step, for which the bound is sharper than for a series.
+const AFTER_A_GUESS: f64 = 1.5;
+/// The share of the tolerance that the sites may spend on expanding their non-carriers' sums.
 const EXPANSION_ERROR: f64 = 3e-8;
 /// The relative error of float32 sums, and the largest |BETA| + SE at which it is put up with.
 const SINGLE_ERROR: f64 = 3e-7;
@@ -228,7 +230,12 @@ impl Approach {
         };
         let (beta, se) = (self.beta + t, 1.0 / (self.scale * information).sqrt());
         let errors = bound::errors(&model.null, shape, self.scale, extent, t);
-        let [in_slope, in_information] = errors.map(|e| if se < FEW_PEOPLE { e } else { 4.0 * e });
+        let times = match shape.round {
+            _ if se >= FEW_PEOPLE => 4.0,
+            Round::Probe => AFTER_A_GUESS,
+            Round::Series => 1.0,
+        };
+        let [in_slope, in_information] = errors.map(|error| times * error);
         let expansion = if shape.round == Round::Probe {
             EXPANSION_ERROR * (se * se) / (self.se * self.se)
         } else {
