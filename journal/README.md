@@ -33,6 +33,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [numerics-review](numerics-review.md) | What did new generators, and a reader who wrote none of it, find wrong? |
 | [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
 | [kernels](kernels.md) | Where does a worker's time go? |
+| [sittings](sittings.md) | What can scans, and chunks, share at a worker? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |
 | [store-format](store-format.md) | How are dosages held, without loss, small and quick to decode? |

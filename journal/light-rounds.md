@@ -72,3 +72,35 @@ perhaps another third of the bytes for rare traits.
 
 A rigorous bound on the series alone, with no visit to everyone, fails at 0.2% cases: the penalty moves
 the intercept by six cases in 1,240, and the series would have to reach the fifth moments.
+
+## A guessed start
+
+Tracing each variant's rounds showed that a series ends a fit almost exactly when BETA is below a threshold: 0.027 at
+10% cases, 0.015 at 0.2%. So at 0.2% cases four series in five only found the start of a probe. And a rare variant's first probe,
+with the covariates left at the null fit, nearly always needed a second. Both want the bend, and it can be guessed: if a
+genotype is rare or in equilibrium, its variance follows its mean, so the bend is a multiple of what the design explains,
+plus a constant. A wrong guess costs one more probe. Nothing new is opened.
+
+| of 6,144 variants, S a series and P a probe | 10% cases, before | after | 0.2% cases, before | after |
+|---|---|---|---|---|
+| common: S | 4,425 | 4,397 | 960 | 959 |
+| common: P | 0 | 120 | 0 | 2,598 |
+| common: SP or PP | 118 | 54 | 3,217 | 1,010 |
+| common: more | 28 | 0 | 394 | 4 |
+| rare: P | 1,396 | 1,497 | 115 | 536 |
+| rare: more | 132 | 31 | 1,238 | 817 |
+
+**It cost accuracy at first.** The worst of 120,000 rows rose to 1.5e-7, at 50% cases with outliers, where the old code had 8.7e-8 on
+the same data. Switching changes off in turn pointed at the probes that now end a fit with no series before them, whose
+true error comes nearer to its bound. Their bound now counts 1.5 times: 7.3e-8 on those data, for 1% more CPU.
+
+Three smaller changes came with it.
+
+- Series and first probes go in one round, since few series are followed by a probe now: 3% of a scan at 10% cases.
+- A series' direction drops its last columns while they explain next to nothing, and the profile carries them as a known
+  tilt: 0.59 to 0.51 ns. It needs the informative covariates first, as principal components are, and a large cohort.
+- The non-carriers' series was refused whenever anybody could move far. For rare traits the fourth moments bound the
+  same error more tightly, and refusals at 0.2% cases fell from 7,534 to 3,507 of 38,536.
+
+Not built: a series without the bend, bounded by Bessel's inequality instead. On paper it holds below a BETA of 0.007,
+and saves 4% of a worker's time.

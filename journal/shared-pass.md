@@ -110,4 +110,4 @@ rest of the company gave up waiting. The averages count the hard variants' small
 
 A job that is at the workers is not waited for, so a straggler catches up with the next round instead of staying one
 behind. An order for many scans takes longer, so it gets more time before it counts as overdue.
-[The kernels](kernels.md) say what a worker makes of such an order.
+[Sittings](sittings.md) says what a worker makes of such an order.
