@@ -93,6 +93,8 @@ plus a constant. A wrong guess costs one more probe. Nothing new is opened.
 **It cost accuracy at first.** The worst of 120,000 rows rose to 1.5e-7, at 50% cases with outliers, where the old code had 8.7e-8 on
 the same data. Switching changes off in turn pointed at the probes that now end a fit with no series before them, whose
 true error comes nearer to its bound. Their bound now counts 1.5 times: 7.3e-8 on those data, for 1% more CPU.
+Fresh seeds then gave 1.0e-7 in 120,000 rows, and 1.4e-7 in 48,000 held to AVX2. That one is at 0.2% cases, where the old code has
+9.0e-8 on the same data. We did not trace it.
 
 Three smaller changes came with it.
 
