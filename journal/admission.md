@@ -143,6 +143,7 @@ The workload is unchanged. Seeds 101 to 103 were used in development, and the re
 | 204 | 0 | 52 | 7 of 200 |
 | 205 | 0 | 42 | 7 of 200 |
 | 206 | 1 | 21 | 3 of 200 |
+| 207, after the later changes for lost groups | 0 | 22 | 5 of 200 |
 
 Of the 242 refusals on seeds 201 to 206:
 
