@@ -54,6 +54,9 @@ impl History {
         let mut records = BTreeMap::new();
         for path in files::list(&directory.join("records")) {
             match files::read::<Record>(&path) {
+                Ok(record) if !record.is_well_formed() => {
+                    tracing::warn!("{}; the other sites will supply it", files::damaged(&path));
+                }
                 Ok(record) => drop(records.insert(record.id, Arc::new(record))),
                 Err(error) => tracing::warn!("{error}; the other sites will supply it"),
             }
