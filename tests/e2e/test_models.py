@@ -4,6 +4,7 @@ import gzip
 import json
 from collections import Counter
 from dataclasses import replace
+from signal import SIGCONT, SIGSTOP
 
 import numpy as np
 import pandas as pd
@@ -133,6 +134,24 @@ def test_every_row_matches_the_pooled_fit(data, cluster, name):
     assert methods.total() - methods["NA"] > 90
     assert (methods["FIRTH"] > 15) == bool(model.firth)
     assert (methods["ML"] + methods["OLS"] == 0) == (model.firth == "all")
+
+
+def test_scans_that_share_the_workers_get_the_digits_that_they_get_alone(data, cluster, tmp_path):
+    """They differ in family, in width and in who is analysed, and one leaves a site with nobody."""
+    models = [*MODELS.values(), Model("lacked", BASIC, site_intercepts=True)]
+    with Cluster(data.folder, tmp_path / "state", NO_ADMISSION) as busy:
+        # Paused workers keep any scan from ending before the last has begun.
+        workers = [node["name"] for node in busy.nodes(role="worker")]
+        for name in workers:
+            busy.signal(name, SIGSTOP)
+        scan_ids = [busy.submit(*model.arguments()) for model in models]
+        for name in workers:
+            busy.signal(name, SIGCONT)
+        for model, scan_id in zip(models, scan_ids):
+            busy.wait(scan_id)
+            together = read_results(busy.results(scan_id))
+            assert together == read_results(cluster.scan(*model.arguments())), model
+    compare_model(data, models[-1], together).require()
 
 
 @pytest.mark.parametrize("pheno", ["disease", "height"])
