@@ -1,10 +1,14 @@
 """The fast path against the pooled fit, on variants chosen to hurt it. `bench/accuracy.py` does the
 same on 120,000."""
 
+import numpy as np
+import pandas as pd
+import pgenlib
 import pytest
 from oracle import Data, Scan, compare
 
 from .cluster import NO_ADMISSION, Cluster
+from .cohorts import write_phenotypes
 from .hostile import Setting, write_consortium
 
 
@@ -26,3 +30,28 @@ def test_shortcuts_cost_no_accuracy_and_save_bytes(setting, variants, tmp_path):
                 assert report.worst < 2e-7 and report.kinds["ML"] > variants / 3, report
                 sent.append(max(cluster.scan_status(scan_id)["bytes_up"].values()))
             assert sent[0] < sent[1]
+
+
+def test_rounding_does_not_lean_one_way_at_large_sites_without_covariates(tmp_path):
+    """Nearly all of a score's terms are then equal. Cases and controls carry each variant equally
+    often, so that a series ends its fit."""
+    rng, people, variants = np.random.default_rng(1), 66_000, 100
+    shares = rng.uniform(0.041, 0.061, variants)
+    listed = "".join(f"1\t{number + 1}\tv{number}\tA\tG\n" for number in range(variants))
+    for name in "abc":
+        site, y = tmp_path / "data/sites" / name, (rng.random(people) < 0.01).astype(int)
+        ids = [f"p{person}" for person in range(people)]
+        write_phenotypes(site, pd.DataFrame({"IID": ids, "y": y}))
+        (site / "genotypes.psam").write_text("\n".join(["#IID", *ids, ""]))
+        (site / "genotypes.pvar").write_text("#CHROM\tPOS\tID\tREF\tALT\n" + listed)
+        with pgenlib.PgenWriter(bytes(site / "genotypes.pgen"), people, variants, False) as writer:
+            for share in shares:
+                calls = np.zeros(people, np.int8)
+                for side in (np.flatnonzero(y), np.flatnonzero(1 - y)):
+                    calls[rng.choice(side, round(share * len(side)), replace=False)] = 1
+                writer.append_biallelic(calls)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
+        results = cluster.scan("--pheno", "y")
+    report = compare(Data(tmp_path / "data"), Scan("y"), results, jobs=2).require()
+    print(report)
+    assert report.worst < 1e-7 and report.kinds["ML"] == variants, report

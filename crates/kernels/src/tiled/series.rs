@@ -11,9 +11,12 @@ use super::walk::{Kernel, Walker, spare};
 use super::{Answer, Answers, Request, Sitting};
 use crate::simd::Lanes;
 
-/// The score, four derivatives and the tail. A group has these for each variant in turn, and then
-/// for each column of the design the variants' bends.
-const SCALARS: usize = 6;
+/// The score in two parts, four derivatives and the tail. A group has these for each variant in
+/// turn, and then for each column of the design the variants' bends.
+///
+/// The parts stay apart until they are in float64. Added up, a tile's would be a multiple of one
+/// term again, which the running sum can round the same way in every tile.
+const SCALARS: usize = 7;
 
 pub(super) fn plan<'a, V: Lanes>(
     table: &'a Table,
@@ -32,9 +35,9 @@ fn answer<V: Lanes>(group: &Directions<V, GROUP>, totals: &[f64], answers: &mut 
     let (scalars, bends) = totals.split_at(GROUP * SCALARS);
     for (place, (id, sums)) in group.ids().zip(scalars.chunks(SCALARS)).enumerate() {
         answers[id] = Some(Answer::Shape(Shape {
-            score: sums[0],
-            information: [sums[1], sums[2], sums[3], sums[4]],
-            tail: sums[5],
+            score: sums[0] + sums[1],
+            information: [sums[2], sums[3], sums[4], sums[5]],
+            tail: sums[6],
             bend: bends[place..].iter().step_by(GROUP).copied().collect(),
             ..Shape::default()
         }));
@@ -56,23 +59,22 @@ fn powers<V: Lanes>(
     genotype: &mut Column<V>,
 ) -> [V; SCALARS] {
     let ([first, second, third, larger, smaller], weight) = (factors, &*tile.weight);
-    let (mut sums, mut rest_of_score) = ([V::zeroed(); SCALARS], V::zeroed());
+    let mut sums = [V::zeroed(); SCALARS];
     for step in 0..tile.steps.min(STEPS) {
         let (h, square) = (genotype[step], genotype[step] * genotype[step]);
         let (weighted, fourth, bent) =
             (weight[step] * square, square * square, first[step] * square);
         genotype[step] = bent;
-        rest_of_score = smaller[step].mul_add(h, rest_of_score);
         sums = [
             larger[step].mul_add(h, sums[0]),
-            weighted + sums[1],
-            bent.mul_add(h, sums[2]),
-            second[step].mul_add(fourth, sums[3]),
-            third[step].mul_add(fourth * h, sums[4]),
-            weighted.mul_add(fourth, sums[5]),
+            smaller[step].mul_add(h, sums[1]),
+            weighted + sums[2],
+            bent.mul_add(h, sums[3]),
+            second[step].mul_add(fourth, sums[4]),
+            third[step].mul_add(fourth * h, sums[5]),
+            weighted.mul_add(fourth, sums[6]),
         ];
     }
-    sums[0] = sums[0] + rest_of_score;
     sums
 }
 

@@ -16,11 +16,13 @@ pub(super) const MOST_PEOPLE: usize = MOST_LANES * STEPS;
 /// So many people ahead, rows are asked for early enough to cover the wait for memory.
 const AHEAD: usize = 32;
 
-/// Multiples of the golden ratio, which fall evenly and never repeat.
-static SCATTERED: [u16; MOST_PEOPLE] = {
-    let (mut codes, mut place) = ([0; MOST_PEOPLE], 0);
-    while place < MOST_PEOPLE {
-        codes[place] = (place as u16).wrapping_mul(40_503);
+/// A hash of each place, for a whole number of tiles. They must follow no pattern: the multiples of
+/// a number would all be rounded the same way at some allele frequencies.
+static SCATTERED: [u16; 16 * MOST_PEOPLE] = {
+    let (mut codes, mut place) = ([0; 16 * MOST_PEOPLE], 0);
+    while place < codes.len() {
+        let mixed = (place as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        codes[place] = ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 48) as u16;
         place += 1;
     }
     codes
@@ -153,9 +155,12 @@ impl<V: Lanes> Tile<V> {
         V::enabled(
             #[inline(always)]
             move || {
+                let codes = &SCATTERED[self.start % SCATTERED.len()..];
                 for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
-                    let shares = V::from_codes(&SCATTERED[step * V::COUNT..]);
-                    larger[step] = residual * shares.mul_add(V::of(0.5 / 65_537.0), V::of(0.5));
+                    // The square takes the shares off the codes' grid, which is a pattern too.
+                    let draw = V::from_codes(&codes[step * V::COUNT..]) * V::of(1.0 / 65_537.0);
+                    let share = draw.mul_add(draw.mul_add(V::of(0.2), V::of(0.29)), V::of(0.5));
+                    larger[step] = residual * share;
                     smaller[step] = residual - larger[step];
                 }
             },

@@ -10,7 +10,11 @@ use super::tile::{People, Tile};
 use crate::simd::Lanes;
 
 /// Sums move to float64 after so many tiles, so rounding does not grow with the site.
-const TILES_BETWEEN_TOTALS: usize = 128;
+///
+/// With few columns, many people's terms can be equal, and their rounding errors then add up.
+fn tiles_between_totals(table: &Table) -> usize {
+    if table.columns <= 4 { 16 } else { 128 }
+}
 
 pub(super) trait Kernel<V: Lanes> {
     /// A variant or a group of them, and what is asked.
@@ -118,7 +122,7 @@ impl<'a, V: Lanes, K: Kernel<V> + 'a> Walker<'a, V, K> {
                 },
             )?;
             if end >= people.count(table)
-                || end.is_multiple_of(TILES_BETWEEN_TOTALS * Tile::<V>::PEOPLE)
+                || end.is_multiple_of(tiles_between_totals(table) * Tile::<V>::PEOPLE)
             {
                 V::enabled(
                     #[inline(always)]
