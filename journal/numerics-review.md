@@ -128,6 +128,35 @@ brglm2, and by two monotone climbs in short steps. We did not look at rows on wh
 We took the last. Its three rows come from one scan, where brglm2 diverges. They are 0.001 from the careful climb's,
 at a second maximum that is the higher one. `test_firth_does_not_stride_over_a_maximum` keeps one of the 23.
 
+## After scans began to share their decoding
+
+New cohorts had 5 to 21 sites of 1 to 225,000 people, most of them one off a multiple of 16, 64 or 512, in
+seven kinds of file. On each, 8 to 14 unlike scans ran together under every `COFIT_SIMD`: both families, 0 to 40
+covariates, strata, offsets, halved males, sites with nobody. The machine was busy.
+
+- Of 580,000 rows held against the numpy oracle, no estimate was off by 1e-6. Of 440,000 that were also run alone,
+  none differed in any digit. `test_models.py` keeps such a mix, and fails if sharing changes a probe's precision.
+- Under AddressSanitizer, each decoder read 20,000 records and five damaged forms of each without a fault.
+  A planted over-read was caught.
+- Some rows of small cohorts were `WITHHELD` that the oracle fits. The gate takes a site's commoner homozygote
+  from its analysed people, and the oracle from all its people. With the oracle changed to match, no row differed. We left both.
+
+**Equal terms still rounded one way.** Without covariates, at a 2% trait, a series' BETA was 6.8e-7 off where its
+bound said 1.6e-7. We blamed the golden-ratio shares into which residuals are split, but hashed shares left that row
+as it was. The cause was that a series added the two parts up again after each tile. A tile's score was then a multiple of
+one term, and the running sum rounded it alike 128 times. So it takes sites of tens of thousands: at 20,000 the worst was 1.6e-7.
+
+| 410,000 people, ten scans of 5,000 hard-called variants with at most one covariate, against `--plain` | worst | rows over 1e-7 |
+|---|---|---|
+| before | 5.4e-7 | 362 |
+| the parts kept apart until float64 | 3.3e-7 | 78 |
+| and hashed shares | 3.0e-7 | 59 |
+| and, with up to three covariates, float64 after 16 tiles | 1.0e-7 | 1 |
+
+We took all three, and did not time them. The last also serves the probes of halved males, which were up to 3.6e-7 off.
+`test_shortcuts.py` keeps a cohort that went from 2.3e-7 to 3.0e-8. That test was first written beside the kernels, whose
+own oracle stalls at 132,000 people; the rows there were within 2.4e-8 of the closed form.
+
 ## What remains
 
 - The two limits above: several maxima, and the rounding estimate that is not a bound.
