@@ -65,22 +65,24 @@ Under coverage instrumentation `totals` makes only about 50 runs a second. Plain
 cores, and it was they that found the two crashes.
 
 Targets for our own formats take *edits* to a sound message, not raw bytes, so the corpus outlives changes of format.
-Record checksums are switched off for `store`, or no edit would reach a decoder. There is no address sanitiser on the
-stable toolchain, so a stray read in the vector kernels shows only if it crashes.
+Record checksums are switched off for `store` and `archive`, or no edit would reach a decoder. The address sanitiser needs the
+nightly toolchain: build `fuzz/` with `RUSTFLAGS=-Zsanitizer=address` and a `--target`, and name the result in `PROGRAM`.
 
-## The last runs
+## Thirteen more targets
 
-None had a finding. The machine was very busy, so ten minutes on the clock were 4 to 8 minutes of processor time.
+The first twelve ran for only 4 to 8 processor minutes, before the model options existed, and never ran a node. The new ones cover the other readers, and
+run whole consortia in virtual time with one thing wrong. Only our own crates and a few parsers are instrumented, which gives 30 to 180 scans a second.
+Every input also runs under an allocator that counts, since memory that is reserved and not touched escapes a limit on the resident set.
 
-| target | seconds | inputs | | target | seconds | inputs |
-|---|---|---|---|---|---|---|
-| `plink` | 611 | 5,072,149 | | `offsets` | 602 | 2,764,864 |
-| `bgen` | 611 | 8,308,043 | | `model` | 611 | 198,491 |
-| `vcf` | 611 | 3,103,371 | | `store` | 606 | 838,965 |
-| `bcf` | 611 | 3,428,728 | | `orders` | 606 | 6,430,850 |
-| `tables` | 611 | 1,329,607 | | `messages` | 606 | 7,385,119 |
-| `settings` | 611 | 3,401,067 | | `totals` | 841, and 3 × 541 | 122,442 |
+| target | found |
+|---|---|
+| `imputed` | a record's length in a worker's chunk was allocated before the file was seen to hold it |
+| `archive` | a column with fewer values than people, and a record with fewer fingerprints than sites, each crashed admission. Both need a file with a sound checksum |
+| `parquet` | a page's claimed size was reserved, 1,152 MiB for a file of a few kilobytes |
 
-All but `offsets` ran on code from before strata, categories, conditioning and the X options. Not fuzzed: the nodes' own
-settings files, the readers of GWAS-SSF and Parquet behind `cofit verify`, the ledger's and the archive's files, and the
-envelopes of a worker's messages (their designs, tasks and answers are).
+Reading found what fuzzing had missed. Nearly five million Parquet inputs had not found that a dictionary's claimed length is allocated too: the edit that wrote a huge
+number always wrote a negative one. With that mended, the page's size was found in eight seconds. A packed file of offsets or a packed map could also hold one endless line.
+
+An input that is edits to a sound archive stopped finding its fault when the archive changed, within the hour. It was replaced by a plain test.
+
+[The last runs](../docs/hostile-input.md#fuzzing) are in the guide.
