@@ -111,3 +111,7 @@ rest of the company gave up waiting. The averages count the hard variants' small
 A job that is at the workers is not waited for, so a straggler catches up with the next round instead of staying one
 behind. An order for many scans takes longer, so it gets more time before it counts as overdue.
 [Sittings](sittings.md) says what a worker makes of such an order.
+
+`bench/week.py` runs 30 scans behind 80 ms round trips, with the largest site at a third of its speed and another away for 20 s. With 480,000 people and 16,000 variants,
+on three idle machines, the last scan waited 367, 442 and 403 s before companies and sittings, and 291, 367 and 371 s with them. All 216 refitted rows were right.
+The price is memory: the largest gateway peaked at 1,405 to 1,414 MB, against 1,223 to 1,372.
