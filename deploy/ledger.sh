@@ -393,14 +393,19 @@ has_leader() { [[ -n $(leader) ]]; }
 
 has_room() { (($(df --output=avail -m "$dir/member$1" | tail -1) > 200)); }
 
-# Runs beside Patroni. It ends the probation, and sees to two things that would otherwise stay broken:
-# etcd exits when its disk fills, and a replica waits for ever if the log that it needs is gone.
+# Runs beside Patroni. It ends the probation, and sees to three things that would otherwise stay broken:
+# etcd exits when its disk fills, Patroni exits if etcd loses its quorum just as it starts, and a
+# replica waits for ever if the log that it needs is gone.
 mend() {
   local log=$dir/logs/patroni$1.log size seen
   seen=$(stat -c %s "$log")
-  while sleep 1 && ! gone "patroni$1"; do
-    if on_probation "$1"; then review_probation "$1" || true; fi
+  while sleep 1 && pid_of "mender$1" >/dev/null; do
     if gone "etcd$1" && has_room "$1"; then (start_etcd "$1") || true; fi
+    if gone "patroni$1"; then
+      if has_room "$1" && ask "$1" get health >/dev/null; then (start_patroni "$1") || true; fi
+    elif on_probation "$1"; then
+      review_probation "$1" || true
+    fi
     size=$(stat -c %s "$log") || continue
     if ((size > seen)) && grep -q 'could not receive data from WAL stream.*already been removed' \
       <(tail -c $((size - seen)) "$log"); then

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from e2e.cluster import until
 
 from .rig import copy_into, signal_all
 
@@ -35,6 +36,18 @@ def test_an_old_disk_does_not_win_while_the_replicas_are_slow(postgres):
     postgres.run("start", primary)
 
     assert postgres.primary() != primary
+    postgres.settle()
+    assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
+
+
+def test_a_patroni_that_has_died_is_started_again(postgres):
+    """It exits by itself if etcd has no quorum just as it starts."""
+    sql(postgres, "CREATE TABLE acknowledged AS SELECT generate_series(1, 1000)")
+    file = postgres.folder / f"run/patroni{postgres.primary()}.pid"
+    launched = file.read_text()
+    signal_all([int(launched.split()[0])], signal.SIGKILL)
+
+    until(lambda: file.read_text() != launched, "another Patroni")
     postgres.settle()
     assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
 
