@@ -65,3 +65,9 @@ The wait is mostly Patroni's lease of 20 s, the least it allows. A real scan wit
 whose primary was killed just after submission, finished in 19.6 s and verified.
 
 Not tried here: separate machines, partitions and real power cuts.
+
+## Patroni can exit as it starts
+
+A random schedule on separate machines left the ledger without a primary for 47 s with no fault in force. etcd had lost its quorum in the half second after one member's
+Patroni was launched, Patroni exited, and the loop that mends a member ended with it. Another member was on probation and needed it. The loop now outlives Patroni and
+starts it again, on probation like any other start.
