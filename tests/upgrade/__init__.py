@@ -1,0 +1,1 @@
+"""Checks that this release reads what earlier releases stored."""

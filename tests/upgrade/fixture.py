@@ -1,0 +1,66 @@
+"""Moves a stopped local cluster into and out of the repository.
+
+A fixture has `data` and `state`, as `cofit local up` takes them, `scans.json` and `expected`.
+Its settings have placeholders for its directory and for each port, and its ledger is compressed.
+"""
+
+import lzma
+import os
+import re
+import shutil
+from collections import defaultdict
+from pathlib import Path
+
+from e2e.cluster import Cluster
+from e2e.ports import free_port
+
+RELEASES = Path(__file__).parent / "releases"
+
+# A store records the size and modification time of its input files. Git keeps no times, so the
+# inputs get this arbitrary one both before they are imported and whenever they are restored.
+INPUT_MTIME_S = 1_700_000_000
+
+
+def files_under(folder):
+    return sorted(path for path in folder.rglob("*") if path.is_file())
+
+
+def set_input_times(root):
+    for path in [*files_under(root / "data"), root / "state/variants.tsv"]:
+        os.utime(path, (INPUT_MTIME_S, INPUT_MTIME_S))
+
+
+def save(root, fixture):
+    """Copies the stopped cluster in `root` to `fixture`, without logs, paths or ports."""
+    skipped = shutil.ignore_patterns("*.log", "audit", "run", "*-shm")
+    for part in ("data", "state"):
+        shutil.copytree(root / part, fixture / part, ignore=skipped)
+    numbers = defaultdict(lambda: len(numbers))
+    for path in sorted(fixture.glob("state/**/*.toml")):
+        text = path.read_text().replace(str(root), "@ROOT@")
+        text = re.sub(r"127\.0\.0\.1:\d+", lambda port: f"@ADDRESS{numbers[port[0]]}@", text)
+        path.write_text(text)
+    for path in files_under(fixture):
+        assert os.fsencode(root) not in path.read_bytes(), f"{path} holds an absolute path"
+    # A stopped ledger keeps most entries in SQLite's write-ahead log, which repeats many pages.
+    for path in files_under(fixture / "state/ledger"):
+        Path(f"{path}.xz").write_bytes(lzma.compress(path.read_bytes()))
+        path.unlink()
+
+
+def restore(fixture, root, program=None):
+    """Copies `fixture` into `root`, and returns its cluster, which has not been started."""
+    root = root.resolve()
+    for part in ("data", "state"):
+        shutil.copytree(fixture / part, root / part)
+    for path in sorted(root.glob("state/ledger/*.xz")):
+        path.with_suffix("").write_bytes(lzma.decompress(path.read_bytes()))
+        path.unlink()
+    addresses = defaultdict(lambda: f"127.0.0.1:{free_port()}")
+    for path in root.glob("state/**/*.toml"):
+        text = re.sub(r"@ADDRESS\d+@", lambda name: addresses[name[0]], path.read_text())
+        path.write_text(text.replace("@ROOT@", str(root)))
+    for key in root.glob("state/keys/*"):
+        key.chmod(0o600)
+    set_input_times(root)
+    return Cluster(root / "data", root / "state", program=program)

@@ -1,0 +1,117 @@
+"""The program under test carries on from the files that each earlier release left on disk."""
+
+import gzip
+import json
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+from e2e.cluster import Failed
+
+from .fixture import RELEASES, files_under, restore
+
+
+@pytest.fixture(scope="module", params=sorted(RELEASES.iterdir()), ids=lambda path: path.name)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def scans(release):
+    return json.loads((release / "scans.json").read_text())
+
+
+@pytest.fixture
+def cluster(release, tmp_path):
+    """The release's cluster, not yet started."""
+    return restore(release, tmp_path)
+
+
+def expected_export(release, name):
+    return gzip.decompress((release / "expected" / f"{name}.tsv.gz").read_bytes())
+
+
+def check_stopped_scans(cluster, release, scans):
+    for name, scan in scans["stopped"].items():
+        status = cluster.scan_status(scan["id"])
+        assert scan["status"].items() <= status.items(), name
+        if status["published"] or status["refused"]:
+            export = cluster.results(scan["id"])
+            assert export.read_bytes() == expected_export(release, name), name
+            cluster.run("verify", export)
+
+
+def check_finishes(cluster, release, name, scan_id):
+    """Rows that this program fits must match the release's, except for rounding."""
+    cluster.wait(scan_id)
+    export = cluster.results(scan_id)
+    expected = expected_export(release, f"{name}-finished").split()
+    for cell, old in zip(export.read_bytes().split(), expected, strict=True):
+        assert cell == old or float(cell) == pytest.approx(float(old), rel=1e-5, abs=1e-6), name
+    cluster.run("verify", export)
+    return export.read_bytes()
+
+
+def store_files(cluster):
+    """Identifies each file of each store. An import replaces or rewrites the files."""
+    paths = [path for store in cluster.state.glob("state/*/store") for path in files_under(store)]
+    assert paths
+    return {path: (path.stat().st_ino, path.stat().st_mtime_ns) for path in paths}
+
+
+def test_exports_are_unchanged_and_verify(cluster, release, scans):
+    with cluster:
+        check_stopped_scans(cluster, release, scans)
+
+
+def test_unfinished_and_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
+    before = store_files(cluster)
+    with cluster:
+        check_finishes(cluster, release, "in_flight", scans["in_flight"])
+        for name in ("reduced", "incomplete"):
+            scan_id = scans["stopped"][name]["id"]
+            cluster.run("scan", "resume", scan_id)
+            rows = check_finishes(cluster, release, name, scan_id).splitlines()
+            old_rows = expected_export(release, name).splitlines()
+            assert {row for row in old_rows if b"\tREFUSED\t" not in row} <= set(rows)
+        check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))
+    assert before.items() <= store_files(cluster).items()
+
+
+def test_the_history_still_forbids_a_scan(cluster, scans):
+    with cluster:
+        scan_id = cluster.submit(*scans["forbidden"])
+        cluster.wait(scan_id, check=False)
+        status = cluster.scan_status(scan_id)
+    assert status["state"] == "refused" and status["published"] == 0
+    assert any(scan["id"] in status["reason"] for scan in scans["stopped"].values())
+
+
+def test_that_scan_is_admitted_without_the_history(cluster, scans):
+    shutil.rmtree(cluster.state / "archive")
+    with cluster:
+        cluster.wait(cluster.submit(*scans["forbidden"]))
+
+
+def test_an_import_is_noticed(cluster):
+    before = store_files(cluster)
+    (cluster.data / "sites/a/genotypes.bed").touch()
+    with cluster:
+        cluster.run("scan", "list")
+    assert not before.items() <= store_files(cluster).items()
+
+
+def test_a_changed_byte_in_the_ledger_is_noticed(cluster, release, scans):
+    path = cluster.state / "ledger/ledger.sqlite"
+    # Closing the database moves the write-ahead log into this file.
+    with closing(sqlite3.connect(path)) as database:
+        query = "SELECT body FROM entries WHERE kind = 'batch' ORDER BY length(body) DESC"
+        (body,) = database.execute(query).fetchone()
+    # SQLite splits a long value over pages, so look for a short piece of it.
+    contents = bytearray(path.read_bytes())
+    pieces = (body[at : at + 32] for at in range(len(body) // 2, len(body), 32))
+    contents[next(contents.find(piece) for piece in pieces if contents.count(piece) == 1)] ^= 1
+    path.write_bytes(contents)
+    with pytest.raises(Failed, match="does not match its hash"), cluster:
+        check_stopped_scans(cluster, release, scans)
