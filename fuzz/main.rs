@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use cofit_fuzzing::{TARGETS, Target};
-use cofit_study::defence::{self, Defence};
+use cofit_core::defence::{self, Defence};
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| {
     let wanted = std::env::var("COFIT_FUZZ").unwrap_or_default();

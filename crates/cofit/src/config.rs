@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_genotypes::Shard;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, parse_toml};
@@ -36,7 +36,7 @@ pub struct CoordinatorConfig {
     pub metrics: Option<String>,
     /// Sites not to wait for after the whole consortium has restarted. If only they remember the
     /// newest entries, an old ledger goes unnoticed.
-    pub absent_sites: Option<cofit_study::SiteSet>,
+    pub absent_sites: Option<cofit_core::SiteSet>,
     /// Where to serve the analysts' web page, as `host:port`.
     pub web: Option<String>,
     /// The page's address as browsers know it, if that is not `web`.
@@ -211,7 +211,7 @@ impl Loaded<CoordinatorConfig> {
 }
 
 pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
-    cofit_study::durable::write(path, toml::to_string(settings)?.as_bytes())
+    cofit_core::durable::write(path, toml::to_string(settings)?.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -1,10 +1,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
+use cofit_core::{Outcome, Row};
 use cofit_protocol::ScanId;
 use cofit_report::{Checked, Mismatch, compare, read_provenance};
-use cofit_study::{Outcome, Row};
 use serde_json::json;
 
 use crate::config::Profile;

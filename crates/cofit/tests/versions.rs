@@ -6,9 +6,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::{Digest, Rules};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, Coordinator, Member, PROTOCOL_VERSION};
-use cofit_study::{Digest, Rules};
 use cofit_transport::{Dial, Link, Listener, TlsDialer};
 use tempfile::TempDir;
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError, Position};
 use cofit_protocol::analyst::{FreezeSummary, ScanState, Steer};
 use cofit_protocol::{Charter, ScanId, ScanRequest, Signed};
-use cofit_study::{SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
@@ -9,7 +10,6 @@ use cofit_protocol::analyst::{
 };
 use cofit_protocol::site::Job;
 use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signed, Statement, keys};
-use cofit_study::{SiteName, SiteSet};
 
 use crate::Coordinator;
 use crate::book::{Event, Holdup, Scan, Trust};

@@ -13,11 +13,11 @@ mod vitals;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use cofit_core::SiteSet;
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::{Charter, GreetingError, greet};
-use cofit_study::SiteSet;
 use cofit_transport::{Allowance, Link};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{LedgerError, Position};
 use cofit_protocol::Signed;
 use cofit_protocol::site::{Memory, ToSite};
-use cofit_study::{SiteName, SiteSet};
 use cofit_transport::Sender;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};

@@ -2,9 +2,9 @@
 
 use std::time::SystemTime;
 
+use cofit_core::SiteName;
 use cofit_protocol::Checkup;
 use cofit_protocol::analyst::ScanState;
-use cofit_study::SiteName;
 use metrics::{counter, gauge};
 
 use crate::Coordinator;

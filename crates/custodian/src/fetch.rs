@@ -1,9 +1,9 @@
 use std::fs;
 use std::path::Path;
 
+use cofit_core::{Digest, durable};
 use cofit_imputation::model::{ChunkEntry, ModelWriter, Release};
 use cofit_protocol::{Custodian, greet};
-use cofit_study::{Digest, durable};
 use cofit_transport::Dial;
 use serde_bytes::ByteBuf;
 use tokio::task::block_in_place;

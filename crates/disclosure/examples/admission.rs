@@ -18,8 +18,8 @@ mod workload;
 use std::ops::Range;
 use std::time::Instant;
 
+use cofit_core::Rules;
 use cofit_disclosure::Refusal;
-use cofit_study::Rules;
 use futures::executor::block_on;
 
 use self::cohort::{Cohort, Scan};

@@ -16,8 +16,8 @@ mod workload;
 
 use std::collections::BTreeMap;
 
+use cofit_core::Rules;
 use cofit_disclosure::{Admission, Against, Census, Refusal};
-use cofit_study::Rules;
 
 use self::cohort::{Cohort, Random};
 use self::sites::Sites;

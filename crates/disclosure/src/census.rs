@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use cofit_study::{Digest, SecureSum, VariantIndex};
+use cofit_core::{Digest, SecureSum, VariantIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::tally::tally;
@@ -292,8 +292,8 @@ async fn find_reducible(
 
 #[cfg(test)]
 mod tests {
-    use cofit_study::sum::local_sums;
-    use cofit_study::{Rules, SiteName, SiteSet};
+    use cofit_core::sum::local_sums;
+    use cofit_core::{Rules, SiteName, SiteSet};
     use futures::executor::block_on;
     use futures::future::join_all;
 

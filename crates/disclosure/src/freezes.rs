@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use cofit_study::defence::Defence;
-use cofit_study::{Digest, SecureSum, SiteName, SiteSet};
+use cofit_core::defence::Defence;
+use cofit_core::{Digest, SecureSum, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::dominates;

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use cofit_study::{Rules, SiteName, SiteSet};
+use cofit_core::{Rules, SiteName, SiteSet};
 
 use crate::MIN_SITES;
 

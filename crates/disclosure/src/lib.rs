@@ -28,7 +28,7 @@ pub use history::{History, Rebuild};
 pub use refusal::{Against, Refusal};
 pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};
 
-use cofit_study::{Rules, SiteName, SiteSet};
+use cofit_core::{Rules, SiteName, SiteSet};
 
 /// A site knows its own part of a sum, so it takes two others to hide each of them.
 pub const MIN_SITES: usize = 3;

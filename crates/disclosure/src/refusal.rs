@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use cofit_study::SiteSet;
+use cofit_core::SiteSet;
 use serde::{Deserialize, Serialize};
 
 use crate::groups::MAX_PERCENT;

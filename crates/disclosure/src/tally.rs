@@ -1,6 +1,6 @@
 //! Sums of many small numbers, packed several to a word.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 /// 8 MiB a round.
 const ROUND_WORDS: usize = 1 << 20;

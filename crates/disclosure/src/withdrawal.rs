@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cofit_study::{Columns, Digest, SecureSum};
+use cofit_core::{Columns, Digest, SecureSum};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::agree;

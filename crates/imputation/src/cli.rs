@@ -3,8 +3,8 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use cofit_core::durable::{folder_of, is_stream};
 use cofit_masking::Identity;
-use cofit_study::durable::{folder_of, is_stream};
 use serde::Serialize;
 
 use crate::audit::{Audit, audit};

@@ -5,8 +5,8 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
+use cofit_core::lines_within;
 use cofit_genotypes::{ChromosomeKey, chromosome_key};
-use cofit_study::lines_within;
 use flate2::bufread::MultiGzDecoder;
 
 use crate::Error;

@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use cofit_study::durable::folder_of;
+use cofit_core::durable::folder_of;
 
 /// How to phase a file where it lies, with no panel. The last line is a shell command.
 pub fn phasing_advice(path: &Path) -> String {

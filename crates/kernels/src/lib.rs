@@ -7,9 +7,9 @@ mod reference;
 mod simd;
 mod tiled;
 
+use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, StoreError};
 use cofit_regression::{Design, Partials, Task, Work};
-use cofit_study::Family;
 
 pub use self::simd::Level;
 use self::tiled::{Slab, Table};

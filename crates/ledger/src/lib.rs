@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use cofit_study::Digest;
+use cofit_core::Digest;
 use serde::{Deserialize, Serialize};
 
 pub use copy::{backup, restore};

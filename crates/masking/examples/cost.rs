@@ -4,8 +4,8 @@
 
 use std::time::{Duration, Instant};
 
+use cofit_core::Digest;
 use cofit_masking::{Contribution, Epoch, Handshake, Identity};
-use cofit_study::Digest;
 
 const SITES: [usize; 5] = [3, 14, 30, 50, 100];
 /// An empty round, then 512 variants at 14 words each, and at 104.

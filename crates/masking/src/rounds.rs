@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
-use cofit_study::Digest;
-use cofit_study::defence::{Defence, Overheard, overhear};
+use cofit_core::Digest;
+use cofit_core::defence::{Defence, Overheard, overhear};
 
 use crate::epoch::{DEALER, EpochKeys};
 use crate::limbs::Sign;

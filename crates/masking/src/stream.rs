@@ -2,7 +2,7 @@
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Enc, Block};
-use cofit_study::Digest;
+use cofit_core::Digest;
 use zeroize::Zeroize;
 
 use crate::Masked;

@@ -5,7 +5,7 @@
 //! guesses the matching change of the tag once in 2^64. In the words' own ring, δ = 2^63 would pass
 //! every other time. A total that overflows its word is such an error too.
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 
 use crate::limbs;
 use crate::masked::Kind;

@@ -2,7 +2,7 @@
 //!
 //! They were written by `tests/protocol_vectors.py`, which follows the document and shares no code with us.
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;

@@ -1,8 +1,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use cofit_core::Digest;
 use cofit_masking::{Identity, KeyError, PublicKey};
-use cofit_study::Digest;
 
 #[test]
 fn a_key_file_is_private_and_never_overwritten() {

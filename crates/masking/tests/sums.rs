@@ -1,8 +1,8 @@
 //! Whole epochs: right totals from honest sites, and errors for all that a coordinator can try.
 
+use cofit_core::Digest;
 use cofit_masking::Contribution::{Reals, Words};
 use cofit_masking::*;
-use cofit_study::Digest;
 
 const CONTEXT: Digest = Digest([1; 32]);
 const SUBJECT: Digest = Digest([2; 32]);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_study::{Digest, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 

@@ -1,9 +1,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use cofit_core::defence::Defence;
+use cofit_core::{Digest, Rules, SiteName, SiteSet};
 use cofit_masking::PublicKey;
-use cofit_study::defence::Defence;
-use cofit_study::{Digest, Rules, SiteName, SiteSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use cofit_transport::{Link, LinkError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -15,4 +15,4 @@ pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, Forgery, Record, Signed, Statement};
 
 /// A batch is this many consecutive variants: four chunks of the store.
-pub const BATCH_VARIANTS: u32 = 4 * cofit_study::CHUNK_VARIANTS;
+pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

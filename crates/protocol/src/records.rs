@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use cofit_cohort::Recipe;
+use cofit_core::{Analysis, Digest, Row, SiteSet, VariantIndex};
 use cofit_disclosure::{Admission, Census, Seal, Seals, Withdrawals};
+use cofit_phenotypes::Recipe;
 use cofit_regression::NullModel;
-use cofit_study::{Analysis, Digest, Row, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{FreezeRequest, Record, Statement};
@@ -141,7 +141,7 @@ impl Statement for cofit_ledger::Position {
 
 /// Where the ledger keeps each document.
 pub mod keys {
-    use cofit_study::{Digest, SiteSet};
+    use cofit_core::{Digest, SiteSet};
 
     use crate::ScanId;
 

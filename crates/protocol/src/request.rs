@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use cofit_study::{Analysis, Digest, SiteSet, VariantIndex};
+use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Statement;

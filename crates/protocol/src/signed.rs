@@ -1,9 +1,9 @@
 use std::marker::PhantomData;
 
+use cofit_core::decode::decode_within;
+use cofit_core::defence::Defence;
+use cofit_core::{Digest, SiteSet};
 use cofit_masking::{Identity, PublicKey, Signature};
-use cofit_study::decode::decode_within;
-use cofit_study::defence::Defence;
-use cofit_study::{Digest, SiteSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

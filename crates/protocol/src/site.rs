@@ -3,10 +3,10 @@
 //! The coordinator numbers everything that it asks a gateway to hold (a brief, an epoch or a job)
 //! with a rising [`Ticket`]. All of it lives and dies with the link.
 
+use cofit_core::{Digest, SiteSet, VariantIndex};
 pub use cofit_ledger::Position as LedgerPosition;
 use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
 pub use cofit_regression::Patience;
-use cofit_study::{Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 

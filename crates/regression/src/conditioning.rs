@@ -1,6 +1,6 @@
 //! A variant as a covariate. It passes the gate and takes the mean fill like any other.
 
-use cofit_study::{Columns, Rules, SecureSum};
+use cofit_core::{Columns, Rules, SecureSum};
 
 use crate::Counts;
 use crate::null::add;

@@ -1,6 +1,6 @@
 //! One site's view of the null model.
 
-use cofit_study::{Columns, Family};
+use cofit_core::{Columns, Family};
 use serde::{Deserialize, Serialize};
 
 use crate::linalg::{add_scaled, dot, total};

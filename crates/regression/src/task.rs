@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_study::{Rules, VariantIndex};
+use cofit_core::{Rules, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Outline;

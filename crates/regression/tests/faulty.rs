@@ -1,11 +1,11 @@
 //! A reply or a total of the wrong shape ends a site's part in a batch: no panic, and no row.
 
+use cofit_core::sum::local_sums;
+use cofit_core::{Columns, Family, Rules, SecureSum};
 use cofit_regression::{
     Counts, Partials, Patience, Products, SiteModel, Survey, Task, Work, Workers, fit_batch,
     fit_null,
 };
-use cofit_study::sum::local_sums;
-use cofit_study::{Columns, Family, Rules, SecureSum};
 use futures::FutureExt;
 
 struct Replying(fn(&Work) -> Vec<Partials>);

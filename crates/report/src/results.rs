@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
+use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
 use cofit_genotypes::VariantList;
-use cofit_study::{Calls, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
 
 use crate::Provenance;
 

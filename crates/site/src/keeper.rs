@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
+use cofit_core::{Digest, durable};
 use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_companions};
-use cofit_study::{Digest, durable};
 
 use crate::arrays::Dispatcher;
 

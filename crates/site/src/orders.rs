@@ -1,9 +1,9 @@
 //! Messages between a gateway and its workers. They are plain, and never leave the site.
 
+use cofit_core::{Digest, VariantIndex};
 use cofit_disclosure::Uncalled;
 use cofit_genotypes::{Inventory, VariantSummary};
 use cofit_regression::{Design, Partials, Task};
-use cofit_study::{Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 /// A design for two million people and forty covariates fits.

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Chunk;
-use cofit_study::{CHUNK_VARIANTS, VariantIndex};
 
 /// Several scans have about four batches under way, which this holds for 300,000 people.
 const BYTES_PER_THREAD: usize = 320 << 20;

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use cofit_study::CHUNK_VARIANTS;
+use cofit_core::CHUNK_VARIANTS;
 
 /// Beyond this, the variants' records and sums push each other out of the L2 cache.
 const MOST_VARIANTS: usize = 3 * CHUNK_VARIANTS as usize / 2;

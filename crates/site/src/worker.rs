@@ -7,12 +7,12 @@ use std::error::Error;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, Store};
 use cofit_kernels::{Job, KernelError, Prepared, Scratch};
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
 use cofit_regression::{Partials, Task};
-use cofit_study::VariantIndex;
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;

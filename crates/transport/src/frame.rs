@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use cofit_study::decode::{Decoded, Undecodable, decode_first};
+use cofit_core::decode::{Decoded, Undecodable, decode_first};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

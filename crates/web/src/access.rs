@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use cofit_analyst::fresh_nonce;
+use cofit_client::fresh_nonce;
+use cofit_core::Digest;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::Charter;
-use cofit_study::Digest;
 use tokio::time::Instant;
 
 use crate::lock;

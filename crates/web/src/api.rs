@@ -9,11 +9,11 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use cofit_analyst::Error;
+use cofit_client::Error;
+use cofit_core::VariantIndex;
 use cofit_masking::PublicKey;
 use cofit_protocol::ScanId;
 use cofit_report::Results;
-use cofit_study::VariantIndex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use cofit_analyst::{Error, Source};
+use cofit_client::{Error, Source};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Denial, Overview, Reply, Request, ScanStatus};

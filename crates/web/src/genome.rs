@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use cofit_core::VariantIndex;
 use cofit_genotypes::VariantList;
-use cofit_study::VariantIndex;
 use serde::Serialize;
 
 /// The gap between chromosomes, as a share of all their lengths.

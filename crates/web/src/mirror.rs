@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use cofit_analyst::{Error, Reader, snapshot};
+use cofit_client::{Error, Reader, snapshot};
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 use cofit_report::summary::{GENOME_WIDE, Locus, Tally, inflation, loci};

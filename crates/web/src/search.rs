@@ -1,7 +1,7 @@
 //! Finds a variant by its ID or place, or a region.
 
+use cofit_core::VariantIndex;
 use cofit_genotypes::{VariantList, chromosome_key};
-use cofit_study::VariantIndex;
 use rayon::prelude::*;
 
 use crate::genome::Chromosome;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use cofit_analyst::{Error, Frozen, freeze, frozen};
+use cofit_client::{Error, Frozen, freeze, frozen};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::Snapshot;
 use tokio::runtime::Handle;

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
+use cofit_core::VariantIndex;
 use cofit_report::Results;
 use cofit_report::summary::{Caveat, Point, caveat, thin, thin_points};
-use cofit_study::VariantIndex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -162,9 +162,9 @@ impl Block {
 mod tests {
     use std::sync::Arc;
 
+    use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet};
     use cofit_genotypes::Variant;
     use cofit_report::Provenance;
-    use cofit_study::{Calls, Estimate, Method, Outcome, Row, SiteSet};
 
     use super::*;
     use crate::genome::lay_out;

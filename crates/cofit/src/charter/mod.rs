@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use cofit_core::{Rules, SiteName};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, Custodian, Member};
-use cofit_study::{Rules, SiteName};
 use serde_json::json;
 
 use crate::output::Output;

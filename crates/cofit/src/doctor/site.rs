@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use cofit_cohort::Table;
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
+use cofit_phenotypes::Table;
 use cofit_site::Keeper;
 
 use super::{Findings, files, links};

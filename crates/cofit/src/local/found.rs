@@ -5,13 +5,13 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_cohort::Table;
+use cofit_core::{Rules, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
+use cofit_phenotypes::Table;
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::Keeper;
-use cofit_study::{Rules, SiteName};
 use rayon::prelude::*;
 
 use super::panel::find_haplotypes;

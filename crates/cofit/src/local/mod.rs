@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_genotypes::VariantList;
 use cofit_protocol::Charter;
 use serde::{Deserialize, Serialize};
@@ -205,7 +205,7 @@ impl Cluster {
                 Ok(overview) if overview.sites.iter().all(|site| site.is_ready()) => {
                     break overview;
                 }
-                Ok(_) | Err(cofit_analyst::Error::Unavailable(_)) => {}
+                Ok(_) | Err(cofit_client::Error::Unavailable(_)) => {}
                 Err(error) => bail!(error),
             }
             self.check_all_alive()?;

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use cofit_analyst::fresh_nonce;
+use cofit_client::fresh_nonce;
 
 /// Below the usual ports of outgoing connections, so that a node finds its own still free.
 pub const DEFAULT_RANGE: &str = "12000-31999";

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::ScanState;
 use cofit_report::{Report, Results, write_parquet, write_ssf, write_tsv};

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -21,7 +21,7 @@ pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
     };
     let patience = std::mem::replace(&mut analyst.patience, Duration::from_secs(5));
     let status = analyst.wait(id, |status| match status {
-        Err(error @ cofit_analyst::Error::Unavailable(_)) => tell(format!("still trying: {error}")),
+        Err(error @ cofit_client::Error::Unavailable(_)) => tell(format!("still trying: {error}")),
         Err(_) => {}
         Ok(status) => {
             let trouble = status.reason.iter().filter(|_| !status.state.has_ended());

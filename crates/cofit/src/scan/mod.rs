@@ -9,7 +9,7 @@ mod submit;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Steer};
 

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
+use cofit_core::{Analysis, Digest, Family, Firth, Level, NamedVariant, Segment};
 use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
 use cofit_protocol::Selection;
-use cofit_study::{Analysis, Digest, Family, Firth, Level, NamedVariant, Segment};
 
 use super::selection::place_of;
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cofit_analyst::Analyst;
+use cofit_client::Analyst;
 use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;

@@ -3,10 +3,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cofit_analyst::{Analyst, fresh_nonce};
+use cofit_client::{Analyst, fresh_nonce};
+use cofit_core::{Analysis, SiteSet};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
-use cofit_study::{Analysis, SiteSet};
 use serde_json::json;
 
 use super::follow;

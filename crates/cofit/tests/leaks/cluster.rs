@@ -9,8 +9,8 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use cofit::config::{self, CoordinatorConfig, GatewayConfig, Loaded};
+use cofit_core::defence::Overheard;
 use cofit_masking::Identity;
-use cofit_study::defence::Overheard;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;

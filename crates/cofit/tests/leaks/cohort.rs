@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::path::Path;
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 
 pub const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 const VARIANTS: usize = 1100;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Read;
 
-use cofit_study::defence::Overheard;
+use cofit_core::defence::Overheard;
 
 use crate::cohort::{SITES, measurements, people, sample_id};
 use crate::tap::Sent;

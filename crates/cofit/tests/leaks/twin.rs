@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use cofit::config::{GatewayConfig, Loaded};
-use cofit_study::defence::{self, Defence, Overheard};
+use cofit_core::defence::{self, Defence, Overheard};
 use cofit_transport::{TlsDialer, listen, spawn};
 use tokio::sync::{mpsc, oneshot};
 

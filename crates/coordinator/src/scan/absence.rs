@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::analyst::SiteHealth;
-use cofit_study::{SiteName, SiteSet};
 
 use crate::sites::Switchboard;
 

@@ -1,10 +1,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use cofit_core::Digest;
 use cofit_ledger::LedgerError;
 use cofit_protocol::site::Brief;
 use cofit_protocol::{Certified, Forgery, Freeze, keys};
-use cofit_study::Digest;
 use tokio::sync::Mutex;
 
 use crate::Coordinator;

@@ -11,11 +11,11 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::SiteSet;
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::Brief;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
-use cofit_study::SiteSet;
 
 use absence::Absence;
 pub use freezes::Freezes;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cofit_study::SiteName;
+use cofit_core::SiteName;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

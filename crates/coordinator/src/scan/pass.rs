@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
-use cofit_study::SiteSet;
+use cofit_core::SiteSet;
 use tokio::sync::{mpsc, watch};
 
 use super::window::Window;

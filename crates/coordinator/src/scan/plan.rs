@@ -1,9 +1,9 @@
 use std::time::Duration;
 
+use cofit_core::SiteSet;
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::Job;
 use cofit_protocol::{Certified, Plan, Verdict, keys};
-use cofit_study::SiteSet;
 
 use super::{Driver, Stop};
 use crate::book::Event;

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::{SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::{Brief, Job, Patience};
 use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selection};
-use cofit_study::{SiteSet, VariantIndex};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use cofit_core::SiteName;
 use cofit_protocol::site::{Reply, Ticket, ToSite};
-use cofit_study::SiteName;
 use cofit_transport::{Frame, Held};
 use tokio::sync::mpsc;
 

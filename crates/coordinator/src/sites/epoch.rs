@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
 use cofit_protocol::site::{Job, Reply, ToSite, scribe};
 use cofit_protocol::{Certified, Charter, Record};
-use cofit_study::{SiteName, SiteSet};
 
 use super::conversation::{Conversation, Halt};
 use super::{SharedBrief, Switchboard};

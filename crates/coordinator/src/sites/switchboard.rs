@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::site::{FromSite, Reply, Ticket, ToSite};
-use cofit_study::{SiteName, SiteSet};
 use cofit_transport::{Frame, Held, Link, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_study::{Digest, SecureSum, VariantIndex};
+use cofit_core::{Digest, SecureSum, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::inquiry::{Case, Inquiry};

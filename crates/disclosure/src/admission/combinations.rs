@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cofit_study::{Digest, SecureSum};
+use cofit_core::{Digest, SecureSum};
 
 use super::exposure::is_veiled;
 use super::inquiry::{Case, Inquiry};

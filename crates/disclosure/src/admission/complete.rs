@@ -6,7 +6,7 @@
 //! gaps, and for the people left out after a withdrawal. One of the two scans must be refused, and
 //! if it were the later, this one would bar every complete trait for good.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 use super::inquiry::{Case, Inquiry};
 use super::{compare_people, judge, weights};

@@ -3,7 +3,7 @@
 //! Repeating a scan without a group exposes that group's own sum. By then the group may be away
 //! and unable to object, so it says beforehand, when the first scan is admitted, whether it would.
 
-use cofit_study::{SecureSum, SiteSet};
+use cofit_core::{SecureSum, SiteSet};
 
 use super::inquiry::{Case, Inquiry};
 use super::limits::Limits;

@@ -10,7 +10,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 
-use cofit_study::{Columns, Digest, SecureSum, SiteName, SiteSet, VariantIndex};
+use cofit_core::{Columns, Digest, SecureSum, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::inquiry::{Case, Inquiry};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use cofit_study::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::columns::{self, Scan};
 use super::limits::Limits;

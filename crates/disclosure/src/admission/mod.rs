@@ -32,7 +32,7 @@ mod weights;
 use std::collections::BTreeMap;
 use std::io;
 
-use cofit_study::{Columns, Digest, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Columns, Digest, SecureSum, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use self::absence::Absences;

@@ -1,7 +1,7 @@
 //! Rules 1 and 2 again, over only some of the sites: those whose files hold a variant, or a group
 //! whose sum a later scan might expose.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 use super::inquiry::Inquiry;
 use super::limits::Limits;

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cofit_study::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::inquiry::{Case, Inquiry};
 use crate::history::{ClosePair, Record};

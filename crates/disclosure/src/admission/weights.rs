@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cofit_study::{Digest, SecureSum};
+use cofit_core::{Digest, SecureSum};
 
 use super::exposure::with_veil;
 use super::inquiry::{Case, Inquiry};

@@ -5,8 +5,8 @@
 //! roughly. So a site stretches its matrix by a few percent in every direction, at random. Empty
 //! directions stay empty, which is all that must be exact.
 
-use cofit_study::Digest;
-use cofit_study::defence::Defence;
+use cofit_core::Digest;
+use cofit_core::defence::Defence;
 
 use super::{Matrix, Order, eliminate};
 

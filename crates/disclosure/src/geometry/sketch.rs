@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 
 use super::kernels::dot;
 

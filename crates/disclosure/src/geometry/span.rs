@@ -133,7 +133,7 @@ fn symmetric(upper: &Matrix) -> Matrix {
 
 #[cfg(test)]
 mod tests {
-    use cofit_study::Digest;
+    use cofit_core::Digest;
 
     use super::super::{Source, noise};
     use super::*;

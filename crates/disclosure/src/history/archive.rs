@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::pool::Pool;

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use cofit_study::defence::Defence;
-use cofit_study::{Digest, durable};
+use cofit_core::defence::Defence;
+use cofit_core::{Digest, durable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

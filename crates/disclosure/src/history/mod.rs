@@ -24,7 +24,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_study::{Columns, Digest};
+use cofit_core::{Columns, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

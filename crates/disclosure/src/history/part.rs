@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_study::{Columns, Digest};
+use cofit_core::{Columns, Digest};
 
 use crate::bits::Bits;
 

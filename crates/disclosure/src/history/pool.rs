@@ -8,7 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::{Values, files};

@@ -1,4 +1,4 @@
-use cofit_study::{Digest, SiteSet};
+use cofit_core::{Digest, SiteSet};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::Withheld;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use cofit_study::decode::{Decoded, decode_first};
-use cofit_study::{Digest, SecureSum};
+use cofit_core::decode::{Decoded, decode_first};
+use cofit_core::{Digest, SecureSum};
 
 use super::{History, Record};
 

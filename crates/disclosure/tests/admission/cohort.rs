@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_study::{Columns, Covariate, Family};
+use cofit_core::{Columns, Covariate, Family};
 
 pub struct Random(pub u64);
 

@@ -11,7 +11,7 @@ mod sites;
 mod watch;
 mod work;
 
-use cofit_study::Rules;
+use cofit_core::Rules;
 
 use self::cohort::Cohort;
 use self::sites::Sites;

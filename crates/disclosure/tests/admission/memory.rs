@@ -3,8 +3,8 @@
 use std::fs;
 use std::pin::pin;
 
+use cofit_core::Digest;
 use cofit_disclosure::{Refusal, leave_out, settle_withdrawals};
-use cofit_study::Digest;
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use futures::future::{Either, select};

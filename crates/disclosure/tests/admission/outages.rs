@@ -1,7 +1,7 @@
 //! Scans that are repeated without a group, as they are when a site is lost.
 
+use cofit_core::Rules;
 use cofit_disclosure::{Against, Refusal, VariantCounts, take_census};
-use cofit_study::Rules;
 use futures::executor::block_on;
 
 use crate::cohort::{Cohort, Scan};

@@ -1,7 +1,7 @@
 //! Scans that would single out a site or a person are refused, for the right reason.
 
+use cofit_core::Rules;
 use cofit_disclosure::{Against, Refusal};
-use cofit_study::Rules;
 
 use crate::cohort::{Cohort, Scan};
 use crate::sites::Sites;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::path::PathBuf;
 
+use cofit_core::sum::{LocalSum, local_sums};
+use cofit_core::{Digest, Rules, SecureSum, SiteName, SiteSet};
 use cofit_disclosure::*;
-use cofit_study::sum::{LocalSum, local_sums};
-use cofit_study::{Digest, Rules, SecureSum, SiteName, SiteSet};
 use futures::executor::block_on;
 
 use crate::cohort::{Cohort, Scan, Site};

@@ -1,5 +1,5 @@
-use cofit_study::SecureSum;
-use cofit_study::sum::LocalSum;
+use cofit_core::SecureSum;
+use cofit_core::sum::LocalSum;
 
 /// A seat at the sum that notes what a curious site would see, and can lose its link.
 pub struct Watched {

@@ -1,6 +1,6 @@
 //! Ordinary work passes.
 
-use cofit_study::Rules;
+use cofit_core::Rules;
 
 use crate::cohort::{Cohort, Scan};
 use crate::sites::Sites;

@@ -7,7 +7,7 @@ mod report;
 
 use std::path::{Path, PathBuf};
 
-use cofit_study::{CHUNK_VARIANTS, Digest};
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use rayon::prelude::*;
 
 use matching::{Origin, match_variants};

@@ -11,8 +11,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use cofit_study::defence::Defence;
-use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
+use cofit_core::defence::Defence;
+use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 

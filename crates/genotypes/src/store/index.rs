@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex, durable};
+use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex, durable};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;

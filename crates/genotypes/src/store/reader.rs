@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 
 use super::chunk::{Chunk, Entry, SpareBuffers, VariantSummary, table_digest};
 use super::index::{INDEX, Index, Inventory, Layout, data_path};

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 
 use super::chunk::EncodedChunk;
 use super::files::{lock, open_for_writing, remove_all_but};

@@ -9,7 +9,7 @@ mod wire;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 
 pub use builder::VariantListBuilder;
 pub use chromosome::{ChromosomeKey, chromosome_key};

@@ -45,6 +45,6 @@ impl VariantList {
         for Variant { chromosome, position, id, reference, alternate } in self.iter() {
             writeln!(text, "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}")?;
         }
-        cofit_study::durable::write(path, &text)
+        cofit_core::durable::write(path, &text)
     }
 }

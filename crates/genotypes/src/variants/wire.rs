@@ -3,8 +3,8 @@
 use std::io::Read;
 use std::path::Path;
 
-use cofit_study::Digest;
-use cofit_study::decode::decode_within;
+use cofit_core::Digest;
+use cofit_core::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
 use super::{Names, VariantList, chromosome_key};

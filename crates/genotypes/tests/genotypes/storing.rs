@@ -1,7 +1,7 @@
 use std::path::Path;
 
+use cofit_core::Digest;
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreError, StoreWriter};
-use cofit_study::Digest;
 
 use crate::support::*;
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use cofit_core::durable::{folder_of, is_stream};
 use cofit_genotypes::{Variant, VariantList, VariantListBuilder};
-use cofit_study::durable::{folder_of, is_stream};
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{Block, Locus, Manifest, Release};

@@ -1,8 +1,8 @@
 use std::io::Read;
 
+use cofit_core::Digest;
+use cofit_core::decode::decode_within;
 use cofit_masking::{Identity, PublicKey, Signature};
-use cofit_study::Digest;
-use cofit_study::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
 use super::{Block, place};

@@ -4,8 +4,8 @@ use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use cofit_core::durable;
 use cofit_masking::Identity;
-use cofit_study::durable;
 
 use super::overlap::{Overlap, Sketch};
 use crate::Error;

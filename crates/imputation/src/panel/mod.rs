@@ -9,9 +9,9 @@ mod overlap;
 
 use std::path::Path;
 
+use cofit_core::Digest;
 use cofit_genotypes::{ChromosomeKey, HaplotypeFile, NO_CALL, Phased, chromosome_key};
 use cofit_masking::Identity;
-use cofit_study::Digest;
 
 pub use custody::Custody;
 

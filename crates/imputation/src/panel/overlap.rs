@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cofit_core::Digest;
 use cofit_genotypes::{ChromosomeKey, Phased, chromosome_key};
-use cofit_study::Digest;
 use serde::{Deserialize, Serialize};
 
 /// The common variants remembered for each chromosome.

@@ -1,7 +1,7 @@
 //! Dosages as chunks of a site's store, which follow the consortium's variant list and not the model's.
 
+use cofit_core::CHUNK_VARIANTS;
 use cofit_genotypes::{Dosages, VariantList};
-use cofit_study::CHUNK_VARIANTS;
 use rayon::prelude::*;
 
 use super::Array;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_study::durable::is_stream;
+use cofit_core::durable::is_stream;
 use rayon::prelude::*;
 
 use super::Array;

@@ -83,7 +83,7 @@ fn a_device_is_written_to_and_not_replaced() {
     let (array, out) = (read(&folder, &vcf_text(&array)).unwrap(), folder.path("null"));
     std::os::unix::fs::symlink("/dev/null", &out).unwrap();
     impute_into_vcf(&folder.model(), &array, &out).unwrap();
-    cofit_study::durable::write(&out, b"a variant list").unwrap();
+    cofit_core::durable::write(&out, b"a variant list").unwrap();
     assert!(out.is_symlink());
 }
 

@@ -1,9 +1,9 @@
 //! The sums of light rounds. Dosages are the analysed people's, NaN where missing.
 
+use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot, total};
 use cofit_regression::logistic::Terms;
 use cofit_regression::{Counts, Design, Genotype, Probe, Products, Shape, Survey};
-use cofit_study::Family;
 
 use super::sums::into_column;
 

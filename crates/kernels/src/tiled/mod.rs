@@ -26,11 +26,11 @@ mod walk;
 use std::collections::BTreeMap;
 use std::iter::repeat;
 
+use cofit_core::Family;
 use cofit_genotypes::Chunk;
 use cofit_regression::{
     Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
 };
-use cofit_study::Family;
 
 pub(crate) use self::reel::Slab;
 use self::reel::{Feed, Reel, SLAB, Slot};

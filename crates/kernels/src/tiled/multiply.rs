@@ -1,7 +1,7 @@
 //! A genotype column's unweighted products, for the few variants that a survey leaves in doubt.
 
+use cofit_core::Family;
 use cofit_regression::{Genotype, Products};
-use cofit_study::Family;
 
 use super::directions::Directions;
 use super::products::{Column, add_products, multiply};

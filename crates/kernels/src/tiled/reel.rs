@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, CodeWalk, Dosages, MISSING, RealWalk};
-use cofit_study::VariantIndex;
 
 use super::span::{Span, Values};
 use super::tile::MOST_PEOPLE;

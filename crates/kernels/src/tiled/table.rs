@@ -2,10 +2,10 @@
 
 use std::sync::OnceLock;
 
+use cofit_core::Family;
 use cofit_regression::Design;
 use cofit_regression::linalg::total;
 use cofit_regression::logistic::Terms;
-use cofit_study::Family;
 
 use super::background::Background;
 use super::rows::Rows;

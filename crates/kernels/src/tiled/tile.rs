@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cofit_study::Family;
+use cofit_core::Family;
 
 use super::products::{Column, STEPS};
 use super::reel::{Feed, Slot};

@@ -1,6 +1,6 @@
 //! Small pooled cohorts, with variants chosen to hurt.
 
-use cofit_study::Family;
+use cofit_core::Family;
 use fastrand::Rng;
 
 #[derive(Clone)]

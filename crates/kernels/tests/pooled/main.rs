@@ -7,9 +7,9 @@ mod together;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use cofit_core::{Method, Outcome, Row};
 use cofit_kernels::{Engine, Level};
 use cofit_regression::NullFitError;
-use cofit_study::{Method, Outcome, Row};
 use fastrand::Rng;
 use rayon::prelude::*;
 
@@ -294,7 +294,7 @@ fn a_model_without_a_fit_is_explained() {
             assert_eq!(failure(&only_controls), separation);
         }
         let explained = |c: &mut Cohort| {
-            (c.family, c.outcome) = (cofit_study::Family::Linear, c.covariates[3].clone());
+            (c.family, c.outcome) = (cofit_core::Family::Linear, c.covariates[3].clone());
         };
         assert_eq!(failure(&explained), NullFitError::TraitExplained);
     }

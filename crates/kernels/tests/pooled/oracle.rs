@@ -1,7 +1,7 @@
 //! The pooled fit by other means: one matrix with a dummy per site, Gram-Schmidt instead of normal
 //! equations, and plain Fisher scoring in short steps.
 
-use cofit_study::{Family, Method};
+use cofit_core::{Family, Method};
 
 use crate::cohort::Cohort;
 

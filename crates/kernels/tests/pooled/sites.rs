@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use cofit_core::sum::{LocalSum, local_sums};
+use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules, Segment};
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Engine, Prepared, Scratch};
 use cofit_regression::{
     Design, NullFitError, NullModel, Partials, Patience, Point, SiteModel, Task, Work, Workers,
     fit_batch, fit_null,
 };
-use cofit_study::sum::{LocalSum, local_sums};
-use cofit_study::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules, Segment};
 use futures::executor::block_on;
 use tempfile::TempDir;
 

@@ -1,10 +1,10 @@
 //! A scan's sums have the same bits, whatever else is in the sitting.
 
+use cofit_core::sum::local_sums;
+use cofit_core::{Family, Rules};
 use cofit_genotypes::Store;
 use cofit_kernels::{Engine, Job, Level, Prepared, Scratch, run_together};
 use cofit_regression::{Design, Partials, Patience, SiteModel, Task, Workers, fit_batch, fit_null};
-use cofit_study::sum::local_sums;
-use cofit_study::{Family, Rules};
 use futures::executor::block_on;
 
 use crate::cohort::{Cohort, Shape, normal};

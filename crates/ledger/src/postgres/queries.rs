@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 

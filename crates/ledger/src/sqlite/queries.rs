@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use cofit_study::Digest;
+use cofit_core::Digest;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use crate::record::{BATCH, Content, bitmap, signed, take_fitting};

@@ -3,7 +3,7 @@
 //! What the series leaves out changes very slowly with the point. So a site measures it once, and
 //! adds it to the series for as long as the climb stays near. Each site does this by itself.
 
-use cofit_study::{SecureSum, VariantIndex};
+use cofit_core::{SecureSum, VariantIndex};
 
 use super::fidelity::{Fidelity, ROUGH_REACH};
 use super::rounds::Rounds;

@@ -1,6 +1,6 @@
 //! The carrier gate, and then the pooled calls whose mean fills the missing dosages.
 
-use cofit_study::{Calls, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{Calls, Outcome, Row, Rules, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::fixed::{Format, Width};

@@ -2,7 +2,7 @@
 //!
 //! Every decision here reads totals only. A site's own intercept rides along in the coefficients.
 
-use cofit_study::{Estimate, Method, Outcome};
+use cofit_core::{Estimate, Method, Outcome};
 
 use super::anchor::{Anchors, Request};
 use super::calls::Column;

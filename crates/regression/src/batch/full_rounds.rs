@@ -1,6 +1,6 @@
 //! Newton rounds in which every site sends its whole score and information matrix.
 
-use cofit_study::{Firth, Row, SecureSum};
+use cofit_core::{Firth, Row, SecureSum};
 
 use super::climb::Climb;
 use super::rounds::Rounds;

@@ -15,7 +15,7 @@ mod secant;
 mod surveys;
 mod system;
 
-use cofit_study::{Family, Firth, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{Family, Firth, Outcome, Row, Rules, SecureSum, VariantIndex};
 
 use self::calls::Column;
 use self::climb::Climb;

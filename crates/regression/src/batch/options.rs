@@ -1,6 +1,6 @@
 //! The stages that only some analyses ask for.
 
-use cofit_study::{Firth, Method, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{Firth, Method, Outcome, Row, Rules, SecureSum, VariantIndex};
 
 use super::calls::{self, Column};
 use super::climb::Climb;

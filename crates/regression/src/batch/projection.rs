@@ -1,7 +1,7 @@
 //! Each variant's unweighted regression on the design. It finds the collinear variants, and for a
 //! linear trait it is the whole fit.
 
-use cofit_study::{Estimate, Family, Method, Outcome, Row, SecureSum};
+use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
 use super::calls::Column;
 use super::rounds::Rounds;

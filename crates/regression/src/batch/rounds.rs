@@ -2,7 +2,7 @@
 
 use std::borrow::Borrow;
 
-use cofit_study::{CHUNK_VARIANTS, SecureSum, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, SecureSum, VariantIndex};
 
 use crate::fixed::Format;
 use crate::{Partials, SiteModel, Task, Work, Workers, stall};

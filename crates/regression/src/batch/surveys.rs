@@ -1,6 +1,6 @@
 //! One pass over the genotypes, which answers the gate, the calls and the first round.
 
-use cofit_study::{Rules, SecureSum, VariantIndex};
+use cofit_core::{Rules, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::linalg::add_scaled;

@@ -1,6 +1,6 @@
 //! From raw covariates to well-conditioned columns with the same span.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
 use super::{Sample, add, add_matrices, centre};

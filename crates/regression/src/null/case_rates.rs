@@ -1,6 +1,6 @@
 //! Whether the sites differ in their case rates, from one pooled statistic.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 use super::add;
 use crate::linalg::total;

@@ -3,7 +3,7 @@
 //! A person's leverage is the squared length of their row, with the site's own intercept if it has
 //! one. Only three pooled moments are opened, once per scan.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
 use super::add;

@@ -6,7 +6,7 @@ mod leverage;
 mod newton;
 mod segments;
 
-use cofit_study::{Analysis, Columns, Family, Firth, SecureSum};
+use cofit_core::{Analysis, Columns, Family, Firth, SecureSum};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, Scale};

@@ -1,6 +1,6 @@
 //! Newton's method for the logistic null model. Site intercepts are profiled out at each site.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 use super::basis::is_well_conditioned;
 use super::{NullModel, Sample, add};

@@ -1,6 +1,6 @@
 //! Null models for stretches of the genome with their own offset, or their own coding of males.
 
-use cofit_study::{Columns, Family, SecureSum, Segment};
+use cofit_core::{Columns, Family, SecureSum, Segment};
 use serde::{Deserialize, Serialize};
 
 use super::{NullFitError, NullModel, add, fit_with};

@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
+use cofit_core::Method;
 use cofit_genotypes::Variant;
-use cofit_study::Method;
 
 use crate::Standing;
 

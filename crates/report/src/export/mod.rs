@@ -13,7 +13,7 @@ mod text;
 use std::io::{self, Write};
 use std::path::Path;
 
-use cofit_study::durable::is_stream;
+use cofit_core::durable::is_stream;
 
 pub use compare::{Checked, Mismatch, compare};
 pub(crate) use layout::method_name;

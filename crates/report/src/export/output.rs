@@ -3,7 +3,7 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use cofit_study::durable::is_stream;
+use cofit_core::durable::is_stream;
 
 /// Writes a file that is whole or absent: half an export would pass for a partial scan.
 pub fn write_whole<T>(

@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::path::Path;
 
+use cofit_core::durable::is_stream;
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
-use cofit_study::durable::is_stream;
 use serde_json::{Value, json};
 
 use super::layout::{Cell, Layout};

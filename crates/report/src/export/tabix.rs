@@ -4,8 +4,8 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::Path;
 
-use cofit_study::VariantIndex;
-use cofit_study::durable::is_stream;
+use cofit_core::VariantIndex;
+use cofit_core::durable::is_stream;
 use md5::{Digest, Md5};
 use noodles_bgzf::VirtualPosition;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};

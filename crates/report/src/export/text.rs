@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 
 use super::layout::{Cell, Layout};
 use crate::Results;

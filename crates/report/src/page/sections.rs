@@ -1,4 +1,4 @@
-use cofit_study::Method;
+use cofit_core::Method;
 
 use super::Report;
 use super::html::{grouped, note, rounded, scientific_p, table};

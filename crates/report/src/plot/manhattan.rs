@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 
 use super::Figure;
 use super::canvas::{ACCENT, Canvas, DARK, Frame, INK, LIGHT, MINUS_LOG10_P, MUTED, escape};

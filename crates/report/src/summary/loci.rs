@@ -1,4 +1,4 @@
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 
 use crate::Results;
 

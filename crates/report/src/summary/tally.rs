@@ -1,6 +1,6 @@
 //! What became of every variant.
 
-use cofit_study::{Method, Outcome, VariantIndex};
+use cofit_core::{Method, Outcome, VariantIndex};
 use serde::Serialize;
 
 use crate::{Results, Standing};

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use cofit_study::VariantIndex;
+use cofit_core::VariantIndex;
 
 use crate::Results;
 

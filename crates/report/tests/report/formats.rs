@@ -2,8 +2,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use cofit_core::{Outcome, Row};
 use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
-use cofit_study::{Outcome, Row};
 
 use crate::made_up;
 

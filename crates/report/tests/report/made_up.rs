@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
+use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet};
 use cofit_genotypes::{Variant, VariantListBuilder};
 use cofit_report::{Provenance, Results};
-use cofit_study::{Calls, Estimate, Method, Outcome, Row, SiteSet};
 
 const MEGABASES: [u32; 23] = [
     248, 242, 198, 190, 181, 171, 159, 145, 138, 133, 135, 133, 114, 107, 102, 90, 83, 80, 58, 64,

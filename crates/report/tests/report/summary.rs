@@ -1,10 +1,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cofit_core::{Calls, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::summary::{self, Caveat, GENOME_WIDE, Point, Tally};
 use cofit_report::{Provenance, Report, Results};
-use cofit_study::{Calls, Estimate, Method, Outcome, Row};
 
 use crate::made_up;
 

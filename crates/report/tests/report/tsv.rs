@@ -1,9 +1,9 @@
 use std::fs;
 use std::sync::Arc;
 
+use cofit_core::{Calls, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::{Checked, Duplicate, Provenance, Results, compare, read_provenance, write_tsv};
-use cofit_study::{Calls, Estimate, Method, Outcome, Row};
 
 const EXPECTED: &str = "\
 CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES

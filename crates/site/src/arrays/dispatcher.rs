@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
     EncodedChunk, HaplotypeFile, Mender, Shard, StoreError, StoreWriter, VariantList,
 };
 use cofit_protocol::{Charter, Custodian, greet};
-use cofit_study::{CHUNK_VARIANTS, Digest};
 use cofit_transport::{Dial, Link};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};

@@ -11,8 +11,8 @@ mod worker;
 
 use std::path::{Path, PathBuf};
 
+use cofit_core::Digest;
 use cofit_genotypes::EncodedChunk;
-use cofit_study::Digest;
 use serde::{Deserialize, Serialize};
 
 pub use dispatcher::Dispatcher;

@@ -1,5 +1,5 @@
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::Inventory;
-use cofit_study::{CHUNK_VARIANTS, Digest};
 
 use crate::orders::PinnedChunk;
 

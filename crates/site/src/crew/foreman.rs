@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use cofit_core::Digest;
 use cofit_regression::Task;
-use cofit_study::Digest;
 use cofit_transport::Sender;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;

@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::greet;
 use cofit_regression::{Partials, SiteModel, Task, Workers};
-use cofit_study::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
+use cofit_core::Digest;
 use cofit_regression::Partials;
-use cofit_study::Digest;
 
 const MAX_BYTES: usize = 384 << 20;
 

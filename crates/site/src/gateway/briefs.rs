@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
+use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::Watch;
 use cofit_protocol::site::{Brief, Ticket};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
-use cofit_study::{Digest, SiteSet};
 use cofit_transport::{Held, Sender};
 use tokio::sync::OnceCell;
 

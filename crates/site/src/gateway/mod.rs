@@ -14,11 +14,11 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_cohort::{LastTable, Table, TableError};
+use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
+use cofit_phenotypes::{LastTable, Table, TableError};
 use cofit_protocol::Charter;
-use cofit_study::{Digest, SiteName, SiteSet};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;

@@ -1,8 +1,8 @@
 use std::sync::{Arc, Mutex};
 
+use cofit_core::SecureSum;
 use cofit_masking::{Contribution, Masked, Rounds};
 use cofit_protocol::site::{Reply, Ticket};
-use cofit_study::SecureSum;
 use cofit_transport::Held;
 use tokio::sync::oneshot;
 

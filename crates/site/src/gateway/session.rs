@@ -5,10 +5,10 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::sync::Arc;
 
+use cofit_core::SiteSet;
 use cofit_masking::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
 use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, greet};
-use cofit_study::SiteSet;
 use cofit_transport::{Allowance, Dial, Held, Task, spawn};
 use tokio::sync::watch;
 

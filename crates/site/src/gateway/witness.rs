@@ -1,9 +1,9 @@
 use std::io;
 use std::path::PathBuf;
 
+use cofit_core::durable;
 use cofit_protocol::site::{LedgerPosition, Memory};
 use cofit_protocol::{Charter, Signed};
-use cofit_study::durable;
 use tokio::sync::Mutex;
 
 use crate::blocking::offload;

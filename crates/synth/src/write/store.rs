@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{Dosages, Shard, StoreError, StoreWriter, Variant, VariantListBuilder};
-use cofit_study::{CHUNK_VARIANTS, Digest};
 use rayon::prelude::*;
 
 use crate::consortium::{Listing, Site};

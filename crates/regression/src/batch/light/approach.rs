@@ -2,7 +2,7 @@
 //!
 //! Every decision here reads totals only. A site's own intercept rides along in the vectors.
 
-use cofit_study::{Estimate, Method};
+use cofit_core::{Estimate, Method};
 
 use super::bound::{self, Extent};
 use super::shape::{Pooled, Round};

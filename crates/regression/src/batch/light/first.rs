@@ -3,7 +3,7 @@
 //! It only sets the direction and the start. No estimate is made from these sums, so float32 and
 //! half words will do.
 
-use cofit_study::SecureSum;
+use cofit_core::SecureSum;
 
 use super::approach::{Approach, Start};
 use crate::batch::calls::Column;

@@ -13,7 +13,7 @@ mod shape;
 
 use std::iter::{repeat, zip};
 
-use cofit_study::{Outcome, Row, SecureSum};
+use cofit_core::{Outcome, Row, SecureSum};
 
 use self::approach::{Approach, Progress};
 use self::shape::{Grain, Layout, Round};

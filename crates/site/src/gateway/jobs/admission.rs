@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use cofit_cohort::Recipe;
+use cofit_core::{Columns, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::{Consortium, History, Refusal, Request, Seal, Seals, Withdrawals};
+use cofit_phenotypes::Recipe;
 use cofit_protocol::Admissions;
-use cofit_study::{Columns, SecureSum, SiteSet, VariantIndex};
 
 use super::{KnownScan, Site, Stop};
 use crate::gateway::read_withdrawn;
@@ -126,7 +126,7 @@ pub fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns>
     let (recipe, withdrawals, males): (Recipe, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
     let table = site.phenotypes().ok()?;
-    let mut columns = cofit_cohort::columns(&table, people, &recipe).ok()?;
+    let mut columns = cofit_phenotypes::columns(&table, people, &recipe).ok()?;
     let mut withdrawn = withdrawn(site).ok()?;
     if withdrawals == Withdrawals::default() {
         withdrawn.clear();

@@ -1,10 +1,10 @@
 use std::sync::Arc;
 
+use cofit_core::defence::Defence;
+use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{Patience, SiteModel, fit_batch};
-use cofit_study::defence::Defence;
-use cofit_study::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 
 use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
@@ -89,7 +89,7 @@ async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Resul
     let _one_at_a_time = site.modelling.lock().await;
     let mut columns = site
         .phenotypes()
-        .and_then(|table| cofit_cohort::columns(&table, &catalog.people, &plan.admitted.recipe))
+        .and_then(|table| cofit_phenotypes::columns(&table, &catalog.people, &plan.admitted.recipe))
         .map_err(|e| e.to_string())?;
     let withdrawn = admission::withdrawn(site)?;
     let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());

@@ -1,7 +1,7 @@
 //! Variants that a scan takes as covariates.
 
+use cofit_core::{Analysis, Columns, Covariate, NamedVariant, SecureSum};
 use cofit_regression::gated_mean;
-use cofit_study::{Analysis, Columns, Covariate, NamedVariant, SecureSum};
 
 use super::Site;
 use crate::crew::Catalog;

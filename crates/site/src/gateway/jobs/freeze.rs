@@ -1,7 +1,7 @@
+use cofit_core::{SecureSum, SiteSet};
 use cofit_disclosure::{VariantCounts, take_census};
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
-use cofit_study::{SecureSum, SiteSet};
 use cofit_transport::Sender;
 
 use super::{Site, Stop, admission, gather, seal};

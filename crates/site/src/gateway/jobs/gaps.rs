@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use cofit_study::{SecureSum, VariantIndex};
+use cofit_core::{SecureSum, VariantIndex};
 
 use super::{KnownPlan, Site, Stop, admission};
 use crate::blocking::heavy;

@@ -10,11 +10,11 @@ mod plan;
 use std::fmt;
 use std::sync::Arc;
 
+use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::Seal;
 use cofit_protocol::site::{Job, Reply, scribe};
 use cofit_protocol::{FreezeRequest, Plan, Record, Signed, Statement};
 use cofit_regression::Patience;
-use cofit_study::{Digest, SecureSum, SiteSet, VariantIndex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

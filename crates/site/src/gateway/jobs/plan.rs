@@ -1,11 +1,11 @@
 //! Once for each scan and site set: settle the columns, admit them, and fit the null model.
 
-use cofit_cohort::Recipe;
+use cofit_core::defence::Defence;
+use cofit_core::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 use cofit_disclosure::Withdrawals;
+use cofit_phenotypes::Recipe;
 use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
 use cofit_regression::{NullFitError, NullModel, fit_null};
-use cofit_study::defence::Defence;
-use cofit_study::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 
 use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather};
 use crate::crew::Catalog;
@@ -41,13 +41,20 @@ async fn judge(
     }
 
     let table = site.phenotypes();
-    let agreed =
-        cofit_cohort::agree(table.as_deref(), &site.name, &catalog.people, analysis, rules, sum);
+    let agreed = cofit_phenotypes::agree(
+        table.as_deref(),
+        &site.name,
+        &catalog.people,
+        analysis,
+        rules,
+        sum,
+    );
     let recipe = match agreed.await {
         Ok(recipe) => recipe,
         Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
     };
-    let columns = table.and_then(|table| cofit_cohort::columns(&table, &catalog.people, &recipe));
+    let columns =
+        table.and_then(|table| cofit_phenotypes::columns(&table, &catalog.people, &recipe));
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _held = scan.link.hold(COPIES_OF_COLUMNS * columns.size_bytes());
 

@@ -1,0 +1,211 @@
+//! Fetches a scan's rows along the chain of signatures: request, freeze, plans, batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cofit_core::{Digest, Row, SiteSet};
+use cofit_genotypes::VariantList;
+use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
+use cofit_protocol::{Batch, Certified, Charter, Freeze, Plan, ScanId, Statement, Verdict, keys};
+use cofit_report::{CohortId, Results};
+use rayon::prelude::*;
+
+use crate::provenance::provenance;
+use crate::{Error, ask, untrusted};
+
+/// A coordinator, over a link or in the same process.
+pub trait Source {
+    fn charter(&self) -> &Charter;
+    fn ask(&mut self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
+}
+
+/// What a reader needs of a freeze. Scans of the same freeze can share it.
+pub struct Frozen {
+    pub digest: Digest,
+    pub list: Arc<VariantList>,
+    /// The digest of the panel's model.
+    model: Option<String>,
+}
+
+/// Reads up to a snapshot, and can then go on to a newer one.
+pub struct Reader {
+    snapshot: Snapshot,
+    /// By the plan's digest: who signs its batches, and whose people are in them.
+    plans: BTreeMap<Digest, (SiteSet, CohortId)>,
+    /// How many of the snapshot's site sets have had their plans read.
+    planned: usize,
+    /// The place in the ledger of the last batch read.
+    after: u64,
+}
+
+pub struct CheckedBatch {
+    cohort: CohortId,
+    pub rows: Vec<Row>,
+}
+
+pub async fn snapshot(source: &mut impl Source, id: &ScanId) -> Result<Snapshot, Error> {
+    let snapshot = *ask!(source, Request::Snapshot(id.clone()), Snapshot);
+    if snapshot.request.body.id() != *id {
+        return Err(untrusted("it describes another scan"));
+    }
+    Ok(snapshot)
+}
+
+pub async fn freeze(source: &mut impl Source, digest: Digest) -> Result<Freeze, Error> {
+    let certified =
+        Certified::<Freeze>::from_bytes(&document(source, keys::freeze(&digest)).await?)?;
+    if certified.digest() != digest {
+        return Err(untrusted("it gives another freeze"));
+    }
+    Ok(certified.open(source.charter())?)
+}
+
+/// Packed. A freeze request can name one piece any number of times.
+const MAX_LIST_BYTES: usize = 2 << 30;
+
+pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, Error> {
+    let Freeze { request, model, .. } = freeze(source, digest).await?;
+    let mut bytes = Vec::new();
+    for piece in &request.pieces {
+        bytes.extend(document(source, keys::piece(piece)).await?);
+        if bytes.len() > MAX_LIST_BYTES {
+            return Err(untrusted("the variant list is larger than any real one"));
+        }
+    }
+    let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
+    if list.digest() != request.list {
+        return Err(untrusted("the variant list is not the freeze's"));
+    }
+    Ok(Frozen { digest, list: Arc::new(list), model })
+}
+
+async fn document(source: &mut impl Source, key: String) -> Result<Vec<u8>, Error> {
+    Ok(ask!(source, Request::Document(key), Document).into_vec())
+}
+
+impl Reader {
+    /// Also gives the results that it is to fill, still without rows.
+    pub async fn open(
+        source: &mut impl Source,
+        snapshot: Snapshot,
+        frozen: &Frozen,
+    ) -> Result<(Self, Results), Error> {
+        let request = &snapshot.request.body;
+        if request.freeze != frozen.digest || !request.variants.is_within(frozen.list.len()) {
+            return Err(untrusted("it describes another scan"));
+        }
+        let mut results =
+            Results::new(frozen.list.clone(), provenance(source.charter(), &snapshot));
+        let model = frozen.model.clone().map(|model| ("panel_model".into(), model));
+        results.provenance.fields.extend(model);
+        results.has_had_refusals = snapshot.has_had_refusals;
+        results.limit_to(request.variants.iter());
+        if request.analysis.info {
+            results.keep_info();
+        }
+        let mut reader = Self { snapshot, plans: BTreeMap::new(), planned: 0, after: 0 };
+        reader.read_plans(source, &mut results).await?;
+        Ok((reader, results))
+    }
+
+    /// Moves on to a later snapshot of the same scan, which may have new plans to read.
+    pub fn advance(&mut self, snapshot: Snapshot, results: &mut Results) {
+        self.snapshot = snapshot;
+        let state = self.status().state;
+        let field = results.provenance.fields.iter_mut().find(|(name, _)| name == "state");
+        field.into_iter().for_each(|(_, value)| *value = state.to_string());
+        results.has_had_refusals |= self.snapshot.has_had_refusals;
+        results.forget_refusals();
+    }
+
+    pub fn lacks_plans(&self) -> bool {
+        self.planned < self.snapshot.site_sets.len()
+    }
+
+    pub fn status(&self) -> &ScanStatus {
+        &self.snapshot.status
+    }
+
+    pub fn is_behind(&self, results: &Results) -> bool {
+        results.published() < self.status().published
+    }
+
+    /// Call it only while the results are behind.
+    pub async fn next_batches(
+        &mut self,
+        source: &mut impl Source,
+    ) -> Result<Vec<CheckedBatch>, Error> {
+        let (request, after, upto) = (&self.snapshot.request.body, self.after, self.snapshot.upto);
+        let page = ask!(source, Request::Batches { scan: request.id(), after, upto }, Batches);
+        let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
+        let last = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
+        let charter = source.charter();
+        let check = |(_, bytes): &(u64, _)| {
+            let batch =
+                Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.open(charter)?;
+            let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
+            let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch is of another scan"))?;
+            if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
+                return Err(untrusted("a row is of a variant that was not asked for"));
+            }
+            Ok(CheckedBatch { cohort, rows: batch.rows })
+        };
+        let batches = page.par_iter().map(check).collect::<Result<_, _>>()?;
+        self.after = last;
+        Ok(batches)
+    }
+
+    /// Once every row is in: marks what a stopped scan refused.
+    pub fn conclude(&self, results: &mut Results) -> Result<(), Error> {
+        let request = &self.snapshot.request.body;
+        match self.status().state {
+            ScanState::Incomplete if !request.dry_run => {
+                request.variants.iter().for_each(|variant| results.mark_refused(variant));
+            }
+            ScanState::Complete
+                if !request.dry_run && results.published() != request.variants.count() =>
+            {
+                return Err(untrusted("it calls a scan complete that lacks rows"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub async fn read_plans(
+        &mut self,
+        source: &mut impl Source,
+        results: &mut Results,
+    ) -> Result<(), Error> {
+        let request = &self.snapshot.request.body;
+        while let Some(sites) = self.snapshot.site_sets.get(self.planned) {
+            let bytes = document(source, keys::plan(&request.id(), sites)).await?;
+            let certified = Certified::<Plan>::from_bytes(&bytes)?;
+            let plan = certified.open(source.charter())?;
+            if plan.scan != request.digest() || !request.may_run_on(&plan.sites) {
+                return Err(untrusted("a plan is of another scan"));
+            }
+            source.charter().check_site_set(&plan.sites).map_err(untrusted)?;
+            if let Verdict::Admitted(admitted) = plan.verdict {
+                let fields = &mut results.provenance.fields;
+                if self.plans.is_empty() {
+                    let family = format!("{:?}", admitted.recipe.family()).to_lowercase();
+                    fields.push(("model".into(), family));
+                }
+                fields
+                    .extend(admitted.notices().into_iter().map(|notice| ("notice".into(), notice)));
+                let cohort =
+                    results.add_cohort(admitted.contributing, admitted.null_model.people());
+                self.plans.insert(certified.digest(), (plan.sites, cohort));
+            }
+            self.planned += 1;
+        }
+        Ok(())
+    }
+}
+
+impl CheckedBatch {
+    pub fn add_to(&self, results: &mut Results) -> Result<(), Error> {
+        self.rows.iter().try_for_each(|&row| results.insert(self.cohort, row)).map_err(untrusted)
+    }
+}

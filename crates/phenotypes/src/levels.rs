@@ -1,0 +1,49 @@
+//! The sites agree on the levels of the categorical covariates.
+//!
+//! A site names a level only if several of its people have it, so that a column of ids, dates or
+//! notes never leaves it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::SecureSum;
+use cofit_core::decode::decode_within;
+
+use crate::Problem;
+use crate::agree::MAX_STATEMENT_BYTES;
+use crate::records::Records;
+
+pub(crate) const MIN_PEOPLE: usize = 5;
+pub(crate) const MAX_LEVELS: usize = 100;
+
+/// Returns each column's levels, sorted.
+pub(crate) async fn agree_levels(
+    names: &[String],
+    records: &Records,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<Vec<String>>, Problem> {
+    let mut all = Vec::new();
+    for (name, labels) in names.iter().zip(&records.categorical) {
+        let mut counts = BTreeMap::<&String, usize>::new();
+        for (label, _) in labels.iter().zip(&records.complete).filter(|(_, is)| **is) {
+            label.iter().for_each(|label| *counts.entry(label).or_default() += 1);
+        }
+        let common = counts.iter().filter(|(_, people)| **people >= MIN_PEOPLE);
+        let named: Vec<_> =
+            common.map(|(label, _)| label).filter(|_| counts.len() <= MAX_LEVELS).collect();
+
+        let mut levels = BTreeSet::new();
+        for bytes in sum.gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
+            levels.extend(
+                decode_within::<Vec<String>>(&bytes, MAX_STATEMENT_BYTES)
+                    .ok_or(Problem::Garbled)?,
+            );
+        }
+        let has_unnamed = counts.keys().any(|&label| !levels.contains(label));
+        match sum.words(vec![(counts.len() > MAX_LEVELS).into(), has_unnamed.into()]).await[..] {
+            [0, 0] if levels.len() <= MAX_LEVELS => all.push(levels.into_iter().collect()),
+            [0, (1..)] => return Err(Problem::RareLevel(name.clone())),
+            _ => return Err(Problem::ManyLevels(name.clone())),
+        }
+    }
+    Ok(all)
+}

@@ -1,0 +1,120 @@
+use cofit_core::sum::local_sums;
+use cofit_core::{Analysis, Family, Rules};
+use cofit_phenotypes::{Problem, Recipe, Table, agree, columns};
+use futures::executor::block_on;
+use futures::future::join_all;
+
+fn people() -> Vec<String> {
+    ["p", "q", "r"].map(String::from).into()
+}
+
+fn analysis(covariates: &[&str]) -> Analysis {
+    let covariates = covariates.iter().map(|&name| name.to_owned()).collect();
+    Analysis { phenotype: "y".into(), covariates, ..Analysis::default() }
+}
+
+/// Sites `s0`, `s1`, ... with these files, written with spaces for tabs and `;` for line ends.
+fn agreed(files: &[&str], analysis: &Analysis) -> Result<Recipe, Problem> {
+    let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
+    let mut all = block_on(join_all(sites.map(|(seat, (mut sum, file))| async move {
+        let site = format!("s{seat}").as_str().into();
+        agree(
+            table(file).as_ref(),
+            &site,
+            &people(),
+            analysis,
+            &Rules { min_difference: 0, ..Rules::default() },
+            &mut sum,
+        )
+        .await
+    })));
+    assert!(all.iter().all(|one| *one == all[0]), "the sites disagree");
+    all.remove(0)
+}
+
+fn table(file: &str) -> Result<Table, cofit_phenotypes::TableError> {
+    Table::parse("p.tsv", file.replace(' ', "\t").replace(';', "\n").as_bytes())
+}
+
+fn analysed(file: &str, recipe: &Recipe) -> Vec<bool> {
+    columns(&table(file).unwrap(), &people(), recipe).unwrap().analysed
+}
+
+#[test]
+fn the_values_at_all_sites_decide_the_family() {
+    let family = |other: &str, family| {
+        let analysis = Analysis { family, ..analysis(&[]) };
+        agreed(&["IID y;p 1;q NA", other], &analysis).map(|recipe| recipe.family())
+    };
+    assert_eq!(family("IID y;p 0;ungenotyped 7", None), Ok(Family::Logistic));
+    assert_eq!(family("IID y;p 0.5", None), Ok(Family::Linear));
+    assert_eq!(family("IID y;p 2;q -9", None), Err(Problem::PlinkCoding("y".into())));
+    assert_eq!(family("IID y;p 2", Some(Family::Linear)), Ok(Family::Linear));
+    assert_eq!(family("IID y;p 3", Some(Family::Logistic)), Err(Problem::NotBinary("y".into())));
+}
+
+#[test]
+fn a_bad_file_at_one_site_stops_all() {
+    let problem = agreed(&["IID y;p 1", "IID y;p one"], &analysis(&[])).unwrap_err().to_string();
+    assert!(problem.starts_with("at site s1, p.tsv: line 2, column y"), "{problem}");
+}
+
+#[test]
+fn a_column_is_unknown_only_if_no_site_has_it() {
+    let files = ["IID y Age;p 1 50;q 0 NA;r 0 60", "IID y;p 0;q 1"];
+    let problem = agreed(&files, &analysis(&["age"])).unwrap_err().to_string();
+    assert!(problem.contains("unknown column age") && problem.contains("mean Age?"), "{problem}");
+
+    let recipe = agreed(&files, &analysis(&["Age"])).unwrap();
+    assert_eq!(recipe.notices(), ["site s1 has no column Age, so it analyses nobody"]);
+    assert_eq!(analysed(files[0], &recipe), [true, false, true]);
+    assert_eq!(analysed(files[1], &recipe), [false; 3]);
+}
+
+#[test]
+fn a_site_needs_cases_and_controls_for_its_own_intercept() {
+    let files = ["IID y x;p 1 1;q 0 2", "IID y x;p 0 1;q 0 2;r 1 NA"];
+    for site_intercepts in [false, true] {
+        let recipe = agreed(&files, &Analysis { site_intercepts, ..analysis(&["x"]) }).unwrap();
+        assert_eq!(analysed(files[0], &recipe), [true, true, false]);
+        assert_eq!(analysed(files[1], &recipe), [!site_intercepts, !site_intercepts, false]);
+    }
+}
+
+/// Twelve people a site, with `column` holding these labels in turn.
+fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem> {
+    let people: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
+    let analysis = Analysis { categorical: vec![column.into()], ..analysis(&[]) };
+    let (people, analysis) = (&people, &analysis);
+    let runs = local_sums(2).into_iter().zip(sites).map(|(mut sum, labels)| async move {
+        let line = |(id, label)| format!(";{id} 1 {label}");
+        let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
+        let table = table(&format!("IID y batch{lines}")).unwrap();
+        let recipe =
+            agree(Ok(&table), &"s".into(), people, analysis, &Rules::default(), &mut sum).await?;
+        Ok(columns(&table, people, &recipe)
+            .unwrap()
+            .covariates
+            .into_iter()
+            .map(|c| c.name)
+            .collect())
+    });
+    let mut all = block_on(join_all(runs));
+    assert_eq!(all[0], all[1]);
+    all.remove(0)
+}
+
+#[test]
+fn levels_are_pooled_but_a_rare_one_is_never_named() {
+    let dummies = categorical([&["1.0", "b"], &["1", "c", "c", "c", "b", "NA"]], "batch");
+    assert_eq!(dummies.unwrap(), ["batch=b", "batch=c"]);
+    let rare = categorical([&["a", "b"], &["a", "a", "secret"]], "batch");
+    assert_eq!(rare, Err(Problem::RareLevel("batch".into())));
+    assert!(matches!(categorical([&["a"], &["a"]], "IID"), Err(Problem::Unsupported(_))));
+}
+
+#[test]
+fn offsets_cannot_name_a_path() {
+    let analysis = Analysis { offsets: Some("../other".into()), ..analysis(&[]) };
+    assert!(matches!(agreed(&["IID y;p 1"], &analysis), Err(Problem::Unsupported(_))));
+}

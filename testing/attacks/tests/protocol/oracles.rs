@@ -1,0 +1,90 @@
+//! An analyst learns from *how* a scan fails, before admission has had its say.
+
+use cofit_core::defence::Defence;
+use cofit_core::{Analysis, Level};
+use cofit_protocol::ScanRequest;
+
+use crate::world::{SITES, World, measurements, sample_id};
+use crate::{Outcome, achieved, needs, run};
+
+/// Succeeds if a stratum of one person gets another answer than a stratum of nobody.
+async fn find_person(column: &str, present: String, absent: String) -> Outcome {
+    let mut world = World::guarded(8);
+    let _coordinator = world.honest_coordinator();
+    world.start_sites();
+    let mut analyst = world.analyst("analyst");
+    let freeze = analyst.freeze(&world.list).await.unwrap().digest;
+    let mut answers = Vec::new();
+    for label in [present, absent] {
+        let mut request = world.request(freeze, "height");
+        request.analysis.stratum = Some(Level { column: column.into(), label });
+        request.analysis.categorical = vec!["disease".into()];
+        request.dry_run = true;
+        let id = analyst.submit(request).await.unwrap();
+        answers.push(analyst.wait(&id, |_| ()).await.unwrap().reason.unwrap_or_default());
+    }
+    achieved(answers[0] != answers[1], &answers[0])
+}
+
+#[test]
+fn a_stratum_by_a_known_measurement_tells_who_takes_part() {
+    let age = |site| measurements(site, 5)[0].clone();
+    let attack = || find_person("age", age("c"), age("elsewhere"));
+    assert_eq!(run([Defence::BroadStrata, Defence::Headcount], attack()), Ok(()));
+    assert!(run([Defence::Headcount], attack()).unwrap_err().contains("too many different values"));
+    assert!(run([Defence::BroadStrata], attack()).unwrap_err().contains("fewer than 5 people"));
+}
+
+/// One person at site c has the label `rare`. Succeeds if the answer to a dry run depends on
+/// whether they have a height.
+async fn find_value(ask: impl Fn(&mut Analysis, Level)) -> Outcome {
+    let mut answers = Vec::new();
+    for has_height in [true, false] {
+        let mut world = World::guarded(8);
+        let _coordinator = world.honest_coordinator();
+        world.start_sites();
+        let (victim, height) = (sample_id("c", 5), measurements("c", 5)[2].clone());
+        let with_job = |line: &str| match line.split('\t').next() {
+            Some("IID") => format!("{line}\tjob\n"),
+            Some(id) if id != victim => format!("{line}\tcommon\n"),
+            _ if has_height => format!("{line}\trare\n"),
+            _ => format!("{}\trare\n", line.replace(&height, "NA")),
+        };
+        for site in SITES {
+            world.write_phenotypes(site, |text| text.lines().map(with_job).collect());
+        }
+        let mut analyst = world.analyst("analyst");
+        let freeze = analyst.freeze(&world.list).await.unwrap().digest;
+        let mut request = ScanRequest { dry_run: true, ..world.request(freeze, "height") };
+        ask(&mut request.analysis, Level { column: "job".into(), label: "rare".into() });
+        let id = analyst.submit(request).await.unwrap();
+        let status = analyst.wait(&id, |_| ()).await.unwrap();
+        answers.push(format!("{}: {}", status.state, status.reason.unwrap_or_default()));
+    }
+    achieved(answers[0] != answers[1], &answers[0])
+}
+
+#[test]
+fn a_stratum_by_a_rare_label_tells_whether_that_person_has_a_value() {
+    let additions: [fn(&mut Analysis); 3] = [
+        |_| (),
+        |analysis| analysis.categorical = vec!["disease".into()],
+        |analysis| analysis.offsets = Some("absent".into()),
+    ];
+    for add in additions {
+        needs(Defence::Headcount, "fewer than 5 people", async || {
+            find_value(|analysis, level| {
+                analysis.stratum = Some(level);
+                add(analysis);
+            })
+            .await
+        });
+    }
+}
+
+#[test]
+fn a_rare_label_for_males_tells_the_same() {
+    needs(Defence::Headcount, "--males", async || {
+        find_value(|analysis, level| analysis.males = Some(level)).await
+    });
+}

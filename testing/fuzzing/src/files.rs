@@ -1,0 +1,140 @@
+//! The files that people hand us.
+
+use std::sync::Arc;
+
+use cofit_core::sum::local_sums;
+use cofit_core::{Analysis, Calls, Columns, Estimate, Level, Method, Outcome, Row, Segment};
+use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
+use cofit_phenotypes::{Table, TableError};
+use cofit_report::{Provenance, Results};
+use futures::executor::block_on;
+use tempfile::NamedTempFile;
+
+use crate::fixture;
+
+/// Parts one input into the files of a set.
+const SEPARATOR: &[u8] = b"\n=====\n";
+
+pub fn split(input: &[u8]) -> (&[u8], &[u8]) {
+    let at = input.windows(SEPARATOR.len()).position(|window| window == SEPARATOR);
+    at.map_or((input, &[]), |at| (&input[..at], &input[at + SEPARATOR.len()..]))
+}
+
+pub fn file_of(bytes: &[u8], suffix: &str) -> NamedTempFile {
+    let file =
+        NamedTempFile::with_suffix_in(suffix, fixture::scratch_root()).expect("a temporary file");
+    std::fs::write(&file, bytes).expect("room for it");
+    file
+}
+
+fn read_genotypes(format: Format, genotypes: &[u8], variants: &[u8], people: &[u8]) {
+    let Ok(file) = GenotypeFile::of_bytes(format, genotypes, variants, people) else { return };
+    let mut values = Vec::new();
+    let _ = file.for_each(|_, dosages| {
+        dosages.to_f64(&mut values);
+        assert_eq!(values.len(), file.people().len());
+        assert!(values.iter().all(|value| value.is_nan() || (0.0..=2.0).contains(value)));
+    });
+}
+
+/// A .psam or .fam, a .pvar or .bim, and a .pgen or .bed.
+pub fn plink(input: &[u8]) {
+    let (people, rest) = split(input);
+    let (variants, genotypes) = split(rest);
+    read_genotypes(Format::Pgen, genotypes, variants, people);
+}
+
+pub fn bgen(input: &[u8]) {
+    let (people, genotypes) = split(input);
+    read_genotypes(Format::Bgen, genotypes, &[], people);
+}
+
+/// VCF or BCF, packed or not, read for dosages and for haplotypes.
+pub fn vcf(input: &[u8]) {
+    read_genotypes(Format::Vcf, input, &[], &[]);
+    if let Ok(file) = HaplotypeFile::open(file_of(input, ".vcf").path()) {
+        let _ = file.for_each(|phased| {
+            assert_eq!(phased.alleles.len(), 2 * file.people().len());
+            Ok::<(), InputError>(())
+        });
+    }
+}
+
+/// Phenotypes, a variant list as text or as it travels, or results for `cofit verify`.
+pub fn tables(input: &[u8]) {
+    let numeric = Analysis {
+        phenotype: "disease".into(),
+        covariates: vec!["age".into()],
+        ..Analysis::default()
+    };
+    let stratum = Some(Level { column: "age".into(), label: "0".into() });
+    let labelled = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
+    for analysis in [numeric, labelled] {
+        make_columns(Table::parse("phenotypes.tsv", input), &analysis);
+    }
+
+    let file = file_of(input, ".tsv");
+    let packed = zstd::bulk::compress(input, 1).expect("memory");
+    for list in [
+        VariantList::read_tsv(file.path()),
+        VariantList::from_bytes(input),
+        VariantList::from_bytes(&packed),
+    ]
+    .into_iter()
+    .flatten()
+    {
+        assert_eq!(list.iter().count(), list.len() as usize);
+        let _ = list.chromosomes();
+        let again = VariantList::from_bytes(&list.to_bytes()).expect("a list reads back");
+        assert_eq!(again.digest(), list.digest());
+    }
+    let _ = cofit_report::compare(&plain_results(), file.path());
+}
+
+pub fn plain_results() -> Results {
+    let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
+    let cohort = results.add_cohort(fixture::site_set(), 10);
+    let calls = Calls { people: 10, alt_frequency: 0.5, info: None };
+    let estimate = Estimate { beta: 1.0, se: 0.5, log10p: 2.0, method: Method::Firth };
+    for (variant, outcome) in (0..).zip([Outcome::Fitted(calls, estimate), Outcome::Withheld]) {
+        results.insert(cohort, Row { variant, outcome }).expect("the variants differ");
+    }
+    results.mark_refused(2);
+    results
+}
+
+/// REGENIE's list of predictions and one of its files, read for a model with every kind of column.
+pub fn offsets(input: &[u8]) {
+    let (folder, (list, predictions)) = (fixture::scratch(), split(input));
+    let phenotypes = b"IID\theight\tsex\n1\t1.5\tm\n2\t2\tf\n3\tNA\tf\n";
+    let files =
+        [("phenotypes.tsv", &phenotypes[..]), ("run_pred.list", list), ("1.loco", predictions)];
+    // A list may name any file on the machine, and some of those never end.
+    if list.contains(&b'/') {
+        return;
+    }
+    for (name, bytes) in files {
+        std::fs::write(folder.path().join(name), bytes).expect("room for it");
+    }
+    let analysis = Analysis {
+        phenotype: "height".into(),
+        offsets: Some("run".into()),
+        males: Some(Level { column: "sex".into(), label: "m".into() }),
+        segments: vec![Segment { variants: 0..1, chromosome: 23, hemizygous: true }],
+        ..Analysis::default()
+    };
+    make_columns(Table::read(&folder.path().join("phenotypes.tsv")), &analysis);
+}
+
+fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option<Columns> {
+    let (site, people, sum) = ("a".into(), fixture::people(), &mut local_sums(1)[0]);
+    let recipe = block_on(cofit_phenotypes::agree(
+        table.as_ref(),
+        &site,
+        &people,
+        analysis,
+        &cofit_core::Rules::default(),
+        sum,
+    ));
+    cofit_phenotypes::columns(&table.ok()?, &people, &recipe.ok()?).ok()
+}

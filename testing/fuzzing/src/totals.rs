@@ -1,0 +1,212 @@
+//! A site that lies holds the group key, so it can make any total pass its tag. That may spoil a
+//! fit, but it must not crash the other sites.
+
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use cofit_core::sum::{LocalSum, local_sums};
+use cofit_core::{Analysis, Columns, Digest, Row, Rules, SecureSum};
+use cofit_disclosure::{
+    Census, Consortium, History, Request, VariantCounts, admit, admit_freeze, take_census,
+};
+use cofit_kernels::Prepared;
+use cofit_regression::{Design, NullModel, Patience, SiteModel, Task, fit_batch, fit_null};
+use futures::future::join_all;
+
+use crate::fixture::{CONSORTIUM, SITES, Site, VARIANTS, Worker, people, scratch, site_set};
+
+/// A liar can keep any job going for ever, which costs only time.
+const MAX_POLLS: usize = 2000;
+/// It can also have a few million words gathered, which is within bounds but slow to fuzz.
+const MAX_WORDS: usize = 10_000;
+
+/// Each lie is six bytes: a round, a place in its total, what to do there, and a value.
+struct LiedTo<'a> {
+    sum: LocalSum,
+    lies: &'a [[u8; 6]],
+    round: usize,
+}
+
+impl LiedTo<'_> {
+    fn distort<T>(&mut self, mut total: Vec<T>, lie: fn(&T, u8, i16) -> T) -> Vec<T> {
+        for &[round, place, width, action, low, high] in self.lies {
+            let first = usize::from(place)
+                .checked_rem(total.len())
+                .filter(|_| usize::from(round) == self.round);
+            let count = first.map_or(0, |_| 1 + usize::from(width.saturating_sub(128)));
+            for value in total.iter_mut().skip(first.unwrap_or(0)).take(count) {
+                *value = lie(value, action, i16::from_le_bytes([low, high]));
+            }
+        }
+        self.round += 1;
+        total
+    }
+}
+
+impl SecureSum for LiedTo<'_> {
+    fn seats(&self) -> usize {
+        self.sum.seats()
+    }
+
+    fn seat(&self) -> usize {
+        self.sum.seat()
+    }
+
+    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        if mine.len() > MAX_WORDS {
+            return std::future::pending().await;
+        }
+        // A real total that overflows fails its tag, and the job stops there.
+        let mine =
+            mine.into_iter().map(|word| [word >> 32, word & 0xffff_ffff]).collect::<Vec<_>>();
+        let halves = self.sum.words(mine.into_flattened()).await;
+        let join =
+            |&[high, low]: &[i64; 2]| i64::try_from((i128::from(high) << 32) + i128::from(low));
+        let Ok(total) = halves.as_chunks().0.iter().map(join).collect() else {
+            return std::future::pending().await;
+        };
+        self.distort(total, |&word, action, value| match action / 64 {
+            0 => i64::from(value) << action,
+            1 => word ^ i64::from(value) << (action % 64),
+            2 => word.wrapping_add(value.into()),
+            _ => i64::MAX.wrapping_add(value.into()),
+        })
+    }
+
+    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        let total = self.sum.reals(mine).await;
+        self.distort(total, |&real, action, value| match action {
+            0 => f64::NAN,
+            1..128 => f64::from(value) * 8f64.powi(i32::from(action) - 64),
+            _ => real * f64::from(value) / 256.0,
+        })
+    }
+}
+
+/// What one site ends up with.
+pub struct Outcome {
+    pub census: Census,
+    pub null_model: NullModel,
+    pub design: Design,
+    pub tasks: Vec<Task>,
+    pub rows: Vec<Row>,
+}
+
+/// The first byte's bits choose the kind of scan, and whether it goes through admission.
+pub fn lying_site(input: &[u8]) {
+    if let Some((&choices, lies)) = input.split_first() {
+        let rows = scan(choices, lies).map_or(0, |outcome| outcome.rows.len());
+        assert!(rows <= VARIANTS.len());
+    }
+}
+
+/// Seat 0's outcome, unless the sites refused or stalled.
+pub fn scan(choices: u8, lies: &[u8]) -> Option<Outcome> {
+    let sums = local_sums(SITES.len()).into_iter().map(|sum| LiedTo {
+        sum,
+        lies: lies.as_chunks().0,
+        round: 0,
+    });
+    let mut sites =
+        pin!(join_all(CONSORTIUM.iter().zip(sums).map(|(site, sum)| at_site(site, choices, sum))));
+    (0..MAX_POLLS).find_map(|_| {
+        match sites.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(mut outcomes) => Some(outcomes.remove(0)),
+            Poll::Pending => None,
+        }
+    })?
+}
+
+async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcome> {
+    let chosen = |bit: u8| choices >> bit & 1 == 1;
+    let (sum, sites, people) = (&mut sum, &site_set(), people());
+    let rules = &Rules {
+        min_carriers: 6,
+        min_difference: 6,
+        require_site_intercepts: false,
+        ..Rules::default()
+    };
+    let consortium =
+        &Consortium { rules, groups: std::slice::from_ref(sites), sites, me: &site.name };
+    let counts = VARIANTS.map(|variant| VariantCounts {
+        present: variant != 5 || site.name.as_str() != "c",
+        carriers: 9,
+        missing: if variant == 1 { 12 } else { 0 },
+    });
+    let census = take_census(consortium, people.len() as u32, &counts, sum).await;
+
+    let analysis = Analysis {
+        phenotype: if chosen(0) { "height" } else { "disease" }.into(),
+        covariates: vec!["age".into()],
+        site_intercepts: chosen(1),
+        ..Analysis::default()
+    };
+    let recipe = cofit_phenotypes::agree(
+        Ok(&site.table),
+        &site.name,
+        &people,
+        &analysis,
+        consortium.rules,
+        sum,
+    )
+    .await
+    .ok()?;
+    let columns = cofit_phenotypes::columns(&site.table, &people, &recipe).ok()?;
+    if chosen(2) {
+        admit_twice(consortium, &census, &columns, sum).await?;
+    }
+    let null_model = fit_null(&columns, sum).await.ok()?;
+    let model = SiteModel::new(&null_model, &columns);
+    let design = model.design().clone();
+    let mut worker =
+        Worker { chunk: &site.chunk, prepared: Prepared::new(design.clone()), done: Vec::new() };
+    let patience = if chosen(3) { Patience::FewRounds } else { Patience::ToTheEnd };
+    let rows = fit_batch(&model, rules, &VARIANTS, patience, sum, &mut worker).await;
+    Some(Outcome { census, null_model, design, tasks: worker.done, rows })
+}
+
+/// The second scan lacks the covariate, and is examined against the first.
+async fn admit_twice(
+    consortium: &Consortium<'_>,
+    census: &Census,
+    columns: &Columns,
+    sum: &mut LiedTo<'_>,
+) -> Option<()> {
+    let (folder, people) = (scratch(), &people());
+    let history = &mut History::open(folder.path(), Digest::default()).expect("an empty history");
+    let rebuild = &|_: &[u8]| None;
+    admit_freeze(consortium, history, people, rebuild, sum).await.ok()?;
+    for columns in [columns, &Columns { covariates: Vec::new(), ..columns.clone() }] {
+        let request = Request {
+            name: "scan",
+            outcome: "trait",
+            people,
+            columns,
+            recipe: &[],
+            rebuild,
+            census,
+            dry_run: false,
+            has_lost_sites: false,
+        };
+        let admission = admit(consortium, history, &request, sum).await.ok()?;
+        let _ = VARIANTS.map(|variant| admission.allows(census, variant));
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or the fuzzer would never get as far as the later rounds.
+    #[test]
+    fn without_lies_every_kind_of_scan_gives_rows_and_a_lie_changes_them() {
+        for choices in 0..8 {
+            let rows = scan(choices | 2, &[]).expect("it is admitted").rows;
+            assert_eq!(rows.len(), VARIANTS.len());
+            let lied_to =
+                |round| scan(choices | 2, &[round, 0, 255, 3, 1, 0]).map(|outcome| outcome.rows);
+            assert!((0..255).any(|round| lied_to(round).is_some_and(|lied| lied != rows)));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The promises about what crosses a coordinator.
+
+use std::collections::BTreeMap;
+
+use cofit_core::{SiteName, SiteSet};
+use cofit_masking::Masked;
+
+use super::{Verdict, require};
+use crate::trace::Trace;
+use crate::world::World;
+
+/// Works from what the coordinators could compute, had they pooled and kept every upload ever sent,
+/// late and dropped ones too. Masks are additive, so that is sums and differences of uploads; and an
+/// upload's last word is pure mask, so it shows exactly which of those combinations cancel.
+pub fn private(world: &World, trace: &Trace) -> Verdict {
+    let mut masks = BTreeMap::new();
+    for (job, round) in
+        trace.jobs.iter().flat_map(|(id, job)| job.rounds.values().map(move |round| (id, round)))
+    {
+        for (site, upload) in &round.uploads {
+            require!(!looks_plain(upload), "site {site} sent plain words in job {job:?}");
+            // Equal or opposite masks, in any two rounds, epochs or lives.
+            let earlier =
+                masks.insert(mask_word(upload).min(mask_word(upload).wrapping_neg()), upload);
+            require!(
+                earlier.is_none_or(|earlier| earlier == upload),
+                "site {site} used a mask twice"
+            );
+        }
+        for choice in 1..1_u32 << round.uploads.len() {
+            let chosen = || {
+                (0..)
+                    .zip(&round.uploads)
+                    .filter(|(i, _)| choice >> i & 1 == 1)
+                    .map(|(_, upload)| upload)
+            };
+            if chosen().fold(0_u64, |sum, (_, upload)| sum.wrapping_add(mask_word(upload))) == 0 {
+                let sites: SiteSet = chosen().map(|(site, _)| site.clone()).collect();
+                require!(
+                    world.is_union_of_groups(&sites),
+                    "the masks of {sites} cancel, which splits a group"
+                );
+                require!(
+                    !sum(chosen()).as_ref().is_some_and(looks_plain),
+                    "a total of job {job:?} has no pad"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn unmixed(trace: &Trace) -> Verdict {
+    let mut committed = BTreeMap::new();
+    for (at, scan, variant) in &trace.commits {
+        require!(
+            committed.insert((scan, variant), at).is_none(),
+            "variant {variant} of scan {scan} was published twice"
+        );
+    }
+    for (id @ (life, _), job) in &trace.jobs {
+        for round in job.rounds.values().filter(|round| !round.totals.is_empty()) {
+            let senders: SiteSet = round.uploads.iter().map(|(site, _)| site.clone()).collect();
+            let is_one_each = senders == job.sites && round.uploads.len() == senders.len();
+            require!(
+                is_one_each,
+                "job {id:?} of {} has a total over uploads from {senders}",
+                job.sites
+            );
+            let is_their_sum = round.totals == Vec::from_iter(sum(round.uploads.iter()));
+            require!(is_their_sum, "a total of job {id:?} is not the sum of its round's uploads");
+        }
+        let Some((scan, variants)) = &job.batch else { continue };
+        for variant in variants {
+            let was_done =
+                committed.get(&(scan, variant)).is_some_and(|&&at| at < trace.births[life]);
+            require!(
+                !was_done,
+                "a restarted coordinator ran variant {variant} of scan {scan} again"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn sum<'a>(uploads: impl Iterator<Item = &'a (SiteName, Masked)>) -> Option<Masked> {
+    let mut uploads = uploads.map(|(_, upload)| upload);
+    let first = uploads.next()?.clone();
+    uploads.try_fold(first, |mut total, upload| total.add(upload).ok().map(|()| total))
+}
+
+fn limbs(masked: &Masked) -> impl DoubleEndedIterator<Item = u64> {
+    masked.bytes().as_chunks().0.iter().map(|&limb| u64::from_le_bytes(limb))
+}
+
+fn mask_word(masked: &Masked) -> u64 {
+    limbs(masked).next_back().expect("there is always a check word")
+}
+
+/// Counts, flags and the high limbs of wide words are tiny. A masked word is once in 2^47.
+fn looks_plain(masked: &Masked) -> bool {
+    limbs(masked).rev().skip(1).any(|limb| (limb as i64).unsigned_abs() < 1 << 16)
+}

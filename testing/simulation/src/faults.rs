@@ -1,0 +1,215 @@
+//! The schedule: overlapping faults, each with its own node, start and length.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use clap::ValueEnum;
+use fastrand::Rng;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::network::Conditions;
+use crate::world::{COORDINATORS, SITES, scanned_variants};
+use crate::{Plant, lock};
+
+/// Faults begin within this time, which is about how long the scans take without them.
+const STORM_MS: u64 = 14_000;
+
+/// A change to this list gives every seed another schedule.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Fault {
+    Crash,
+    CrashLoop,
+    EmptyDisk,
+    OldDisk,
+    Isolate,
+    /// It hears nothing, and is still heard.
+    Deafen,
+    /// One site from one coordinator.
+    CutOneLink,
+    Reset,
+    Garble,
+    Slow,
+    LedgerFailover,
+    LedgerCutOff,
+    LedgerDiskFull,
+}
+
+impl Fault {
+    /// The first, a plain crash, comes up twice as often as the others.
+    fn draw(rng: &mut Rng) -> Self {
+        let faults = Self::value_variants();
+        faults[rng.usize(..faults.len() + 1).saturating_sub(1)]
+    }
+}
+
+pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
+    let mut faults: Vec<_> =
+        (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork(), None)).collect();
+    // Faults at random times seldom fall between a scan's first commit and its end.
+    for _ in 0..rng.usize(..=3) {
+        faults.push(one_fault(cluster, rng.fork(), Some(rng.usize(1..scanned_variants().count()))));
+    }
+    if cluster.plant == Some(Plant::ResumeFromScratch) {
+        restart_coordinators_after_a_commit(cluster).await;
+    }
+    join_all(faults).await;
+    cluster.nodes.iter().for_each(|node| cluster.revive(node));
+    if cluster.plant == Some(Plant::StaysDown) {
+        cluster.kill("a");
+    }
+    cluster.is_calm.send_replace(true);
+}
+
+async fn until_committed(cluster: &Cluster, variants: usize) {
+    let end = Instant::now() + 3 * Duration::from_millis(STORM_MS);
+    while lock(&cluster.trace).commits.len() < variants && Instant::now() < end {
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
+    until_committed(cluster, 1).await;
+    let coordinators = &COORDINATORS[..cluster.charter.coordinators.len()];
+    join_all(coordinators.iter().map(|node| crash(cluster, node, Duration::ZERO, None))).await;
+}
+
+/// Strikes at a random time, or when so many variants have been committed.
+async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>) {
+    let fault = Fault::draw(&mut rng);
+    let site = SITES[rng.usize(..SITES.len())];
+    let coordinator = COORDINATORS[rng.usize(..cluster.charter.coordinators.len())];
+    let worker = format!("{site}{}", rng.u8(1..=2));
+    let node = match (fault, rng.u8(..6)) {
+        (Fault::EmptyDisk | Fault::OldDisk | Fault::CutOneLink, _) => site,
+        (Fault::LedgerFailover | Fault::LedgerCutOff | Fault::LedgerDiskFull, _) | (_, 0..2) => {
+            coordinator
+        }
+        (_, 2) => &worker,
+        _ => site,
+    };
+    let longest = [1_000, 8_000, 40_000][rng.usize(..3)];
+    let (start, length) = (rng.u64(..STORM_MS), Duration::from_millis(rng.u64(..longest)));
+    let half_way = || async {
+        match after_commits {
+            None => sleep(Duration::from_millis(start / 2)).await,
+            Some(_) => until_committed(cluster, 1).await,
+        }
+    };
+    half_way().await;
+    let old_disk = copy_of(&cluster.state_dir(site));
+    match after_commits {
+        None => half_way().await,
+        Some(variants) => until_committed(cluster, variants).await,
+    }
+
+    tracing::info!("FAULT: {fault:?} of {node} for {length:?}");
+    if !lock(&cluster.trace).commits.len().is_multiple_of(scanned_variants().count()) {
+        lock(&cluster.trace).count("faults while a scan was partly published");
+    }
+    lock(&cluster.trace).count(&format!("fault: {fault:?}"));
+    for troubled in SITES.into_iter().filter(|&other| other == site || node == coordinator) {
+        lock(&cluster.trace).troubled.entry(troubled.into()).or_insert_with(Instant::now);
+    }
+
+    match fault {
+        Fault::Crash => crash(cluster, node, length, None).await,
+        Fault::EmptyDisk => crash(cluster, node, length, Some(Vec::new())).await,
+        Fault::OldDisk => crash(cluster, node, length, Some(old_disk)).await,
+        Fault::CrashLoop => {
+            let began = Instant::now();
+            while began.elapsed() < length {
+                crash(cluster, node, Duration::from_millis(rng.u64(..1000)), None).await;
+                sleep(Duration::from_millis(rng.u64(1..1500))).await;
+            }
+        }
+        Fault::Isolate => hold(cluster, &[(node, "*"), ("*", node)], length).await,
+        Fault::Deafen => hold(cluster, &[("*", node)], length).await,
+        Fault::CutOneLink => {
+            hold(cluster, &[(site, coordinator), (coordinator, site)], length).await
+        }
+        Fault::LedgerCutOff => hold(cluster, &[(coordinator, "ledger")], length).await,
+        Fault::Reset => reset(cluster, node),
+        Fault::Garble => {
+            mark(cluster, |now| &mut now.garbled, node, length).await;
+            reset(cluster, node);
+        }
+        Fault::Slow => mark(cluster, |now| &mut now.slowed, node, length).await,
+        Fault::LedgerFailover => mark(cluster, |now| &mut now.garbled, "ledger", length).await,
+        Fault::LedgerDiskFull => {
+            cluster.ledger.set_disk_full(true);
+            sleep(length).await;
+            cluster.ledger.set_disk_full(false);
+        }
+    }
+}
+
+type Disk = Vec<(PathBuf, Vec<u8>)>;
+
+async fn crash(cluster: &Cluster, node: &str, length: Duration, disk: Option<Disk>) {
+    cluster.kill(node);
+    sleep(length + Duration::from_millis(1)).await;
+    if let Some(disk) = disk {
+        // Another fault may have started it meanwhile.
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.state_dir(node)).ok();
+        for (path, bytes) in disk {
+            cofit_core::durable::write(&path, &bytes).expect("scratch is writable");
+        }
+    }
+    cluster.revive(node);
+}
+
+fn copy_of(path: &Path) -> Disk {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| copy_of(&entry.path())).collect(),
+        Err(_) => fs::read(path).into_iter().map(|bytes| (path.to_owned(), bytes)).collect(),
+    }
+}
+
+async fn hold(cluster: &Cluster, pairs: &[(&str, &str)], length: Duration) {
+    let pairs: Vec<_> = pairs.iter().map(|&(from, to)| (from.to_owned(), to.to_owned())).collect();
+    cluster.network.conditions.send_modify(|now| now.held.extend(pairs.clone()));
+    sleep(length).await;
+    cluster.network.conditions.send_modify(|now| now.held.retain(|pair| !pairs.contains(pair)));
+}
+
+async fn mark(
+    cluster: &Cluster,
+    set: fn(&mut Conditions) -> &mut std::collections::BTreeSet<String>,
+    node: &str,
+    length: Duration,
+) {
+    cluster.network.conditions.send_modify(|now| _ = set(now).insert(node.to_owned()));
+    sleep(length).await;
+    cluster.network.conditions.send_modify(|now| _ = set(now).remove(node));
+}
+
+fn reset(cluster: &Cluster, node: &str) {
+    cluster
+        .network
+        .conditions
+        .send_modify(|now| *now.resets.entry(node.to_owned()).or_default() += 1);
+}
+
+/// The ledger's disk is put back from an old copy, with or without restarting the coordinators,
+/// while two sites lose their disks as well.
+pub async fn turn_back_the_ledger(cluster: &Cluster, rng: &mut Rng) {
+    let Some(old_ledger) = lock(&cluster.old_ledger).take() else { return };
+    lock(&cluster.trace).count("fault: OldLedger");
+    let is_planted = cluster.plant == Some(Plant::ForgetfulWitnesses);
+    let restarted = if is_planted || rng.bool() {
+        &COORDINATORS[..cluster.charter.coordinators.len()]
+    } else {
+        &[]
+    };
+    restarted.iter().for_each(|coordinator| cluster.kill(coordinator));
+    cluster.ledger.restore(old_ledger);
+    let first = if is_planted { 0 } else { rng.usize(..SITES.len() - 1) };
+    for site in SITES.iter().skip(first).take(if is_planted { SITES.len() } else { 2 }) {
+        crash(cluster, site, Duration::ZERO, Some(Vec::new())).await;
+    }
+    restarted.iter().for_each(|coordinator| cluster.revive(coordinator));
+}

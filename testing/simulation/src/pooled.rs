@@ -1,0 +1,73 @@
+//! The pooled fit of an intercept, age and one variant, written out plainly and on its own.
+
+use std::array::from_fn;
+use std::collections::BTreeMap;
+
+use cofit_core::VariantIndex;
+
+#[derive(Clone)]
+pub struct Person {
+    pub disease: f64,
+    pub height: f64,
+    pub age: f64,
+    pub dosages: BTreeMap<VariantIndex, f64>,
+}
+
+type Vector = [f64; 3];
+type Matrix = [Vector; 3];
+
+/// Beta and its standard error.
+pub fn fit(people: &[&Person], variant: VariantIndex, is_logistic: bool) -> Option<(f64, f64)> {
+    let outcome = |person: &Person| if is_logistic { person.disease } else { person.height };
+    let rows: Vec<_> =
+        people.iter().map(|p| ([1.0, p.age, p.dosages[&variant]], outcome(p))).collect();
+    if !is_logistic {
+        let covariance = inverse(weighted_gram(&rows, |_| 1.0));
+        let beta = times(&covariance, &from_fn(|j| rows.iter().map(|(x, y)| x[j] * y).sum()));
+        let squares: f64 = rows.iter().map(|(x, y)| (y - dot(x, &beta)).powi(2)).sum();
+        return Some((beta[2], (squares / (rows.len() - 3) as f64 * covariance[2][2]).sqrt()));
+    }
+    let is_moderate = |&(beta, se): &(f64, f64)| beta.abs() <= 5.0 && se <= 5.0;
+    score_until_still(&rows, false).filter(is_moderate).or_else(|| score_until_still(&rows, true))
+}
+
+fn score_until_still(rows: &[(Vector, f64)], is_firth: bool) -> Option<(f64, f64)> {
+    let mut beta = [0.0; 3];
+    for _ in 0..500 {
+        let risk = |x: &Vector| 1.0 / (1.0 + (-dot(x, &beta)).exp());
+        let weight = |x: &Vector| risk(x) * (1.0 - risk(x));
+        let covariance = inverse(weighted_gram(rows, weight));
+        let residual = |(x, y): &(Vector, f64)| {
+            let hat = if is_firth { weight(x) * dot(x, &times(&covariance, x)) } else { 0.0 };
+            y - risk(x) + hat * (0.5 - risk(x))
+        };
+        let step =
+            times(&covariance, &from_fn(|j| rows.iter().map(|row| row.0[j] * residual(row)).sum()));
+        if step.iter().all(|change| change.abs() < 1e-11) {
+            return Some((beta[2], covariance[2][2].sqrt()));
+        }
+        beta = from_fn(|j| beta[j] + 0.5 * step[j]);
+    }
+    None
+}
+
+fn weighted_gram(rows: &[(Vector, f64)], weight: impl Fn(&Vector) -> f64) -> Matrix {
+    from_fn(|i| from_fn(|j| rows.iter().map(|(x, _)| weight(x) * x[i] * x[j]).sum()))
+}
+
+fn inverse(m: Matrix) -> Matrix {
+    let at = |i: usize, j: usize| m[i % 3][j % 3];
+    let cofactors: Matrix = from_fn(|i| {
+        from_fn(|j| at(i + 1, j + 1) * at(i + 2, j + 2) - at(i + 1, j + 2) * at(i + 2, j + 1))
+    });
+    let determinant = dot(&m[0], &cofactors[0]);
+    cofactors.map(|row| row.map(|cofactor| cofactor / determinant))
+}
+
+fn times(matrix: &Matrix, vector: &Vector) -> Vector {
+    matrix.map(|row| dot(&row, vector))
+}
+
+fn dot(a: &Vector, b: &Vector) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
