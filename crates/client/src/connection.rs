@@ -1,8 +1,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use cofit_protocol::analyst::{Answer, Denial, Reply, Request};
-use cofit_protocol::{Charter, Coordinator, GreetingError, greet};
+use cofit_protocol::analyst::{Answer, Reply, Request, RequestError};
+use cofit_protocol::{Charter, Coordinator, HandshakeError, greet};
 use cofit_transport::Link;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -48,7 +48,7 @@ impl Analyst {
             biased;
             answer = link.receiver.recv::<Answer>() => answer,
             () = sleep(SMALL_ANSWER), if is_small && has_other => {
-                Ok(Err(Denial::Unavailable("a coordinator is slow to answer".into())))
+                Ok(Err(RequestError::Unavailable("a coordinator is slow to answer".into())))
             }
         };
         let reason = match answer {
@@ -56,8 +56,8 @@ impl Analyst {
                 self.link = Some(link);
                 return Ok(reply);
             }
-            Ok(Err(Denial::Rejected(reason))) => return Err(Error::Rejected(reason)),
-            Ok(Err(Denial::Unavailable(reason))) => reason,
+            Ok(Err(RequestError::Rejected(reason))) => return Err(Error::Rejected(reason)),
+            Ok(Err(RequestError::Unavailable(reason))) => reason,
             Err(error) => error.to_string(),
         };
         self.preferred += 1;
@@ -97,7 +97,7 @@ impl Analyst {
                 _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
             })?;
         greet(&mut link, Some(self.charter.digest())).await.map_err(|error| match error {
-            GreetingError::Version(_) | GreetingError::Charter { .. } => {
+            HandshakeError::Version(_) | HandshakeError::Charter { .. } => {
                 Error::Rejected(describe(&error))
             }
             _ => Error::Unavailable(describe(&error)),

@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
-use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanStatus, Steer};
-use cofit_protocol::{Charter, Forgery, FreezeRequest, ScanId, ScanRequest, Signed, keys};
+use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
+use cofit_protocol::{
+    Charter, FreezeRequest, ScanId, ScanRequest, Signed, VerificationError, keys,
+};
 use cofit_transport::{Dial, Link};
 
 pub use reader::{CheckedBatch, Frozen, Reader, Source, freeze, frozen, snapshot};
@@ -42,8 +44,8 @@ pub enum Error {
     Untrusted(String),
 }
 
-impl From<Forgery> for Error {
-    fn from(forgery: Forgery) -> Self {
+impl From<VerificationError> for Error {
+    fn from(forgery: VerificationError) -> Self {
         Self::Untrusted(forgery.to_string())
     }
 }
@@ -116,8 +118,8 @@ impl Analyst {
         Ok(ask!(self, Request::List, List))
     }
 
-    pub async fn steer(&mut self, id: &ScanId, steer: Steer) -> Result<(), Error> {
-        self.tell(Request::Steer(id.clone(), steer)).await
+    pub async fn steer(&mut self, id: &ScanId, steer: ScanControl) -> Result<(), Error> {
+        self.tell(Request::ScanControl(id.clone(), steer)).await
     }
 
     /// A link to the web page of the first coordinator that serves one.

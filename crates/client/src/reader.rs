@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
-use cofit_protocol::{Batch, Certified, Charter, Freeze, Plan, ScanId, Statement, Verdict, keys};
+use cofit_protocol::{Batch, Certified, Charter, Freeze, Plan, ScanId, Signable, Verdict, keys};
 use cofit_report::{CohortId, Results};
 use rayon::prelude::*;
 

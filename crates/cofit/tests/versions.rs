@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::{Digest, Rules};
+use cofit_core::{Digest, DisclosureThresholds};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, Coordinator, Member, PROTOCOL_VERSION};
 use cofit_transport::{Dial, Link, Listener, TlsDialer};
@@ -33,7 +33,7 @@ fn consortium(address: &str) -> TempDir {
     let charter = Charter {
         name: "test".into(),
         groups: vec![["a", "b", "c"].into_iter().map(Into::into).collect()],
-        rules: Rules::default(),
+        rules: DisclosureThresholds::default(),
         sites: ["a", "b", "c"].map(member).into(),
         analysts: vec![member("ada")],
         coordinators: vec![Coordinator::new("hub", address, hub)],

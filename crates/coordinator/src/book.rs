@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError, Position};
-use cofit_protocol::analyst::{FreezeSummary, ScanState, Steer};
+use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{Charter, ScanId, ScanRequest, Signed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ pub enum Event {
     Submitted(Box<Signed<ScanRequest>>),
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String> },
     Ended(ScanId, Ending),
-    Steered(ScanId, Steer),
+    Steered(ScanId, ScanControl),
     HeldUp(ScanId, Holdup),
 }
 
@@ -287,14 +287,16 @@ impl Scan {
         self.has_had_refusals |= self.ending.get_or_insert(ending).state == ScanState::Incomplete;
     }
 
-    fn steer(&mut self, steer: Steer) {
+    fn steer(&mut self, steer: ScanControl) {
         match (steer, self.state()) {
-            (Steer::Prioritise(priority), _) => self.priority = priority,
-            (Steer::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
+            (ScanControl::Prioritise(priority), _) => self.priority = priority,
+            (ScanControl::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
                 (self.ending, self.holdup) = (None, None);
             }
-            (Steer::Resume, _) => {}
-            (Steer::Cancel, _) => self.end(Ending { state: ScanState::Cancelled, reason: None }),
+            (ScanControl::Resume, _) => {}
+            (ScanControl::Cancel, _) => {
+                self.end(Ending { state: ScanState::Cancelled, reason: None })
+            }
         }
     }
 }

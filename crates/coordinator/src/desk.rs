@@ -6,10 +6,11 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
-    Answer, Denial, FreezeSummary, Overview, Reply, Request, ScanState, ScanStatus, Snapshot, Steer,
+    Answer, FreezeSummary, Overview, Reply, Request, RequestError, ScanControl, ScanState,
+    ScanStatus, Snapshot,
 };
 use cofit_protocol::site::Job;
-use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signed, Statement, keys};
+use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, keys};
 
 use crate::Coordinator;
 use crate::book::{Event, Holdup, Scan, Trust};
@@ -38,16 +39,16 @@ struct Desk<'a> {
     key: &'a PublicKey,
 }
 
-fn rejected(reason: impl ToString) -> Denial {
-    Denial::Rejected(reason.to_string())
+fn rejected(reason: impl ToString) -> RequestError {
+    RequestError::Rejected(reason.to_string())
 }
 
 impl Desk<'_> {
-    fn check_trust(&self) -> Result<(), Denial> {
+    fn check_trust(&self) -> Result<(), RequestError> {
         match &*self.coordinator.book.trust.borrow() {
             Trust::Sound => Ok(()),
             Trust::Lost(reason) => Err(rejected(reason)),
-            Trust::Unchecked => Err(Denial::Unavailable(format!(
+            Trust::Unchecked => Err(RequestError::Unavailable(format!(
                 "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}. \
                  If one is gone for good, name it in the coordinator's `absent_sites`",
                 self.not_ready(&self.coordinator.charter.site_set())
@@ -69,7 +70,7 @@ impl Desk<'_> {
             }
             Request::Freeze(request) => self.freeze(request).await?,
             Request::Submit(request) => self.submit(request).await?,
-            Request::Steer(id, steer) => self.steer(id, steer).await?,
+            Request::ScanControl(id, steer) => self.steer(id, steer).await?,
             Request::Status(id) => {
                 let scan = self.scan(&id).await?;
                 Reply::Status(Box::new(self.status(scan, book.ledger.witnessed().await?).await?))
@@ -78,7 +79,9 @@ impl Desk<'_> {
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
                 if upto > book.ledger.witnessed().await? {
-                    return Err(Denial::Unavailable("those batches are not witnessed yet".into()));
+                    return Err(RequestError::Unavailable(
+                        "those batches are not witnessed yet".into(),
+                    ));
                 }
                 let batches = book.ledger.batches(&scan.0, after, upto, PAGE_BYTES).await?;
                 Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
@@ -92,11 +95,11 @@ impl Desk<'_> {
         })
     }
 
-    async fn scan(&self, id: &ScanId) -> Result<Scan, Denial> {
+    async fn scan(&self, id: &ScanId) -> Result<Scan, RequestError> {
         let book = &self.coordinator.book;
         if book.scan(id).is_none() {
             // Only a real write shows that we are not reading from a deposed primary.
-            book.confirm(0).await.map_err(|error| Denial::Unavailable(error.to_string()))?;
+            book.confirm(0).await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
         }
         book.scan(id)
             .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
@@ -109,7 +112,7 @@ impl Desk<'_> {
         Ok(Reply::Done)
     }
 
-    fn check_signature<T: Statement>(&self, request: &Signed<T>) -> Result<(), Denial> {
+    fn check_signature<T: Signable>(&self, request: &Signed<T>) -> Result<(), RequestError> {
         match request.analyst(&self.coordinator.charter) {
             Ok(signer) if signer == self.analyst => Ok(()),
             _ => Err(rejected("the request is not signed with your key")),
@@ -131,13 +134,13 @@ impl Desk<'_> {
         if !not_ready.is_empty() {
             let reason =
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
-            return Err(Denial::Unavailable(reason));
+            return Err(RequestError::Unavailable(reason));
         }
         let (once, meter) = (format!("frozen/{}", request.body.digest()), Meter::default());
         let mut attempts = Attempts::new(&sites, Job::Freeze(Box::new(request)), None, &meter);
         let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
         let Finished::<Freeze> { certified, record } = finished
-            .ok_or_else(|| Denial::Unavailable("a site was lost during the freeze".into()))?;
+            .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
         self.record(vec![
             Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
@@ -167,7 +170,7 @@ impl Desk<'_> {
     }
 
     /// Every coordinator keeps every request that was ever submitted, also after a restart.
-    fn check_room(&self, request: &ScanRequest) -> Result<(), Denial> {
+    fn check_room(&self, request: &ScanRequest) -> Result<(), RequestError> {
         let contents = self.coordinator.book.contents.borrow();
         let own = contents.scans.values().filter(|scan| scan.analyst == self.analyst);
         let kept: usize = own.map(|scan| scan.request.body.size_bytes()).sum();
@@ -180,13 +183,15 @@ impl Desk<'_> {
         Ok(())
     }
 
-    async fn steer(&self, id: ScanId, steer: Steer) -> Answer {
+    async fn steer(&self, id: ScanId, steer: ScanControl) -> Answer {
         let scan = self.scan(&id).await?;
         match (steer, scan.state()) {
-            (Steer::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
+            (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
                 Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
             }
-            (Steer::Cancel | Steer::Prioritise(_), _) if scan.analyst != self.analyst => {
+            (ScanControl::Cancel | ScanControl::Prioritise(_), _)
+                if scan.analyst != self.analyst =>
+            {
                 Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
             }
             _ => self.record(vec![Event::Steered(id, steer).entry(None)]).await,
@@ -205,7 +210,7 @@ impl Desk<'_> {
         Ok(statuses)
     }
 
-    async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, Denial> {
+    async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, RequestError> {
         let book = &self.coordinator.book;
         book.even_if_full(book.confirm(0).await).await?;
         // The watermark first: then the scan names the plan of every batch below it.

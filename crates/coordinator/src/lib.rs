@@ -17,8 +17,8 @@ use cofit_core::SiteSet;
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::{Charter, GreetingError, greet};
-use cofit_transport::{Allowance, Link};
+use cofit_protocol::{Charter, HandshakeError, greet};
+use cofit_transport::{Link, MemoryBudget};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -51,7 +51,7 @@ pub struct Coordinator {
     invite: OnceLock<Invite>,
     peer_memory_bytes: OnceLock<usize>,
     /// By member, since each can open any number of links.
-    allowances: std::sync::Mutex<BTreeMap<PublicKey, Allowance>>,
+    allowances: std::sync::Mutex<BTreeMap<PublicKey, MemoryBudget>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -127,12 +127,12 @@ impl Coordinator {
         let site = self.charter.site_with_key(&link.peer);
         let holder = self.charter.holder_of(&link.peer);
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
-        let allowance = || Allowance::new(self.peer_memory_bytes());
+        let allowance = || MemoryBudget::new(self.peer_memory_bytes());
         link.draw_on(lock(&self.allowances).entry(link.peer).or_insert_with(allowance));
         match greet(&mut link, Some(self.charter.digest())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.turned_away).remove(&link.peer)),
-            Err(GreetingError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),
+            Err(HandshakeError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),
             Err(error) => {
                 let before = lock(&self.turned_away).insert(link.peer, error.to_string());
                 if before != Some(error.to_string()) {

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use cofit_core::SiteName;
-use cofit_protocol::Checkup;
+use cofit_protocol::HealthReport;
 use cofit_protocol::analyst::ScanState;
 use metrics::{counter, gauge};
 
@@ -17,11 +17,11 @@ const STATES: [ScanState; 7] = {
 
 impl Coordinator {
     /// For `cofit doctor`. A site is told only about itself.
-    pub(crate) fn checkup(&self, asking_site: Option<&SiteName>) -> Checkup {
+    pub(crate) fn checkup(&self, asking_site: Option<&SiteName>) -> HealthReport {
         let sites = self.charter.site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
         let freeze = self.book.contents.borrow().freeze;
-        Checkup {
+        HealthReport {
             clock: SystemTime::now(),
             sites: shown.map(|site| self.switchboard.health(site)).collect(),
             freeze,

@@ -20,16 +20,16 @@ pub struct Analysis {
     pub family: Option<Family>,
     pub site_intercepts: bool,
     /// Full Newton rounds for every variant, with none of the shortcuts.
-    pub plain: bool,
+    pub full_newton: bool,
     /// Only these people are analysed.
-    pub stratum: Option<Level>,
+    pub stratum: Option<ColumnValue>,
     /// Variants whose dosages are covariates.
     pub conditioning: Vec<NamedVariant>,
     pub firth: Firth,
     /// The name of the REGENIE step 1 run whose predictions the segments take as offsets.
     pub offsets: Option<String>,
     /// Whose dosages the hemizygous segments halve.
-    pub males: Option<Level>,
+    pub males: Option<ColumnValue>,
     /// The stretches of the genome that have a model of their own.
     pub segments: Vec<Segment>,
     /// Whether rows carry an imputation quality.
@@ -55,7 +55,7 @@ pub enum Firth {
 
 /// The people who have `label` in `column`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Level {
+pub struct ColumnValue {
     pub column: String,
     pub label: String,
 }
@@ -111,8 +111,9 @@ impl Analysis {
     /// The options that differ from their defaults, for an export's provenance.
     pub fn options(&self) -> Vec<(&'static str, String)> {
         let conditioning: Vec<&str> = self.conditioning.iter().map(|one| &one.name[..]).collect();
-        let level =
-            |level: &Option<Level>| level.as_ref().map(Level::to_string).unwrap_or_default();
+        let level = |level: &Option<ColumnValue>| {
+            level.as_ref().map(ColumnValue::to_string).unwrap_or_default()
+        };
         let firth = match self.firth {
             Firth::Fallback => String::new(),
             Firth::Below(p) => format!("below p = {p}"),
@@ -141,13 +142,16 @@ impl fmt::Display for Analysis {
         {
             write!(f, "; {name} {value}")?;
         }
-        let flags =
-            [("site_intercepts", self.site_intercepts), ("plain", self.plain), ("info", self.info)];
+        let flags = [
+            ("site_intercepts", self.site_intercepts),
+            ("plain", self.full_newton),
+            ("info", self.info),
+        ];
         flags.iter().filter(|(_, is_set)| *is_set).try_for_each(|(name, _)| write!(f, "; {name}"))
     }
 }
 
-impl fmt::Display for Level {
+impl fmt::Display for ColumnValue {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}={}", self.column, self.label)
     }

@@ -52,7 +52,7 @@ impl Columns {
     }
 
     /// Restores the invariants after people were taken out of `analysed`.
-    pub fn settle(&mut self) {
+    pub fn restore_invariants(&mut self) {
         let has = |y: f64| self.outcome.iter().zip(&self.analysed).any(|(&o, &is)| is && o == y);
         // A site's own intercept has no estimate without both a case and a control.
         if self.site_intercepts && self.family == Family::Logistic && !(has(0.0) && has(1.0)) {

@@ -2,7 +2,7 @@
 //!
 //! The switches exist only with the `attack-testing` feature *and* debug assertions. Only
 //! dev-dependencies ask for the feature, and a release build has no debug assertions, so there
-//! [`Defence::stands`] is the constant `true`. They act on the calling thread alone.
+//! [`Defence::is_enabled`] is the constant `true`. They act on the calling thread alone.
 
 use crate::Digest;
 
@@ -39,7 +39,7 @@ pub enum Defence {
     /// A job keeps to the sites and variants that its request and plan name.
     AsRequested,
     /// Variants that the census has closed stay closed.
-    Census,
+    VariantEligibility,
     /// A batch uses only columns that the site still allows.
     AllowedColumns,
     /// A stratum is a level of a column that has few.
@@ -54,9 +54,9 @@ pub enum Defence {
 
 /// A plain vector at a site, in fixed point: what an attack is after.
 #[derive(Clone, Debug)]
-pub struct Overheard {
+pub struct PlaintextVector {
     pub header: Digest,
-    pub seat: usize,
+    pub site_index: usize,
     /// A total that the site has accepted, rather than its own contribution.
     pub is_total: bool,
     pub limbs: Vec<u64>,
@@ -66,33 +66,33 @@ pub use switches::*;
 
 #[cfg(not(all(feature = "attack-testing", debug_assertions)))]
 mod switches {
-    use super::{Defence, Overheard};
+    use super::{Defence, PlaintextVector};
 
     impl Defence {
         #[inline(always)]
-        pub fn stands(self) -> bool {
+        pub fn is_enabled(self) -> bool {
             true
         }
     }
 
     #[inline(always)]
-    pub fn overhear(_: impl FnOnce() -> Overheard) {}
+    pub fn record_plaintext(_: impl FnOnce() -> PlaintextVector) {}
 }
 
 #[cfg(all(feature = "attack-testing", debug_assertions))]
 mod switches {
     use std::cell::{Cell, RefCell};
 
-    use super::{Defence, Overheard};
+    use super::{Defence, PlaintextVector};
 
     thread_local! {
         /// A bit for each defence.
         static REMOVED: Cell<u64> = const { Cell::new(0) };
-        static OVERHEARD: RefCell<Option<Vec<Overheard>>> = const { RefCell::new(None) };
+        static PLAINTEXTS: RefCell<Option<Vec<PlaintextVector>>> = const { RefCell::new(None) };
     }
 
     impl Defence {
-        pub fn stands(self) -> bool {
+        pub fn is_enabled(self) -> bool {
             REMOVED.get() >> self as u32 & 1 == 0
         }
     }
@@ -102,12 +102,12 @@ mod switches {
         REMOVED.set(defences.into_iter().fold(0, |bits, defence| bits | 1 << defence as u32));
     }
 
-    pub fn overhear(vector: impl FnOnce() -> Overheard) {
-        OVERHEARD.with_borrow_mut(|all| all.as_mut().map(|all| all.push(vector())));
+    pub fn record_plaintext(vector: impl FnOnce() -> PlaintextVector) {
+        PLAINTEXTS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(vector())));
     }
 
-    /// All that was overheard since the last call. Nothing is kept before the first.
-    pub fn take_overheard() -> Vec<Overheard> {
-        OVERHEARD.replace(Some(Vec::new())).unwrap_or_default()
+    /// All that was plaintexts since the last call. Nothing is kept before the first.
+    pub fn take_plaintexts() -> Vec<PlaintextVector> {
+        PLAINTEXTS.replace(Some(Vec::new())).unwrap_or_default()
     }
 }

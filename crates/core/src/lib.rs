@@ -12,12 +12,12 @@ mod rules;
 mod sites;
 pub mod sum;
 
-pub use analysis::{Analysis, Family, Firth, Level, NamedVariant, Segment};
+pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment};
 pub use columns::{Columns, Covariate};
 pub use digest::Digest;
 pub use lines::lines_within;
-pub use row::{Calls, Estimate, Method, Outcome, Row};
-pub use rules::Rules;
+pub use row::{CallStats, Estimate, Method, Outcome, Row};
+pub use rules::DisclosureThresholds;
 pub use sites::{SiteName, SiteSet};
 pub use sum::SecureSum;
 

@@ -11,16 +11,16 @@ pub struct Row {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    Fitted(Calls, Estimate),
+    Fitted(CallStats, Estimate),
     /// The disclosure rules keep everything about this variant closed.
     Withheld,
-    Collinear(Calls),
-    NoConvergence(Calls),
+    Collinear(CallStats),
+    NoConvergence(CallStats),
 }
 
 /// The analysed people who have a dosage.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Calls {
+pub struct CallStats {
     pub people: u32,
     pub alt_frequency: f64,
     /// The imputation quality, if the scan asked for it.

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 /// The charter's disclosure thresholds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Rules {
+pub struct DisclosureThresholds {
     /// The carriers that a variant needs before anything about it is opened.
     pub min_carriers: u32,
     /// Two scans analyse the same people, or differ by this many. 0 turns the rule off.
@@ -17,7 +17,7 @@ pub struct Rules {
     pub require_site_intercepts: bool,
 }
 
-impl Default for Rules {
+impl Default for DisclosureThresholds {
     fn default() -> Self {
         Self {
             min_carriers: 1000,
@@ -29,7 +29,7 @@ impl Default for Rules {
     }
 }
 
-impl Rules {
+impl DisclosureThresholds {
     /// What one site may count towards the gate, so that passing it takes carriers at three.
     pub fn carriers_counted_per_site(&self) -> u32 {
         self.min_carriers.div_ceil(3)

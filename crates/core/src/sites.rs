@@ -26,12 +26,12 @@ impl fmt::Display for SiteName {
     }
 }
 
-/// Sites in the order of their names, which is the order of their seats in a secure sum.
+/// Sites in the order of their names, which is the order of their site indices in a secure sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteSet(BTreeSet<SiteName>);
 
 impl SiteSet {
-    pub fn seat_of(&self, site: &SiteName) -> Option<usize> {
+    pub fn index_of(&self, site: &SiteName) -> Option<usize> {
         self.0.iter().position(|member| member == site)
     }
 }

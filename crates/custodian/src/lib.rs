@@ -35,7 +35,7 @@ pub enum Error {
     #[error(transparent)]
     Dial(std::io::Error),
     #[error(transparent)]
-    Greeting(#[from] cofit_protocol::GreetingError),
+    Greeting(#[from] cofit_protocol::HandshakeError),
     #[error(transparent)]
     Link(#[from] cofit_transport::LinkError),
 }

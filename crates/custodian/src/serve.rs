@@ -8,7 +8,7 @@ use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, Custody};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, greet};
-use cofit_transport::{Allowance, Link};
+use cofit_transport::{Link, MemoryBudget};
 use serde_bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
@@ -56,7 +56,7 @@ impl Custodian {
                     let Some(link) = link else { return Ok(()) };
                     if let Some(site) = self.charter.site_with_key(&link.peer) {
                         tracing::info!(%site, "serving the model");
-                        link.draw_on(allowances.entry(site).or_insert_with(|| Allowance::new(SITE_BYTES)));
+                        link.draw_on(allowances.entry(site).or_insert_with(|| MemoryBudget::new(SITE_BYTES)));
                         sites.spawn(serve(link, self.charter.clone(), model.clone()));
                     }
                 }

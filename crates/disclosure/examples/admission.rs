@@ -18,7 +18,7 @@ mod workload;
 use std::ops::Range;
 use std::time::Instant;
 
-use cofit_core::Rules;
+use cofit_core::DisclosureThresholds;
 use cofit_disclosure::Refusal;
 use futures::executor::block_on;
 
@@ -36,7 +36,7 @@ fn main() {
     };
     let seed = numbers.get(3).map_or(1, |&seed| seed as u64);
     let cohort = Cohort::new(&SHARES.map(|share| people * share / 1000), seed);
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     let mut analyst = Analyst::new(seed);
     sites.freeze(&analyst.variants(SHARES.len())).unwrap();
     let mut trials = Vec::new();
@@ -70,9 +70,9 @@ struct Trial {
 impl Trial {
     fn of(scan: &Scan, sites: &mut Sites) -> Self {
         let (start, cpu_before) = (Instant::now(), cpu_seconds());
-        let (verdict, rounds, bytes) = sites.run(|seat, sum| {
+        let (verdict, rounds, bytes) = sites.run(|site_index, sum| {
             let mut sum = Watched::new(sum);
-            (block_on(seat.admit(scan, false, &mut sum)), sum.rounds, sum.bytes)
+            (block_on(site_index.admit(scan, false, &mut sum)), sum.rounds, sum.bytes)
         });
         let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), cpu_seconds() - cpu_before);
         let census = sites.census.as_ref().unwrap();

@@ -16,8 +16,8 @@ mod workload;
 
 use std::collections::BTreeMap;
 
-use cofit_core::Rules;
-use cofit_disclosure::{Admission, Against, Census, Refusal};
+use cofit_core::DisclosureThresholds;
+use cofit_disclosure::{Admission, Against, Refusal, VariantEligibility};
 
 use self::cohort::{Cohort, Random};
 use self::sites::Sites;
@@ -32,7 +32,7 @@ fn main() {
     };
     let whole: usize = SHARES[..count].iter().sum();
     let sizes: Vec<_> = SHARES[..count].iter().map(|share| people * share / whole).collect();
-    let mut sites = Sites::new(Cohort::new(&sizes, seed as u64), Rules::default());
+    let mut sites = Sites::new(Cohort::new(&sizes, seed as u64), DisclosureThresholds::default());
     let (mut analyst, mut chance) = (Analyst::new(seed as u64), Random(seed as u64 + 99));
     sites.freeze(&analyst.variants(count)).unwrap();
     let (everyone, census) = (sites.present.clone(), sites.census.clone().unwrap());
@@ -75,7 +75,7 @@ impl Verdicts {
         &mut self,
         verdict: Result<Admission, Refusal>,
         is_open: impl Fn(&Admission, u32) -> bool,
-        census: &Census,
+        census: &VariantEligibility,
     ) {
         let reason = match verdict {
             Ok(admission) => {

@@ -25,7 +25,7 @@ const UNLISTED: u16 = REDUCIBLE - 1024;
 
 /// The same at every site, and cheap to clone. It holds verdicts, not the counts behind them.
 #[derive(Clone)]
-pub struct Census {
+pub struct VariantEligibility {
     tables: Arc<Tables>,
     /// Kept as received, so that signatures over it do not depend on the compressor's version.
     packed: Arc<[u8]>,
@@ -64,7 +64,7 @@ struct Tables {
     uncalled: Vec<u8>,
 }
 
-impl Census {
+impl VariantEligibility {
     pub fn variants(&self) -> u32 {
         (self.tables.codes.len() / 2) as u32
     }
@@ -120,10 +120,11 @@ impl Census {
         Digest::of_bytes("cofit census", &self.packed)
     }
 
-    /// Whether a pattern includes the site with this seat in the freeze.
-    pub(crate) fn holds(&self, pattern: usize, seat: usize) -> bool {
-        let byte = self.tables.patterns.get(pattern * self.pattern_bytes() + seat / 8);
-        seat < self.tables.sites as usize && byte.is_some_and(|byte| byte >> (seat % 8) & 1 == 1)
+    /// Whether a pattern includes the site with this site index in the freeze.
+    pub(crate) fn holds(&self, pattern: usize, site_index: usize) -> bool {
+        let byte = self.tables.patterns.get(pattern * self.pattern_bytes() + site_index / 8);
+        site_index < self.tables.sites as usize
+            && byte.is_some_and(|byte| byte >> (site_index % 8) & 1 == 1)
     }
 
     fn pattern_bytes(&self) -> usize {
@@ -154,25 +155,25 @@ fn bound(level: u8) -> u64 {
     if level == 0 { 0 } else { (8 + u64::from(level % 8)) << (level / 8) >> 3 }
 }
 
-impl PartialEq for Census {
+impl PartialEq for VariantEligibility {
     fn eq(&self, other: &Self) -> bool {
         self.packed == other.packed
     }
 }
 
-impl std::fmt::Debug for Census {
+impl std::fmt::Debug for VariantEligibility {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Census of {} variants", self.variants())
+        write!(f, "eligibility of {} variants", self.variants())
     }
 }
 
-impl Serialize for Census {
+impl Serialize for VariantEligibility {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(&self.packed)
     }
 }
 
-impl<'de> Deserialize<'de> for Census {
+impl<'de> Deserialize<'de> for VariantEligibility {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let packed = serde_bytes::ByteBuf::deserialize(deserializer)?.into_vec();
         Self::unpack(packed).ok_or_else(|| de::Error::custom("the census is damaged"))
@@ -188,16 +189,16 @@ pub async fn take_census(
     people: u32,
     variants: &[VariantCounts],
     sum: &mut impl SecureSum,
-) -> Census {
-    let mut tables = Tables { sites: sum.seats() as u32, ..Tables::default() };
+) -> VariantEligibility {
+    let mut tables = Tables { sites: sum.site_count() as u32, ..Tables::default() };
     let mut numbers = BTreeMap::new();
     for block in variants.chunks(BLOCK_VARIANTS) {
         let mut codes = vec![CLOSED; block.len()];
         let open = find_carried_widely(consortium, block, sum).await;
         let holders = find_holders(&open, block, sum).await;
-        for (&variant, holders) in open.iter().zip(holders.chunks(sum.seats().div_ceil(8))) {
+        for (&variant, holders) in open.iter().zip(holders.chunks(sum.site_count().div_ceil(8))) {
             let held_at: usize = holders.iter().map(|byte| byte.count_ones() as usize).sum();
-            let unlisted = UNLISTED + sum.seats().saturating_sub(held_at).min(1023) as u16;
+            let unlisted = UNLISTED + sum.site_count().saturating_sub(held_at).min(1023) as u16;
             codes[variant] = numbers.get(holders).copied().unwrap_or(unlisted);
             if codes[variant] >= UNLISTED && numbers.len() + 1 < usize::from(UNLISTED) {
                 codes[variant] = numbers.len() as u16 + 1;
@@ -211,7 +212,7 @@ pub async fn take_census(
         }
         tables.codes.extend(codes.iter().flat_map(|code| code.to_le_bytes()));
     }
-    Census::pack(tables)
+    VariantEligibility::pack(tables)
 }
 
 async fn find_carried_widely(
@@ -221,21 +222,21 @@ async fn find_carried_widely(
 ) -> Vec<usize> {
     let gated = consortium.rules.min_carriers > 0;
     let here = block.iter().map(|here| u64::from(here.present && (here.carriers > 0 || !gated)));
-    let sites = tally(&here.collect::<Vec<_>>(), sum.seats() as u64, sum).await;
+    let sites = tally(&here.collect::<Vec<_>>(), sum.site_count() as u64, sum).await;
     let needed = if gated { MIN_SITES as u64 } else { 1 };
     (0..block.len()).filter(|&variant| sites[variant] >= needed).collect()
 }
 
-/// A bit per seat for each open variant. `N_CALLED` in the results tells as much.
+/// A bit per site index for each open variant. `N_CALLED` in the results tells as much.
 async fn find_holders(
     open: &[usize],
     block: &[VariantCounts],
     sum: &mut impl SecureSum,
 ) -> Vec<u8> {
-    let width = sum.seats().div_ceil(8);
+    let width = sum.site_count().div_ceil(8);
     let mut holders = vec![0; open.len() * width];
     for byte in 0..width {
-        let bit = if sum.seat() / 8 == byte { 1 << (sum.seat() % 8) } else { 0 };
+        let bit = if sum.site_index() / 8 == byte { 1 << (sum.site_index() % 8) } else { 0 };
         let mine: Vec<u64> = open.iter().map(|&v| if block[v].present { bit } else { 0 }).collect();
         for (i, bits) in tally(&mine, 255, sum).await.into_iter().enumerate() {
             holders[i * width + byte] = bits as u8;
@@ -257,7 +258,7 @@ async fn find_uncalled(
         return levels;
     }
     let mine: Vec<u64> = variants.iter().map(|&v| u64::from(block[v].missing > 0)).collect();
-    let mut sites = tally(&mine, sum.seats() as u64, sum).await.into_iter();
+    let mut sites = tally(&mine, sum.site_count() as u64, sum).await.into_iter();
     variants.retain(|_| sites.next() != Some(0));
     let uncalled = |&v: &usize| u64::from(if block[v].present { block[v].missing } else { people });
     let mine: Vec<u64> = variants.iter().map(uncalled).collect();
@@ -293,20 +294,24 @@ async fn find_reducible(
 #[cfg(test)]
 mod tests {
     use cofit_core::sum::local_sums;
-    use cofit_core::{Rules, SiteName, SiteSet};
+    use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
     use futures::executor::block_on;
     use futures::future::join_all;
 
     use super::*;
 
     /// Carriers of each variant at nine sites in three groups; -1 where a site's files lack it.
-    fn census(min_carriers: u32, variants: &[[i32; 9]]) -> Census {
+    fn census(min_carriers: u32, variants: &[[i32; 9]]) -> VariantEligibility {
         let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i"].map(SiteName::from);
         let sites: SiteSet = names.iter().cloned().collect();
         let groups: Vec<SiteSet> = names.chunks(3).map(|g| g.iter().cloned().collect()).collect();
-        let (rules, sites, groups) = (&Rules { min_carriers, ..Rules::default() }, &sites, &groups);
+        let (rules, sites, groups) = (
+            &DisclosureThresholds { min_carriers, ..DisclosureThresholds::default() },
+            &sites,
+            &groups,
+        );
         let runs = local_sums(9).into_iter().zip(&names).map(|(mut sum, me)| async move {
-            let mine = variants.iter().map(|variant| variant[sum.seat()]);
+            let mine = variants.iter().map(|variant| variant[sum.site_index()]);
             let counts = |n: i32| VariantCounts {
                 present: n >= 0,
                 carriers: n.max(0) as u32,
@@ -332,10 +337,14 @@ mod tests {
     fn verdicts_follow_the_rules() {
         let census = census(20, &VARIANTS);
         assert_eq!(census.variants(), 5);
-        let all =
-            |verdict: fn(&Census, u32) -> bool| [0, 1, 2, 3, 4, 5].map(|v| verdict(&census, v));
-        assert_eq!(all(Census::carried_widely), [false, true, true, true, false, false]);
-        assert_eq!(all(Census::reducible), [false, false, true, false, false, false]);
+        let all = |verdict: fn(&VariantEligibility, u32) -> bool| {
+            [0, 1, 2, 3, 4, 5].map(|v| verdict(&census, v))
+        };
+        assert_eq!(
+            all(VariantEligibility::carried_widely),
+            [false, true, true, true, false, false]
+        );
+        assert_eq!(all(VariantEligibility::reducible), [false, false, true, false, false, false]);
         let [all_nine, eight] = [0, 1].map(|pattern| Some(Holders::Pattern(pattern)));
         assert_eq!([0, 1, 2, 3].map(|v| census.holders(v)), [None, all_nine, eight, all_nine]);
         assert_eq!([1, 2].map(|v| census.uncalled(v)), [0, 1024]);
@@ -355,11 +364,11 @@ mod tests {
         for (at, bit) in (0..packed.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
             let mut damaged = packed.clone();
             damaged[at] ^= 1 << bit;
-            if let Some(census) = Census::unpack(damaged) {
+            if let Some(census) = VariantEligibility::unpack(damaged) {
                 assert!(census.holders(VariantIndex::MAX).is_none());
                 assert!(!(0..census.patterns()).any(|pattern| census.holds(pattern, 1 << 40)));
             }
         }
-        assert!(Census::unpack(packed[..packed.len() - 1].to_vec()).is_none());
+        assert!(VariantEligibility::unpack(packed[..packed.len() - 1].to_vec()).is_none());
     }
 }

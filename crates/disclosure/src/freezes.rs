@@ -16,19 +16,19 @@ const NOTE: &str = "scanned-freezes";
 
 /// Stands for a site's genotypes. Both digests are keyed by the site, and tell the others nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seal {
-    /// The same for as long as the key is. Seals under different keys cannot be compared.
+pub struct GenotypeFingerprint {
+    /// The same for as long as the key is. GenotypeFingerprints under different keys cannot be compared.
     pub key: Digest,
     pub store: Digest,
 }
 
 /// Every site's seal in one freeze.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub struct Seals(BTreeMap<SiteName, Seal>);
+pub struct GenotypeFingerprints(BTreeMap<SiteName, GenotypeFingerprint>);
 
-impl Seals {
-    pub fn new(sites: &SiteSet, by_seat: &[Seal]) -> Self {
-        Self(sites.iter().cloned().zip(by_seat.iter().copied()).collect())
+impl GenotypeFingerprints {
+    pub fn new(sites: &SiteSet, by_site: &[GenotypeFingerprint]) -> Self {
+        Self(sites.iter().cloned().zip(by_site.iter().copied()).collect())
     }
 
     /// Whether some freeze that has been scanned differs from this one at too few sites. The same
@@ -37,7 +37,7 @@ impl Seals {
         let scanned: Vec<Self> = history.read_note(NOTE);
         let too_few = 1..self.0.len().min(MIN_SITES);
         consortium.rules.min_difference > 0
-            && Defence::ChangedStores.stands()
+            && Defence::ChangedStores.is_enabled()
             && scanned.iter().any(|earlier| too_few.contains(&self.sites_changed_since(earlier)))
     }
 
@@ -65,11 +65,11 @@ impl Seals {
 pub async fn check_seals(
     consortium: &Consortium<'_>,
     history: &History,
-    seals: &Seals,
+    seals: &GenotypeFingerprints,
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
     let objects = seals.are_too_alike(consortium, history);
-    if sum.words(vec![objects.into()]).await == [0] {
+    if sum.sum_i64(vec![objects.into()]).await == [0] {
         Ok(())
     } else {
         Err(Refusal::FewStoresDiffer)
@@ -86,15 +86,15 @@ pub async fn check_group_sizes(
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
     let Consortium { groups, me, .. } = *consortium;
-    if groups.len() < 2 || !Defence::BalancedGroups.stands() {
+    if groups.len() < 2 || !Defence::BalancedGroups.is_enabled() {
         return Ok(());
     }
     let mine: Vec<u64> =
         groups.iter().map(|g| u64::from(g.contains(me)) * u64::from(people)).collect();
-    let totals = tally(&mine, u64::from(u32::MAX) * sum.seats() as u64, sum).await;
+    let totals = tally(&mine, u64::from(u32::MAX) * sum.site_count() as u64, sum).await;
     let objects = |(&mine, total): (&u64, u64)| u64::from(dominates(mine, total.into()));
     let objections: Vec<u64> = mine.iter().zip(totals).map(objects).collect();
-    let objections = tally(&objections, sum.seats() as u64, sum).await;
+    let objections = tally(&objections, sum.site_count() as u64, sum).await;
     match groups.iter().zip(objections).find(|(_, sites)| *sites > 0) {
         Some((group, _)) => Err(Refusal::DominatedGroup { group: group.clone() }),
         None => Ok(()),

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use cofit_core::{Rules, SiteName, SiteSet};
+use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 
 use crate::MIN_SITES;
 
@@ -28,7 +28,11 @@ pub enum GroupError {
 }
 
 /// Checks that `groups` divide `sites` into parts of at least three.
-pub fn check_groups(groups: &[SiteSet], sites: &SiteSet, rules: &Rules) -> Result<(), GroupError> {
+pub fn check_groups(
+    groups: &[SiteSet],
+    sites: &SiteSet,
+    rules: &DisclosureThresholds,
+) -> Result<(), GroupError> {
     if let Some(site) = groups.iter().flat_map(|group| group.iter()).find(|s| !sites.contains(s)) {
         return Err(GroupError::Unknown(site.clone()));
     }
@@ -144,7 +148,7 @@ mod tests {
 
     #[test]
     fn bad_groups_are_named() {
-        let (sites, rules) = (set("a,b,c,d,e"), Rules::default());
+        let (sites, rules) = (set("a,b,c,d,e"), DisclosureThresholds::default());
         let check = |groups: &[SiteSet]| check_groups(groups, &sites, &rules).unwrap_err();
         assert_eq!(check(&[set("a,b,c"), set("d,e")]), GroupError::TooSmall(set("d,e")));
         assert_eq!(check(&[set("a,b,c,d")]), GroupError::Ungrouped("e".into()));
@@ -162,7 +166,7 @@ mod tests {
             let people = sized(&powers.iter().map(|p| p.exp2() as u64).collect::<Vec<_>>());
             let sites = people.iter().map(|(name, _)| name.clone()).collect();
             let groups = form_groups(&people);
-            prop_assert_eq!(check_groups(&groups, &sites, &Rules::default()), Ok(()));
+            prop_assert_eq!(check_groups(&groups, &sites, &DisclosureThresholds::default()), Ok(()));
             for group in groups.iter().filter(|_| groups.len() > 1) {
                 let sizes = people.iter().filter(|(site, _)| group.contains(site)).map(|s| s.1);
                 let total = sizes.clone().map(u128::from).sum();

@@ -4,7 +4,7 @@
 //! enforces these rules itself, from its own charter:
 //!
 //! - groups decide which site sets may be summed ([`form_groups`]);
-//! - the [`Census`] decides which variants may be opened at all;
+//! - the [`VariantEligibility`] decides which variants may be opened at all;
 //! - [`admit`] decides which scans may run, given the [`History`] of those before.
 //!
 //! `docs/disclosure.md` gives the attack that each rule stops.
@@ -21,14 +21,14 @@ mod tally;
 mod withdrawal;
 
 pub use admission::{Admission, Lookout, Request, Uncalled, Watch, admit, admit_freeze};
-pub use census::{Census, VariantCounts, take_census};
-pub use freezes::{Seal, Seals, check_group_sizes, check_seals};
+pub use census::{VariantCounts, VariantEligibility, take_census};
+pub use freezes::{GenotypeFingerprint, GenotypeFingerprints, check_group_sizes, check_seals};
 pub use groups::{GroupError, check_groups, form_groups, is_union_of_groups};
 pub use history::{History, Rebuild};
 pub use refusal::{Against, Refusal};
 pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};
 
-use cofit_core::{Rules, SiteName, SiteSet};
+use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 
 /// A site knows its own part of a sum, so it takes two others to hide each of them.
 pub const MIN_SITES: usize = 3;
@@ -36,7 +36,7 @@ pub const MIN_SITES: usize = 3;
 /// The charter's terms, as one site sees them in one secure sum.
 #[derive(Clone, Copy)]
 pub struct Consortium<'a> {
-    pub rules: &'a Rules,
+    pub rules: &'a DisclosureThresholds,
     pub groups: &'a [SiteSet],
     /// Those in this sum.
     pub sites: &'a SiteSet,

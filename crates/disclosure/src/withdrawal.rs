@@ -40,11 +40,11 @@ pub async fn settle_withdrawals(
 ) -> Result<Withdrawals, Refusal> {
     let old: Note = history.read_note(NOTE);
     let changed = people.iter().any(|id| withdrawn.contains(id) != old.covered.contains(id));
-    let mut mine = vec![0; sum.seats() + 2];
+    let mut mine = vec![0; sum.site_count() + 2];
     mine[0] = changed.into();
     mine[1] = people.len() as i64;
-    mine[2 + sum.seat()] = old.agreed.companions.to_bits() as i64;
-    let totals = sum.words(mine).await;
+    mine[2 + sum.site_index()] = old.agreed.companions.to_bits() as i64;
+    let totals = sum.sum_i64(mine).await;
 
     let remembered: Vec<f64> =
         totals[2..].iter().map(|&bits| f64::from_bits(bits as u64)).collect();
@@ -89,5 +89,5 @@ pub fn leave_out(
         rows[..companions].iter().for_each(|&row| flags[row] = false);
         flags.iter_mut().zip(people).for_each(|(is, person)| *is &= !withdrawn.contains(person));
     }
-    columns.settle();
+    columns.restore_invariants();
 }

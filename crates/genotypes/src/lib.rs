@@ -19,8 +19,8 @@ pub use formats::{
 };
 pub use import::{Import, ImportReport};
 pub use input::bgzf;
-pub use record::{CodeWalk, RealWalk};
+pub use record::{FloatDecoder, QuantisedDecoder};
 pub use store::{
-    Chunk, EncodedChunk, Inventory, Mender, Shard, Store, StoreWriter, VariantSummary,
+    Chunk, EncodedChunk, Inventory, Shard, Store, StoreRepair, StoreWriter, VariantSummary,
 };
 pub use variants::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};

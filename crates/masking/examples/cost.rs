@@ -48,9 +48,9 @@ fn epochs(sites: usize) -> Vec<Epoch> {
     let members: Vec<_> = identities.iter().map(Identity::public).collect();
     let (handshakes, offers): (Vec<_>, Vec<_>) =
         identities.iter().map(|identity| Handshake::begin(identity, Digest::default())).unzip();
-    let seats = handshakes.into_iter().enumerate();
+    let sites = handshakes.into_iter().enumerate();
     let mut paired: Vec<_> =
-        seats.map(|(seat, site)| site.pair(seat, &members, &offers).unwrap()).collect();
+        sites.map(|(site_index, site)| site.pair(site_index, &members, &offers).unwrap()).collect();
     let sealed = paired[0].deal();
     paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
 }

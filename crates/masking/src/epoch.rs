@@ -14,7 +14,7 @@ use x25519_dalek::StaticSecret;
 use crate::secret::Secret;
 use crate::{Identity, MaskError, PublicKey, Rounds, Signature};
 
-/// The seat that picks the group key, and puts the pad on every total.
+/// The site index that picks the group key, and puts the pad on every total.
 pub(crate) const DEALER: usize = 0;
 
 /// A site's fresh X25519 key, signed with its identity.
@@ -34,7 +34,7 @@ impl Offer {
     }
 }
 
-/// The group key, as only one seat of one epoch can read it.
+/// The group key, as only one site index of one epoch can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedGroupKey {
     ciphertext: [u8; 32],
@@ -54,7 +54,7 @@ pub struct Handshake {
 impl Handshake {
     /// The `context` hashes all that the sites must agree on: charter, site set and version.
     pub fn begin(identity: &Identity, context: Digest) -> (Self, Offer) {
-        let fresh = |purpose| match Defence::FreshKeys.stands() {
+        let fresh = |purpose| match Defence::FreshKeys.is_enabled() {
             true => Secret::random(),
             false => Secret::new(identity.keyed_digest(purpose, &[]).0),
         };
@@ -74,15 +74,15 @@ impl Handshake {
         (Self { context, me, secret, offer: offer.clone(), group_key }, offer)
     }
 
-    /// Agrees a key with every seat. `members` come from this site's own charter, `offers` from anyone.
+    /// Agrees a key with every site index. `members` come from this site's own charter, `offers` from anyone.
     pub fn pair(
         self,
-        seat: usize,
+        site_index: usize,
         members: &[PublicKey],
         offers: &[Offer],
     ) -> Result<Paired, MaskError> {
-        if Defence::SignedOffers.stands() {
-            self.check(seat, members, offers)?;
+        if Defence::SignedOffers.is_enabled() {
+            self.check(site_index, members, offers)?;
         }
         let fresh_keys: Vec<_> = offers.iter().map(|offer| offer.key).collect();
         let id = Digest::of("cofit 1 epoch", &(self.context, members, &fresh_keys));
@@ -91,33 +91,39 @@ impl Handshake {
         for (peer, key) in fresh_keys.into_iter().enumerate() {
             let shared = self.secret.diffie_hellman(&key.into());
             if !shared.was_contributory() {
-                return Err(MaskError::WeakOffer { seat: peer });
+                return Err(MaskError::WeakOffer { site_index: peer });
             }
             let hkdf = Hkdf::<Sha256>::new(Some(&id.0), shared.as_bytes());
-            pair_keys.push(expand(&hkdf, "cofit 1 pair key", seat, peer));
-            sealing_keys.push(expand(&hkdf, "cofit 1 sealing key", seat, peer));
+            pair_keys.push(expand(&hkdf, "cofit 1 pair key", site_index, peer));
+            sealing_keys.push(expand(&hkdf, "cofit 1 sealing key", site_index, peer));
         }
-        Ok(Paired { id, seat, pair_keys, sealing_keys, group_key: self.group_key })
+        Ok(Paired { id, site_index, pair_keys, sealing_keys, group_key: self.group_key })
     }
 
-    fn check(&self, seat: usize, members: &[PublicKey], offers: &[Offer]) -> Result<(), MaskError> {
+    fn check(
+        &self,
+        site_index: usize,
+        members: &[PublicKey],
+        offers: &[Offer],
+    ) -> Result<(), MaskError> {
         if offers.len() != members.len() {
             return Err(MaskError::OfferCount { offers: offers.len(), members: members.len() });
         }
         // Our own fresh key in the epoch's id is what makes every mask new, whatever is replayed.
-        if members.get(seat) != Some(&self.me) || offers[seat] != self.offer {
+        if members.get(site_index) != Some(&self.me) || offers[site_index] != self.offer {
             return Err(MaskError::OwnOfferMissing);
         }
         if members.iter().collect::<BTreeSet<_>>().len() != members.len() {
             return Err(MaskError::RepeatedMember);
         }
         let forged = (0..members.len()).find(|&at| !offers[at].is_from(members[at], self.context));
-        forged.map_or(Ok(()), |seat| Err(MaskError::ForgedOffer { seat }))
+        forged.map_or(Ok(()), |site_index| Err(MaskError::ForgedOffer { site_index }))
     }
 }
 
-fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, seat: usize, peer: usize) -> Secret {
-    let [low, high] = [seat.min(peer), seat.max(peer)].map(|seat| (seat as u32).to_le_bytes());
+fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, site_index: usize, peer: usize) -> Secret {
+    let [low, high] = [site_index.min(peer), site_index.max(peer)]
+        .map(|site_index| (site_index as u32).to_le_bytes());
     let mut key = Secret::new([0; 32]);
     hkdf.expand_multi_info(&[purpose.as_bytes(), &low, &high], key.expose_mut())
         .expect("HKDF can give 32 bytes");
@@ -127,16 +133,16 @@ fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, seat: usize, peer: usize) -> Secre
 /// A site that has its pair keys, and waits for the group key.
 pub struct Paired {
     id: Digest,
-    seat: usize,
+    site_index: usize,
     pair_keys: Vec<Secret>,
     sealing_keys: Vec<Secret>,
     group_key: Secret,
 }
 
 impl Paired {
-    /// At seat 0, the group key sealed for each seat, its own included. At the others, nothing.
+    /// At site index 0, the group key sealed for each site index, its own included. At the others, nothing.
     pub fn deal(&mut self) -> Vec<SealedGroupKey> {
-        if self.seat != DEALER {
+        if self.site_index != DEALER {
             return Vec::new();
         }
         let seal = |key: &Secret| {
@@ -156,14 +162,14 @@ impl Paired {
         ChaCha20Poly1305::new(self.sealing_keys[DEALER].expose().into())
             .decrypt_inout_detached(&Nonce::default(), &self.id.0, text, &sealed.tag.into())
             .map_err(|_| MaskError::ForgedGroupKey)?;
-        let keys = EpochKeys { seat: self.seat, pair_keys: self.pair_keys, group_key };
+        let keys = EpochKeys { site_index: self.site_index, pair_keys: self.pair_keys, group_key };
         Ok(Epoch { id: self.id, keys: Arc::new(keys), last_ticket: None })
     }
 }
 
 pub(crate) struct EpochKeys {
-    pub seat: usize,
-    /// By seat. The one at this site's own seat is never used.
+    pub site_index: usize,
+    /// In site order. The one at this site's own site index is never used.
     pub pair_keys: Vec<Secret>,
     pub group_key: Secret,
 }
@@ -180,24 +186,25 @@ impl Epoch {
         self.id
     }
 
-    pub fn seat(&self) -> usize {
-        self.keys.seat
+    pub fn site_index(&self) -> usize {
+        self.keys.site_index
     }
 
-    pub fn seats(&self) -> usize {
+    pub fn site_count(&self) -> usize {
         self.keys.pair_keys.len()
     }
 
     /// Begins the job that `subject` hashes. Tickets must rise, so no header is ever masked twice.
     pub fn open_job(&mut self, ticket: u64, subject: Digest) -> Result<Rounds, MaskError> {
         if let Some(last) = self.last_ticket.filter(|&last| ticket <= last)
-            && Defence::RisingTickets.stands()
+            && Defence::RisingTickets.is_enabled()
         {
             return Err(MaskError::StaleTicket { ticket, last });
         }
         self.last_ticket = Some(ticket);
-        let ticket = if Defence::TicketInHeader.stands() { ticket } else { 0 };
-        let subject = if Defence::SubjectInHeader.stands() { subject } else { Digest::default() };
+        let ticket = if Defence::TicketInHeader.is_enabled() { ticket } else { 0 };
+        let subject =
+            if Defence::SubjectInHeader.is_enabled() { subject } else { Digest::default() };
         Ok(Rounds::new(self.keys.clone(), Digest::of("cofit 1 job", &(self.id, ticket, subject))))
     }
 }

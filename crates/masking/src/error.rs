@@ -3,16 +3,18 @@
 pub enum MaskError {
     #[error("{offers} key offers came for an epoch of {members} sites")]
     OfferCount { offers: usize, members: usize },
-    #[error("the epoch does not hold this site's own fresh key at its seat")]
+    #[error("the epoch does not hold this site's own fresh key at its site index")]
     OwnOfferMissing,
-    #[error("one identity holds two seats in the epoch; give each site its own key")]
+    #[error("one identity holds two site indices in the epoch; give each site its own key")]
     RepeatedMember,
     #[error(
-        "the key offered for seat {seat} is not signed by that site for this charter and site set"
+        "the key offered for site index {site_index} is not signed by that site for this charter and site set"
     )]
-    ForgedOffer { seat: usize },
-    #[error("the key offered for seat {seat} has low order, and would make its masks public")]
-    WeakOffer { seat: usize },
+    ForgedOffer { site_index: usize },
+    #[error(
+        "the key offered for site index {site_index} has low order, and would make its masks public"
+    )]
+    WeakOffer { site_index: usize },
     #[error("the group key was not sealed for this site in this epoch")]
     ForgedGroupKey,
     #[error("ticket {ticket} does not come after ticket {last}, so its masks may have been used")]

@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::Digest;
-use cofit_core::defence::{Defence, Overheard, overhear};
+use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
 
 use crate::epoch::{DEALER, EpochKeys};
 use crate::limbs::Sign;
@@ -47,11 +47,11 @@ impl Rounds {
         Self { keys, transcript: job, round: 0, waiting: None }
     }
 
-    pub fn seat(&self) -> usize {
-        self.keys.seat
+    pub fn site_index(&self) -> usize {
+        self.keys.site_index
     }
 
-    pub fn seats(&self) -> usize {
+    pub fn site_count(&self) -> usize {
         self.keys.pair_keys.len()
     }
 
@@ -73,12 +73,12 @@ impl Rounds {
         (self.transcript, self.round, self.waiting) = (header, self.round + 1, Some(shape));
 
         let parts = upload.parts();
-        self.overhear(false, parts.body);
+        self.record_plaintext(false, parts.body);
         parts.tag.copy_from_slice(&tag_of(parts.body, shape.kind, &self.keys.group_key, header));
-        if self.keys.seat == DEALER {
+        if self.keys.site_index == DEALER {
             self.apply_pad(&mut upload, Sign::Plus, header);
         }
-        if Defence::PairMasks.stands() {
+        if Defence::PairMasks.is_enabled() {
             stream::apply(&mut upload, header, &self.pair_streams(header));
         }
         upload
@@ -99,10 +99,10 @@ impl Rounds {
         let parts = plain.parts();
         let expected = tag_of(parts.body, shape.kind, &self.keys.group_key, header);
         let differences = expected.iter().zip(&*parts.tag).fold(0, |bits, (a, b)| bits | (a ^ b));
-        if differences != 0 && Defence::Tag.stands() {
+        if differences != 0 && Defence::Tag.is_enabled() {
             return Err(MaskError::Tag);
         }
-        self.overhear(true, parts.body);
+        self.record_plaintext(true, parts.body);
         let total = Digest::of_bytes("cofit 1 total", total.bytes());
         self.transcript = Digest::of("cofit 1 transcript", &(header, total));
         Ok(match shape.kind {
@@ -112,16 +112,21 @@ impl Rounds {
     }
 
     /// Does nothing outside the attack suite.
-    fn overhear(&self, is_total: bool, limbs: &[u64]) {
-        let (header, seat) = (self.transcript, self.keys.seat);
-        overhear(|| Overheard { header, seat, is_total, limbs: limbs.to_vec() });
+    fn record_plaintext(&self, is_total: bool, limbs: &[u64]) {
+        let (header, site_index) = (self.transcript, self.keys.site_index);
+        record_plaintext(|| PlaintextVector {
+            header,
+            site_index,
+            is_total,
+            limbs: limbs.to_vec(),
+        });
     }
 
-    /// The lower seat of each pair adds their stream, and the higher one subtracts it.
+    /// The lower site index of each pair adds their stream, and the higher one subtracts it.
     fn pair_streams(&self, header: Digest) -> Vec<(Sign, Stream)> {
-        let mut streams = Vec::with_capacity(self.seats());
+        let mut streams = Vec::with_capacity(self.site_count());
         for (peer, key) in self.keys.pair_keys.iter().enumerate() {
-            let sign = match self.keys.seat.cmp(&peer) {
+            let sign = match self.keys.site_index.cmp(&peer) {
                 Ordering::Less => Sign::Plus,
                 Ordering::Equal => continue,
                 Ordering::Greater => Sign::Minus,
@@ -133,7 +138,7 @@ impl Rounds {
 
     /// The pad hides the words and the tag from the coordinator, and leaves it the check word.
     fn apply_pad(&self, vector: &mut Masked, sign: Sign, header: Digest) {
-        if !Defence::Pad.stands() {
+        if !Defence::Pad.is_enabled() {
             return;
         }
         let check = *vector.parts().check;

@@ -36,9 +36,9 @@ fn contribution(kind: &Value, values: &Value) -> Contribution {
     }
 }
 
-/// Pairs one seat with the frozen offers, or with `offers` in their place.
-fn pair(vectors: &Value, seat: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
-    let site = &vectors["sites"][seat];
+/// Pairs one site index with the frozen offers, or with `offers` in their place.
+fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
+    let site = &vectors["sites"][site_index];
     let (handshake, offer) = Handshake::begin_with(
         &Identity::from_seed(parse(&site["identity_seed"])),
         parse(&vectors["context"]),
@@ -51,20 +51,20 @@ fn pair(vectors: &Value, seat: usize, offers: Option<&Value>) -> Result<Paired, 
         Some(offers) => list(offers).map(parse).collect(),
         None => list(&vectors["sites"]).map(|site| parse(&site["offer"])).collect(),
     };
-    handshake.pair(seat, &members, &offers)
+    handshake.pair(site_index, &members, &offers)
 }
 
 /// One site's job, run up to its upload in round `last`.
-fn run_to(vectors: &Value, seat: usize, last: usize) -> Rounds {
-    let sealed = parse(&vectors["sites"][seat]["sealed_group_key"]);
-    let mut epoch = pair(vectors, seat, None).unwrap().finish(&sealed).unwrap();
+fn run_to(vectors: &Value, site_index: usize, last: usize) -> Rounds {
+    let sealed = parse(&vectors["sites"][site_index]["sealed_group_key"]);
+    let mut epoch = pair(vectors, site_index, None).unwrap().finish(&sealed).unwrap();
     assert_eq!(epoch.id(), parse::<Digest>(&vectors["epoch"]));
     let ticket = vectors["ticket"].as_u64().unwrap();
     let mut rounds = epoch.open_job(ticket, parse(&vectors["subject"])).unwrap();
     for (number, round) in list(&vectors["rounds"]).enumerate().take(last + 1) {
-        let upload = rounds.mask(contribution(&round["kind"], &round["contributions"][seat]));
+        let upload = rounds.mask(contribution(&round["kind"], &round["contributions"][site_index]));
         assert_eq!(wire(&rounds.transcript()), round["header"]);
-        assert_eq!(wire(&upload), round["uploads"][seat]);
+        assert_eq!(wire(&upload), round["uploads"][site_index]);
         if number < last {
             let opened = rounds.open(&parse(&round["total"])).unwrap();
             assert_eq!(opened, contribution(&round["kind"], &round["opened"]));
@@ -77,9 +77,9 @@ fn run_to(vectors: &Value, seat: usize, last: usize) -> Rounds {
 fn honest_sites_send_the_frozen_bytes() {
     let vectors = vectors();
     let sealed = pair(&vectors, 0, None).unwrap().deal();
-    for (seat, site) in list(&vectors["sites"]).enumerate() {
-        assert_eq!(wire(&sealed[seat]), site["sealed_group_key"]);
-        let rounds = run_to(&vectors, seat, list(&vectors["rounds"]).count());
+    for (site_index, site) in list(&vectors["sites"]).enumerate() {
+        assert_eq!(wire(&sealed[site_index]), site["sealed_group_key"]);
+        let rounds = run_to(&vectors, site_index, list(&vectors["rounds"]).count());
         assert_eq!(wire(&rounds.transcript()), vectors["transcript"]);
     }
     for round in list(&vectors["rounds"]) {

@@ -8,7 +8,7 @@ const CONTEXT: Digest = Digest([1; 32]);
 const SUBJECT: Digest = Digest([2; 32]);
 
 fn identities(sites: usize) -> Vec<Identity> {
-    (0..sites).map(|seat| Identity::from_seed([seat as u8; 32])).collect()
+    (0..sites).map(|site_index| Identity::from_seed([site_index as u8; 32])).collect()
 }
 
 fn members(sites: usize) -> Vec<PublicKey> {
@@ -21,8 +21,10 @@ fn begin(sites: usize) -> (Vec<Handshake>, Vec<Offer>) {
 
 fn pair(sites: usize) -> Vec<Paired> {
     let ((handshakes, offers), members) = (begin(sites), members(sites));
-    let seats = handshakes.into_iter().enumerate();
-    seats.map(|(seat, handshake)| handshake.pair(seat, &members, &offers).unwrap()).collect()
+    let sites = handshakes.into_iter().enumerate();
+    sites
+        .map(|(site_index, handshake)| handshake.pair(site_index, &members, &offers).unwrap())
+        .collect()
 }
 
 fn epochs(sites: usize) -> Vec<Epoch> {
@@ -36,7 +38,7 @@ fn job(epochs: &mut [Epoch], ticket: u64) -> Vec<Rounds> {
 }
 
 fn mask(job: &mut [Rounds], mine: impl Fn(usize) -> Contribution) -> Vec<Masked> {
-    job.iter_mut().enumerate().map(|(seat, rounds)| rounds.mask(mine(seat))).collect()
+    job.iter_mut().enumerate().map(|(site_index, rounds)| rounds.mask(mine(site_index))).collect()
 }
 
 fn add(uploads: &[Masked]) -> Masked {
@@ -58,13 +60,17 @@ fn totals_are_exact_for_any_length_and_number_of_sites() {
     for sites in [1, 2, 3, 14] {
         let mut job = job(&mut epochs(sites), 0);
         for length in [0, 1, 63, 64, 65, 511, 512, 513, 5000] {
-            let word = |seat: usize, at: i64| (at - 40) * (seat as i64 + 1) * 1_000_003;
-            let totals = (0..length).map(|at| (0..sites).map(|seat| word(seat, at)).sum());
+            let word = |site_index: usize, at: i64| (at - 40) * (site_index as i64 + 1) * 1_000_003;
+            let totals =
+                (0..length).map(|at| (0..sites).map(|site_index| word(site_index, at)).sum());
             let totals: Vec<i64> = totals.collect();
-            let words = |seat| (0..length).map(move |at| word(seat, at));
-            assert_eq!(sum(&mut job, |seat| Words(words(seat).collect())), Words(totals.clone()));
+            let words = |site_index| (0..length).map(move |at| word(site_index, at));
+            assert_eq!(
+                sum(&mut job, |site_index| Words(words(site_index).collect())),
+                Words(totals.clone())
+            );
             let eighth = |word: i64| word as f64 / 8.0;
-            let reals = sum(&mut job, |seat| Reals(words(seat).map(eighth).collect()));
+            let reals = sum(&mut job, |site_index| Reals(words(site_index).map(eighth).collect()));
             assert_eq!(reals, Reals(totals.into_iter().map(eighth).collect()));
         }
     }
@@ -73,7 +79,7 @@ fn totals_are_exact_for_any_length_and_number_of_sites() {
 #[test]
 fn words_keep_their_whole_range_and_never_wrap_silently() {
     let mut job = job(&mut epochs(3), 0);
-    let extremes = |seat: usize| Words(vec![[i64::MAX, i64::MAX, i64::MIN][seat], -1]);
+    let extremes = |site_index: usize| Words(vec![[i64::MAX, i64::MAX, i64::MIN][site_index], -1]);
     assert_eq!(sum(&mut job, extremes), Words(vec![i64::MAX - 1, -3]));
     let total = add(&mask(&mut job, |_| Words(vec![i64::MAX / 2])));
     assert_eq!(job[0].open(&total), Err(MaskError::Tag));
@@ -91,7 +97,11 @@ fn reals_are_rounded_only_once() {
         ([1.0, half_ulp, -1e-70], 1.0),
         ([1e-300, f64::MIN_POSITIVE / 2.0, -0.0], 0.0),
     ] {
-        assert_eq!(sum(&mut job, |seat| Reals(vec![terms[seat]])), Reals(vec![total]), "{terms:?}");
+        assert_eq!(
+            sum(&mut job, |site_index| Reals(vec![terms[site_index]])),
+            Reals(vec![total]),
+            "{terms:?}"
+        );
     }
 }
 
@@ -104,7 +114,7 @@ proptest::proptest! {
         gap in -68..68i32,
     ) {
         let terms = [significands[0] * 2f64.powi(exponent), significands[1] * 2f64.powi(exponent + gap)];
-        let total = sum(&mut job(&mut epochs(2), 0), |seat| Reals(vec![terms[seat]]));
+        let total = sum(&mut job(&mut epochs(2), 0), |site_index| Reals(vec![terms[site_index]]));
         assert_eq!(total, Reals(vec![terms[0] + terms[1]]));
     }
 }
@@ -113,7 +123,8 @@ proptest::proptest! {
 fn one_real_out_of_range_spoils_the_total_for_all() {
     let mut job = job(&mut epochs(3), 0);
     for bad in [f64::NAN, f64::INFINITY, f64::MIN, 2f64.powi(240)] {
-        let total = sum(&mut job, |seat| Reals(vec![1.0, if seat == 1 { bad } else { 2.0 }]));
+        let total =
+            sum(&mut job, |site_index| Reals(vec![1.0, if site_index == 1 { bad } else { 2.0 }]));
         assert!(
             matches!(total, Reals(total) if total.len() == 2 && total.iter().all(|t| t.is_nan()))
         );
@@ -193,9 +204,9 @@ fn replayed_doubled_and_misshapen_totals_are_refused() {
     assert_eq!(job[0].open(&first), Err(MaskError::Tag));
     assert_eq!(job[0].open(&second), Err(MaskError::NothingToOpen));
     assert_eq!(job[1].open(&add(&[second.clone(), second.clone()])), Err(MaskError::Tag));
-    for (seat, other) in [(2, Words(vec![1; 7])), (3, Reals(vec![1.0; 7]))] {
+    for (site_index, other) in [(2, Words(vec![1; 7])), (3, Reals(vec![1.0; 7]))] {
         let other = self::job(&mut epochs(1), 0)[0].mask(other);
-        assert_eq!(job[seat].open(&other), Err(MaskError::Shape));
+        assert_eq!(job[site_index].open(&other), Err(MaskError::Shape));
         assert_eq!(second.add(&other), Err(MaskError::Shape));
     }
 }
@@ -218,7 +229,7 @@ fn a_handshake_refuses_offers_that_were_tampered_with() {
         handshakes.remove(0).pair(0, &members, &offers).err().unwrap()
     };
     let offer = |seed, context| Handshake::begin(&Identity::from_seed([seed; 32]), context).1;
-    let forged = MaskError::ForgedOffer { seat: 2 };
+    let forged = MaskError::ForgedOffer { site_index: 2 };
     assert_eq!(refusal(&|_, offers| offers[2] = offer(77, CONTEXT)), forged);
     assert_eq!(refusal(&|_, offers| offers[2] = offer(2, SUBJECT)), forged);
     assert_eq!(refusal(&|_, offers| offers[0] = offer(0, CONTEXT)), MaskError::OwnOfferMissing);
@@ -228,7 +239,7 @@ fn a_handshake_refuses_offers_that_were_tampered_with() {
 }
 
 #[test]
-fn a_group_key_opens_only_at_its_own_seat_in_its_own_epoch() {
+fn a_group_key_opens_only_at_its_own_site_in_its_own_epoch() {
     let (mut paired, mut earlier) = (pair(3), pair(3));
     assert!(paired[1].deal().is_empty());
     let sealed = paired[0].deal();

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use cofit_core::decode::decode_within;
-use cofit_core::{Analysis, Family, Firth, Rules, SecureSum, SiteName};
+use cofit_core::{Analysis, DisclosureThresholds, Family, Firth, SecureSum, SiteName};
 use serde::{Deserialize, Serialize};
 
 use crate::headcount::Headcount;
 use crate::levels::{MAX_LEVELS, MIN_PEOPLE, agree_levels};
 use crate::offsets::is_plain_name;
 use crate::records::Records;
-use crate::{Recipe, Table, TableError};
+use crate::{ResolvedModel, Table, TableError};
 
 /// More than any analysis has, which bounds what a request can make a site allocate.
 const MAX_COLUMNS: usize = 500;
@@ -67,7 +67,7 @@ fn suggest(near: &BTreeSet<String>) -> String {
 
 /// What a site tells the others: facts about its file, and none about its people.
 #[derive(Serialize, Deserialize)]
-struct Statement {
+struct Signable {
     site: SiteName,
     /// The columns that it lacks, each with the names that it has instead.
     lacking: Result<Vec<(String, Vec<String>)>, String>,
@@ -79,9 +79,9 @@ pub async fn agree(
     site: &SiteName,
     people: &[String],
     analysis: &Analysis,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     sum: &mut impl SecureSum,
-) -> Result<Recipe, Problem> {
+) -> Result<ResolvedModel, Problem> {
     check(analysis).map_err(Problem::Unsupported)?;
     let names: Vec<&str> = analysis.columns().map(String::as_str).collect();
     let read = |table| Ok((table, Records::read(table, people, analysis)?));
@@ -98,10 +98,10 @@ pub async fn agree(
         Ok((table, records)) => (Ok(lacking(table, &names)), records),
         Err(error) => (Err(error.to_string()), Records::default()),
     };
-    let mine = postcard::to_stdvec(&Statement { site: site.clone(), lacking });
+    let mine = postcard::to_stdvec(&Signable { site: site.clone(), lacking });
     let mut lacking = Vec::new();
-    for bytes in sum.gather(mine.expect("our own types serialise")).await {
-        let Statement { site, lacking: columns } =
+    for bytes in sum.all_gather(mine.expect("our own types serialise")).await {
+        let Signable { site, lacking: columns } =
             decode_within(&bytes, MAX_STATEMENT_BYTES).ok_or(Problem::Garbled)?;
         let columns = columns.map_err(|error| Problem::Table { site: site.clone(), error })?;
         lacking.extend(columns.into_iter().map(|(name, near)| (site.clone(), name, near)));
@@ -110,7 +110,7 @@ pub async fn agree(
     let mut notices = Vec::new();
     for name in names.into_iter().collect::<BTreeSet<_>>() {
         let lackers: Vec<_> = lacking.iter().filter(|(_, lacked, _)| lacked == name).collect();
-        if lackers.len() >= sum.seats() {
+        if lackers.len() >= sum.site_count() {
             let near = lackers.into_iter().flat_map(|(.., near)| near.clone()).collect();
             return Err(Problem::UnknownColumn { name: name.to_owned(), near });
         }
@@ -131,7 +131,7 @@ pub async fn agree(
     if levels.iter().map(Vec::len).sum::<usize>() > MAX_COLUMNS {
         return Err(Problem::Unsupported(TOO_LARGE));
     }
-    Ok(Recipe { analysis: analysis.clone(), family, levels, notices })
+    Ok(ResolvedModel { analysis: analysis.clone(), family, levels, notices })
 }
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";

@@ -5,7 +5,7 @@
 //! end here, alike, before anything else is made to depend on who is analysed.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Family, Rules, SecureSum};
+use cofit_core::{Analysis, DisclosureThresholds, Family, SecureSum};
 
 use crate::Problem;
 use crate::levels::MIN_PEOPLE;
@@ -26,10 +26,10 @@ impl Headcount {
     pub async fn take(
         records: &Records,
         analysis: &Analysis,
-        rules: &Rules,
+        rules: &DisclosureThresholds,
         sum: &mut impl SecureSum,
     ) -> Self {
-        let is_on = rules.min_difference > 0 && Defence::Headcount.stands();
+        let is_on = rules.min_difference > 0 && Defence::Headcount.is_enabled();
         let least = if is_on { MIN_PEOPLE } else { 0 };
         let people = records.complete.iter().filter(|&&is| is).take(least).count();
         let males = records.male.iter().flatten().filter(|&&is| is == 1.0).take(least).count();
@@ -39,7 +39,7 @@ impl Headcount {
         };
         let outside = [is_outside(&[0.0, 1.0]), is_outside(&[0.0, 1.0, 2.0, -9.0])];
         let mine = [people as i64, males as i64, outside[0].into(), outside[1].into()];
-        let totals = sum.words(mine.into()).await;
+        let totals = sum.sum_i64(mine.into()).await;
         let total = |at: usize| totals.get(at).copied().unwrap_or(0);
         Self {
             is_too_small: total(0) < least as i64,

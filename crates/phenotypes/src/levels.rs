@@ -32,14 +32,14 @@ pub(crate) async fn agree_levels(
             common.map(|(label, _)| label).filter(|_| counts.len() <= MAX_LEVELS).collect();
 
         let mut levels = BTreeSet::new();
-        for bytes in sum.gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
+        for bytes in sum.all_gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
             levels.extend(
                 decode_within::<Vec<String>>(&bytes, MAX_STATEMENT_BYTES)
                     .ok_or(Problem::Garbled)?,
             );
         }
         let has_unnamed = counts.keys().any(|&label| !levels.contains(label));
-        match sum.words(vec![(counts.len() > MAX_LEVELS).into(), has_unnamed.into()]).await[..] {
+        match sum.sum_i64(vec![(counts.len() > MAX_LEVELS).into(), has_unnamed.into()]).await[..] {
             [0, 0] if levels.len() <= MAX_LEVELS => all.push(levels.into_iter().collect()),
             [0, (1..)] => return Err(Problem::RareLevel(name.clone())),
             _ => return Err(Problem::ManyLevels(name.clone())),

@@ -11,5 +11,5 @@ mod records;
 mod table;
 
 pub use agree::{Problem, agree};
-pub use recipe::{Recipe, columns};
-pub use table::{LastTable, Table, TableError};
+pub use recipe::{ResolvedModel, columns};
+pub use table::{PhenotypeCache, Table, TableError};

@@ -9,7 +9,7 @@ use crate::{Table, TableError};
 
 /// The same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Recipe {
+pub struct ResolvedModel {
     pub(crate) analysis: Analysis,
     pub(crate) family: Family,
     /// Of each categorical covariate. The first is the reference.
@@ -17,7 +17,7 @@ pub struct Recipe {
     pub(crate) notices: Vec<String>,
 }
 
-impl Recipe {
+impl ResolvedModel {
     pub fn family(&self) -> Family {
         self.family
     }
@@ -29,8 +29,12 @@ impl Recipe {
 }
 
 /// `people` are the IIDs in the store's order.
-pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Columns, TableError> {
-    let Recipe { analysis, family, levels, .. } = recipe;
+pub fn columns(
+    table: &Table,
+    people: &[String],
+    recipe: &ResolvedModel,
+) -> Result<Columns, TableError> {
+    let ResolvedModel { analysis, family, levels, .. } = recipe;
     let Records { outcome, covariates, categorical, offsets, male, eligible, complete } =
         Records::read(table, people, analysis)?.with_offsets(table, people, analysis)?;
     let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
@@ -59,6 +63,6 @@ pub fn columns(table: &Table, people: &[String], recipe: &Recipe) -> Result<Colu
         offsets: offsets.into_iter().map(offset).collect(),
         male,
     };
-    columns.settle();
+    columns.restore_invariants();
     Ok(columns)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Level};
+use cofit_core::{Analysis, ColumnValue};
 
 use crate::levels::MAX_LEVELS;
 use crate::table::{Fault, label_of};
@@ -32,7 +32,7 @@ impl Records {
         let outcome = covariates.remove(0);
         let categorical = analysis.categorical.iter().map(|name| table.labels(name, people));
         let categorical = categorical.collect::<Result<Vec<_>, _>>()?;
-        let indicator = |level: &Level| -> Result<Vec<f64>, TableError> {
+        let indicator = |level: &ColumnValue| -> Result<Vec<f64>, TableError> {
             let wanted = label_of(level.label.as_bytes());
             let is = |label: Option<String>| {
                 if label.is_some() { f64::from(label == wanted) } else { f64::NAN }
@@ -40,7 +40,7 @@ impl Records {
             let labels = table.labels(&level.column, people)?;
             // A level of such a column is one person, and how the scan fails would show who is here.
             let different = labels.iter().flatten().collect::<BTreeSet<_>>().len();
-            if different > MAX_LEVELS && Defence::BroadStrata.stands() {
+            if different > MAX_LEVELS && Defence::BroadStrata.is_enabled() {
                 return Err(table.error(Fault::Identifying(level.column.clone())));
             }
             Ok(labels.into_iter().map(is).collect())

@@ -31,9 +31,9 @@ struct Roster {
 
 /// The last table that was read. A scan reads its file several times, and so does the next.
 #[derive(Default)]
-pub struct LastTable(Mutex<Option<Arc<Table>>>);
+pub struct PhenotypeCache(Mutex<Option<Arc<Table>>>);
 
-impl LastTable {
+impl PhenotypeCache {
     /// A larger file is not worth its memory between scans.
     const MOST_BYTES: usize = 128 << 20;
 
@@ -368,7 +368,7 @@ mod tests {
 
     #[test]
     fn a_table_is_kept_only_while_its_file_is_unchanged() {
-        let (folder, last) = (tempfile::tempdir().unwrap(), LastTable::default());
+        let (folder, last) = (tempfile::tempdir().unwrap(), PhenotypeCache::default());
         let path = folder.path().join("p.tsv");
         for (age, wanted) in [("12", 12.0), ("12", 12.0), ("13", 13.0), ("1", 1.0), ("14", 14.0)] {
             std::fs::write(&path, format!("IID\tage\na\t{age}")).unwrap();

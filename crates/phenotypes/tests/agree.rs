@@ -1,6 +1,6 @@
 use cofit_core::sum::local_sums;
-use cofit_core::{Analysis, Family, Rules};
-use cofit_phenotypes::{Problem, Recipe, Table, agree, columns};
+use cofit_core::{Analysis, DisclosureThresholds, Family};
+use cofit_phenotypes::{Problem, ResolvedModel, Table, agree, columns};
 use futures::executor::block_on;
 use futures::future::join_all;
 
@@ -14,16 +14,16 @@ fn analysis(covariates: &[&str]) -> Analysis {
 }
 
 /// Sites `s0`, `s1`, ... with these files, written with spaces for tabs and `;` for line ends.
-fn agreed(files: &[&str], analysis: &Analysis) -> Result<Recipe, Problem> {
+fn agreed(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, Problem> {
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
-    let mut all = block_on(join_all(sites.map(|(seat, (mut sum, file))| async move {
-        let site = format!("s{seat}").as_str().into();
+    let mut all = block_on(join_all(sites.map(|(site_index, (mut sum, file))| async move {
+        let site = format!("s{site_index}").as_str().into();
         agree(
             table(file).as_ref(),
             &site,
             &people(),
             analysis,
-            &Rules { min_difference: 0, ..Rules::default() },
+            &DisclosureThresholds { min_difference: 0, ..DisclosureThresholds::default() },
             &mut sum,
         )
         .await
@@ -36,7 +36,7 @@ fn table(file: &str) -> Result<Table, cofit_phenotypes::TableError> {
     Table::parse("p.tsv", file.replace(' ', "\t").replace(';', "\n").as_bytes())
 }
 
-fn analysed(file: &str, recipe: &Recipe) -> Vec<bool> {
+fn analysed(file: &str, recipe: &ResolvedModel) -> Vec<bool> {
     columns(&table(file).unwrap(), &people(), recipe).unwrap().analysed
 }
 
@@ -90,8 +90,15 @@ fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem
         let line = |(id, label)| format!(";{id} 1 {label}");
         let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
         let table = table(&format!("IID y batch{lines}")).unwrap();
-        let recipe =
-            agree(Ok(&table), &"s".into(), people, analysis, &Rules::default(), &mut sum).await?;
+        let recipe = agree(
+            Ok(&table),
+            &"s".into(),
+            people,
+            analysis,
+            &DisclosureThresholds::default(),
+            &mut sum,
+        )
+        .await?;
         Ok(columns(&table, people, &recipe)
             .unwrap()
             .covariates

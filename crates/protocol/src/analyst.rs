@@ -18,7 +18,7 @@ pub enum Request {
     Submit(Box<Signed<ScanRequest>>),
     Status(ScanId),
     List,
-    Steer(ScanId, Steer),
+    ScanControl(ScanId, ScanControl),
     /// Fix how much of a scan an export will hold.
     Snapshot(ScanId),
     Batches {
@@ -32,14 +32,14 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Steer {
+pub enum ScanControl {
     Resume,
     Cancel,
     /// Among one analyst's scans, the higher goes first.
     Prioritise(i32),
 }
 
-pub type Answer = Result<Reply, Denial>;
+pub type Answer = Result<Reply, RequestError>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
@@ -56,7 +56,7 @@ pub enum Reply {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
-pub enum Denial {
+pub enum RequestError {
     /// Ask again, perhaps of another coordinator.
     #[error("{0}")]
     Unavailable(String),
@@ -64,7 +64,7 @@ pub enum Denial {
     Rejected(String),
 }
 
-impl From<LedgerError> for Denial {
+impl From<LedgerError> for RequestError {
     fn from(error: LedgerError) -> Self {
         match error {
             LedgerError::DiskFull(_) | LedgerError::Corrupt(_) => Self::Rejected(error.to_string()),

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_core::defence::Defence;
-use cofit_core::{Digest, Rules, SiteName, SiteSet};
+use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet};
 use cofit_masking::PublicKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ pub struct Charter {
     pub name: String,
     /// Only unions of whole groups are ever summed.
     pub groups: Vec<SiteSet>,
-    pub rules: Rules,
+    pub rules: DisclosureThresholds,
     pub sites: Vec<Member>,
     pub analysts: Vec<Member>,
     pub coordinators: Vec<Coordinator>,
@@ -140,7 +140,7 @@ impl Charter {
     }
 
     fn check_terms(&self) -> Result<(), String> {
-        let Rules { max_site_share, max_leverage, .. } = self.rules;
+        let DisclosureThresholds { max_site_share, max_leverage, .. } = self.rules;
         if ![max_site_share, max_leverage].iter().all(|&limit| limit > 0.0 && limit <= 1.0) {
             return Err("max_site_share and max_leverage must be above 0 and at most 1".into());
         }
@@ -213,7 +213,7 @@ impl Charter {
     /// A sum over any other set could be subtracted from an earlier one to expose a site.
     pub fn check_site_set(&self, sites: &SiteSet) -> Result<(), String> {
         if cofit_disclosure::is_union_of_groups(&self.groups, sites)
-            || !Defence::WholeGroups.stands()
+            || !Defence::WholeGroups.is_enabled()
         {
             return Ok(());
         }

@@ -13,7 +13,7 @@ pub const PROTOCOL_VERSION: u32 = 2;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
-pub enum GreetingError {
+pub enum HandshakeError {
     #[error(
         "the peer speaks protocol version {0} and this node version {PROTOCOL_VERSION}; \
          install the same cofit release on both"
@@ -35,7 +35,7 @@ pub enum GreetingError {
 /// A coordinator's whole answer to a member that greets it without a charter. Such a link is never
 /// taken for a site's, so it displaces no gateway.
 #[derive(Serialize, Deserialize)]
-pub struct Checkup {
+pub struct HealthReport {
     pub clock: SystemTime,
     /// The site that asks, or all of them for an analyst or a coordinator.
     pub sites: Vec<SiteHealth>,
@@ -46,31 +46,31 @@ pub struct Checkup {
 
 /// The first frame each way on every link. Its form never changes, so that any two releases can
 /// at least tell each other that they differ. Workers pin no charter.
-pub async fn greet(link: &mut Link, charter: Option<Digest>) -> Result<(), GreetingError> {
+pub async fn greet(link: &mut Link, charter: Option<Digest>) -> Result<(), HandshakeError> {
     compare(charter, exchange(link, charter).await?)
 }
 
 /// Asks a coordinator that should pin `charter` how things stand.
-pub async fn check_up(link: &mut Link, charter: Digest) -> Result<Checkup, GreetingError> {
+pub async fn check_up(link: &mut Link, charter: Digest) -> Result<HealthReport, HandshakeError> {
     compare(Some(charter), exchange(link, None).await?)?;
     hear(link).await
 }
 
-async fn exchange(link: &mut Link, ours: Option<Digest>) -> Result<Option<Digest>, GreetingError> {
+async fn exchange(link: &mut Link, ours: Option<Digest>) -> Result<Option<Digest>, HandshakeError> {
     link.sender.send(&(PROTOCOL_VERSION, ours));
     let (version, theirs): (u32, Option<Digest>) = hear(link).await?;
-    if version == PROTOCOL_VERSION { Ok(theirs) } else { Err(GreetingError::Version(version)) }
+    if version == PROTOCOL_VERSION { Ok(theirs) } else { Err(HandshakeError::Version(version)) }
 }
 
-async fn hear<T: DeserializeOwned>(link: &mut Link) -> Result<T, GreetingError> {
+async fn hear<T: DeserializeOwned>(link: &mut Link) -> Result<T, HandshakeError> {
     let answer = tokio::time::timeout(PATIENCE, link.receiver.recv()).await;
-    Ok(answer.map_err(|_| GreetingError::Silent)??)
+    Ok(answer.map_err(|_| HandshakeError::Silent)??)
 }
 
-fn compare(ours: Option<Digest>, theirs: Option<Digest>) -> Result<(), GreetingError> {
+fn compare(ours: Option<Digest>, theirs: Option<Digest>) -> Result<(), HandshakeError> {
     match theirs {
         _ if theirs == ours => Ok(()),
-        None => Err(GreetingError::Unpinned),
-        Some(theirs) => Err(GreetingError::Charter { ours: ours.unwrap_or_default(), theirs }),
+        None => Err(HandshakeError::Unpinned),
+        Some(theirs) => Err(HandshakeError::Charter { ours: ours.unwrap_or_default(), theirs }),
     }
 }

@@ -9,10 +9,10 @@ mod signed;
 pub mod site;
 
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
-pub use greeting::{Checkup, GreetingError, PROTOCOL_VERSION, check_up, greet};
+pub use greeting::{HandshakeError, HealthReport, PROTOCOL_VERSION, check_up, greet};
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
-pub use signed::{Certified, Forgery, Record, Signed, Statement};
+pub use signed::{Certified, Record, Signable, Signed, VerificationError};
 
 /// A batch is this many consecutive variants: four chunks of the store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

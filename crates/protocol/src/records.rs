@@ -3,12 +3,14 @@
 use std::fmt;
 
 use cofit_core::{Analysis, Digest, Row, SiteSet, VariantIndex};
-use cofit_disclosure::{Admission, Census, Seal, Seals, Withdrawals};
-use cofit_phenotypes::Recipe;
+use cofit_disclosure::{
+    Admission, GenotypeFingerprint, GenotypeFingerprints, VariantEligibility, Withdrawals,
+};
+use cofit_phenotypes::ResolvedModel;
 use cofit_regression::NullModel;
 use serde::{Deserialize, Serialize};
 
-use crate::{FreezeRequest, Record, Statement};
+use crate::{FreezeRequest, Record, Signable};
 
 /// Fixes the variant list and every site's genotypes.
 #[derive(Serialize, Deserialize)]
@@ -17,16 +19,16 @@ pub struct Freeze {
     /// The charter's groups and rules, under which the census was taken.
     pub terms: Digest,
     pub sites: SiteSet,
-    /// By seat.
-    pub genotypes: Vec<Seal>,
+    /// In site order.
+    pub genotypes: Vec<GenotypeFingerprint>,
     /// The digest of the model from which sites with arrays imputed theirs.
     pub model: Option<String>,
-    pub census: Census,
+    pub census: VariantEligibility,
 }
 
 impl Freeze {
-    pub fn seals(&self) -> Seals {
-        Seals::new(&self.sites, &self.genotypes)
+    pub fn seals(&self) -> GenotypeFingerprints {
+        GenotypeFingerprints::new(&self.sites, &self.genotypes)
     }
 }
 
@@ -65,8 +67,8 @@ impl fmt::Display for Verdict {
 /// All that a site needs to fit batches, so that a restart costs no new rounds.
 #[derive(Serialize, Deserialize)]
 pub struct Admitted {
-    pub recipe: Recipe,
-    /// By seat, a keyed digest of the columns that each site uses.
+    pub recipe: ResolvedModel,
+    /// In site order, a keyed digest of the columns that each site uses.
     pub columns: Vec<Digest>,
     /// The sites that analyse anybody.
     pub contributing: SiteSet,
@@ -88,14 +90,24 @@ pub struct Admissions {
 
 impl Admissions {
     /// Whether admission lets the variant go on to the gate.
-    pub fn allow(&self, census: &Census, analysis: &Analysis, variant: VariantIndex) -> bool {
+    pub fn allow(
+        &self,
+        census: &VariantEligibility,
+        analysis: &Analysis,
+        variant: VariantIndex,
+    ) -> bool {
         let males = self.males.iter().filter(|_| analysis.is_hemizygous(variant));
         males.chain([&self.scan]).all(|admission| admission.allows(census, variant))
     }
 
     /// Whether a scan that has lost a group must leave the variant until the group is back.
     /// Withholding it would be final, and an outage may cost only time.
-    pub fn defer(&self, census: &Census, analysis: &Analysis, variant: VariantIndex) -> bool {
+    pub fn defer(
+        &self,
+        census: &VariantEligibility,
+        analysis: &Analysis,
+        variant: VariantIndex,
+    ) -> bool {
         census.needs_every_group(variant)
             || (census.carried_widely(variant) && !self.allow(census, analysis, variant))
     }
@@ -119,7 +131,7 @@ pub struct Batch {
 
 macro_rules! record {
     ($record:ty, $domain:literal) => {
-        impl Statement for $record {
+        impl Signable for $record {
             const DOMAIN: &'static str = $domain;
         }
 
@@ -135,7 +147,7 @@ record!(Freeze, "cofit freeze");
 record!(Plan, "cofit plan");
 record!(Batch, "cofit batch");
 
-impl Statement for cofit_ledger::Position {
+impl Signable for cofit_ledger::Position {
     const DOMAIN: &'static str = "cofit ledger position";
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::Statement;
+use crate::Signable;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FreezeRequest {
@@ -18,7 +18,7 @@ pub struct FreezeRequest {
     pub pieces: Vec<Digest>,
 }
 
-impl Statement for FreezeRequest {
+impl Signable for FreezeRequest {
     const DOMAIN: &'static str = "cofit freeze request";
 }
 
@@ -36,7 +36,7 @@ pub struct ScanRequest {
     pub dry_run: bool,
 }
 
-impl Statement for ScanRequest {
+impl Signable for ScanRequest {
     const DOMAIN: &'static str = "cofit scan request";
 }
 

@@ -13,7 +13,7 @@ use crate::Charter;
 const MAX_RECORD_BYTES: usize = 256 << 20;
 
 /// Something that can be signed. Its domain keeps a signature from meaning anything else.
-pub trait Statement: Serialize + DeserializeOwned {
+pub trait Signable: Serialize + DeserializeOwned {
     const DOMAIN: &'static str;
 
     fn digest(&self) -> Digest {
@@ -22,18 +22,18 @@ pub trait Statement: Serialize + DeserializeOwned {
 }
 
 /// The outcome of a job, which counts once every site that took part has signed it.
-pub trait Record: Statement {
+pub trait Record: Signable {
     fn sites(&self) -> &SiteSet;
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum Forgery {
+pub enum VerificationError {
     #[error("a signed record cannot be decoded")]
     Malformed,
     #[error(
-        "a record was altered, or the signature at its seat {seat} is of no site in the charter"
+        "a record was altered, or the signature at site index {site_index} is of no site in the charter"
     )]
-    Unsigned { seat: usize },
+    Unsigned { site_index: usize },
     #[error("a record does not have one signature for each of its sites")]
     SiteSet,
     #[error("a request is not signed by an analyst of the charter")]
@@ -48,7 +48,7 @@ pub struct Signed<T> {
     pub signature: Signature,
 }
 
-impl<T: Statement> Signed<T> {
+impl<T: Signable> Signed<T> {
     pub fn new(body: T, identity: &Identity) -> Self {
         Self { signature: identity.sign(&body.digest()), signer: identity.public(), body }
     }
@@ -58,12 +58,12 @@ impl<T: Statement> Signed<T> {
     }
 
     /// The name of the analyst who signed this.
-    pub fn analyst<'a>(&self, charter: &'a Charter) -> Result<&'a str, Forgery> {
+    pub fn analyst<'a>(&self, charter: &'a Charter) -> Result<&'a str, VerificationError> {
         let analyst = charter.analysts.iter().find(|a| a.keys().any(|key| *key == self.signer));
         analyst
-            .filter(|_| self.is_authentic() || !Defence::SignedRequests.stands())
+            .filter(|_| self.is_authentic() || !Defence::SignedRequests.is_enabled())
             .map(|a| a.name.as_str())
-            .ok_or(Forgery::Analyst)
+            .ok_or(VerificationError::Analyst)
     }
 
     pub fn is_from_coordinator(&self, charter: &Charter) -> bool {
@@ -77,7 +77,7 @@ impl<T: Statement> Signed<T> {
 pub struct Certified<T> {
     #[serde(with = "serde_bytes")]
     record: Vec<u8>,
-    /// By seat.
+    /// In site order.
     signatures: Vec<Signature>,
     kind: PhantomData<fn() -> T>,
 }
@@ -87,8 +87,8 @@ impl<T: Record> Certified<T> {
         Self { record, signatures, kind: PhantomData }
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Forgery> {
-        postcard::from_bytes(bytes).map_err(|_| Forgery::Malformed)
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, VerificationError> {
+        postcard::from_bytes(bytes).map_err(|_| VerificationError::Malformed)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -99,27 +99,30 @@ impl<T: Record> Certified<T> {
         Digest::of_bytes(T::DOMAIN, &self.record)
     }
 
-    pub fn open(&self, charter: &Charter) -> Result<T, Forgery> {
+    pub fn open(&self, charter: &Charter) -> Result<T, VerificationError> {
         // Signatures first: decoding can unpack a few bytes into very many.
-        let signers = Defence::SignedRecords.stands().then(|| self.signers(charter)).transpose()?;
-        let record: T = decode_within(&self.record, MAX_RECORD_BYTES).ok_or(Forgery::Malformed)?;
+        let signers =
+            Defence::SignedRecords.is_enabled().then(|| self.signers(charter)).transpose()?;
+        let record: T =
+            decode_within(&self.record, MAX_RECORD_BYTES).ok_or(VerificationError::Malformed)?;
         if signers.is_some_and(|signers| signers != *record.sites()) {
-            return Err(Forgery::SiteSet);
+            return Err(VerificationError::SiteSet);
         }
         Ok(record)
     }
 
     /// Seats are in the order of names, so one pass over the charter finds who signed.
-    fn signers(&self, charter: &Charter) -> Result<SiteSet, Forgery> {
+    fn signers(&self, charter: &Charter) -> Result<SiteSet, VerificationError> {
         if self.signatures.is_empty() {
-            return Err(Forgery::SiteSet);
+            return Err(VerificationError::SiteSet);
         }
         let mut sites: Vec<_> = charter.sites.iter().collect();
         sites.sort_by_key(|site| &site.name);
         let (mut sites, digest) = (sites.into_iter(), self.digest());
-        let signer = |(seat, signature)| {
+        let signer = |(site_index, signature)| {
             let site = sites.find(|site| site.keys().any(|key| key.verify(&digest, signature)));
-            site.map(|site| site.name.as_str().into()).ok_or(Forgery::Unsigned { seat })
+            site.map(|site| site.name.as_str().into())
+                .ok_or(VerificationError::Unsigned { site_index })
         };
         self.signatures.iter().enumerate().map(signer).collect()
     }

@@ -6,7 +6,7 @@
 use cofit_core::{Digest, SiteSet, VariantIndex};
 pub use cofit_ledger::Position as LedgerPosition;
 use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
-pub use cofit_regression::Patience;
+pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -21,7 +21,7 @@ pub enum ToSite {
     /// Remember how far the ledger has come.
     Witness(Signed<LedgerPosition>),
     /// What several jobs have in common, sent once.
-    Brief(Ticket, Box<Brief>),
+    JobContext(Ticket, Box<JobContext>),
     /// An epoch takes three steps: this, `Offers` and `GroupKey`.
     Propose(Ticket, SiteSet),
     Offers(Ticket, Vec<Offer>),
@@ -41,7 +41,7 @@ pub enum ToSite {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Brief {
+pub enum JobContext {
     Freeze(Certified<Freeze>),
     Scan { freeze: Ticket, request: Box<Signed<ScanRequest>> },
     Plan { scan: Ticket, plan: Certified<Plan> },
@@ -52,7 +52,7 @@ pub enum Brief {
 pub enum Job {
     Freeze(Box<Signed<FreezeRequest>>),
     Plan { scan: Ticket },
-    Batch { plan: Ticket, variants: Vec<VariantIndex>, patience: Patience },
+    Batch { plan: Ticket, variants: Vec<VariantIndex>, patience: IterationBudget },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ pub struct Memory {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Reply {
     Offer(Offer),
-    /// From seat 0, the group key for each seat.
+    /// From site index 0, the group key for each site index.
     Dealt(Vec<SealedGroupKey>),
     Upload {
         round: u32,
@@ -96,9 +96,9 @@ pub enum Reply {
     Broken(String),
 }
 
-/// The seat that sends a job's record. Taking turns spreads the bytes over the sites' links.
-pub fn scribe(ticket: Ticket, seats: usize) -> usize {
-    (ticket % seats as u64) as usize
+/// The site index that sends a job's record. Taking turns spreads the bytes over the sites' links.
+pub fn record_sender(ticket: Ticket, site_count: usize) -> usize {
+    (ticket % site_count as u64) as usize
 }
 
 /// What a site's signature on its epoch key is tied to.

@@ -1,6 +1,6 @@
 //! A variant as a covariate. It passes the gate and takes the mean fill like any other.
 
-use cofit_core::{Columns, Rules, SecureSum};
+use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
 use crate::Counts;
 use crate::null::add;
@@ -12,7 +12,7 @@ pub async fn gated_mean(
     dosages: &[f64],
     halved: bool,
     columns: &Columns,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
     let mut dosages = columns.of_analysed(dosages);

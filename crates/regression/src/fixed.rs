@@ -50,9 +50,9 @@ impl Format {
     }
 
     /// The most that rounding can put into the total of number `index`.
-    pub fn error(&self, index: usize, seats: usize) -> f64 {
+    pub fn error(&self, index: usize, site_count: usize) -> f64 {
         let unit = self.units[index] / if self.width == Width::Wide { SECOND_WORD } else { 1.0 };
-        0.5 * unit * seats as f64
+        0.5 * unit * site_count as f64
     }
 
     /// Whether these numbers keep to their bounds. None is ever clipped.

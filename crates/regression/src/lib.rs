@@ -14,7 +14,7 @@ mod null;
 pub mod tails;
 mod task;
 
-pub use batch::{Patience, fit_batch};
+pub use batch::{IterationBudget, fit_batch};
 pub use conditioning::gated_mean;
 pub use design::{Design, Males, Outline, SiteModel};
 pub use null::{NullFitError, NullModel, fit_null};

@@ -49,7 +49,7 @@ impl Lower {
         Self::from_fn(order, |i, j| f64::from(i == j))
     }
 
-    /// Calls `entry(row, column)` in packed order.
+    /// CallStats `entry(row, column)` in packed order.
     pub fn from_fn(order: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
         let places = (0..order).flat_map(|i| (0..=i).map(move |j| (i, j)));
         Self { order, packed: places.map(|(i, j)| entry(i, j)).collect() }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Rules, VariantIndex};
+use cofit_core::{DisclosureThresholds, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Outline;
@@ -170,7 +170,7 @@ impl Counts {
     }
 
     /// What this site adds to the gate.
-    pub(crate) fn counted_carriers(&self, rules: &Rules) -> u32 {
+    pub(crate) fn counted_carriers(&self, rules: &DisclosureThresholds) -> u32 {
         let mostly_zero = self.dosage <= f64::from(self.called);
         let carriers = if mostly_zero { self.away_from_zero } else { self.away_from_two };
         carriers.min(rules.carriers_counted_per_site())

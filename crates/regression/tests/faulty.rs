@@ -1,9 +1,9 @@
 //! A reply or a total of the wrong shape ends a site's part in a batch: no panic, and no row.
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Family, Rules, SecureSum};
+use cofit_core::{Columns, DisclosureThresholds, Family, SecureSum};
 use cofit_regression::{
-    Counts, Partials, Patience, Products, SiteModel, Survey, Task, Work, Workers, fit_batch,
+    Counts, IterationBudget, Partials, Products, SiteModel, Survey, Task, Work, Workers, fit_batch,
     fit_null,
 };
 use futures::FutureExt;
@@ -20,19 +20,19 @@ impl Workers for Replying {
 struct Lossy(usize);
 
 impl SecureSum for Lossy {
-    fn seats(&self) -> usize {
+    fn site_count(&self) -> usize {
         1
     }
 
-    fn seat(&self) -> usize {
+    fn site_index(&self) -> usize {
         0
     }
 
-    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         mine[self.0..].to_vec()
     }
 
-    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
         mine
     }
 }
@@ -55,10 +55,14 @@ fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words:
     };
     let null = fit_null(&columns, &mut local_sums(1).remove(0)).now_or_never().unwrap().unwrap();
     let null = if shortcuts { null } else { null.without_shortcuts() };
-    let (model, rules) =
-        (SiteModel::new(&null, &columns), Rules { min_carriers: 0, ..Rules::default() });
+    let (model, rules) = (
+        SiteModel::new(&null, &columns),
+        DisclosureThresholds { min_carriers: 0, ..DisclosureThresholds::default() },
+    );
     let (sum, workers) = (&mut Lossy(lost_words), &mut Replying(reply));
-    fit_batch(&model, &rules, &[0], Patience::ToTheEnd, sum, workers).now_or_never().is_some()
+    fit_batch(&model, &rules, &[0], IterationBudget::UntilConverged, sum, workers)
+        .now_or_never()
+        .is_some()
 }
 
 fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
+use cofit_core::{CallStats, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
 use cofit_genotypes::VariantList;
 
 use crate::Provenance;
@@ -170,7 +170,7 @@ impl Results {
         let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =
             self.slots[variant as usize];
         let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
-        let calls = Calls { people: called, alt_frequency, info };
+        let calls = CallStats { people: called, alt_frequency, info };
         let outcome = match state {
             State::Unasked => return Standing::Unasked,
             State::Pending => return Standing::Pending,
@@ -228,7 +228,7 @@ impl<'a> Standing<'a> {
         }
     }
 
-    pub fn calls(&self) -> Option<Calls> {
+    pub fn calls(&self) -> Option<CallStats> {
         use Outcome::{Collinear, Fitted, NoConvergence};
         match *self {
             Self::Published(_, Fitted(calls, _) | Collinear(calls) | NoConvergence(calls)) => {

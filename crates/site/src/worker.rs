@@ -24,7 +24,7 @@ use crate::redial::{Redial, link_gauge};
 use crate::shelf::Shelf;
 use crate::sitting::Waiting;
 
-type Trouble = Box<dyn Error + Send + Sync>;
+type BoxError = Box<dyn Error + Send + Sync>;
 
 const READING_LOCKS: usize = 1024;
 /// So few records are read by the thread that computes, since waking another would cost more.
@@ -48,7 +48,7 @@ impl Worker {
         }
     }
 
-    async fn serve(&self, dialer: &dyn Dial) -> Result<Infallible, Trouble> {
+    async fn serve(&self, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         greet(&mut link, None).await?;
         let bench = Arc::new(self.set_up().await?);
@@ -90,9 +90,9 @@ impl Worker {
         }
     }
 
-    async fn set_up(&self) -> Result<Bench, Trouble> {
+    async fn set_up(&self) -> Result<Bench, BoxError> {
         let (keeper, path) = (self.keeper.clone(), self.store.clone());
-        let store = offload(move || -> Result<Store, Trouble> {
+        let store = offload(move || -> Result<Store, BoxError> {
             keeper.map(|keeper| keeper.ensure()).transpose()?;
             Ok(Store::open(&path)?)
         });
@@ -149,7 +149,7 @@ impl Bench {
         self: &Arc<Self>,
         number: u32,
         wanted: Vec<VariantIndex>,
-    ) -> Result<Arc<Chunk>, Trouble> {
+    ) -> Result<Arc<Chunk>, BoxError> {
         let _reading = self.reading[number as usize % READING_LOCKS].lock().await;
         if let Some(chunk) = self.shelf().find(number, &wanted) {
             return Ok(chunk);
@@ -184,7 +184,7 @@ impl Bench {
         outputs.map_err(|trouble| trouble.to_string())
     }
 
-    async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<Output>, Trouble> {
+    async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<Output>, BoxError> {
         let bench = self.clone();
         Ok(vec![Output::Summary(offload(move || bench.store.summary(chunk)).await?)])
     }
@@ -193,7 +193,7 @@ impl Bench {
         self: &Arc<Self>,
         chunk: u32,
         variants: Vec<VariantIndex>,
-    ) -> Result<Vec<Output>, Trouble> {
+    ) -> Result<Vec<Output>, BoxError> {
         let bench = self.clone();
         offload(move || {
             let chunk = bench.store.read(chunk, &variants)?;
@@ -210,7 +210,7 @@ impl Bench {
         self: &Arc<Self>,
         chunk: u32,
         variant: VariantIndex,
-    ) -> Result<Vec<Output>, Trouble> {
+    ) -> Result<Vec<Output>, BoxError> {
         let bench = self.clone();
         offload(move || {
             let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
@@ -221,7 +221,7 @@ impl Bench {
         .await
     }
 
-    async fn fit(self: &Arc<Self>, chunk: u32, work: Work) -> Result<Vec<Output>, Trouble> {
+    async fn fit(self: &Arc<Self>, chunk: u32, work: Work) -> Result<Vec<Output>, BoxError> {
         let mut wanted: Vec<_> =
             work.iter().flat_map(|(_, task)| task.variants()).copied().collect();
         wanted.sort_unstable();
@@ -239,7 +239,7 @@ impl Bench {
     }
 
     /// Every order calls this once and it serves the oldest, so none is left waiting.
-    async fn sit(self: &Arc<Self>) -> Result<(), Trouble> {
+    async fn sit(self: &Arc<Self>) -> Result<(), BoxError> {
         let _turn = self.turns.acquire().await?;
         let (bench, sitting) = (self.clone(), self.waiting().next_sitting(self.threads));
         if !sitting.is_empty() {

@@ -10,7 +10,7 @@ mod task;
 mod tls;
 
 pub use frame::Frame;
-pub use link::{Allowance, DEAD_AFTER, HEARTBEAT, Held, Link, LinkError, Receiver, Sender};
+pub use link::{DEAD_AFTER, HEARTBEAT, Held, Link, LinkError, MemoryBudget, Receiver, Sender};
 pub use net::{Dial, Listener, TlsDialer, listen};
 pub use task::{Task, spawn};
 pub use tls::Allowed;

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use cofit_client::{Error, Source};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
-use cofit_protocol::analyst::{Denial, Overview, Reply, Request, ScanStatus};
+use cofit_protocol::analyst::{Overview, Reply, Request, RequestError, ScanStatus};
 use cofit_protocol::{Charter, ScanId};
 
 /// The coordinator in this process, asked in one analyst's name.
@@ -24,8 +24,8 @@ impl Source for Desk {
         // In a task of its own, so that a browser that hangs up cannot cut a ledger call short.
         match tokio::spawn(async move { coordinator.answer(&analyst, request).await }).await {
             Ok(Ok(reply)) => Ok(reply),
-            Ok(Err(Denial::Rejected(reason))) => Err(Error::Rejected(reason)),
-            Ok(Err(Denial::Unavailable(reason))) => Err(Error::Unavailable(reason)),
+            Ok(Err(RequestError::Rejected(reason))) => Err(Error::Rejected(reason)),
+            Ok(Err(RequestError::Unavailable(reason))) => Err(Error::Unavailable(reason)),
             Err(stopped) => Err(Error::Unavailable(stopped.to_string())),
         }
     }

@@ -162,7 +162,7 @@ impl Block {
 mod tests {
     use std::sync::Arc;
 
-    use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet};
+    use cofit_core::{CallStats, Estimate, Method, Outcome, Row, SiteSet};
     use cofit_genotypes::Variant;
     use cofit_report::Provenance;
 
@@ -190,7 +190,7 @@ mod tests {
                 let uniform = (f64::from(variant.wrapping_mul(0x9e37_79b9)) + 1.0) / 2f64.powi(32);
                 let log10p = -uniform.log10() * if variant % 7001 == 5 { 500.0 } else { 1.0 };
                 let estimate = Estimate { beta: 0.0, se: 1.0, log10p, method: Method::Firth };
-                let calls = Calls { people: 9, alt_frequency: 0.5, info: None };
+                let calls = CallStats { people: 9, alt_frequency: 0.5, info: None };
                 let outcome = Outcome::Fitted(calls, estimate);
                 results.insert(cohort, Row { variant, outcome }).unwrap();
                 sketch.touch(variant);

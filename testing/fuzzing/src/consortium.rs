@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
-use cofit_core::{Analysis, Digest, Family, Firth, Level, NamedVariant, Segment};
+use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment};
 use cofit_ledger::{Entry, Ledger, MemoryLedger, Record};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
@@ -105,7 +105,7 @@ pub fn folder_of(files: &Files) -> TempDir {
 /// Each bit of `options` turns one on.
 pub fn request(freeze: Digest, options: u8) -> ScanRequest {
     let chosen = |bit: u8| options >> bit & 1 == 1;
-    let level = |label: &str| Level { column: "sex".into(), label: label.into() };
+    let level = |label: &str| ColumnValue { column: "sex".into(), label: label.into() };
     let segment =
         |variants, chromosome| Segment { variants, chromosome, hemizygous: chromosome == 23 };
     let mut segments = Vec::from_iter(chosen(3).then(|| segment(0..3, 1)));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Analysis, Calls, Columns, Estimate, Level, Method, Outcome, Row, Segment};
+use cofit_core::{
+    Analysis, CallStats, ColumnValue, Columns, Estimate, Method, Outcome, Row, Segment,
+};
 use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
 use cofit_phenotypes::{Table, TableError};
 use cofit_report::{Provenance, Results};
@@ -67,7 +69,7 @@ pub fn tables(input: &[u8]) {
         covariates: vec!["age".into()],
         ..Analysis::default()
     };
-    let stratum = Some(Level { column: "age".into(), label: "0".into() });
+    let stratum = Some(ColumnValue { column: "age".into(), label: "0".into() });
     let labelled = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
     for analysis in [numeric, labelled] {
         make_columns(Table::parse("phenotypes.tsv", input), &analysis);
@@ -94,7 +96,7 @@ pub fn tables(input: &[u8]) {
 pub fn plain_results() -> Results {
     let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
     let cohort = results.add_cohort(fixture::site_set(), 10);
-    let calls = Calls { people: 10, alt_frequency: 0.5, info: None };
+    let calls = CallStats { people: 10, alt_frequency: 0.5, info: None };
     let estimate = Estimate { beta: 1.0, se: 0.5, log10p: 2.0, method: Method::Firth };
     for (variant, outcome) in (0..).zip([Outcome::Fitted(calls, estimate), Outcome::Withheld]) {
         results.insert(cohort, Row { variant, outcome }).expect("the variants differ");
@@ -119,7 +121,7 @@ pub fn offsets(input: &[u8]) {
     let analysis = Analysis {
         phenotype: "height".into(),
         offsets: Some("run".into()),
-        males: Some(Level { column: "sex".into(), label: "m".into() }),
+        males: Some(ColumnValue { column: "sex".into(), label: "m".into() }),
         segments: vec![Segment { variants: 0..1, chromosome: 23, hemizygous: true }],
         ..Analysis::default()
     };
@@ -133,7 +135,7 @@ fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option
         &site,
         &people,
         analysis,
-        &cofit_core::Rules::default(),
+        &cofit_core::DisclosureThresholds::default(),
         sum,
     ));
     cofit_phenotypes::columns(&table.ok()?, &people, &recipe.ok()?).ok()

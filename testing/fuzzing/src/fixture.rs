@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use cofit_core::{Digest, Rules, SiteName, SiteSet, VariantIndex};
+use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter, Variant, VariantList};
 use cofit_kernels::{Prepared, Scratch};
 use cofit_masking::Identity;
@@ -101,7 +101,11 @@ pub fn charter() -> Charter {
     Charter {
         name: "fuzzed".into(),
         groups: vec![site_set()],
-        rules: Rules { min_carriers: 6, min_difference: 6, ..Rules::default() },
+        rules: DisclosureThresholds {
+            min_carriers: 6,
+            min_difference: 6,
+            ..DisclosureThresholds::default()
+        },
         sites: SITES.map(member).into(),
         analysts: vec![member("analyst")],
         coordinators: vec![Coordinator::new("hub", "memory", identity("hub").public())],

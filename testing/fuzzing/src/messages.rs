@@ -4,8 +4,8 @@ use cofit_core::Digest;
 use cofit_imputation::model::Release;
 use cofit_masking::Handshake;
 use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::site::{Brief, FromSite, Reply, ToSite};
-use cofit_protocol::{Batch, Certified, Checkup, Freeze, Plan, Record, ScanRequest};
+use cofit_protocol::site::{FromSite, JobContext, Reply, ToSite};
+use cofit_protocol::{Batch, Certified, Freeze, HealthReport, Plan, Record, ScanRequest};
 use cofit_site::orders::{Joining, Report, ToWorker};
 use cofit_transport::Link;
 use serde::de::DeserializeOwned;
@@ -39,7 +39,7 @@ pub fn link(input: &[u8]) {
         11 => receive(stream, drop::<ToWorker>),
         12 => receive(stream, drop::<Joining>),
         13 => receive(stream, drop::<Report>),
-        14 => receive(stream, drop::<Checkup>),
+        14 => receive(stream, drop::<HealthReport>),
         _ => drop(edited(&SOUND[0].null_model, bytes).map(|model| model.notices())),
     }
 }
@@ -68,10 +68,10 @@ fn refuse<R: Record>(certified: &Certified<R>) {
 
 fn at_site(message: ToSite) {
     match message {
-        ToSite::Brief(_, brief) => match *brief {
-            Brief::Freeze(freeze) => refuse(&freeze),
-            Brief::Plan { plan, .. } => refuse(&plan),
-            Brief::Scan { request, .. } => assert!(request.analyst(&charter()).is_err()),
+        ToSite::JobContext(_, brief) => match *brief {
+            JobContext::Freeze(freeze) => refuse(&freeze),
+            JobContext::Plan { plan, .. } => refuse(&plan),
+            JobContext::Scan { request, .. } => assert!(request.analyst(&charter()).is_err()),
         },
         ToSite::Propose(_, sites) => drop(charter().check_site_set(&sites)),
         ToSite::Offers(_, offers) => {

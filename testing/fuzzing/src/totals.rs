@@ -5,12 +5,13 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{Analysis, Columns, Digest, Row, Rules, SecureSum};
+use cofit_core::{Analysis, Columns, Digest, DisclosureThresholds, Row, SecureSum};
 use cofit_disclosure::{
-    Census, Consortium, History, Request, VariantCounts, admit, admit_freeze, take_census,
+    Consortium, History, Request, VariantCounts, VariantEligibility, admit, admit_freeze,
+    take_census,
 };
 use cofit_kernels::Prepared;
-use cofit_regression::{Design, NullModel, Patience, SiteModel, Task, fit_batch, fit_null};
+use cofit_regression::{Design, IterationBudget, NullModel, SiteModel, Task, fit_batch, fit_null};
 use futures::future::join_all;
 
 use crate::fixture::{CONSORTIUM, SITES, Site, VARIANTS, Worker, people, scratch, site_set};
@@ -44,22 +45,22 @@ impl LiedTo<'_> {
 }
 
 impl SecureSum for LiedTo<'_> {
-    fn seats(&self) -> usize {
-        self.sum.seats()
+    fn site_count(&self) -> usize {
+        self.sum.site_count()
     }
 
-    fn seat(&self) -> usize {
-        self.sum.seat()
+    fn site_index(&self) -> usize {
+        self.sum.site_index()
     }
 
-    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         if mine.len() > MAX_WORDS {
             return std::future::pending().await;
         }
         // A real total that overflows fails its tag, and the job stops there.
         let mine =
             mine.into_iter().map(|word| [word >> 32, word & 0xffff_ffff]).collect::<Vec<_>>();
-        let halves = self.sum.words(mine.into_flattened()).await;
+        let halves = self.sum.sum_i64(mine.into_flattened()).await;
         let join =
             |&[high, low]: &[i64; 2]| i64::try_from((i128::from(high) << 32) + i128::from(low));
         let Ok(total) = halves.as_chunks().0.iter().map(join).collect() else {
@@ -73,8 +74,8 @@ impl SecureSum for LiedTo<'_> {
         })
     }
 
-    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
-        let total = self.sum.reals(mine).await;
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        let total = self.sum.sum_f64(mine).await;
         self.distort(total, |&real, action, value| match action {
             0 => f64::NAN,
             1..128 => f64::from(value) * 8f64.powi(i32::from(action) - 64),
@@ -85,7 +86,7 @@ impl SecureSum for LiedTo<'_> {
 
 /// What one site ends up with.
 pub struct Outcome {
-    pub census: Census,
+    pub census: VariantEligibility,
     pub null_model: NullModel,
     pub design: Design,
     pub tasks: Vec<Task>,
@@ -120,11 +121,11 @@ pub fn scan(choices: u8, lies: &[u8]) -> Option<Outcome> {
 async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcome> {
     let chosen = |bit: u8| choices >> bit & 1 == 1;
     let (sum, sites, people) = (&mut sum, &site_set(), people());
-    let rules = &Rules {
+    let rules = &DisclosureThresholds {
         min_carriers: 6,
         min_difference: 6,
         require_site_intercepts: false,
-        ..Rules::default()
+        ..DisclosureThresholds::default()
     };
     let consortium =
         &Consortium { rules, groups: std::slice::from_ref(sites), sites, me: &site.name };
@@ -160,7 +161,8 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
     let design = model.design().clone();
     let mut worker =
         Worker { chunk: &site.chunk, prepared: Prepared::new(design.clone()), done: Vec::new() };
-    let patience = if chosen(3) { Patience::FewRounds } else { Patience::ToTheEnd };
+    let patience =
+        if chosen(3) { IterationBudget::FirstPass } else { IterationBudget::UntilConverged };
     let rows = fit_batch(&model, rules, &VARIANTS, patience, sum, &mut worker).await;
     Some(Outcome { census, null_model, design, tasks: worker.done, rows })
 }
@@ -168,7 +170,7 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
 /// The second scan lacks the covariate, and is examined against the first.
 async fn admit_twice(
     consortium: &Consortium<'_>,
-    census: &Census,
+    census: &VariantEligibility,
     columns: &Columns,
     sum: &mut LiedTo<'_>,
 ) -> Option<()> {

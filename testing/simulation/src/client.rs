@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cofit_client::Error;
 use cofit_core::{Analysis, Digest, Family};
-use cofit_protocol::analyst::{ScanState, Steer};
+use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
 use cofit_report::Standing;
 use fastrand::Rng;
@@ -84,7 +84,7 @@ async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
             Some(ScanState::Complete) if was_calm => break,
             Some(ScanState::Incomplete) if was_calm || rng.u8(..4) == 0 => {
                 lock(&cluster.trace).count("scans resumed");
-                cluster.analyst().steer(id, Steer::Resume).await.ok();
+                cluster.analyst().steer(id, ScanControl::Resume).await.ok();
             }
             Some(ScanState::Complete) => {
                 drop(cluster.is_calm.subscribe().wait_for(|&is_calm| is_calm).await)

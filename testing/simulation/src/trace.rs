@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{Outcome, SiteName, SiteSet, VariantIndex};
 use cofit_masking::Masked;
 use cofit_protocol::analyst::ScanStatus;
-use cofit_protocol::site::{Brief, FromSite, Job, Reply, Ticket, ToSite};
+use cofit_protocol::site::{FromSite, Job, JobContext, Reply, Ticket, ToSite};
 use cofit_protocol::{ScanId, ScanRequest};
 use tokio::time::Instant;
 
@@ -73,11 +73,11 @@ impl Trace {
     pub fn saw_to_site(&mut self, life: Life, message: ToSite) {
         match message {
             ToSite::Propose(ticket, sites) => drop(self.epochs.insert((life, ticket), sites)),
-            ToSite::Brief(ticket, brief) => {
+            ToSite::JobContext(ticket, brief) => {
                 let scan = match *brief {
-                    Brief::Scan { request, .. } => Some(request.body.id()),
-                    Brief::Plan { scan, .. } => self.briefs.get(&(life, scan)).cloned(),
-                    Brief::Freeze(_) => None,
+                    JobContext::Scan { request, .. } => Some(request.body.id()),
+                    JobContext::Plan { scan, .. } => self.briefs.get(&(life, scan)).cloned(),
+                    JobContext::Freeze(_) => None,
                 };
                 self.briefs.extend(scan.map(|scan| ((life, ticket), scan)));
             }

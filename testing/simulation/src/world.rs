@@ -5,7 +5,9 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cofit_core::{CHUNK_VARIANTS, Digest, Family, Rules, SiteName, SiteSet, VariantIndex};
+use cofit_core::{
+    CHUNK_VARIANTS, Digest, DisclosureThresholds, Family, SiteName, SiteSet, VariantIndex,
+};
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_masking::Identity;
 use cofit_protocol::{BATCH_VARIANTS, Charter, Coordinator, Member};
@@ -107,7 +109,11 @@ impl World {
         Charter {
             name: "simulated".into(),
             groups: self.groups.clone(),
-            rules: Rules { min_carriers: 6, require_site_intercepts: false, ..Rules::default() },
+            rules: DisclosureThresholds {
+                min_carriers: 6,
+                require_site_intercepts: false,
+                ..DisclosureThresholds::default()
+            },
             sites: SITES.iter().map(member).collect(),
             analysts: vec![member(&"analyst")],
             coordinators: COORDINATORS[..coordinators].iter().map(coordinator).collect(),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use cofit_core::{Rules, SiteName};
+use cofit_core::{DisclosureThresholds, SiteName};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, Custodian, Member};
 use serde_json::json;
@@ -143,8 +143,10 @@ fn init(args: &InitArgs) -> Result<Charter> {
         })
     });
     let (name, custodian) = (args.name.clone(), custodian.transpose()?);
-    let (groups, rules) =
-        (cofit_disclosure::form_groups(&sizes), with_rules(Rules::default(), &args.rule)?);
+    let (groups, rules) = (
+        cofit_disclosure::form_groups(&sizes),
+        with_rules(DisclosureThresholds::default(), &args.rule)?,
+    );
     let charter = Charter { name, groups, rules, sites, analysts, coordinators, custodian };
     charter.check()?;
     crate::config::write(&args.out, &charter)?;
@@ -165,7 +167,10 @@ fn public_key(text: &str) -> Result<PublicKey> {
 }
 
 /// Applies `--rule NAME=VALUE` options.
-pub fn with_rules(mut rules: Rules, settings: &[String]) -> Result<Rules> {
+pub fn with_rules(
+    mut rules: DisclosureThresholds,
+    settings: &[String],
+) -> Result<DisclosureThresholds> {
     for setting in settings {
         let context = || format!("--rule {setting} does not have a usable value");
         match setting.split_once('=') {

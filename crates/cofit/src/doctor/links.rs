@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
-use cofit_protocol::{Checkup, Coordinator, GreetingError, check_up, greet};
+use cofit_protocol::{Coordinator, HandshakeError, HealthReport, check_up, greet};
 use cofit_transport::{Dial, Link, TlsDialer};
 
 use super::{Findings, Membership};
@@ -50,10 +50,10 @@ impl Peer<'_> {
         findings.require(self.role, link, remedy)
     }
 
-    fn heard<T>(&self, answer: Result<T, GreetingError>, findings: &mut Findings) -> Option<T> {
+    fn heard<T>(&self, answer: Result<T, HandshakeError>, findings: &mut Findings) -> Option<T> {
         let remedy = match &answer {
-            Err(GreetingError::Version(_)) => "see Upgrades in docs/operating.md",
-            Err(GreetingError::Charter { .. }) => "restart a node whose charter has been replaced",
+            Err(HandshakeError::Version(_)) => "see Upgrades in docs/operating.md",
+            Err(HandshakeError::Charter { .. }) => "restart a node whose charter has been replaced",
             _ => "try again, and read the other end's log",
         };
         findings.require(self.role, answer.map_err(|e| format!("{}: {e}", self.address)), remedy)
@@ -104,7 +104,7 @@ async fn ask(
     Membership { charter, identity }: &Membership,
     Coordinator { name, address, key, .. }: &Coordinator,
     findings: &mut Findings,
-) -> Option<Checkup> {
+) -> Option<HealthReport> {
     let peer = Peer { role: "coordinator", address, key: *key, if_unknown: COMPARE_CHARTERS };
     let asked = SystemTime::now();
     let mut link = peer.dial(identity, findings).await?;

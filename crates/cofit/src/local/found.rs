@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_core::{Rules, SiteName};
+use cofit_core::{DisclosureThresholds, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
@@ -45,10 +45,10 @@ impl Site {
 
 pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster> {
     let rules = with_rules(
-        Rules {
+        DisclosureThresholds {
             min_carriers: LOCAL_MIN_CARRIERS,
             require_site_intercepts: false,
-            ..Rules::default()
+            ..DisclosureThresholds::default()
         },
         &args.rule,
     )?;

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::{ScanState, Steer};
+use cofit_protocol::analyst::{ScanControl, ScanState};
 
 pub use follow::follow;
 pub use submit::{SubmitArgs, requests};
@@ -68,16 +68,16 @@ pub async fn run(command: Command, profile: &Profile, output: &Output) -> Result
         Command::Results(args) => return export::results(analyst, args, output).await,
         Command::Report(args) => return export::report(analyst, args, output).await,
         Command::Status(scan) => (scan, None),
-        Command::Resume(scan) => (scan, Some(Steer::Resume)),
-        Command::Cancel(scan) => (scan, Some(Steer::Cancel)),
-        Command::Prioritise { scan, priority } => (scan, Some(Steer::Prioritise(priority))),
+        Command::Resume(scan) => (scan, Some(ScanControl::Resume)),
+        Command::Cancel(scan) => (scan, Some(ScanControl::Cancel)),
+        Command::Prioritise { scan, priority } => (scan, Some(ScanControl::Prioritise(priority))),
     };
     let id = full_id(analyst, &scan.id).await?;
     if let Some(steer) = steer {
         analyst.steer(&id, steer).await?;
     }
     let status = analyst.status(&id).await?;
-    if matches!(steer, Some(Steer::Cancel)) && status.state != ScanState::Cancelled {
+    if matches!(steer, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {
         eprintln!("notice: the scan had ended already");
     }
     output.either(&standing::describe(&status), &status)

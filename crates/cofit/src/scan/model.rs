@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use cofit_client::Analyst;
-use cofit_core::{Analysis, Digest, Family, Firth, Level, NamedVariant, Segment};
+use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment};
 use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 
@@ -27,7 +27,7 @@ pub struct ModelArgs {
     site_intercepts: bool,
     /// Analyse only the people who have this value, such as sex=2
     #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
-    stratum: Option<Level>,
+    stratum: Option<ColumnValue>,
     /// Variants to adjust for, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     condition: Vec<String>,
@@ -42,7 +42,7 @@ pub struct ModelArgs {
     x_males: MaleCoding,
     /// Who is male, such as sex=1, for --x-males 0/1
     #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
-    males: Option<Level>,
+    males: Option<ColumnValue>,
     /// The genome build, which places the pseudoautosomal regions, for --x-males 0/1
     #[arg(long, value_enum)]
     build: Option<Build>,
@@ -88,11 +88,11 @@ impl Build {
     }
 }
 
-fn parse_level(text: &str) -> Result<Level, String> {
+fn parse_level(text: &str) -> Result<ColumnValue, String> {
     let parts =
         text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
     let (column, label) = parts.ok_or("write a column and a value, such as sex=2")?;
-    Ok(Level { column: column.into(), label: label.into() })
+    Ok(ColumnValue { column: column.into(), label: label.into() })
 }
 
 fn parse_firth(text: &str) -> Result<Firth, String> {
@@ -126,7 +126,7 @@ impl ModelArgs {
                 Model::Linear => Family::Linear,
             }),
             site_intercepts: self.site_intercepts,
-            plain: self.plain,
+            full_newton: self.plain,
             stratum: self.stratum.clone(),
             conditioning: Vec::new(),
             firth: self.firth,

@@ -9,7 +9,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use cofit::config::{self, CoordinatorConfig, GatewayConfig, Loaded};
-use cofit_core::defence::Overheard;
+use cofit_core::defence::PlaintextVector;
 use cofit_masking::Identity;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -133,8 +133,8 @@ impl Cluster {
         self.twins = Some(Twins::new());
     }
 
-    pub fn overheard(&mut self) -> Vec<Overheard> {
-        self.twins.take().unwrap().overheard()
+    pub fn plaintexts(&mut self) -> Vec<PlaintextVector> {
+        self.twins.take().unwrap().plaintexts()
     }
 
     fn settings(&self, site: &str) -> GatewayConfig {

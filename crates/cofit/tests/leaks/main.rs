@@ -2,7 +2,7 @@
 //!
 //! The run has real `cofit` processes, mutual TLS, and a [`tap`] that holds everyone's keys. No key
 //! gives a site's unmasked words, so the run is then repeated with a [`twin`] of each gateway inside
-//! this test, where they can be overheard. The twins must give the same rows, bit for bit. They
+//! this test, where they can be plaintexts. The twins must give the same rows, bit for bit. They
 //! also have their masks off and a careless file name, so the search must find their leaks.
 //! A release build has no way to do that, so there this suite is empty.
 #![cfg(debug_assertions)]
@@ -90,7 +90,7 @@ fn nothing_private_leaves_a_site_and_every_planted_leak_is_found() {
 
     cluster.change_to_twins(&format!("{} is {}.tsv", sample_id("a", 1), measurements("a", 1)[0]));
     assert!(troubled_run(&mut cluster) == rows, "the twins' words are not the true ones");
-    let (careless, needles) = (cluster.tap.take(), Needles::new(&cluster.overheard()));
+    let (careless, needles) = (cluster.tap.take(), Needles::new(&cluster.plaintexts()));
 
     assert_eq!(leaks(&real, &needles), BTreeSet::new());
     let all = [Leak::SampleId, Leak::Measurement, Leak::PlainWord, Leak::RepeatedWord];

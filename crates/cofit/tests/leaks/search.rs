@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Read;
 
-use cofit_core::defence::Overheard;
+use cofit_core::defence::PlaintextVector;
 
 use crate::cohort::{SITES, measurements, people, sample_id};
 use crate::tap::Sent;
@@ -29,7 +29,7 @@ pub struct Needles {
 }
 
 impl Needles {
-    pub fn new(plain: &[Overheard]) -> Self {
+    pub fn new(plain: &[PlaintextVector]) -> Self {
         let (mut tails, words) = (HashMap::new(), distinctive_words(plain));
         let mut seek =
             |leak, bytes: &[u8]| tails.extend(bytes.last_chunk().map(|&tail| (tail, leak)));
@@ -76,7 +76,7 @@ fn is_varied(word: u64) -> bool {
 
 /// A word that only one site fills is left out: that is how sites gather the digests and messages
 /// that they then sign in public.
-fn distinctive_words(plain: &[Overheard]) -> Vec<u64> {
+fn distinctive_words(plain: &[PlaintextVector]) -> Vec<u64> {
     let mut by_place = BTreeMap::<_, Vec<u64>>::new();
     for vector in plain {
         for (at, &limb) in vector.limbs.iter().enumerate().filter(|(_, limb)| **limb != 0) {

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use cofit::config::{GatewayConfig, Loaded};
-use cofit_core::defence::{self, Defence, Overheard};
+use cofit_core::defence::{self, Defence, PlaintextVector};
 use cofit_transport::{TlsDialer, listen, spawn};
 use tokio::sync::{mpsc, oneshot};
 
@@ -16,7 +16,7 @@ type Order = (PathBuf, bool, oneshot::Sender<()>);
 
 pub struct Twins {
     orders: mpsc::UnboundedSender<Order>,
-    thread: JoinHandle<Vec<Overheard>>,
+    thread: JoinHandle<Vec<PlaintextVector>>,
 }
 
 impl Twins {
@@ -24,7 +24,7 @@ impl Twins {
         let (orders, mut inbox) = mpsc::unbounded_channel::<Order>();
         let thread = std::thread::spawn(move || {
             defence::remove(Some(Defence::PairMasks));
-            defence::take_overheard();
+            defence::take_plaintexts();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.unwrap().block_on(async {
                 let mut running = BTreeMap::new();
@@ -34,7 +34,7 @@ impl Twins {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
             });
-            defence::take_overheard()
+            defence::take_plaintexts()
         });
         Self { orders, thread }
     }
@@ -45,7 +45,7 @@ impl Twins {
         drop(wait.blocking_recv());
     }
 
-    pub fn overheard(self) -> Vec<Overheard> {
+    pub fn plaintexts(self) -> Vec<PlaintextVector> {
         drop(self.orders);
         self.thread.join().unwrap()
     }

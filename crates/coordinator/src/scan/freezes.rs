@@ -3,12 +3,12 @@ use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_ledger::LedgerError;
-use cofit_protocol::site::Brief;
-use cofit_protocol::{Certified, Forgery, Freeze, keys};
+use cofit_protocol::site::JobContext;
+use cofit_protocol::{Certified, Freeze, VerificationError, keys};
 use tokio::sync::Mutex;
 
 use crate::Coordinator;
-use crate::sites::SharedBrief;
+use crate::sites::SharedJobContext;
 
 /// The newest freeze, and the one before while its last scans finish.
 const KEPT: usize = 2;
@@ -20,7 +20,7 @@ pub struct Freezes(Mutex<VecDeque<Arc<KnownFreeze>>>);
 pub struct KnownFreeze {
     digest: Digest,
     pub record: Freeze,
-    pub brief: Arc<SharedBrief>,
+    pub brief: Arc<SharedJobContext>,
 }
 
 impl Freezes {
@@ -28,7 +28,7 @@ impl Freezes {
         &self,
         coordinator: &Coordinator,
         digest: Digest,
-    ) -> Result<Result<Arc<KnownFreeze>, Forgery>, LedgerError> {
+    ) -> Result<Result<Arc<KnownFreeze>, VerificationError>, LedgerError> {
         let mut kept = self.0.lock().await;
         if let Some(known) = kept.iter().find(|known| known.digest == digest) {
             return Ok(Ok(known.clone()));
@@ -36,7 +36,11 @@ impl Freezes {
         let bytes = coordinator.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
             let record = certified.open(&coordinator.charter)?;
-            let brief = SharedBrief::new(&coordinator.switchboard, Brief::Freeze(certified), None);
+            let brief = SharedJobContext::new(
+                &coordinator.switchboard,
+                JobContext::Freeze(certified),
+                None,
+            );
             kept.push_front(Arc::new(KnownFreeze { digest, record, brief }));
             kept.truncate(KEPT);
             Ok(kept[0].clone())

@@ -14,7 +14,7 @@ use std::time::Duration;
 use cofit_core::SiteSet;
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::site::Brief;
+use cofit_protocol::site::JobContext;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
 
 use absence::Absence;
@@ -25,7 +25,7 @@ pub use pass::Passes;
 
 use crate::Coordinator;
 use crate::book::{Ending, Event, Holdup, Scan};
-use crate::sites::{Failure, Meter, SharedBrief};
+use crate::sites::{Failure, Meter, SharedJobContext};
 
 const LEDGER_PAUSE: Duration = Duration::from_millis(500);
 
@@ -34,7 +34,7 @@ struct Driver {
     scan: Scan,
     lease: Lease,
     freeze: Arc<KnownFreeze>,
-    brief: Arc<SharedBrief>,
+    brief: Arc<SharedJobContext>,
     meter: Meter,
 }
 
@@ -79,12 +79,12 @@ async fn drive_from_ledger(
             ended(ScanState::Incomplete, format!("its freeze no longer counts: {forgery}"))
         }
         Ok(freeze) => {
-            let brief = Brief::Scan {
+            let brief = JobContext::Scan {
                 freeze: freeze.brief.ticket,
                 request: Box::new((*scan.request).clone()),
             };
             let brief =
-                SharedBrief::new(&coordinator.switchboard, brief, Some(freeze.brief.clone()));
+                SharedJobContext::new(&coordinator.switchboard, brief, Some(freeze.brief.clone()));
             let note = book.ledger.progress(&id.0, u64::MAX).await?.note;
             let meter = Meter::new(Note::read(&note).bytes_up);
             let (coordinator, lease) = (coordinator.clone(), lease.clone());

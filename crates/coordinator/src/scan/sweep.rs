@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cofit_core::{SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
-use cofit_protocol::site::{Brief, Job, Patience};
+use cofit_protocol::site::{IterationBudget, Job, JobContext};
 use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selection};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
@@ -15,7 +15,7 @@ use super::pace::{Note, Pace};
 use super::pass::{Place, Turn};
 use super::{Driver, Stop};
 use crate::lock;
-use crate::sites::{Attempts, Failure, Finished, SharedBrief};
+use crate::sites::{Attempts, Failure, Finished, SharedJobContext};
 
 const MAX_HARD_JOBS: usize = 32;
 const ADJUSTMENT: Duration = Duration::from_millis(500);
@@ -23,7 +23,7 @@ const ADJUSTMENT: Duration = Duration::from_millis(500);
 struct Sweep {
     driver: Arc<Driver>,
     sites: SiteSet,
-    plan: Arc<SharedBrief>,
+    plan: Arc<SharedJobContext>,
     admissions: Admissions,
     /// As it was when the sweep began.
     published: Published,
@@ -54,8 +54,9 @@ impl Driver {
         admissions: Admissions,
         place: Place,
     ) -> Result<(), Stop> {
-        let brief = Brief::Plan { scan: self.brief.ticket, plan };
-        let plan = SharedBrief::new(&self.coordinator.switchboard, brief, Some(self.brief.clone()));
+        let brief = JobContext::Plan { scan: self.brief.ticket, plan };
+        let plan =
+            SharedJobContext::new(&self.coordinator.switchboard, brief, Some(self.brief.clone()));
         let published = self.published().await?;
         Arc::new(Sweep { driver: self.clone(), sites: sites.clone(), plan, admissions, published })
             .run(place)
@@ -155,7 +156,11 @@ impl Sweep {
         variants: Vec<VariantIndex>,
         turn: Turn,
     ) -> Result<Fitted, Failure> {
-        let patience = if turn.batch.is_some() { Patience::FewRounds } else { Patience::ToTheEnd };
+        let patience = if turn.batch.is_some() {
+            IterationBudget::FirstPass
+        } else {
+            IterationBudget::UntilConverged
+        };
         let job = Job::Batch { plan: self.plan.ticket, variants: variants.clone(), patience };
         let mut attempts = Attempts::new(&self.sites, job, Some(&self.plan), &self.driver.meter);
         let Finished::<Batch> { certified, record } = loop {

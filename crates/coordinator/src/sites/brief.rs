@@ -1,6 +1,6 @@
 use std::sync::{Arc, Mutex};
 
-use cofit_protocol::site::{Brief, Ticket, ToSite};
+use cofit_protocol::site::{JobContext, Ticket, ToSite};
 use cofit_transport::Frame;
 
 use super::switchboard::{Line, Switchboard};
@@ -8,17 +8,21 @@ use crate::lock;
 
 /// A brief that goes down each line once, before the first job that needs it, and is withdrawn
 /// when the last holder lets go.
-pub struct SharedBrief {
+pub struct SharedJobContext {
     pub ticket: Ticket,
     frame: Frame,
-    builds_on: Option<Arc<SharedBrief>>,
+    builds_on: Option<Arc<SharedJobContext>>,
     sent_to: Mutex<Vec<Arc<Line>>>,
 }
 
-impl SharedBrief {
-    pub fn new(switchboard: &Switchboard, brief: Brief, builds_on: Option<Arc<Self>>) -> Arc<Self> {
+impl SharedJobContext {
+    pub fn new(
+        switchboard: &Switchboard,
+        brief: JobContext,
+        builds_on: Option<Arc<Self>>,
+    ) -> Arc<Self> {
         let ticket = switchboard.next_ticket();
-        let frame = Frame::of(&ToSite::Brief(ticket, Box::new(brief)));
+        let frame = Frame::of(&ToSite::JobContext(ticket, Box::new(brief)));
         Arc::new(Self { ticket, frame, builds_on, sent_to: Mutex::default() })
     }
 
@@ -33,7 +37,7 @@ impl SharedBrief {
     }
 }
 
-impl Drop for SharedBrief {
+impl Drop for SharedJobContext {
     fn drop(&mut self) {
         lock(&self.sent_to).iter().for_each(|line| line.sender.send(&ToSite::End(self.ticket)));
     }

@@ -14,7 +14,7 @@ pub struct Conversation {
     pub lines: Arc<[Arc<Line>]>,
     switchboard: Arc<Switchboard>,
     mail: mpsc::UnboundedReceiver<Mail>,
-    /// By seat.
+    /// In site order.
     awaited: Vec<bool>,
 }
 
@@ -36,16 +36,16 @@ impl Conversation {
         self.lines.iter().for_each(|line| line.sender.send_frame(&frame));
     }
 
-    /// Waits for one reply from each of the first `seats` seats. `accept` gets the seat, the reply
+    /// Waits for one reply from each of the first `site indices` site indices. `accept` gets the site index, the reply
     /// and its size, and says whether that was the one awaited: a stale or repeated one is not.
     pub async fn collect(
         &mut self,
-        seats: usize,
+        site_count: usize,
         mut accept: impl FnMut(usize, Reply, usize) -> Result<bool, Halt>,
     ) -> Result<(), Halt> {
         self.check_lines()?;
-        (0..seats).for_each(|seat| self.set_awaited(seat, true));
-        let mut missing = seats;
+        (0..site_count).for_each(|site_index| self.set_awaited(site_index, true));
+        let mut missing = site_count;
         // What `accept` keeps is as large as one reply: a running total, or a record.
         let mut largest: Option<Held> = None;
         while missing > 0 {
@@ -53,18 +53,18 @@ impl Conversation {
                 self.check_lines()?;
                 continue;
             };
-            let Some(seat) = self.lines.iter().position(|member| member.id == line) else {
+            let Some(site_index) = self.lines.iter().position(|member| member.id == line) else {
                 continue;
             };
-            let site = &self.lines[seat].site;
+            let site = &self.lines[site_index].site;
             match reply {
                 Reply::Declined(reason) => return Err(Halt::Declined(site.clone(), clip(reason))),
                 Reply::Broken(reason) => {
                     return Err(Halt::Broken(format!("site {site}: {}", clip(reason))));
                 }
                 reply => {
-                    if self.awaited[seat] && accept(seat, reply, bytes)? {
-                        self.set_awaited(seat, false);
+                    if self.awaited[site_index] && accept(site_index, reply, bytes)? {
+                        self.set_awaited(site_index, false);
                         missing -= 1;
                         largest.take_if(|largest| largest.bytes() < held.bytes());
                         largest.get_or_insert(held);
@@ -84,9 +84,9 @@ impl Conversation {
         if self.lines.iter().all(|line| line.is_open()) { Ok(()) } else { Err(Halt::LineClosed) }
     }
 
-    fn set_awaited(&mut self, seat: usize, awaited: bool) {
-        let owed = &self.lines[seat].owed_rounds;
-        match (std::mem::replace(&mut self.awaited[seat], awaited), awaited) {
+    fn set_awaited(&mut self, site_index: usize, awaited: bool) {
+        let owed = &self.lines[site_index].owed_rounds;
+        match (std::mem::replace(&mut self.awaited[site_index], awaited), awaited) {
             (false, true) => drop(owed.fetch_add(1, Relaxed)),
             (true, false) => drop(owed.fetch_sub(1, Relaxed)),
             _ => {}
@@ -96,7 +96,7 @@ impl Conversation {
 
 impl Drop for Conversation {
     fn drop(&mut self) {
-        (0..self.lines.len()).for_each(|seat| self.set_awaited(seat, false));
+        (0..self.lines.len()).for_each(|site_index| self.set_awaited(site_index, false));
         self.stop_listening();
         self.tell_all(&ToSite::End(self.ticket));
     }

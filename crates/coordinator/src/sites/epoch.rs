@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
-use cofit_protocol::site::{Job, Reply, ToSite, scribe};
+use cofit_protocol::site::{Job, Reply, ToSite, record_sender};
 use cofit_protocol::{Certified, Charter, Record};
 
 use super::conversation::{Conversation, Halt};
-use super::{SharedBrief, Switchboard};
+use super::{SharedJobContext, Switchboard};
 use crate::lock;
 
 /// A failed check can be bad luck with a link or a disk, but not this often for one job.
@@ -42,9 +42,9 @@ pub type Meter = Mutex<BTreeMap<SiteName, u64>>;
 pub struct Attempts<'a> {
     sites: &'a SiteSet,
     job: Job,
-    brief: Option<&'a SharedBrief>,
+    brief: Option<&'a SharedJobContext>,
     meter: &'a Meter,
-    /// By seat, the rounds that a site has ever got through. Repeating them is no progress.
+    /// In site order, the rounds that a site has ever got through. Repeating them is no progress.
     furthest: Vec<u32>,
     breaks: u32,
 }
@@ -67,7 +67,7 @@ impl<'a> Attempts<'a> {
     pub fn new(
         sites: &'a SiteSet,
         job: Job,
-        brief: Option<&'a SharedBrief>,
+        brief: Option<&'a SharedJobContext>,
         meter: &'a Meter,
     ) -> Self {
         Self { sites, job, brief, meter, furthest: vec![0; sites.len()], breaks: 0 }
@@ -133,8 +133,8 @@ impl Epochs {
 
         handshake.tell_all(&ToSite::Propose(ticket, sites.clone()));
         let mut offers = BTreeMap::new();
-        let offered = |seat, reply, _| match reply {
-            Reply::Offer(offer) => Ok(offers.insert(seat, offer).is_none()),
+        let offered = |site_index, reply, _| match reply {
+            Reply::Offer(offer) => Ok(offers.insert(site_index, offer).is_none()),
             _ => Ok(false),
         };
         handshake.collect(sites.len(), offered).await?;
@@ -164,7 +164,7 @@ impl Epochs {
         attempts: &mut Attempts<'_>,
     ) -> Result<Finished<R>, Halt> {
         let mut talk = self.start(epoch, attempts);
-        let (ticket, seats) = (talk.ticket, talk.lines.len());
+        let (ticket, site_count) = (talk.ticket, talk.lines.len());
         let mut round = 0;
         loop {
             let Round { total, signatures, record } =
@@ -173,7 +173,7 @@ impl Epochs {
                 (Some(total), _) if signatures.is_empty() && total.masks_cancel() => {
                     talk.tell_all(&ToSite::Total { ticket, round, total });
                 }
-                (None, Some(record)) if signatures.len() == seats => {
+                (None, Some(record)) if signatures.len() == site_count => {
                     let certified = Certified::<R>::new(record, signatures.into_values().collect());
                     let record =
                         certified.open(&self.charter).map_err(|e| Halt::Broken(e.to_string()))?;
@@ -216,8 +216,9 @@ impl Round {
         attempts: &mut Attempts<'_>,
     ) -> Result<Self, Halt> {
         let mut round = Self::default();
-        let (lines, scribe) = (talk.lines.clone(), scribe(talk.ticket, talk.lines.len()));
-        let accept = |seat: usize, reply, bytes| {
+        let (lines, record_sender) =
+            (talk.lines.clone(), record_sender(talk.ticket, talk.lines.len()));
+        let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {
                     total.add(&masked).map_err(|e| Halt::Broken(e.to_string()))?;
@@ -226,17 +227,17 @@ impl Round {
                     *total = Some(masked)
                 }
                 (Reply::Finished { signature, record }, _) => {
-                    round.signatures.insert(seat, signature);
-                    if seat == scribe {
+                    round.signatures.insert(site_index, signature);
+                    if site_index == record_sender {
                         round.record = record.map(|record| record.into_vec());
                     }
                 }
                 _ => return Ok(false),
             }
-            let line = &lines[seat];
+            let line = &lines[site_index];
             *lock(attempts.meter).entry(line.site.clone()).or_default() += bytes as u64;
-            if attempts.furthest[seat] <= number {
-                attempts.furthest[seat] = number + 1;
+            if attempts.furthest[site_index] <= number {
+                attempts.furthest[site_index] = number + 1;
                 line.tally.useful_uploads.fetch_add(1, Relaxed);
             }
             Ok(true)

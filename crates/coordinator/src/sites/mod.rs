@@ -5,6 +5,6 @@ mod conversation;
 mod epoch;
 mod switchboard;
 
-pub use brief::SharedBrief;
+pub use brief::SharedJobContext;
 pub use epoch::{Attempts, Epochs, Failure, Finished, Meter};
 pub use switchboard::Switchboard;

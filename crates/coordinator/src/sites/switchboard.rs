@@ -132,7 +132,7 @@ impl Switchboard {
         lock(&self.mailboxes).remove(&ticket);
     }
 
-    /// Waits until each of these sites is connected and has workers, and gives their lines by seat.
+    /// Waits until each of these sites is connected and has workers, and gives their lines in site order.
     pub async fn ready_lines(&self, sites: &SiteSet) -> Vec<Arc<Line>> {
         let mut lines = self.lines.subscribe();
         loop {

@@ -5,22 +5,27 @@ use futures::channel::oneshot;
 use super::SecureSum;
 
 /// Seats at a sum with no masks and no network, for trying the statistics in one process.
-pub fn local_sums(seats: usize) -> Vec<LocalSum> {
+pub fn local_sums(site_count: usize) -> Vec<LocalSum> {
     let words = Arc::new(Mutex::new(Vec::new()));
     let reals = Arc::new(Mutex::new(Vec::new()));
-    let seat = |seat| LocalSum { seat, seats, words: words.clone(), reals: reals.clone() };
-    (0..seats).map(seat).collect()
+    let site_index = |site_index| LocalSum {
+        site_index,
+        site_count,
+        words: words.clone(),
+        reals: reals.clone(),
+    };
+    (0..site_count).map(site_index).collect()
 }
 
 pub struct LocalSum {
-    seat: usize,
-    seats: usize,
+    site_index: usize,
+    site_count: usize,
     words: Arc<Mutex<Vec<Waiting<i64>>>>,
     reals: Arc<Mutex<Vec<Waiting<f64>>>>,
 }
 
 struct Waiting<T> {
-    seat: usize,
+    site_index: usize,
     values: Vec<T>,
     reply: oneshot::Sender<Vec<T>>,
 }
@@ -35,9 +40,9 @@ impl LocalSum {
         let (reply, total) = oneshot::channel();
         {
             let mut round = round.lock().expect("no site panicked");
-            round.push(Waiting { seat: self.seat, values, reply });
-            if round.len() == self.seats {
-                round.sort_by_key(|site| site.seat);
+            round.push(Waiting { site_index: self.site_index, values, reply });
+            if round.len() == self.site_count {
+                round.sort_by_key(|site| site.site_index);
                 let mut total = round[0].values.clone();
                 for site in &round[1..] {
                     assert_eq!(site.values.len(), total.len(), "sites disagree on a round's shape");
@@ -51,19 +56,19 @@ impl LocalSum {
 }
 
 impl SecureSum for LocalSum {
-    fn seats(&self) -> usize {
-        self.seats
+    fn site_count(&self) -> usize {
+        self.site_count
     }
 
-    fn seat(&self) -> usize {
-        self.seat
+    fn site_index(&self) -> usize {
+        self.site_index
     }
 
-    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         self.add(&self.words, mine, |a, b| a.checked_add(b).expect("the range was proved")).await
     }
 
-    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
         self.add(&self.reals, mine, |a, b| a + b).await
     }
 }

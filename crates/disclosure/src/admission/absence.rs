@@ -20,7 +20,7 @@ use super::weights::Examined;
 use crate::bits::Bits;
 use crate::census::Holders;
 use crate::geometry::{Order, eliminate, is_positive};
-use crate::{Census, Consortium, MIN_SITES, Refusal};
+use crate::{Consortium, MIN_SITES, Refusal, VariantEligibility};
 
 /// Cover and need are given as powers of a half, down to this one.
 const LEVELS: u8 = 12;
@@ -43,24 +43,28 @@ impl Withheld {
     /// A repeat without some groups exposes each one's own sum. Where only two of its sites hold
     /// a variant, each would learn the other's part. So the repeat keeps such variants closed,
     /// which also leaves them open to every later scan on all sites.
-    pub(super) fn in_a_repeat(census: &Census, consortium: &Consortium) -> Self {
+    pub(super) fn in_a_repeat(census: &VariantEligibility, consortium: &Consortium) -> Self {
         let (all, mut withheld) = (consortium.all_sites(), Self::default());
         let left_out = consortium.groups.iter().filter(|g| g.is_disjoint(consortium.sites));
         for group in left_out.filter(|_| consortium.rules.min_difference > 0) {
-            let seats: Vec<usize> = group.iter().flat_map(|site| all.seat_of(site)).collect();
+            let site_indices: Vec<usize> =
+                group.iter().flat_map(|site| all.index_of(site)).collect();
             for pattern in 0..census.patterns() {
-                let holders = seats.iter().filter(|&&seat| census.holds(pattern, seat)).count();
+                let holders = site_indices
+                    .iter()
+                    .filter(|&&site_index| census.holds(pattern, site_index))
+                    .count();
                 if (1..MIN_SITES).contains(&holders) {
                     withheld.patterns.insert(pattern as u32);
                 }
             }
-            let too_many = (seats.len() + 1).saturating_sub(MIN_SITES);
+            let too_many = (site_indices.len() + 1).saturating_sub(MIN_SITES);
             withheld.lacking = withheld.lacking.into_iter().chain([too_many]).min();
         }
         withheld
     }
 
-    pub fn includes(&self, census: &Census, variant: VariantIndex) -> bool {
+    pub fn includes(&self, census: &VariantEligibility, variant: VariantIndex) -> bool {
         match census.holders(variant) {
             None => true,
             Some(Holders::Pattern(pattern)) => {
@@ -80,8 +84,8 @@ pub(super) struct Absences {
 
 struct Pattern {
     number: usize,
-    /// The seats in this sum that hold its variants.
-    seats: Vec<usize>,
+    /// The site indices in this sum that hold its variants.
+    site_indices: Vec<usize>,
 }
 
 /// What one site says about one case.
@@ -97,7 +101,7 @@ struct Standing {
 }
 
 impl Absences {
-    pub fn new(census: &Census, consortium: &Consortium) -> Self {
+    pub fn new(census: &VariantEligibility, consortium: &Consortium) -> Self {
         let mut variants = vec![0u32; census.patterns()];
         let mut has_unlisted = false;
         for holders in (0..census.variants()).filter_map(|variant| census.holders(variant)) {
@@ -109,13 +113,14 @@ impl Absences {
             }
         }
         let all = consortium.all_sites();
-        let frozen: Vec<usize> = consortium.sites.iter().flat_map(|s| all.seat_of(s)).collect();
+        let frozen: Vec<usize> = consortium.sites.iter().flat_map(|s| all.index_of(s)).collect();
         let pattern = |number| {
-            let seats = (0..frozen.len()).filter(|&seat| census.holds(number, frozen[seat]));
-            Pattern { number, seats: seats.collect() }
+            let site_indices =
+                (0..frozen.len()).filter(|&site_index| census.holds(number, frozen[site_index]));
+            Pattern { number, site_indices: site_indices.collect() }
         };
         let mut patterns: Vec<Pattern> = (0..variants.len()).map(pattern).collect();
-        patterns.retain(|pattern| pattern.seats.len() < frozen.len());
+        patterns.retain(|pattern| pattern.site_indices.len() < frozen.len());
         patterns.sort_by_key(|pattern| std::cmp::Reverse(variants[pattern.number]));
         Self { patterns, has_unlisted }
     }
@@ -137,7 +142,7 @@ impl Absences {
         let withheld = &mut inquiry.record.withheld;
         withheld.lacking = spare.iter().map(|spare| spare + 1).chain(withheld.lacking).min();
 
-        // By case and the seats to sum over, the patterns that the answer stands for.
+        // By case and the site indices to sum over, the patterns that the answer stands for.
         let mut asked: BTreeMap<(usize, Vec<usize>), Vec<usize>> = BTreeMap::new();
         let mut words = 0;
         for pattern in &self.patterns {
@@ -145,12 +150,15 @@ impl Absences {
                 continue;
             }
             let unsettled = (0..cases.len()).filter(|&at| {
-                sum.seats() - pattern.seats.len() > spare[at]
+                sum.site_count() - pattern.site_indices.len() > spare[at]
                     && !was_withheld(&cases[at].0.case, inquiry.record.census, pattern)
-                    && !suffices(pattern.seats.iter().map(|&seat| standings[at][seat]), &limits)
+                    && !suffices(
+                        pattern.site_indices.iter().map(|&site_index| standings[at][site_index]),
+                        &limits,
+                    )
             });
             let keys: Vec<_> =
-                unsettled.map(|at| (at, seats_to_ask(pattern, &standings[at], &limits))).collect();
+                unsettled.map(|at| (at, sites_to_ask(pattern, &standings[at], &limits))).collect();
             let new = keys.iter().filter(|key| !asked.contains_key(key));
             let size: usize = new.map(|(at, _)| cases[*at].0.basis.columns().pow(2) / 2).sum();
             if asked.len() >= MAX_QUESTIONS || words + size > MAX_WORDS {
@@ -163,9 +171,14 @@ impl Absences {
         if asked.is_empty() {
             return Ok(());
         }
-        let question = |((at, seats), patterns): (&(usize, Vec<usize>), &Vec<usize>)| {
+        let question = |((at, site_indices), patterns): (&(usize, Vec<usize>), &Vec<usize>)| {
             let (examined, people, _) = cases[*at];
-            Question { examined, subset: patterns[0], inside: seats.contains(&sum.seat()), people }
+            Question {
+                examined,
+                subset: patterns[0],
+                inside: site_indices.contains(&sum.site_index()),
+                people,
+            }
         };
         let questions: Vec<Question> = asked.iter().map(question).collect();
         let safe = is_safe(inquiry, "pattern", &questions, sum).await?;
@@ -188,13 +201,17 @@ impl Absences {
 /// Two complete traits differ only at the sites that lack one, so no site covers every direction.
 /// But the sites where they agree stand in for each other. Patterns that have enough of those are
 /// asked about as if they had all, which turns hundreds of questions into a few.
-fn seats_to_ask(pattern: &Pattern, standings: &[Standing], limits: &Limits) -> Vec<usize> {
-    let as_bystander =
-        |&seat: &usize| Standing { cover: standings[seat].shared, ..standings[seat] };
-    if !suffices(pattern.seats.iter().map(as_bystander), limits) {
-        return pattern.seats.clone();
+fn sites_to_ask(pattern: &Pattern, standings: &[Standing], limits: &Limits) -> Vec<usize> {
+    let as_bystander = |&site_index: &usize| Standing {
+        cover: standings[site_index].shared,
+        ..standings[site_index]
+    };
+    if !suffices(pattern.site_indices.iter().map(as_bystander), limits) {
+        return pattern.site_indices.clone();
     }
-    let is_asked = |seat: &usize| standings[*seat].shared > 0.0 || pattern.seats.contains(seat);
+    let is_asked = |site_index: &usize| {
+        standings[*site_index].shared > 0.0 || pattern.site_indices.contains(site_index)
+    };
     (0..standings.len()).filter(is_asked).collect()
 }
 
@@ -204,7 +221,7 @@ fn was_withheld(case: &Case, census: Digest, pattern: &Pattern) -> bool {
         if earlier.census == census && earlier.withheld.patterns.contains(pattern.number as u32))
 }
 
-/// Each site's standing, by case and seat.
+/// Each site's standing, by case and site index.
 async fn gather_standings(
     limits: &Limits,
     cases: &[(&Examined, u64, bool)],
@@ -224,7 +241,7 @@ async fn gather_standings(
             levels.partition_point(|&level| rank == 0 || half_to_the(level) * stretch > 1.0);
         [cover as u8, need as u8, shared as u8, rank]
     };
-    let said = sum.gather(map(cases, say).into_flattened()).await;
+    let said = sum.all_gather(map(cases, say).into_flattened()).await;
     let of_case = |at: usize| {
         let silent = [u8::MAX, 0, u8::MAX, 0];
         let said = said.iter().map(|bytes| bytes.as_chunks().0.get(at).copied().unwrap_or(silent));

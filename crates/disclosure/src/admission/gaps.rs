@@ -19,7 +19,7 @@ use super::{Admission, Withheld};
 use crate::bits::Bits;
 use crate::history::{Rebuild, Record, Snapshot, fingerprint};
 use crate::tally::tally;
-use crate::{Census, Consortium, Refusal};
+use crate::{Consortium, Refusal, VariantEligibility};
 
 /// An earlier scan, or everyone, that missing calls could bring close to this scan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub(super) struct Neighbour {
 
 impl Neighbour {
     /// What a scan never opened cannot be subtracted from anything.
-    fn may_have_opened(&self, census: &Census, variant: VariantIndex) -> bool {
+    fn may_have_opened(&self, census: &VariantEligibility, variant: VariantIndex) -> bool {
         let opens = |kept: &Withheld| census.reducible(variant) && !kept.includes(census, variant);
         self.reduced.as_ref().is_none_or(opens)
     }
@@ -59,7 +59,7 @@ impl From<&Record> for Earlier {
 /// The new scan's neighbours, nearest first.
 pub(super) async fn find_neighbours(
     inquiry: &mut Inquiry<'_>,
-    census: &Census,
+    census: &VariantEligibility,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<Neighbour>, Refusal> {
     let (most_uncalled, limits) = (census.most_uncalled(), inquiry.limits.narrowed());
@@ -91,11 +91,11 @@ pub(super) async fn find_neighbours(
 
 impl Admission {
     /// Whether the variant must pass [`Watch::too_narrow`] before it goes to the gate.
-    pub fn has_wide_gaps(&self, census: &Census, variant: VariantIndex) -> bool {
+    pub fn has_wide_gaps(&self, census: &VariantEligibility, variant: VariantIndex) -> bool {
         self.neighbours_within(census, variant) > 0
     }
 
-    fn neighbours_within(&self, census: &Census, variant: VariantIndex) -> usize {
+    fn neighbours_within(&self, census: &VariantEligibility, variant: VariantIndex) -> usize {
         self.neighbours.partition_point(|neighbour| neighbour.margin <= census.uncalled(variant))
     }
 }
@@ -144,14 +144,14 @@ impl Lookout {
             let Some(earlier) = &neighbour.earlier else {
                 return Ok(Arc::new(places.iter().copied().collect()));
             };
-            let Some(seat) = earlier.sites.seat_of(me) else { return Ok(Arc::default()) };
+            let Some(site_index) = earlier.sites.index_of(me) else { return Ok(Arc::default()) };
             let archived = match has_roster {
                 true => self.archived(&snapshot, earlier.id),
                 false => Err(io::Error::other("its roster is lost")),
             };
             archived.or_else(|error| {
                 let is_same = |columns: &Columns| {
-                    earlier.fingerprints.get(seat)
+                    earlier.fingerprints.get(site_index)
                         == Some(&fingerprint(self.secret, people, columns))
                 };
                 let columns = rebuild(&earlier.recipe).filter(is_same).ok_or(error)?;
@@ -180,7 +180,7 @@ impl Watch {
         &self,
         consortium: &Consortium<'_>,
         admission: &Admission,
-        census: &Census,
+        census: &VariantEligibility,
         variants: Vec<(VariantIndex, Uncalled)>,
         sum: &mut impl SecureSum,
     ) -> Vec<VariantIndex> {
@@ -199,7 +199,7 @@ impl Watch {
                 asked.push(variant);
             }
         }
-        let totals = tally(&mine, limits.people.max(1) * sum.seats() as u64, sum).await;
+        let totals = tally(&mine, limits.people.max(1) * sum.site_count() as u64, sum).await;
         let mut totals = totals.as_chunks().0.iter();
         asked.retain(|_| totals.next().is_some_and(|&counts| !limits.allows_difference(counts)));
         asked.dedup();

@@ -76,7 +76,7 @@ pub(super) struct Inquiry<'a> {
     pub moments: Option<Arc<Moments>>,
     /// What [`Self::difference`] has found, by record.
     pub differences: BTreeMap<Digest, u64>,
-    /// Each seat's keyed digest of its people.
+    /// Each site index's keyed digest of its people.
     pub frozen: Vec<Digest>,
     /// A site whose disk fails must still keep step, until the next verdict tells the others.
     pub fault: Option<io::Error>,
@@ -92,7 +92,9 @@ impl Inquiry<'_> {
     pub fn earlier(&self) -> Vec<Arc<Record>> {
         let mut records = self.history.records();
         let is_current = |freeze: &Record| {
-            let then = |site| freeze.sites.seat_of(site).map(|seat| &freeze.fingerprints[seat]);
+            let then = |site| {
+                freeze.sites.index_of(site).map(|site_index| &freeze.fingerprints[site_index])
+            };
             self.consortium.sites.iter().map(then).eq(self.frozen.iter().map(Some))
         };
         records.retain(|record| !record.sites.is_disjoint(self.consortium.sites));
@@ -119,7 +121,7 @@ impl Inquiry<'_> {
         sum: &mut impl SecureSum,
     ) -> Result<Vec<u64>, Refusal> {
         mine.push(self.fault.is_some().into());
-        let mut totals = tally(&mine, most.max(1) * sum.seats() as u64, sum).await;
+        let mut totals = tally(&mine, most.max(1) * sum.site_count() as u64, sum).await;
         if totals.pop() != Some(0) {
             agree(self.consortium, self.fault.take(), sum).await?;
         }
@@ -194,24 +196,25 @@ impl Inquiry<'_> {
 
     /// This site's rows of an earlier scan.
     pub fn load(&mut self, record: &Record) -> Part {
-        let Some(seat) = record.sites.seat_of(self.consortium.me) else {
+        let Some(site_index) = record.sites.index_of(self.consortium.me) else {
             return Part::empty(record.columns.len());
         };
         let part = self.history.load(record).or_else(|error| {
-            let part = self.make_again(record, seat).ok_or(error)?;
+            let part = self.make_again(record, site_index).ok_or(error)?;
             self.history.store(record, &part).map(|()| part)
         });
         self.note_fault(part).unwrap_or_else(|| Part::empty(record.columns.len()))
     }
 
-    fn make_again(&mut self, record: &Record, seat: usize) -> Option<Part> {
+    fn make_again(&mut self, record: &Record, site_index: usize) -> Option<Part> {
         let secret = self.history.secret();
         if record.name.is_none() {
-            let same = super::freeze_fingerprint(secret, self.people) == record.fingerprints[seat];
+            let same =
+                super::freeze_fingerprint(secret, self.people) == record.fingerprints[site_index];
             return same.then(|| self.everyone.clone());
         }
         let columns = (self.rebuild)(&record.recipe)?;
-        let same = fingerprint(secret, self.people, &columns) == record.fingerprints[seat]
+        let same = fingerprint(secret, self.people, &columns) == record.fingerprints[site_index]
             && columns.covariates.len() + 1 == record.columns.len()
             && columns.analysed.len() == self.places.len();
         same.then(|| self.history.part(record, &columns, &self.places))
@@ -230,12 +233,12 @@ pub(crate) async fn agree(
     fault: Option<io::Error>,
     sum: &mut impl SecureSum,
 ) -> Result<(), Refusal> {
-    let mut mine = vec![0; sum.seats()];
+    let mut mine = vec![0; sum.site_count()];
     if let Some(error) = fault {
         tracing::error!("cannot use the history of scans: {error}");
-        mine[sum.seat()] = 1;
+        mine[sum.site_index()] = 1;
     }
-    let faults = sum.words(mine).await;
+    let faults = sum.sum_i64(mine).await;
     let sites = consortium.sites.iter().zip(faults).filter(|(_, fault)| *fault != 0);
     let sites: SiteSet = sites.map(|(site, _)| site.clone()).collect();
     if sites.is_empty() { Ok(()) } else { Err(Refusal::Archive { sites }) }

@@ -44,7 +44,7 @@ use self::inquiry::{Case, Inquiry};
 use self::limits::Limits;
 use self::weights::Examined;
 use crate::history::{ColumnRecord, History, MAX_COLUMNS, Part, Rebuild, Record, fingerprint};
-use crate::{Against, Census, Consortium, Refusal};
+use crate::{Against, Consortium, Refusal, VariantEligibility};
 
 /// The entries of the Gram matrices in one round: 13 MB, or 500 pairs with 12 covariates.
 const ROUND_ENTRIES: usize = 200_000;
@@ -61,7 +61,7 @@ pub struct Request<'a> {
     /// What to hand to `rebuild`, should this scan's columns ever be lost from the archive.
     pub recipe: &'a [u8],
     pub rebuild: Rebuild<'a>,
-    pub census: &'a Census,
+    pub census: &'a VariantEligibility,
     /// Gives the verdict, and leaves the history as it was.
     pub dry_run: bool,
     /// It was asked for on more sites, and will run on them once they are back.
@@ -81,7 +81,7 @@ pub struct Admission {
 
 impl Admission {
     /// Whether the variant may go on to the gate. If not, it is withheld.
-    pub fn allows(&self, census: &Census, variant: VariantIndex) -> bool {
+    pub fn allows(&self, census: &VariantEligibility, variant: VariantIndex) -> bool {
         !self.withheld.includes(census, variant)
     }
 }
@@ -172,7 +172,7 @@ async fn begin<'a>(
     sum: &mut impl SecureSum,
 ) -> Result<Inquiry<'a>, Refusal> {
     let frozen = freeze_fingerprint(history.secret(), people);
-    let said = sum.gather([fingerprint.0, history.digest().0, frozen.0].concat()).await;
+    let said = sum.all_gather([fingerprint.0, history.digest().0, frozen.0].concat()).await;
     let field = |at: usize| -> Vec<Digest> {
         let of = |bytes: &Vec<u8>| Digest(bytes.as_chunks().0.get(at).copied().unwrap_or_default());
         said.iter().map(of).collect()

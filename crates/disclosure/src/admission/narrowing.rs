@@ -1,4 +1,4 @@
-//! Rules 1 and 2 again, over only some of the sites: those whose files hold a variant, or a group
+//! DisclosureThresholds 1 and 2 again, over only some of the sites: those whose files hold a variant, or a group
 //! whose sum a later scan might expose.
 
 use cofit_core::SecureSum;
@@ -52,7 +52,7 @@ pub(super) async fn is_safe(
     };
     let sent: Vec<Matrix> = map(&open, contribution);
     let words = sent.iter().flat_map(Matrix::triangle).map(|x| (x.clamp(-2.0, 2.0) * ONE) as i64);
-    let totals = sum.words(words.collect()).await;
+    let totals = sum.sum_i64(words.collect()).await;
     let mut totals = totals.into_iter().map(|word| word as f64 / ONE);
 
     let mut total_of = |sent: &Matrix| Matrix::from_triangle(sent.rows(), &mut totals);

@@ -92,7 +92,7 @@ pub(super) async fn settle_columns(inquiry: &mut Inquiry<'_>, sum: &mut impl Sec
         let varies = analysed.iter().any(|&at| column.values.by_place[at as usize] != column.mean);
         weight * (column.mean + if varies { column.unit * noise / 10.0 } else { 0.0 })
     });
-    let totals = sum.reals(mine.chain([weight]).map(finite).collect()).await;
+    let totals = sum.sum_f64(mine.chain([weight]).map(finite).collect()).await;
     let weight = totals.last().copied().filter(|&weight| weight > 0.0).unwrap_or(1.0);
     for (column, total) in inquiry.record.columns.iter_mut().zip(totals) {
         column.centre = total / weight;
@@ -238,7 +238,7 @@ pub(super) fn blur_evenly(own: &Matrix, seed: Digest) -> Matrix {
 
 async fn add(mine: &[Matrix], sum: &mut impl SecureSum) -> Vec<Matrix> {
     let values: Vec<f64> = mine.iter().flat_map(Matrix::triangle).map(finite).collect();
-    let mut totals = if values.is_empty() { values } else { sum.reals(values).await }.into_iter();
+    let mut totals = if values.is_empty() { values } else { sum.sum_f64(values).await }.into_iter();
     mine.iter().map(|one| Matrix::from_triangle(one.rows(), &mut totals)).collect()
 }
 

@@ -19,7 +19,7 @@ pub(super) fn write<T: Serialize + ?Sized>(path: &Path, value: &T) -> io::Result
 pub(super) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     let bytes = fs::read(path).map_err(|error| named(path, error))?;
     let checked = bytes.split_last_chunk().filter(|(body, sum)| {
-        Digest::of_bytes(FORMAT, body).0 == **sum || !Defence::RecordChecksums.stands()
+        Digest::of_bytes(FORMAT, body).0 == **sum || !Defence::RecordChecksums.is_enabled()
     });
     checked.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(|| damaged(path))
 }

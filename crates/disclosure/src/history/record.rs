@@ -17,7 +17,7 @@ pub(crate) struct Record {
     /// The scan's name, for messages; `None` for a freeze.
     pub name: Option<String>,
     pub sites: SiteSet,
-    /// Each site's keyed digest of its columns, by seat.
+    /// Each site's keyed digest of its columns, in site order.
     pub fingerprints: Vec<Digest>,
     /// The caller's description of how to make the columns again.
     pub recipe: Vec<u8>,

@@ -24,17 +24,19 @@ impl History {
     /// Hands every site the records that it lacks. Each takes part in every round, even after an
     /// error, which it reports at the end.
     pub(crate) async fn unite(&mut self, sum: &mut impl SecureSum) -> io::Result<()> {
-        let lists = sum.gather(self.records.keys().flat_map(tag).collect()).await;
-        // For each record, the first seat that has it and how many do.
+        let lists = sum.all_gather(self.records.keys().flat_map(tag).collect()).await;
+        // For each record, the first site index that has it and how many do.
         let mut holders: BTreeMap<Tag, (usize, usize)> = BTreeMap::new();
-        for (seat, list) in lists.iter().enumerate() {
+        for (site_index, list) in lists.iter().enumerate() {
             for &tag in list.as_chunks().0 {
-                holders.entry(tag).or_insert((seat, 0)).1 += 1;
+                holders.entry(tag).or_insert((site_index, 0)).1 += 1;
             }
         }
         holders.retain(|_, (_, count)| *count < lists.len());
-        let senders = holders.values().map(|&(seat, _)| seat).collect::<BTreeSet<_>>().len();
-        let mine = |id: &&Digest| holders.get(&tag(id)).is_some_and(|(by, _)| *by == sum.seat());
+        let senders =
+            holders.values().map(|&(site_index, _)| site_index).collect::<BTreeSet<_>>().len();
+        let mine =
+            |id: &&Digest| holders.get(&tag(id)).is_some_and(|(by, _)| *by == sum.site_index());
         let mut to_send: Vec<Digest> = self.records.keys().filter(mine).copied().collect();
 
         let mut outcome = Ok(());
@@ -43,7 +45,7 @@ impl History {
             while let Some(id) = to_send.pop_if(|_| bytes.len() < ROUND_BYTES / senders) {
                 bytes.extend(postcard::to_stdvec(&self.records[&id]).expect("our types serialise"));
             }
-            let statements = sum.gather(bytes).await;
+            let statements = sum.all_gather(bytes).await;
             if statements.iter().all(Vec::is_empty) {
                 break;
             }

@@ -9,10 +9,10 @@ use crate::watch::Watched;
 
 /// `prepare` runs on each site's thread.
 fn totals_of_dry_run(sites: &mut Sites, scan: &Scan, prepare: fn()) -> Vec<Vec<f64>> {
-    sites.run(|seat, sum| {
+    sites.run(|site_index, sum| {
         prepare();
         let mut sum = Watched::new(sum);
-        let _ = block_on(seat.admit(scan, true, &mut sum));
+        let _ = block_on(site_index.admit(scan, true, &mut sum));
         sum.reals
     })
 }

@@ -11,7 +11,7 @@ mod sites;
 mod watch;
 mod work;
 
-use cofit_core::Rules;
+use cofit_core::DisclosureThresholds;
 
 use self::cohort::Cohort;
 use self::sites::Sites;
@@ -23,7 +23,11 @@ fn six_sites() -> Sites {
     cohort.add("height", |r, _, _| 170.0 + 9.0 * r.normal());
     Sites::new(
         cohort,
-        Rules { min_carriers: 20, require_site_intercepts: false, ..Rules::default() },
+        DisclosureThresholds {
+            min_carriers: 20,
+            require_site_intercepts: false,
+            ..DisclosureThresholds::default()
+        },
     )
 }
 

@@ -22,11 +22,11 @@ fn edit_is_refused(sites: &mut Sites) -> bool {
 
 /// Every site loses its link as the total of `round` comes back. Says whether they got that far.
 fn cut_after(sites: &mut Sites, round: usize, scan: &Scan) -> bool {
-    sites.run(|seat, sum| {
+    sites.run(|site_index, sum| {
         let (cut, was_cut) = oneshot::channel();
         let mut sum = Watched::new(sum);
         sum.cut = Some((round, cut));
-        let admission = pin!(seat.admit(scan, false, &mut sum));
+        let admission = pin!(site_index.admit(scan, false, &mut sum));
         matches!(block_on(select(admission, was_cut)), Either::Right(_))
     })
 }
@@ -92,8 +92,8 @@ fn an_admission_cut_at_any_round_can_be_run_again() {
 #[test]
 fn a_dry_run_leaves_no_record() {
     let mut sites = six_sites();
-    let verdict =
-        sites.run(|seat, mut sum| block_on(seat.admit(&Scan::of("height"), true, &mut sum)));
+    let verdict = sites
+        .run(|site_index, mut sum| block_on(site_index.admit(&Scan::of("height"), true, &mut sum)));
     assert!(verdict.is_ok());
     assert!(!edit_is_refused(&mut sites));
 }
@@ -109,19 +109,19 @@ fn a_withdrawal_is_honoured_at_once_wherever_it_is_cut_short() {
             let admission = sites.admit(&Scan::of("y")).unwrap();
             assert_eq!(sites.admit(&Scan::of("y")), Ok(admission), "one wave is enough");
         }
-        let left_out = sites.run_each(|seat, mut sum| {
-            let (people, gateway) = (&seat.data.people, seat.gateway);
+        let left_out = sites.run_each(|site_index, mut sum| {
+            let (people, gateway) = (&site_index.data.people, site_index.gateway);
             let (history, withdrawn) = (&mut gateway.history, &gateway.withdrawn);
             let settled = block_on(settle_withdrawals(
-                &seat.consortium,
+                &site_index.consortium,
                 history,
                 people,
                 withdrawn,
                 &mut sum,
             ));
-            let mut columns = seat.data.columns_of(&Scan::of("y"));
+            let mut columns = site_index.data.columns_of(&Scan::of("y"));
             leave_out(&mut columns, people, withdrawn, settled.unwrap(), Digest::default());
-            assert!(seat.at != 5 || !(columns.analysed[3] || columns.analysed[4]));
+            assert!(site_index.at != 5 || !(columns.analysed[3] || columns.analysed[4]));
             people.len() - columns.analysed_count()
         });
         assert!((800..=1620).contains(&left_out.iter().sum::<usize>()), "{left_out:?}");

@@ -1,6 +1,6 @@
 //! Scans that are repeated without a group, as they are when a site is lost.
 
-use cofit_core::Rules;
+use cofit_core::DisclosureThresholds;
 use cofit_disclosure::{Against, Refusal, VariantCounts, take_census};
 use futures::executor::block_on;
 
@@ -64,7 +64,7 @@ fn two_scans_and_their_repeats_are_never_all_admitted_in_any_order() {
         cohort.blank("whole", |_, _, person| person >= 300);
         cohort
             .blank("near", |_, site, person| person >= 300 || person < [1, 0, 0, 60, 60, 60][site]);
-        let mut sites = Sites::new(cohort, Rules::default());
+        let mut sites = Sites::new(cohort, DisclosureThresholds::default());
         let site_sets = [sites.present.clone(), sites.groups[1].clone()];
         let admitted = order.map(|step: usize| {
             sites.present = site_sets[step / 2].clone();
@@ -80,7 +80,7 @@ fn a_difference_that_is_small_in_every_group_is_not_left_in_one() {
     cohort.add("whole", |r, _, _| r.normal());
     cohort.add("near", |r, _, _| r.normal());
     cohort.blank("near", |_, _, person| person < 7);
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     sites.admit(&of("whole")).unwrap();
     sites.admit(&of("near")).unwrap();
     // Each group has 21 people of the difference, so one is too few to be left out and two are not.
@@ -97,7 +97,7 @@ fn a_repeat_leaves_the_variants_that_two_absent_sites_hold_to_later_scans() {
     for name in ["first", "second"] {
         cohort.add(name, |r, _, _| r.normal());
     }
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     sites.freeze(&[vec![], vec![0], vec![8]]).unwrap();
     let everyone = sites.present.clone();
     let allowed = |sites: &mut Sites, outcome| {
@@ -139,14 +139,14 @@ fn a_scan_that_was_asked_for_on_some_groups_costs_a_wider_one_only_what_it_opene
     let mut cohort = Cohort::new(&[900; 9], 3);
     cohort.add("gappy", |r, _, _| r.normal());
     cohort.blank("gappy", |r, _, _| r.chance(0.2));
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     // Both variants are lacked by the last site, and the second is too rare for a reduced set.
-    let census = sites.run(|seat, mut sum| {
-        let counts = [1000, 10].map(|carriers| match seat.at {
+    let census = sites.run(|site_index, mut sum| {
+        let counts = [1000, 10].map(|carriers| match site_index.at {
             8 => VariantCounts { present: false, carriers: 0, missing: 0 },
             _ => VariantCounts { present: true, carriers, missing: 0 },
         });
-        block_on(take_census(&seat.consortium, 900, &counts, &mut sum))
+        block_on(take_census(&site_index.consortium, 900, &counts, &mut sum))
     });
     sites.census = Some(census.clone());
     let everyone = sites.present.clone();
@@ -161,7 +161,7 @@ fn a_scan_that_was_asked_for_on_some_groups_costs_a_wider_one_only_what_it_opene
 fn veiled() -> Sites {
     let mut cohort = Cohort::new(&[900; 6], 4);
     cohort.add("height", |r, _, _| r.normal());
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     sites.copy("height", "lacked", |site, person| site == 2 || person < 100);
     sites.admit(&of("lacked")).unwrap();
     sites.present = sites.groups[0].clone();
@@ -208,7 +208,7 @@ fn a_repeat_of_a_twin_does_not_bare_one_person_in_any_order() {
             }
             cohort.blank("wide", |_, site, person| site < 3 && person < 60);
             cohort.blank("narrow", |_, site, person| site < 3 && person < lacking[site]);
-            let mut sites = Sites::new(cohort, Rules::default());
+            let mut sites = Sites::new(cohort, DisclosureThresholds::default());
             let site_sets = [sites.present.clone(), sites.groups[0].clone()];
             let mut admit = |&step: &usize| {
                 sites.present = site_sets[step / 2].clone();
@@ -224,7 +224,7 @@ fn two_outages_do_not_add_up_to_the_group_that_stayed() {
     let mut cohort = Cohort::new(&[500; 9], 5);
     cohort.add("whole", |r, _, _| r.normal());
     cohort.add("near", |r, _, _| r.normal());
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     let groups = sites.groups.clone();
     let gaps = |site: usize| if site < 3 { usize::from(site == 0) } else { 60 };
     sites.cohort.blank("near", |_, site, person| person < gaps(site));

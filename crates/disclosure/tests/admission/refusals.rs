@@ -1,6 +1,6 @@
 //! Scans that would single out a site or a person are refused, for the right reason.
 
-use cofit_core::Rules;
+use cofit_core::DisclosureThresholds;
 use cofit_disclosure::{Against, Refusal};
 
 use crate::cohort::{Cohort, Scan};
@@ -133,7 +133,7 @@ fn three_traits_whose_lacking_sites_leave_one_over() {
         cohort.add(name, |r, _, _| r.normal());
         cohort.blank(name, |_, site, _| lacking.contains(&site));
     }
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     sites.admit(&Scan::of("a")).unwrap();
     sites.admit(&Scan::of("b")).unwrap();
     assert!(matches!(
@@ -198,7 +198,7 @@ fn a_freeze_with_one_more_person() {
 fn with_more_patterns_than_numbers_the_rest_pass_only_if_any_such_set_would() {
     let mut cohort = Cohort::new(&[400; 16], 4);
     cohort.add("y", |r, _, _| r.normal());
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     // Every set of sites, so those that lack few come after the numbers have run out.
     let lacking = |held: u32| (0..16).filter(|site| held >> site & 1 == 0).collect();
     sites.freeze(&(0..1 << 16).map(lacking).collect::<Vec<_>>()).unwrap();
@@ -220,7 +220,7 @@ fn a_complete_trait_that_three_sites_lack_needs_all_three_to_hold_a_variant() {
     let mut cohort = Cohort::new(&[1500; 9], 5);
     cohort.add("y", |r, _, _| r.normal());
     cohort.blank("y", |_, site, _| site < 3);
-    let mut sites = Sites::new(cohort, Rules::default());
+    let mut sites = Sites::new(cohort, DisclosureThresholds::default());
     sites
         .freeze(&[vec![3], vec![4, 5], vec![6, 7, 8], vec![0], vec![1, 8], vec![0, 1, 2]])
         .unwrap();

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::path::PathBuf;
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{Digest, Rules, SecureSum, SiteName, SiteSet};
+use cofit_core::{Digest, DisclosureThresholds, SecureSum, SiteName, SiteSet};
 use cofit_disclosure::*;
 use futures::executor::block_on;
 
@@ -13,11 +13,11 @@ use crate::cohort::{Cohort, Scan, Site};
 
 pub struct Sites {
     pub cohort: Cohort,
-    pub rules: Rules,
+    pub rules: DisclosureThresholds,
     pub groups: Vec<SiteSet>,
     /// Those that take part in the next sums.
     pub present: SiteSet,
-    pub census: Option<Census>,
+    pub census: Option<VariantEligibility>,
     pub gateways: Vec<Gateway>,
     directory: tempfile::TempDir,
 }
@@ -35,12 +35,12 @@ pub struct Seat<'a> {
     pub consortium: Consortium<'a>,
     pub gateway: &'a mut Gateway,
     pub data: &'a Site,
-    census: Option<&'a Census>,
+    census: Option<&'a VariantEligibility>,
 }
 
 impl Sites {
     /// Freezes a single variant that every site holds.
-    pub fn new(cohort: Cohort, rules: Rules) -> Self {
+    pub fn new(cohort: Cohort, rules: DisclosureThresholds) -> Self {
         let names = (0..cohort.sites.len()).map(|at| SiteName::from(&format!("s{at:02}")[..]));
         let sizes: Vec<_> =
             names.clone().zip(cohort.sites.iter().map(|s| s.people.len() as u64)).collect();
@@ -72,18 +72,24 @@ impl Sites {
 
     /// Each variant is given as the sites that lack it.
     pub fn freeze(&mut self, variants: &[Vec<usize>]) -> Result<(), Refusal> {
-        let census = self.run(|seat, mut sum| {
+        let census = self.run(|site_index, mut sum| {
             block_on(async {
-                let history = &mut seat.gateway.history;
-                admit_freeze(&seat.consortium, history, &seat.data.people, &|_| None, &mut sum)
-                    .await?;
-                let people = seat.data.people.len() as u32;
-                let counts = |lacking: &Vec<usize>| match lacking.contains(&seat.at) {
+                let history = &mut site_index.gateway.history;
+                admit_freeze(
+                    &site_index.consortium,
+                    history,
+                    &site_index.data.people,
+                    &|_| None,
+                    &mut sum,
+                )
+                .await?;
+                let people = site_index.data.people.len() as u32;
+                let counts = |lacking: &Vec<usize>| match lacking.contains(&site_index.at) {
                     true => VariantCounts { present: false, carriers: 0, missing: 0 },
                     false => VariantCounts { present: true, carriers: 1000, missing: people / 20 },
                 };
                 let mine: Vec<_> = variants.iter().map(counts).collect();
-                Ok(take_census(&seat.consortium, people, &mine, &mut sum).await)
+                Ok(take_census(&site_index.consortium, people, &mine, &mut sum).await)
             })
         })?;
         self.census = Some(census);
@@ -91,7 +97,7 @@ impl Sites {
     }
 
     pub fn admit(&mut self, scan: &Scan) -> Result<Admission, Refusal> {
-        self.run(|seat, mut sum| block_on(seat.admit(scan, false, &mut sum)))
+        self.run(|site_index, mut sum| block_on(site_index.admit(scan, false, &mut sum)))
     }
 
     /// Runs `job` at each present site, and checks that all get the same answer.

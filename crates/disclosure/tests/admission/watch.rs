@@ -1,7 +1,7 @@
 use cofit_core::SecureSum;
 use cofit_core::sum::LocalSum;
 
-/// A seat at the sum that notes what a curious site would see, and can lose its link.
+/// A site index at the sum that notes what a curious site would see, and can lose its link.
 pub struct Watched {
     sum: LocalSum,
     pub rounds: usize,
@@ -27,22 +27,22 @@ impl Watched {
 }
 
 impl SecureSum for Watched {
-    fn seats(&self) -> usize {
-        self.sum.seats()
+    fn site_count(&self) -> usize {
+        self.sum.site_count()
     }
 
-    fn seat(&self) -> usize {
-        self.sum.seat()
+    fn site_index(&self) -> usize {
+        self.sum.site_index()
     }
 
-    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
-        let total = self.sum.words(mine).await;
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        let total = self.sum.sum_i64(mine).await;
         self.end_round(8 * total.len()).await;
         total
     }
 
-    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
-        let total = self.sum.reals(mine).await;
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        let total = self.sum.sum_f64(mine).await;
         self.reals.push(total.clone());
         self.end_round(64 * total.len()).await;
         total

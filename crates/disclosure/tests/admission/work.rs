@@ -1,6 +1,6 @@
 //! Ordinary work passes.
 
-use cofit_core::Rules;
+use cofit_core::DisclosureThresholds;
 
 use crate::cohort::{Cohort, Scan};
 use crate::sites::Sites;
@@ -18,7 +18,11 @@ fn a_weeks_scans_pass_on_small_cohorts_with_no_variant_withheld() {
         cohort.blank("height", |r, _, _| r.chance(0.06));
         let mut sites = Sites::new(
             cohort,
-            Rules { min_carriers: 20, require_site_intercepts: false, ..Rules::default() },
+            DisclosureThresholds {
+                min_carriers: 20,
+                require_site_intercepts: false,
+                ..DisclosureThresholds::default()
+            },
         );
         let mut variants = vec![vec![], vec![0], vec![2], vec![0, 1], vec![1, sizes.len() - 1]];
         variants.truncate(if sizes.len() > 3 { 5 } else { 1 });
@@ -113,8 +117,12 @@ fn an_updated_file_passes_if_much_has_changed() {
 #[test]
 fn with_the_rules_off_anything_passes() {
     let mut sites = six_sites();
-    sites.rules =
-        Rules { min_difference: 0, max_site_share: 1.0, max_leverage: 1.0, ..sites.rules };
+    sites.rules = DisclosureThresholds {
+        min_difference: 0,
+        max_site_share: 1.0,
+        max_leverage: 1.0,
+        ..sites.rules
+    };
     sites.freeze(&[vec![0, 1, 2]]).unwrap();
     sites.copy("y", "less_one", |site, person| (site, person) == (4, 0));
     for scan in [Scan::of("y"), Scan::of("less_one")] {

@@ -14,7 +14,7 @@ use matching::{Origin, match_variants};
 use people::Roster;
 pub use report::ImportReport;
 
-use crate::store::{EncodedChunk, Mender};
+use crate::store::{EncodedChunk, StoreRepair};
 use crate::{
     Dosages, GenotypeFile, ImportError, InputError, Shard, Store, StoreError, StoreWriter,
     VariantList,
@@ -69,7 +69,7 @@ impl Import<'_> {
     /// Imports a damaged chunk again, while other processes read the store. If the damage proves
     /// to be wider, it mends the rest too. What it writes has the digest that the index pins.
     pub fn repair(&self, chunk: u32) -> Result<(), ImportError> {
-        let mender = match Mender::open(self.store) {
+        let mender = match StoreRepair::open(self.store) {
             Err(StoreError::Unfinished(_) | StoreError::CorruptIndex(_)) => {
                 return self.run().map(drop);
             }

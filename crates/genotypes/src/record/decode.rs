@@ -1,6 +1,6 @@
-use super::reals::{RealWalk, set_bits};
+use super::reals::{FloatDecoder, set_bits};
 use super::simd::Level;
-use super::walk::{CodeWalk, Walk};
+use super::walk::{QuantisedDecoder, Walk};
 use super::{SPARSE_ONE_IN, form, gaps, layer_codes};
 use crate::input::Cursor;
 use crate::{Dosages, MISSING};
@@ -38,19 +38,19 @@ impl<'a> Record<'a> {
         Walk::start(self.body, self.layers, self.tail, fills, values)
     }
 
-    fn walk_reals(self, values: usize) -> Option<RealWalk<'a>> {
-        Self { denominator: 1, ..self }.walk(values).map(RealWalk::new)
+    fn walk_reals(self, values: usize) -> Option<FloatDecoder<'a>> {
+        Self { denominator: 1, ..self }.walk(values).map(FloatDecoder::new)
     }
 }
 
 /// Gives `None` unless the record would decode as `Dense`.
-pub(crate) fn walk(bytes: &[u8], people: u32) -> Option<CodeWalk<'_>> {
+pub(crate) fn walk(bytes: &[u8], people: u32) -> Option<QuantisedDecoder<'_>> {
     let record = Record::parse(bytes).filter(|r| r.form == form::DENSE && !r.is_all_missing())?;
-    Some(CodeWalk { denominator: record.denominator, walk: record.walk(people as usize)? })
+    Some(QuantisedDecoder { denominator: record.denominator, walk: record.walk(people as usize)? })
 }
 
 /// Gives `None` unless the record would decode as `Real`.
-pub(crate) fn walk_reals(bytes: &[u8], people: u32) -> Option<RealWalk<'_>> {
+pub(crate) fn walk_reals(bytes: &[u8], people: u32) -> Option<FloatDecoder<'_>> {
     Record::parse(bytes).filter(|record| record.form == form::REAL)?.walk_reals(people as usize)
 }
 

@@ -26,8 +26,8 @@ mod walk;
 
 pub(crate) use decode::{decode, list_reals, walk, walk_reals};
 pub(crate) use encode::Encoder;
-pub use reals::RealWalk;
-pub use walk::CodeWalk;
+pub use reals::FloatDecoder;
+pub use walk::QuantisedDecoder;
 
 #[cfg(target_endian = "big")]
 compile_error!("records are cast to and from little-endian words");

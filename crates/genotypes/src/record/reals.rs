@@ -10,15 +10,15 @@ const PIECE: usize = 1024;
 /// The code that stands for a value of the tail.
 pub(super) const IN_TAIL: u16 = 3;
 
-/// A [`CodeWalk`](super::CodeWalk) for reals.
+/// A [`QuantisedDecoder`](super::QuantisedDecoder) for reals.
 #[derive(Clone)]
-pub struct RealWalk<'a> {
+pub struct FloatDecoder<'a> {
     calls: Walk<'a>,
     form: u8,
     tail: &'a [u8],
 }
 
-impl<'a> RealWalk<'a> {
+impl<'a> FloatDecoder<'a> {
     /// `calls` has the layers of a grid whose denominator is 1.
     pub(super) fn new(mut calls: Walk<'a>) -> Self {
         let Tail::Listed(form, tail) = calls.tail else {

@@ -121,12 +121,12 @@ impl Walk<'_> {
 /// A kernel can hold one for each variant of a chunk and take a thousand people from each in turn,
 /// so that no variant is ever whole in memory.
 #[derive(Clone)]
-pub struct CodeWalk<'a> {
+pub struct QuantisedDecoder<'a> {
     pub(super) walk: Walk<'a>,
     pub(super) denominator: u16,
 }
 
-impl CodeWalk<'_> {
+impl QuantisedDecoder<'_> {
     pub fn denominator(&self) -> u16 {
         self.denominator
     }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::locked;
-use crate::record::{self, CodeWalk, Encoder, RealWalk, Tally};
+use crate::record::{self, Encoder, FloatDecoder, QuantisedDecoder, Tally};
 use crate::{Dosages, StoreError};
 
 const SLACK_BYTES: usize = 192;
@@ -59,7 +59,7 @@ impl Entry {
     }
 
     pub fn matches(&self, record: &[u8]) -> bool {
-        XxHash3_128::oneshot(record) == self.checksum || !Defence::RecordChecksums.stands()
+        XxHash3_128::oneshot(record) == self.checksum || !Defence::RecordChecksums.is_enabled()
     }
 }
 
@@ -233,12 +233,12 @@ impl Chunk {
     }
 
     /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
-    pub fn walk(&self, variant: VariantIndex) -> Option<CodeWalk<'_>> {
+    pub fn walk(&self, variant: VariantIndex) -> Option<QuantisedDecoder<'_>> {
         record::walk(self.record(variant)?, self.people)
     }
 
     /// The same for a variant that decodes as `Real`.
-    pub fn walk_reals(&self, variant: VariantIndex) -> Option<RealWalk<'_>> {
+    pub fn walk_reals(&self, variant: VariantIndex) -> Option<FloatDecoder<'_>> {
         record::walk_reals(self.record(variant)?, self.people)
     }
 

@@ -14,7 +14,7 @@ use crate::{Store, StoreError};
 /// How many other chunks are looked at, to tell a flipped bit from a lost file.
 const PROBES: usize = 8;
 
-pub struct Mender {
+pub struct StoreRepair {
     dir: PathBuf,
     store: Store,
     offsets: Vec<u64>,
@@ -22,7 +22,7 @@ pub struct Mender {
     _lock: File,
 }
 
-impl Mender {
+impl StoreRepair {
     /// Waits for any other writer.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let lock = lock(dir)?;

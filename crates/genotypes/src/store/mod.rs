@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
 pub use index::{Inventory, Shard};
-pub use mender::Mender;
+pub use mender::StoreRepair;
 pub use reader::Store;
 pub use writer::StoreWriter;
 

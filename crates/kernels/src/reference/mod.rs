@@ -39,7 +39,7 @@ struct Variants<'a> {
 }
 
 impl Variants<'_> {
-    /// Calls `kernel` with each variant's place in the task and its analysed people's dosages.
+    /// CallStats `kernel` with each variant's place in the task and its analysed people's dosages.
     fn map<T>(&self, kernel: impl Fn(usize, &mut [f64]) -> T) -> Result<Vec<T>, StoreError> {
         let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
         let one = |(at, &variant)| {

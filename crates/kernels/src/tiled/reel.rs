@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{Chunk, CodeWalk, Dosages, MISSING, RealWalk};
+use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
 
 use super::span::{Span, Values};
 use super::tile::MOST_PEOPLE;
@@ -62,8 +62,8 @@ struct Track<'a> {
 }
 
 enum Record<'a> {
-    Codes(CodeWalk<'a>),
-    Reals(RealWalk<'a>),
+    Codes(QuantisedDecoder<'a>),
+    Reals(FloatDecoder<'a>),
     Listed(Carriers),
 }
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, Row, Rules, Segment};
+use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, DisclosureThresholds, Row, Segment};
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Engine, Prepared, Scratch};
 use cofit_regression::{
-    Design, NullFitError, NullModel, Partials, Patience, Point, SiteModel, Task, Work, Workers,
-    fit_batch, fit_null,
+    Design, IterationBudget, NullFitError, NullModel, Partials, Point, SiteModel, Task, Work,
+    Workers, fit_batch, fit_null,
 };
 use futures::executor::block_on;
 use tempfile::TempDir;
@@ -48,7 +48,7 @@ pub fn scan_by(
     cohort: &Cohort,
     min_carriers: u32,
 ) -> Result<(Scan, Summits), NullFitError> {
-    let rules = &Rules { min_carriers, ..Rules::default() };
+    let rules = &DisclosureThresholds { min_carriers, ..DisclosureThresholds::default() };
     let mut scans: Vec<_> = std::thread::scope(|threads| {
         let sums = local_sums(cohort.sites).into_iter().enumerate();
         let sites: Vec<_> = sums
@@ -71,7 +71,7 @@ async fn scan_at(
     path: Path,
     cohort: &Cohort,
     site: usize,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     mut sum: LocalSum,
 ) -> Result<(Scan, Summits), NullFitError> {
     let people = cohort.people_at(site);
@@ -90,10 +90,12 @@ async fn scan_at(
 
     let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
     let mut rows =
-        fit_batch(&model, rules, &variants, Patience::FewRounds, &mut sum, &mut worker).await;
+        fit_batch(&model, rules, &variants, IterationBudget::FirstPass, &mut sum, &mut worker)
+            .await;
     variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
     rows.extend(
-        fit_batch(&model, rules, &variants, Patience::ToTheEnd, &mut sum, &mut worker).await,
+        fit_batch(&model, rules, &variants, IterationBudget::UntilConverged, &mut sum, &mut worker)
+            .await,
     );
     rows.sort_by_key(|row| row.variant);
     let summit = |(variant, point): (u32, Point)| {

@@ -1,10 +1,12 @@
 //! A scan's sums have the same bits, whatever else is in the sitting.
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Family, Rules};
+use cofit_core::{DisclosureThresholds, Family};
 use cofit_genotypes::Store;
 use cofit_kernels::{Engine, Job, Level, Prepared, Scratch, run_together};
-use cofit_regression::{Design, Partials, Patience, SiteModel, Task, Workers, fit_batch, fit_null};
+use cofit_regression::{
+    Design, IterationBudget, Partials, SiteModel, Task, Workers, fit_batch, fit_null,
+};
 use futures::executor::block_on;
 
 use crate::cohort::{Cohort, Shape, normal};
@@ -35,9 +37,9 @@ async fn record(cohort: &Cohort, store: &Store) -> (Design, Vec<Task>) {
     let model = SiteModel::new(&fit_null(&columns, sum).await.unwrap(), &columns);
     let design = Prepared::new(model.design().clone());
     let mut recorder = Recorder { store, design, tasks: Vec::new() };
-    let rules = Rules { min_carriers: 0, ..Rules::default() };
+    let rules = DisclosureThresholds { min_carriers: 0, ..DisclosureThresholds::default() };
     let variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
-    fit_batch(&model, &rules, &variants, Patience::ToTheEnd, sum, &mut recorder).await;
+    fit_batch(&model, &rules, &variants, IterationBudget::UntilConverged, sum, &mut recorder).await;
     recorder.tasks.truncate(30);
     (model.design().clone(), recorder.tasks)
 }

@@ -44,7 +44,7 @@ impl Queries<'_> {
         column(&self.session.row(sql, &[], 0).await?, 0)
     }
 
-    /// Calls one of the schema's writing functions, and gives the durable head and its value.
+    /// CallStats one of the schema's writing functions, and gives the durable head and its value.
     async fn write(
         self,
         function: &str,

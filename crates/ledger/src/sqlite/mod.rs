@@ -1,6 +1,6 @@
 //! The embedded ledger: one SQLite file, which several processes on a machine may share.
 //!
-//! Calls become [`Request`]s, which go down one of two lanes so that reads never wait for a sync.
+//! CallStats become [`Request`]s, which go down one of two lanes so that reads never wait for a sync.
 
 mod database;
 mod keeper;

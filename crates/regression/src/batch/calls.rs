@@ -1,6 +1,6 @@
 //! The carrier gate, and then the pooled calls whose mean fills the missing dosages.
 
-use cofit_core::{Calls, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::fixed::{Format, Width};
@@ -10,7 +10,7 @@ use crate::{Counts, Genotype, Partials, Work, Workers};
 #[derive(Clone)]
 pub(crate) struct Column {
     pub variant: VariantIndex,
-    pub calls: Calls,
+    pub calls: CallStats,
     pub genotype: Genotype,
     /// A bound on the column's pooled, unweighted length.
     pub length: f64,
@@ -35,7 +35,7 @@ pub(crate) async fn count(
 /// Opens one capped count of carriers per variant, and withholds those with too few.
 pub(crate) async fn gate(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     variants: &[VariantIndex],
     counts: Vec<Counts>,
     rows: &mut Vec<Row>,
@@ -67,7 +67,7 @@ pub(crate) async fn pool(
         let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
         Column {
             variant,
-            calls: Calls { people: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
+            calls: CallStats { people: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
             genotype: Genotype { mean, explained: Vec::new() },
             // Dosages in [0, 2] have a variance of at most mean (2 - mean).
             length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt() + from_halving * mean,

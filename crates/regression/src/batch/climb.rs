@@ -105,10 +105,10 @@ impl Climb {
         !matches!(self.phase, Phase::Likelihood)
     }
 
-    pub fn format(&self, null: &NullModel, seats: usize) -> Format {
+    pub fn format(&self, null: &NullModel, site_count: usize) -> Format {
         match self.is_far {
-            true => system::coarse_format(null, self.column.length, seats),
-            false => system::format(null, self.column.length, self.width, seats),
+            true => system::coarse_format(null, self.column.length, site_count),
+            false => system::format(null, self.column.length, self.width, site_count),
         }
     }
 

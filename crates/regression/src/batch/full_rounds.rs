@@ -5,7 +5,7 @@ use cofit_core::{Firth, Row, SecureSum};
 use super::climb::Climb;
 use super::rounds::Rounds;
 use super::system::{Own, System};
-use super::{Patience, anchor};
+use super::{IterationBudget, anchor};
 use crate::Workers;
 use crate::fixed::Format;
 
@@ -18,12 +18,12 @@ const FEW_FIRTH_ROUNDS: usize = 30;
 pub(crate) async fn run(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     mut climbs: Vec<Climb>,
-    patience: Patience,
+    patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
-    let (model, seats) = (rounds.model, rounds.sum.seats());
+    let (model, site_count) = (rounds.model, rounds.sum.site_count());
     for round in 1.. {
-        if patience == Patience::FewRounds {
+        if patience == IterationBudget::FirstPass {
             climbs.retain(|climb| match climb.is_penalised() {
                 true => round <= FEW_FIRTH_ROUNDS && model.null.firth != Firth::Fallback,
                 false => round <= FEW_ROUNDS,
@@ -39,7 +39,7 @@ pub(crate) async fn run(
             .zip(&mut evaluations)
             .for_each(|(climb, one)| climb.choose_information(one));
         let formats: Vec<Format> =
-            climbs.iter().map(|climb| climb.format(&model.null, seats)).collect();
+            climbs.iter().map(|climb| climb.format(&model.null, site_count)).collect();
         let (owns, mine): (Vec<Own>, Vec<Vec<f64>>) =
             evaluations.iter().map(|evaluation| Own::eliminate(model, evaluation)).unzip();
         let totals = rounds.add(&formats, mine).await;
@@ -47,8 +47,8 @@ pub(crate) async fn run(
         let mut opened = owns.into_iter().zip(totals).zip(&formats);
         climbs.retain_mut(|climb| {
             let ((own, totals), format) = opened.next().expect("one total per variant");
-            let outcome =
-                climb.advance(&model.null, System::open(&model.null, own, totals, format, seats));
+            let outcome = climb
+                .advance(&model.null, System::open(&model.null, own, totals, format, site_count));
             rows.extend(outcome.map(|outcome| Row { variant: climb.column.variant, outcome }));
             outcome.is_none()
         });

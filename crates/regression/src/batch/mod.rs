@@ -15,7 +15,7 @@ mod secant;
 mod surveys;
 mod system;
 
-use cofit_core::{Family, Firth, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
 
 use self::calls::Column;
 use self::climb::Climb;
@@ -25,18 +25,18 @@ use self::surveys::Surveys;
 use crate::{SiteModel, Workers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Patience {
+pub enum IterationBudget {
     /// Hard variants get no row, so that they do not hold up the others.
-    FewRounds,
-    ToTheEnd,
+    FirstPass,
+    UntilConverged,
 }
 
 /// Fits `variants`, which are ascending. A variant's row does not depend on its batch.
 pub async fn fit_batch(
     model: &SiteModel,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     variants: &[VariantIndex],
-    patience: Patience,
+    patience: IterationBudget,
     sum: &mut impl SecureSum,
     workers: &mut impl Workers,
 ) -> Vec<Row> {
@@ -91,7 +91,7 @@ async fn fit_logistic(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
     surveys: Option<&Surveys<'_>>,
-    patience: Patience,
+    patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
     let Unfinished { doubtful, mut climbs } = match rounds.model.null.shortcuts {

@@ -1,18 +1,18 @@
 //! The stages that only some analyses ask for.
 
-use cofit_core::{Firth, Method, Outcome, Row, Rules, SecureSum, VariantIndex};
+use cofit_core::{DisclosureThresholds, Firth, Method, Outcome, Row, SecureSum, VariantIndex};
 
 use super::calls::{self, Column};
 use super::climb::Climb;
 use super::rounds::Rounds;
-use super::{Patience, full_rounds, projection};
+use super::{IterationBudget, full_rounds, projection};
 use crate::fixed::{Format, Width};
 use crate::{Counts, Partials, Work, Workers};
 
 /// The two codings of X differ by the males' sums, so with males halved each sex passes the gate.
 pub(super) async fn gate_each_sex(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    rules: &Rules,
+    rules: &DisclosureThresholds,
     mut passed: Vec<(VariantIndex, Counts)>,
     rows: &mut Vec<Row>,
 ) -> Vec<(VariantIndex, Counts)> {
@@ -69,7 +69,7 @@ pub(super) fn choose_for_firth(firth: Firth, columns: &mut Vec<Column>, rows: &m
 pub(super) async fn fit_by_firth(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    patience: Patience,
+    patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
     let (model, order) = (rounds.model, rounds.model.outline().columns + 1);

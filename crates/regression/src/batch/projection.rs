@@ -100,7 +100,7 @@ async fn round(
     surveys: Option<&Surveys<'_>>,
     width: Width,
 ) -> Vec<Projected> {
-    let (model, seats) = (rounds.model, rounds.sum.seats());
+    let (model, site_count) = (rounds.model, rounds.sum.site_count());
     let products = products(rounds, &columns, surveys).await;
     // By Cauchy and Schwarz. Centring a column within its site only shortens it.
     let format = |&Column { length, .. }: &Column| {
@@ -120,7 +120,7 @@ async fn round(
     {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
         let mut explained = model.null.to_orthonormal.transposed_times(&orthonormal);
-        let error = |index| format.error(index, seats);
+        let error = |index| format.error(index, site_count);
         let from_columns: f64 = explained
             .iter()
             .enumerate()

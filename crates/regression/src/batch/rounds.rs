@@ -79,7 +79,7 @@ impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
 
     pub async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {
         let length = mine.len();
-        let totals = if length == 0 { mine } else { self.sum.words(mine).await };
+        let totals = if length == 0 { mine } else { self.sum.sum_i64(mine).await };
         if totals.len() == length { totals } else { stall("a total has the wrong length").await }
     }
 }

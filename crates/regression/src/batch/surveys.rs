@@ -1,6 +1,6 @@
 //! One pass over the genotypes, which answers the gate, the calls and the first round.
 
-use cofit_core::{Rules, SecureSum, VariantIndex};
+use cofit_core::{DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::rounds::Rounds;
 use crate::linalg::add_scaled;
@@ -17,7 +17,7 @@ pub(crate) struct Surveys<'a> {
 impl<'a> Surveys<'a> {
     pub async fn take(
         rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-        rules: &Rules,
+        rules: &DisclosureThresholds,
         variants: &'a [VariantIndex],
     ) -> Self {
         let requests =

@@ -25,12 +25,17 @@ fn hopeless_loss(null: &NullModel) -> f64 {
 
 /// The ranges, which hold at any coefficients: a weight is at most 1/2 and a residual at most 3/2,
 /// Firth's terms included, and the rest is Cauchy and Schwarz.
-pub(crate) fn format(null: &NullModel, genotype_length: f64, width: Width, seats: usize) -> Format {
-    let (people, seats) = (f64::from(null.people()), seats as f64);
+pub(crate) fn format(
+    null: &NullModel,
+    genotype_length: f64,
+    width: Width,
+    site_count: usize,
+) -> Format {
+    let (people, site_count) = (f64::from(null.people()), site_count as f64);
     let lengths = [&null.lengths[..], &[genotype_length]].concat();
     // Elimination subtracts the residuals' sum times a mean, which is at most the column's length.
     let residuals = 1.5 * (people.sqrt() + if null.site_intercepts { people } else { 0.0 });
-    let head = [seats * hopeless_loss(null), seats * 750.0, seats];
+    let head = [site_count * hopeless_loss(null), site_count * 750.0, site_count];
     let information = Lower::from_fn(lengths.len(), |i, j| 0.5 * lengths[i] * lengths[j]);
     let bounds = head[..score_start(null)].iter().copied();
     let bounds = bounds.chain(lengths.iter().map(|length| residuals * length));
@@ -38,10 +43,10 @@ pub(crate) fn format(null: &NullModel, genotype_length: f64, width: Width, seats
 }
 
 /// The same, with half words for the information of the design's columns.
-pub(crate) fn coarse_format(null: &NullModel, genotype_length: f64, seats: usize) -> Format {
+pub(crate) fn coarse_format(null: &NullModel, genotype_length: f64, site_count: usize) -> Format {
     let columns = null.lengths.len();
     let first = score_start(null) + columns + 1;
-    format(null, genotype_length, Width::Narrow, seats)
+    format(null, genotype_length, Width::Narrow, site_count)
         .with_halves(first..first + columns * (columns + 1) / 2)
 }
 
@@ -115,7 +120,7 @@ impl System {
         own: Own,
         mut totals: Vec<f64>,
         format: &Format,
-        seats: usize,
+        site_count: usize,
     ) -> Option<Self> {
         let (start, shared) = (score_start(null), null.lengths.len() + 1);
         let factor = Lower::try_from(totals.split_off(start + shared)).ok()?.cholesky()?;
@@ -125,7 +130,7 @@ impl System {
         let deviations: Vec<f64> = (0..shared)
             .map(|j| (j..shared).map(|i| root[(i, j)] * root[(i, j)]).sum::<f64>().sqrt())
             .collect();
-        let error = |j: usize| format.error(start + j, seats);
+        let error = |j: usize| format.error(start + j, site_count);
         let from_score: f64 = (0..shared).map(|j| error(j) * deviations[j]).sum();
         let diagonal = |j: usize| error(shared + j * (j + 3) / 2).sqrt() * deviations[j];
         let from_information: f64 = (0..shared).map(diagonal).sum();

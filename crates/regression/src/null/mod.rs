@@ -97,7 +97,12 @@ impl NullModel {
 
     /// Takes on the options that bear on the variants' fits only.
     pub fn with_options(self, analysis: &Analysis) -> Self {
-        Self { shortcuts: !analysis.plain, firth: analysis.firth, info: analysis.info, ..self }
+        Self {
+            shortcuts: !analysis.full_newton,
+            firth: analysis.firth,
+            info: analysis.info,
+            ..self
+        }
     }
 
     pub fn notices(&self) -> Vec<String> {
@@ -282,7 +287,7 @@ pub(crate) fn centre(values: &mut [f64]) {
 
 pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     let length = mine.len();
-    let totals = sum.reals(mine).await;
+    let totals = sum.sum_f64(mine).await;
     if totals.len() == length { totals } else { stall("a total has the wrong length").await }
 }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Calls, Estimate, Method, Outcome, Row, SiteSet};
+use cofit_core::{CallStats, Estimate, Method, Outcome, Row, SiteSet};
 use cofit_genotypes::{Variant, VariantListBuilder};
 use cofit_report::{Provenance, Results};
 
@@ -77,7 +77,8 @@ pub fn scan(variants: u32) -> Results {
 }
 
 fn outcome(variant: u32, variants: u32) -> Outcome {
-    let calls = Calls { people: 580_000, alt_frequency: uniform(variant, 1).powi(2), info: None };
+    let calls =
+        CallStats { people: 580_000, alt_frequency: uniform(variant, 1).powi(2), info: None };
     let radius = (-2.0 * uniform(variant, 2).ln()).sqrt();
     let mut z = radius * (std::f64::consts::TAU * uniform(variant, 3)).cos();
     for (share, peak) in LOCI {

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cofit_core::{Calls, Estimate, Method, Outcome, Row};
+use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::summary::{self, Caveat, GENOME_WIDE, Point, Tally};
 use cofit_report::{Provenance, Report, Results};
@@ -22,7 +22,7 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
         let estimate = Estimate { beta: 1.0, se: 1.0, log10p, method: Method::LeastSquares };
         let outcome =
-            Outcome::Fitted(Calls { people: 10, alt_frequency: 0.3, info: None }, estimate);
+            Outcome::Fitted(CallStats { people: 10, alt_frequency: 0.3, info: None }, estimate);
         results.insert(cohort, Row { variant, outcome }).unwrap();
     }
     results

@@ -1,7 +1,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use cofit_core::{Calls, Estimate, Method, Outcome, Row};
+use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::{Checked, Duplicate, Provenance, Results, compare, read_provenance, write_tsv};
 
@@ -36,7 +36,7 @@ fn results() -> Results {
     let mut results = Results::new(Arc::new(list.into_iter().collect()), provenance);
     let full = results.add_cohort(["a", "b", "c"].map(Into::into).into_iter().collect(), 100);
     let reduced = results.add_cohort(["a", "b"].map(Into::into).into_iter().collect(), 60);
-    let calls = Calls { people: 99, alt_frequency: 0.25, info: None };
+    let calls = CallStats { people: 99, alt_frequency: 0.25, info: None };
     let fitted =
         |beta, method| Outcome::Fitted(calls, Estimate { beta, se: 0.5, log10p: 1234.5, method });
     results.mark_refused(3);

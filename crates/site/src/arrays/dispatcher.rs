@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
-    EncodedChunk, HaplotypeFile, Mender, Shard, StoreError, StoreWriter, VariantList,
+    EncodedChunk, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter, VariantList,
 };
 use cofit_protocol::{Charter, Custodian, greet};
 use cofit_transport::{Dial, Link};
@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::rota::Rota;
-use super::{Imputed, Inputs, Trouble, model_path};
+use super::{BoxError, Imputed, Inputs, model_path};
 use crate::orders::FRAME_LIMIT;
 use crate::redial::Redial;
 
@@ -101,7 +101,7 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         list: &VariantList,
         store: &Path,
         source: Digest,
-    ) -> Result<(), Trouble> {
+    ) -> Result<(), BoxError> {
         let people = HaplotypeFile::open(array)?.people().to_vec();
         let writer = StoreWriter::resume(
             store,
@@ -136,8 +136,8 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         list: &VariantList,
         store: &Path,
         chunk: u32,
-    ) -> Result<(), Trouble> {
-        let mender = Mender::open(store)?;
+    ) -> Result<(), BoxError> {
+        let mender = StoreRepair::open(store)?;
         let suspects = if mender.damage_is_widespread(chunk)? {
             mender.chunks().collect()
         } else {
@@ -187,8 +187,8 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         &self,
         &SiteFiles { array, list, store, people }: &SiteFiles,
         chunks: Vec<u32>,
-        mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), Trouble>,
-    ) -> Result<(), Trouble> {
+        mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), BoxError>,
+    ) -> Result<(), BoxError> {
         let inputs = Inputs::new(self.fetch_model(store), list.digest(), people, array)?;
         let run_chunks =
             (RUN_DOSAGES / (people.len() * CHUNK_VARIANTS as usize)).clamp(1, RUN_CHUNKS);
@@ -221,7 +221,7 @@ impl Campaign {
         self.rota.lock().expect("no holder panicked")
     }
 
-    async fn employ(&self, worker: u64, link: &mut Link) -> Result<Infallible, Trouble> {
+    async fn employ(&self, worker: u64, link: &mut Link) -> Result<Infallible, BoxError> {
         link.receiver.set_frame_limit(FRAME_LIMIT);
         link.sender.send(&self.inputs);
         loop {

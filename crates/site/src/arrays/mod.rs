@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use dispatcher::Dispatcher;
 pub use worker::ImputingWorker;
 
-type Trouble = Box<dyn std::error::Error + Send + Sync>;
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// What a worker's inputs must be. The gateway sends it first, and then runs of chunk numbers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ struct Inputs {
 type Imputed = Result<Vec<EncodedChunk>, String>;
 
 impl Inputs {
-    fn new(model: Digest, list: Digest, people: &[String], array: &Path) -> Result<Self, Trouble> {
+    fn new(model: Digest, list: Digest, people: &[String], array: &Path) -> Result<Self, BoxError> {
         let people = Digest::of("cofit array people", people);
         Ok(Self { model, list, people, array_bytes: array.metadata()?.len() })
     }

@@ -12,7 +12,7 @@ use cofit_masking::PublicKey;
 use cofit_protocol::greet;
 use cofit_transport::Dial;
 
-use super::{Imputed, Inputs, Trouble, model_path};
+use super::{BoxError, Imputed, Inputs, model_path};
 use crate::blocking::offload;
 use crate::redial::Redial;
 
@@ -37,7 +37,7 @@ impl ImputingWorker {
         }
     }
 
-    async fn serve(self: &Arc<Self>, dialer: &dyn Dial) -> Result<Infallible, Trouble> {
+    async fn serve(self: &Arc<Self>, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         greet(&mut link, None).await?;
         let inputs: Arc<Inputs> = link.receiver.recv().await?;
@@ -60,7 +60,7 @@ impl ImputingWorker {
         imputer: &mut Option<Imputer>,
         inputs: &Inputs,
         run: &[u32],
-    ) -> Result<Vec<EncodedChunk>, Trouble> {
+    ) -> Result<Vec<EncodedChunk>, BoxError> {
         let imputer = match imputer {
             Some(imputer) => imputer,
             None => imputer.insert(self.set_up(inputs)?),
@@ -73,7 +73,7 @@ impl ImputingWorker {
         })?)
     }
 
-    fn set_up(&self, inputs: &Inputs) -> Result<Imputer, Trouble> {
+    fn set_up(&self, inputs: &Inputs) -> Result<Imputer, BoxError> {
         let (model, list) =
             (Model::open(&model_path(&self.store))?, VariantList::read_tsv(&self.variant_list)?);
         std::fs::create_dir_all(&self.scratch)?;

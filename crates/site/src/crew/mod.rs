@@ -231,7 +231,7 @@ async fn listen(
     worker: u64,
     link: &mut Link,
     events: &mpsc::UnboundedSender<Event>,
-) -> Result<std::convert::Infallible, cofit_protocol::GreetingError> {
+) -> Result<std::convert::Infallible, cofit_protocol::HandshakeError> {
     greet(link, None).await?;
     link.receiver.set_frame_limit(FRAME_LIMIT);
     drop(events.send(Event::Joined(worker, link.sender.clone(), link.receiver.recv().await?)));

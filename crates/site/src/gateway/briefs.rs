@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::Watch;
-use cofit_protocol::site::{Brief, Ticket};
-use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signed, Statement, Verdict};
+use cofit_protocol::site::{JobContext, Ticket};
+use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signable, Signed, Verdict};
 use cofit_transport::{Held, Sender};
 use tokio::sync::OnceCell;
 
@@ -84,15 +84,15 @@ pub struct KnownPlan {
 
 impl Briefs {
     /// A brief that fails its checks is remembered as such, and its jobs are told why.
-    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: Brief, held: Held) {
+    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: JobContext, held: Held) {
         if self.by_ticket.len() >= MAX_BRIEFS {
             return;
         }
         let site = &outlet.site;
         let known = match brief {
-            Brief::Freeze(freeze) => self.check_freeze(outlet, &freeze, held),
-            Brief::Scan { freeze, request } => self.check_scan(outlet, freeze, *request, held),
-            Brief::Plan { scan, plan } => self.check_plan(site, scan, &plan, held),
+            JobContext::Freeze(freeze) => self.check_freeze(outlet, &freeze, held),
+            JobContext::Scan { freeze, request } => self.check_scan(outlet, freeze, *request, held),
+            JobContext::Plan { scan, plan } => self.check_plan(site, scan, &plan, held),
         };
         self.by_ticket.insert(ticket, known);
     }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
-use cofit_phenotypes::{LastTable, Table, TableError};
+use cofit_phenotypes::{PhenotypeCache, Table, TableError};
 use cofit_protocol::Charter;
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
@@ -70,7 +70,7 @@ struct Site {
     audit: AuditLog,
     /// Scans are admitted one at a time, so that each is checked against all before it.
     history: Mutex<History>,
-    last_table: LastTable,
+    last_table: PhenotypeCache,
     /// A model takes several times its size while it is made, so they are made one at a time.
     modelling: Mutex<()>,
     lookout: Lookout,
@@ -98,7 +98,7 @@ impl Gateway {
             witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
-            last_table: LastTable::default(),
+            last_table: PhenotypeCache::default(),
             lookout: Lookout::new(self.archive.clone(), secret),
             modelling: Mutex::default(),
             settings: self,

@@ -15,8 +15,8 @@ const KEPT_PER_UPLOAD_BYTE: usize = 2;
 pub struct LinkedSum {
     pub outlet: Outlet,
     pub ticket: Ticket,
-    pub seat: usize,
-    pub seats: usize,
+    pub site_index: usize,
+    pub site_count: usize,
     pub rounds: Rounds,
     pub round: u32,
     pub awaited: Awaited,
@@ -69,22 +69,22 @@ impl LinkedSum {
 }
 
 impl SecureSum for LinkedSum {
-    fn seats(&self) -> usize {
-        self.seats
+    fn site_count(&self) -> usize {
+        self.site_count
     }
 
-    fn seat(&self) -> usize {
-        self.seat
+    fn site_index(&self) -> usize {
+        self.site_index
     }
 
-    async fn words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         match self.sum(Contribution::Words(mine)).await {
             Contribution::Words(total) => total,
             Contribution::Reals(_) => unreachable!("a checked total has its upload's shape"),
         }
     }
 
-    async fn reals(&mut self, mine: Vec<f64>) -> Vec<f64> {
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
         match self.sum(Contribution::Reals(mine)).await {
             Contribution::Reals(total) => total,
             Contribution::Words(_) => unreachable!("a checked total has its upload's shape"),

@@ -9,7 +9,7 @@ use cofit_core::SiteSet;
 use cofit_masking::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
 use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, greet};
-use cofit_transport::{Allowance, Dial, Held, Task, spawn};
+use cofit_transport::{Dial, Held, MemoryBudget, Task, spawn};
 use tokio::sync::watch;
 
 use super::Site;
@@ -33,7 +33,7 @@ pub async fn serve(
     dialer: &dyn Dial,
 ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
-    link.draw_on(&Allowance::new(site.settings.peer_memory_bytes));
+    link.draw_on(&MemoryBudget::new(site.settings.peer_memory_bytes));
     greet(&mut link, Some(site.charter().digest())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
@@ -88,14 +88,14 @@ struct Session {
     outlet: Outlet,
     to_witness: watch::Sender<Option<Signed<LedgerPosition>>>,
     briefs: Briefs,
-    epochs: BTreeMap<Ticket, Seated>,
+    epochs: BTreeMap<Ticket, EpochMembership>,
     jobs: BTreeMap<Ticket, RunningJob>,
 }
 
 /// This site's place in an epoch.
-struct Seated {
+struct EpochMembership {
     sites: SiteSet,
-    seat: usize,
+    site_index: usize,
     keys: Keys,
 }
 
@@ -117,7 +117,7 @@ impl Session {
     fn handle(&mut self, message: ToSite, held: Held) {
         let (ticket, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
-            ToSite::Brief(ticket, brief) => {
+            ToSite::JobContext(ticket, brief) => {
                 return self.briefs.learn(&self.outlet, ticket, *brief, held);
             }
             ToSite::Propose(ticket, sites) => (ticket, self.offer(ticket, sites)),
@@ -142,7 +142,7 @@ impl Session {
     fn offer(&mut self, ticket: Ticket, sites: SiteSet) -> Result<(), String> {
         let site = &self.outlet.site;
         site.charter().check_site_set(&sites)?;
-        let seat = sites.seat_of(&site.name).ok_or("this site is not in the site set")?;
+        let site_index = sites.index_of(&site.name).ok_or("this site is not in the site set")?;
         if self.epochs.len() >= MAX_EPOCHS {
             return Err("too many epochs".into());
         }
@@ -150,12 +150,13 @@ impl Session {
             Handshake::begin(site.identity(), epoch_context(site.charter(), &sites));
         self.outlet.note_durably(&format!("#{ticket} is an epoch of {sites}"));
         self.outlet.reply(ticket, Reply::Offer(offer));
-        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Offered(handshake) });
+        self.epochs
+            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Offered(handshake) });
         Ok(())
     }
 
     fn pair(&mut self, ticket: Ticket, offers: &[Offer]) -> Result<(), String> {
-        let Some(Seated { sites, seat, keys: Keys::Offered(handshake) }) =
+        let Some(EpochMembership { sites, site_index, keys: Keys::Offered(handshake) }) =
             self.epochs.remove(&ticket)
         else {
             return Err("offers came out of turn".into());
@@ -163,26 +164,30 @@ impl Session {
         let charter = self.outlet.site.charter();
         let members: Vec<_> =
             sites.iter().filter_map(|name| Some(charter.site(name)?.key)).collect();
-        let mut paired = handshake.pair(seat, &members, offers).map_err(|e| e.to_string())?;
-        if seat == 0 {
+        let mut paired = handshake.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
+        if site_index == 0 {
             self.outlet.reply(ticket, Reply::Dealt(paired.deal()));
         }
-        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Paired(paired) });
+        self.epochs
+            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Paired(paired) });
         Ok(())
     }
 
     fn agree(&mut self, ticket: Ticket, sealed: &SealedGroupKey) -> Result<(), String> {
-        let Some(Seated { sites, seat, keys: Keys::Paired(paired) }) = self.epochs.remove(&ticket)
+        let Some(EpochMembership { sites, site_index, keys: Keys::Paired(paired) }) =
+            self.epochs.remove(&ticket)
         else {
             return Err("a group key came out of turn".into());
         };
         let epoch = paired.finish(sealed).map_err(|e| e.to_string())?;
-        self.epochs.insert(ticket, Seated { sites, seat, keys: Keys::Agreed(epoch) });
+        self.epochs
+            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Agreed(epoch) });
         Ok(())
     }
 
     fn start(&mut self, ticket: Ticket, epoch: Ticket, job: Job, held: Held) -> Result<(), String> {
-        let Some(Seated { sites, seat, keys: Keys::Agreed(keys) }) = self.epochs.get_mut(&epoch)
+        let Some(EpochMembership { sites, site_index, keys: Keys::Agreed(keys) }) =
+            self.epochs.get_mut(&epoch)
         else {
             return Err("a job names no agreed epoch".into());
         };
@@ -198,8 +203,8 @@ impl Session {
         let sum = LinkedSum {
             outlet,
             ticket,
-            seat: *seat,
-            seats: sites.len(),
+            site_index: *site_index,
+            site_count: sites.len(),
             rounds,
             round: 0,
             awaited: awaited.clone(),

@@ -8,12 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Clones share the one limit.
 #[derive(Clone)]
-pub struct Allowance {
+pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: Arc<AtomicUsize>,
 }
 
-impl Allowance {
+impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, used_bytes: Arc::default() }
     }
@@ -32,7 +32,7 @@ pub(super) struct Account(Arc<Mutex<Balance>>);
 #[derive(Default)]
 struct Balance {
     bytes: usize,
-    allowance: Option<Allowance>,
+    allowance: Option<MemoryBudget>,
 }
 
 impl Account {
@@ -40,7 +40,7 @@ impl Account {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub fn draw_on(&self, allowance: &Allowance) {
+    pub fn draw_on(&self, allowance: &MemoryBudget) {
         let mut balance = self.balance();
         assert!(balance.allowance.is_none(), "a link has one allowance");
         allowance.take(balance.bytes);

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame, PREFIX_BYTES};
-pub use allowance::{Allowance, Held};
+pub use allowance::{Held, MemoryBudget};
 use queues::Queues;
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -64,7 +64,7 @@ impl Link {
     }
 
     /// From now on the link ends if the peer's links together hold more than this. Call it once.
-    pub fn draw_on(&self, allowance: &Allowance) {
+    pub fn draw_on(&self, allowance: &MemoryBudget) {
         self.sender.queues.account.draw_on(allowance);
         drop(self.sender.hold(0));
     }

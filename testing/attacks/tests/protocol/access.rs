@@ -1,7 +1,7 @@
 //! Who may do what at an honest coordinator, even if a listener were to let them in.
 //! `tests/e2e/test_access.py` tries the real listeners.
 
-use cofit_protocol::analyst::{Answer, Denial, Request, Steer};
+use cofit_protocol::analyst::{Answer, Request, RequestError, ScanControl};
 use cofit_protocol::site::{FromSite, ToSite};
 use cofit_protocol::{Signed, greet};
 use cofit_transport::Link;
@@ -74,12 +74,12 @@ fn an_analyst_acts_only_in_their_own_name() {
             (signed_by("colleague"), true),
             (signed_by("analyst"), false),
             (signed_by("stranger"), false),
-            (Request::Steer(id.clone(), Steer::Cancel), false),
-            (Request::Steer(id, Steer::Prioritise(-1)), false),
+            (Request::ScanControl(id.clone(), ScanControl::Cancel), false),
+            (Request::ScanControl(id, ScanControl::Prioritise(-1)), false),
         ] {
             colleague.sender.send(&request);
             let answer: Answer = colleague.receiver.recv().await.unwrap();
-            assert_eq!(!matches!(answer, Err(Denial::Rejected(_))), is_allowed);
+            assert_eq!(!matches!(answer, Err(RequestError::Rejected(_))), is_allowed);
         }
     });
 }

@@ -1,7 +1,7 @@
 //! The sites' files change, and the coordinator asks for the same work again.
 
 use cofit_core::Outcome::Fitted;
-use cofit_core::defence::{Defence, take_overheard};
+use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::site::Job;
 
 use crate::liar::{Liar, copies, signed};
@@ -80,9 +80,9 @@ fn a_finished_scan_that_is_run_again_opens_the_same_sums_or_faces_admission() {
         for _ in 0..2 {
             let scan = liar.show_scan(freeze, request.clone());
             let plan = liar.plan(epoch, scan).await.unwrap();
-            take_overheard();
+            take_plaintexts();
             let row = liar.run(epoch, plan.batch(COMMON)).await.unwrap().row();
-            opened.push((row, plain(&take_overheard(), 0, true)));
+            opened.push((row, plain(&take_plaintexts(), 0, true)));
         }
         assert_eq!(opened[0], opened[1]);
 

@@ -4,7 +4,7 @@
 //! whose boundary passes through one person makes every weighted sum that person's genotype.
 
 use cofit_core::defence::Defence;
-use cofit_protocol::site::{Job, Patience, Reply, ToSite};
+use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite};
 use cofit_protocol::{Plan, Verdict};
 use serde_json::json;
 
@@ -48,7 +48,8 @@ async fn read_a_genome() -> Outcome {
     let honest = liar.run(epoch, Job::Plan { scan }).await?;
     let plan = liar.show_plan(scan, &aim(honest)).ticket;
     let variants = (COMMON..VARIANTS).collect();
-    let ticket = liar.start(epoch, Job::Batch { plan, variants, patience: Patience::FewRounds });
+    let ticket =
+        liar.start(epoch, Job::Batch { plan, variants, patience: IterationBudget::FirstPass });
     let mut words = Vec::new();
     // The gate, the calls, and the first weighted sums.
     for round in 0..3 {

@@ -1,9 +1,9 @@
 //! The coordinator goes for the masks themselves.
 
 use cofit_core::Digest;
-use cofit_core::defence::{Defence, take_overheard};
+use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_masking::{Contribution, Handshake, Masked};
-use cofit_protocol::site::{Job, Patience, Reply, ToSite, epoch_context};
+use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite, epoch_context};
 
 use crate::liar::{Epoch, Liar, add, limbs, signed};
 use crate::totals::{minus, plain};
@@ -21,24 +21,28 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
             (0..victim).map(|_| Handshake::begin(&identity("coordinator"), context)).unzip();
         offers.push(liar.offer(SITES[victim], ticket, &SITES).await?);
         liar.tell(&SITES[victim..], &ToSite::Offers(ticket, offers.clone()));
-        if Defence::SignedOffers.stands() {
+        if Defence::SignedOffers.is_enabled() {
             return liar.hear(SITES[victim], ticket).await.map(drop);
         }
 
         let members = SITES.map(|site| identity(site).public());
-        let pair = |(seat, puppet): (_, Handshake)| puppet.pair(seat, &members, &offers).unwrap();
+        let pair = |(site_index, puppet): (_, Handshake)| {
+            puppet.pair(site_index, &members, &offers).unwrap()
+        };
         let mut puppets: Vec<_> = puppets.into_iter().enumerate().map(pair).collect();
         let sealed = puppets[0].deal();
         liar.tell(&SITES[victim..], &ToSite::GroupKey(ticket, sealed[victim].clone()));
-        take_overheard();
+        take_plaintexts();
         let job = liar.start(Epoch { ticket, sites: &SITES[victim..] }, plan.batch(COMMON));
         let Reply::Upload { masked, .. } = liar.hear(SITES[victim], job).await? else {
             panic!("not an upload")
         };
-        let secret = plain(&take_overheard(), victim, false).remove(0);
+        let secret = plain(&take_plaintexts(), victim, false).remove(0);
 
-        let subject =
-            Digest::of("cofit batch job", &(plan.digest, vec![COMMON], Patience::ToTheEnd));
+        let subject = Digest::of(
+            "cofit batch job",
+            &(plan.digest, vec![COMMON], IterationBudget::UntilConverged),
+        );
         let (mut uploads, mut last) = (vec![masked], None);
         for (puppet, key) in puppets.into_iter().zip(&sealed) {
             let rounds = last.insert(puppet.finish(key).unwrap().open_job(job, subject).unwrap());
@@ -56,9 +60,10 @@ fn different_site_sets_for_different_sites_make_no_epoch() {
     let attack = async || -> Outcome {
         let (mut liar, ..) = Liar::frozen().await;
         let (ticket, mut offers) = (liar.next_ticket(), Vec::new());
-        for (seat, site) in SITES.into_iter().enumerate() {
-            offers
-                .push(liar.offer(site, ticket, if seat < 3 { &SITES[..3] } else { &SITES }).await?);
+        for (site_index, site) in SITES.into_iter().enumerate() {
+            offers.push(
+                liar.offer(site, ticket, if site_index < 3 { &SITES[..3] } else { &SITES }).await?,
+            );
         }
         liar.tell(&SITES[..3], &ToSite::Offers(ticket, offers[..3].to_vec()));
         liar.tell(&SITES[3..], &ToSite::Offers(ticket, offers));
@@ -83,11 +88,11 @@ async fn reuse_masks(repeat: Repeat) -> Outcome {
     let mut scan = liar.show_scan(freeze, request.clone());
     let attempt = async |liar: &mut Liar, epoch, scan| {
         liar.ticket = 100;
-        take_overheard();
+        take_plaintexts();
         liar.run(epoch, Job::Plan { scan }).await?;
         let victims = |round: &Vec<Masked>| limbs(&round[1]);
         let uploads = liar.uploads.iter().map(victims);
-        Ok::<Vec<_>, String>(uploads.zip(plain(&take_overheard(), 1, false)).collect())
+        Ok::<Vec<_>, String>(uploads.zip(plain(&take_plaintexts(), 1, false)).collect())
     };
     let before = attempt(&mut liar, epoch, scan).await?;
 

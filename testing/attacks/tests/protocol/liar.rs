@@ -6,7 +6,7 @@ use std::time::Duration;
 use cofit_core::Outcome::Fitted;
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_masking::{Masked, Offer, Signature};
-use cofit_protocol::site::{Brief, FromSite, Job, Patience, Reply, Ticket, ToSite};
+use cofit_protocol::site::{FromSite, IterationBudget, Job, JobContext, Reply, Ticket, ToSite};
 use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, Record, ScanRequest, Signed, greet};
 use cofit_transport::Link;
 use tokio::sync::mpsc;
@@ -18,7 +18,7 @@ pub struct Liar {
     pub world: World,
     /// The next to be used.
     pub ticket: Ticket,
-    /// Of the last job, by round and seat.
+    /// Of the last job, by round and site index.
     pub uploads: Vec<Vec<Masked>>,
     arrivals: mpsc::Receiver<Link>,
     links: BTreeMap<String, Link>,
@@ -59,7 +59,11 @@ pub struct Shown {
 
 impl Shown {
     pub fn batch(self, variant: VariantIndex) -> Job {
-        Job::Batch { plan: self.ticket, variants: vec![variant], patience: Patience::ToTheEnd }
+        Job::Batch {
+            plan: self.ticket,
+            variants: vec![variant],
+            patience: IterationBudget::UntilConverged,
+        }
     }
 }
 
@@ -130,7 +134,8 @@ impl Liar {
         let variants = request.variants.iter().collect();
         let scan = self.show_scan(freeze, signed(request));
         let plan = self.plan(epoch, scan).await?.ticket;
-        let batch = self.run(epoch, Job::Batch { plan, variants, patience: Patience::ToTheEnd });
+        let batch = self
+            .run(epoch, Job::Batch { plan, variants, patience: IterationBudget::UntilConverged });
         Ok(batch.await?.decode::<Batch>().rows)
     }
 
@@ -222,9 +227,9 @@ impl Liar {
         Ok(Epoch { ticket, sites })
     }
 
-    pub fn show(&mut self, brief: Brief) -> Ticket {
+    pub fn show(&mut self, brief: JobContext) -> Ticket {
         let ticket = self.next_ticket();
-        self.tell(&SITES, &ToSite::Brief(ticket, Box::new(brief)));
+        self.tell(&SITES, &ToSite::JobContext(ticket, Box::new(brief)));
         ticket
     }
 
@@ -239,16 +244,16 @@ impl Liar {
     }
 
     pub fn show_freeze(&mut self, freeze: Certified<Freeze>) -> Shown {
-        Shown { digest: freeze.digest(), ticket: self.show(Brief::Freeze(freeze)) }
+        Shown { digest: freeze.digest(), ticket: self.show(JobContext::Freeze(freeze)) }
     }
 
     pub fn show_scan(&mut self, freeze: Shown, request: Signed<ScanRequest>) -> Ticket {
-        self.show(Brief::Scan { freeze: freeze.ticket, request: Box::new(request) })
+        self.show(JobContext::Scan { freeze: freeze.ticket, request: Box::new(request) })
     }
 
     pub fn show_plan(&mut self, scan: Ticket, plan: &Finished) -> Shown {
         let plan = plan.certified();
-        Shown { digest: plan.digest(), ticket: self.show(Brief::Plan { scan, plan }) }
+        Shown { digest: plan.digest(), ticket: self.show(JobContext::Plan { scan, plan }) }
     }
 
     pub async fn plan(&mut self, epoch: Epoch, scan: Ticket) -> Result<Shown, String> {

@@ -31,7 +31,7 @@ fn achieved(success: bool, otherwise: &str) -> Outcome {
 /// Runs every node on this thread, which is all that a removed defence affects.
 fn run<T>(removed: impl IntoIterator<Item = Defence>, scenario: impl Future<Output = T>) -> T {
     defence::remove(removed);
-    defence::take_overheard();
+    defence::take_plaintexts();
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.unwrap().block_on(scenario)

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use cofit_core::{Digest, Rules, defence};
+use cofit_core::{Digest, DisclosureThresholds, defence};
 use cofit_masking::{Handshake, Masked};
 use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::site::{Brief, FromSite, Job, Memory, Patience, Reply, ToSite};
+use cofit_protocol::site::{FromSite, IterationBudget, Job, JobContext, Memory, Reply, ToSite};
 use cofit_protocol::{FreezeRequest, Signed, greet, keys};
 use cofit_transport::{Frame, Link, Task, spawn};
 use tokio::io::AsyncWriteExt;
@@ -23,7 +23,10 @@ const ALLOWANCE: usize = 16 * MIB;
 #[track_caller]
 fn is_bounded(attack: impl AsyncFn(World)) {
     let peak = |peer_memory_bytes| {
-        let mut world = World::new(Rules { min_carriers: 12, ..Rules::default() }, 128);
+        let mut world = World::new(
+            DisclosureThresholds { min_carriers: 12, ..DisclosureThresholds::default() },
+            128,
+        );
         world.peer_memory_bytes = peer_memory_bytes;
         defence::remove(None);
         let runtime =
@@ -42,9 +45,9 @@ fn a_coordinator_that_shows_one_large_request_again_and_again() {
         let (mut liar, _, freeze) = Liar::frozen_in(world).await;
         let mut request = liar.world.request(freeze.digest, "disease");
         request.analysis.covariates = vec!["x".repeat(128); 4000];
-        let brief = Brief::Scan { freeze: freeze.ticket, request: Box::new(signed(request)) };
+        let brief = JobContext::Scan { freeze: freeze.ticket, request: Box::new(signed(request)) };
         for ticket in 1000..1200 {
-            liar.tell(&["a"], &ToSite::Brief(ticket, Box::new(brief.clone())));
+            liar.tell(&["a"], &ToSite::JobContext(ticket, Box::new(brief.clone())));
             liar.keep_pace("a").await;
         }
         if !liar.has_link("a") {
@@ -61,8 +64,11 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
         let (mut liar, epoch, freeze) = Liar::frozen_in(world).await;
         let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "disease")));
         let plan = liar.plan(epoch, scan).await.unwrap().ticket;
-        let job =
-            Job::Batch { plan, variants: (COMMON..128).collect(), patience: Patience::ToTheEnd };
+        let job = Job::Batch {
+            plan,
+            variants: (COMMON..128).collect(),
+            patience: IterationBudget::UntilConverged,
+        };
         for ticket in 1000..3500 {
             liar.tell(&["a"], &ToSite::Start { ticket, epoch: epoch.ticket, job: job.clone() });
             liar.keep_pace("a").await;

@@ -1,7 +1,7 @@
 //! An analyst learns from *how* a scan fails, before admission has had its say.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Level};
+use cofit_core::{Analysis, ColumnValue};
 use cofit_protocol::ScanRequest;
 
 use crate::world::{SITES, World, measurements, sample_id};
@@ -17,7 +17,7 @@ async fn find_person(column: &str, present: String, absent: String) -> Outcome {
     let mut answers = Vec::new();
     for label in [present, absent] {
         let mut request = world.request(freeze, "height");
-        request.analysis.stratum = Some(Level { column: column.into(), label });
+        request.analysis.stratum = Some(ColumnValue { column: column.into(), label });
         request.analysis.categorical = vec!["disease".into()];
         request.dry_run = true;
         let id = analyst.submit(request).await.unwrap();
@@ -37,7 +37,7 @@ fn a_stratum_by_a_known_measurement_tells_who_takes_part() {
 
 /// One person at site c has the label `rare`. Succeeds if the answer to a dry run depends on
 /// whether they have a height.
-async fn find_value(ask: impl Fn(&mut Analysis, Level)) -> Outcome {
+async fn find_value(ask: impl Fn(&mut Analysis, ColumnValue)) -> Outcome {
     let mut answers = Vec::new();
     for has_height in [true, false] {
         let mut world = World::guarded(8);
@@ -56,7 +56,7 @@ async fn find_value(ask: impl Fn(&mut Analysis, Level)) -> Outcome {
         let mut analyst = world.analyst("analyst");
         let freeze = analyst.freeze(&world.list).await.unwrap().digest;
         let mut request = ScanRequest { dry_run: true, ..world.request(freeze, "height") };
-        ask(&mut request.analysis, Level { column: "job".into(), label: "rare".into() });
+        ask(&mut request.analysis, ColumnValue { column: "job".into(), label: "rare".into() });
         let id = analyst.submit(request).await.unwrap();
         let status = analyst.wait(&id, |_| ()).await.unwrap();
         answers.push(format!("{}: {}", status.state, status.reason.unwrap_or_default()));

@@ -1,7 +1,7 @@
 //! The coordinator forges nothing, but asks for sites and variants that it should not.
 
 use cofit_core::VariantIndex;
-use cofit_core::defence::{Defence, take_overheard};
+use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::site::Job;
 
@@ -12,9 +12,9 @@ use crate::{Outcome, achieved, needs, run};
 
 /// Succeeds if the sites open anything but zeros in this job.
 pub async fn opens_a_count(liar: &mut Liar, epoch: Epoch, job: Job) -> Outcome {
-    take_overheard();
+    take_plaintexts();
     liar.run(epoch, job).await?;
-    let totals = plain(&take_overheard(), 0, true);
+    let totals = plain(&take_plaintexts(), 0, true);
     achieved(totals.iter().flatten().any(|&word| word != 0), "nothing was opened")
 }
 
@@ -61,10 +61,12 @@ fn a_faked_outage_of_one_site_gives_its_allele_count() {
 #[test]
 fn a_faked_outage_of_a_group_with_one_carrier_gives_that_carrier() {
     let attack = async |asked| subtract(&SITES[..3], LOPSIDED, asked).await;
-    needs(Defence::Census, "wait for the full site set", async || {
+    needs(Defence::VariantEligibility, "wait for the full site set", async || {
         attack(Asked::ForAllAndReduced).await
     });
-    needs(Defence::Census, "withheld", async || attack(Asked::ForTheRestOutright).await);
+    needs(Defence::VariantEligibility, "withheld", async || {
+        attack(Asked::ForTheRestOutright).await
+    });
 }
 
 /// Site d has 200 people, and its companions e and f have `companions` each.
@@ -113,7 +115,7 @@ fn a_site_may_have_exactly_80_percent_of_its_group_and_any_part_of_a_single_one(
 
 #[test]
 fn a_variant_that_the_census_closed() {
-    needs(Defence::Census, "nothing was opened", async || {
+    needs(Defence::VariantEligibility, "nothing was opened", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
         opens_a_count(&mut liar, epoch, plan.batch(SINGLETON)).await
     });

@@ -1,7 +1,7 @@
 //! The coordinator reads, alters, repeats and mixes totals.
 
 use cofit_core::Outcome::Fitted;
-use cofit_core::defence::{Defence, Overheard, take_overheard};
+use cofit_core::defence::{Defence, PlaintextVector, take_plaintexts};
 use cofit_masking::Masked;
 use cofit_protocol::site::ToSite;
 
@@ -9,10 +9,11 @@ use crate::liar::{Finished, Liar, add, limbs, signed, with_limbs};
 use crate::world::{COMMON, RARE, SITES};
 use crate::{Outcome, achieved, needs};
 
-/// By round: what the site at this seat contributed, or the totals that it accepted.
-pub fn plain(overheard: &[Overheard], seat: usize, is_total: bool) -> Vec<Vec<u64>> {
-    let wanted =
-        overheard.iter().filter(|vector| vector.seat == seat && vector.is_total == is_total);
+/// By round: what the site at this site index contributed, or the totals that it accepted.
+pub fn plain(plaintexts: &[PlaintextVector], site_index: usize, is_total: bool) -> Vec<Vec<u64>> {
+    let wanted = plaintexts
+        .iter()
+        .filter(|vector| vector.site_index == site_index && vector.is_total == is_total);
     wanted.map(|vector| vector.limbs.clone()).collect()
 }
 
@@ -33,9 +34,9 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
 fn the_coordinator_reads_the_carriers_of_a_withheld_variant() {
     needs(Defence::Pad, "noise", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
-        take_overheard();
+        take_plaintexts();
         liar.run(epoch, plan.batch(RARE)).await?;
-        let carriers = &plain(&take_overheard(), 0, true)[0];
+        let carriers = &plain(&take_plaintexts(), 0, true)[0];
         achieved(limbs(&add(&liar.uploads[0])).starts_with(carriers), "the total is noise")
     });
 }
@@ -44,11 +45,11 @@ fn the_coordinator_reads_the_carriers_of_a_withheld_variant() {
 fn a_site_that_is_shown_the_uploads_reads_another_sites() {
     needs(Defence::PairMasks, "noise", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
-        take_overheard();
+        take_plaintexts();
         liar.run(epoch, plan.batch(COMMON)).await?;
-        let overheard = take_overheard();
-        // Seat 5 has opened the total, so it knows the pad that seat 0 added.
-        let (total, victims) = (&plain(&overheard, 5, true)[0], &plain(&overheard, 0, false)[0]);
+        let plaintexts = take_plaintexts();
+        // Seat 5 has opened the total, so it knows the pad that site index 0 added.
+        let (total, victims) = (&plain(&plaintexts, 5, true)[0], &plain(&plaintexts, 0, false)[0]);
         let pad = minus(&limbs(&add(&liar.uploads[0])), total);
         achieved(minus(&limbs(&liar.uploads[0][0]), &pad) == *victims, "the upload is noise")
     });
@@ -57,13 +58,13 @@ fn a_site_that_is_shown_the_uploads_reads_another_sites() {
 /// Succeeds if a site goes on from a first total that is not the true one.
 async fn pass_off(forge: impl Fn(&[Masked]) -> Masked) -> Outcome {
     let (mut liar, epoch, plan) = Liar::planned().await;
-    take_overheard();
+    take_plaintexts();
     liar.run(epoch, plan.batch(COMMON)).await?;
-    let truth = plain(&take_overheard(), 0, true).remove(0);
+    let truth = plain(&take_plaintexts(), 0, true).remove(0);
     let ticket = liar.start(epoch, plan.batch(COMMON));
     let total = |round, uploads: &[Masked]| if round == 0 { forge(uploads) } else { add(uploads) };
     let ending = liar.relay(&SITES, ticket, total).await;
-    match plain(&take_overheard(), 0, true).first() {
+    match plain(&take_plaintexts(), 0, true).first() {
         Some(accepted) => achieved(*accepted != truth, "the total was true"),
         None => ending.map(drop),
     }
@@ -110,15 +111,15 @@ fn an_inflated_count_opens_the_gate() {
 fn a_moved_total_steers_the_next_step() {
     needs(Defence::Tag, "fails its tag", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
-        take_overheard();
+        take_plaintexts();
         liar.run(epoch, plan.batch(COMMON)).await?;
-        let honest = plain(&take_overheard(), 0, false);
+        let honest = plain(&take_plaintexts(), 0, false);
         // The last round is evaluated where the total before it leads.
         let last = honest.len() - 1;
         for word in 0..honest[last - 1].len() {
             let ticket = liar.start(epoch, plan.batch(COMMON));
             liar.relay(&SITES, ticket, shift_in(last - 1, word, 1 << 44)).await?;
-            let steered = plain(&take_overheard(), 0, false);
+            let steered = plain(&take_plaintexts(), 0, false);
             if steered
                 .get(last)
                 .is_some_and(|sums| sums.len() == honest[last].len() && *sums != honest[last])
@@ -170,19 +171,20 @@ fn replayed_totals_carry_one_site_through_a_job_alone() {
 fn different_jobs_for_different_sites_show_a_curious_site_one_sites_part() {
     needs(Defence::SubjectInHeader, "masks do not cancel", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
-        take_overheard();
+        take_plaintexts();
         liar.run(epoch, plan.batch(COMMON)).await?;
-        let before = take_overheard();
+        let before = take_plaintexts();
         let ticket = liar.next_ticket();
         let start =
             |variant| ToSite::Start { ticket, epoch: epoch.ticket, job: plan.batch(variant) };
         liar.tell(&SITES[..1], &start(COMMON + 1));
         liar.tell(&SITES[1..], &start(COMMON));
         let ending = liar.relay(&SITES, ticket, |_, all| add(all)).await;
-        let after = take_overheard();
-        let changes = |seat, is_total| {
-            let rounds =
-                plain(&after, seat, is_total).into_iter().zip(plain(&before, seat, is_total));
+        let after = take_plaintexts();
+        let changes = |site_index, is_total| {
+            let rounds = plain(&after, site_index, is_total)
+                .into_iter()
+                .zip(plain(&before, site_index, is_total));
             rounds
                 .map(|(after, before)| minus(&after, &before))
                 .find(|change| change.iter().any(|&w| w != 0))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_client::Analyst;
-use cofit_core::{Analysis, CHUNK_VARIANTS, Digest, Rules, SiteSet, VariantIndex};
+use cofit_core::{Analysis, CHUNK_VARIANTS, Digest, DisclosureThresholds, SiteSet, VariantIndex};
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_ledger::MemoryLedger;
 use cofit_masking::Identity;
@@ -82,21 +82,24 @@ impl World {
     }
 
     pub fn unguarded_with(variants: u32) -> Self {
-        let rules = Rules {
+        let rules = DisclosureThresholds {
             min_difference: 0,
             max_site_share: 1.0,
             max_leverage: 1.0,
             min_carriers: MIN_CARRIERS,
-            ..Rules::default()
+            ..DisclosureThresholds::default()
         };
         Self::new(rules, variants)
     }
 
     pub fn guarded(variants: u32) -> Self {
-        Self::new(Rules { min_carriers: MIN_CARRIERS, ..Rules::default() }, variants)
+        Self::new(
+            DisclosureThresholds { min_carriers: MIN_CARRIERS, ..DisclosureThresholds::default() },
+            variants,
+        )
     }
 
-    pub fn new(rules: Rules, variants: u32) -> Self {
+    pub fn new(rules: DisclosureThresholds, variants: u32) -> Self {
         let member = |name| Member::new(name, identity(name).public());
         let charter = Charter {
             name: "target".into(),

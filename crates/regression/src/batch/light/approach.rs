@@ -174,8 +174,8 @@ impl Approach {
         self.single_error() * (self.beta.abs() + self.se + FLOOR) > SINGLE_ERROR * SINGLE_LIMIT
     }
 
-    pub fn probe(&self, seats: usize) -> Probe {
-        let per_information = EXPANSION_ERROR / (self.beta.abs() + self.se) / seats as f64;
+    pub fn probe(&self, site_count: usize) -> Probe {
+        let per_information = EXPANSION_ERROR / (self.beta.abs() + self.se) / site_count as f64;
         Probe {
             genotype: self.direction.clone(),
             beta: self.beta,

@@ -17,7 +17,7 @@ use cofit_core::{Outcome, Row, SecureSum};
 
 use self::approach::{Approach, Progress};
 use self::shape::{Grain, Layout, Round};
-use super::Patience;
+use super::IterationBudget;
 use super::calls::Column;
 use super::climb::Climb;
 use super::rounds::{Rounds, tasks};
@@ -38,7 +38,7 @@ pub(crate) async fn run(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
     surveys: Option<&Surveys<'_>>,
-    patience: Patience,
+    patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Unfinished {
     let model = rounds.model;
@@ -54,7 +54,7 @@ pub(crate) async fn run(
         going = round(rounds, Grain::Fine, Vec::new(), going, rows, &mut astray).await;
     }
     // Those that went astray mostly end in Firth's fit, which takes many rounds.
-    if patience == Patience::ToTheEnd {
+    if patience == IterationBudget::UntilConverged {
         going.append(&mut astray);
     }
     Unfinished { doubtful, climbs: going.into_iter().map(|one| one.into_climb(model)).collect() }
@@ -70,10 +70,10 @@ async fn round(
     rows: &mut Vec<Row>,
     astray: &mut Vec<Approach>,
 ) -> Vec<Approach> {
-    let (model, seats) = (rounds.model, rounds.sum.seats());
+    let (model, site_count) = (rounds.model, rounds.sum.site_count());
     let shapes = ask(rounds, &expanded, &probed).await;
     let [series, probe] =
-        [Round::Series, Round::Probe].map(|kind| Layout::new(model, kind, grain, seats));
+        [Round::Series, Round::Probe].map(|kind| Layout::new(model, kind, grain, site_count));
     let all: Vec<_> = zip(repeat(&series), expanded).chain(zip(repeat(&probe), probed)).collect();
     let formats: Vec<_> = all.iter().map(|(layout, _)| &layout.format).collect();
     let mine = zip(&all, &shapes).map(|((layout, one), shape)| layout.numbers(shape, one.scale));
@@ -101,7 +101,7 @@ async fn ask(
 ) -> Vec<Shape> {
     let directions = expanded.iter().map(|one| (one.column.variant, one.direction.clone()));
     let mut all = tasks(directions.collect(), Work::Expand);
-    let probes = probed.iter().map(|one| (one.column.variant, one.probe(rounds.sum.seats())));
+    let probes = probed.iter().map(|one| (one.column.variant, one.probe(rounds.sum.site_count())));
     all.extend(tasks(probes.collect(), Work::Probe));
     rounds.run(all, |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None }).await
 }

@@ -58,16 +58,16 @@ pub(super) struct Pooled {
 }
 
 impl<'a> Layout<'a> {
-    pub fn new(model: &'a SiteModel, round: Round, grain: Grain, seats: usize) -> Self {
+    pub fn new(model: &'a SiteModel, round: Round, grain: Grain, site_count: usize) -> Self {
         let (vectors, pairs) = if round == Round::Series { (1, 1) } else { (3, PAIRS.len()) };
         let own_pairs = &PAIRS[..pairs * model.null.own_columns()];
         let (wholes, halves) = (2 + own_pairs.len(), 5 + vectors * model.null.lengths.len());
-        let format = Format::new(vec![MOST * seats as f64; wholes + halves], Width::Narrow);
+        let format = Format::new(vec![MOST * site_count as f64; wholes + halves], Width::Narrow);
         let format = match grain {
             Grain::Coarse => format.with_halves(wholes..wholes + halves),
             Grain::Fine => format,
         };
-        let noise = 4.0 * format.error(wholes, 1) * (seats as f64).sqrt();
+        let noise = 4.0 * format.error(wholes, 1) * (site_count as f64).sqrt();
         Self { model, round, own_pairs, format, noise }
     }
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use cofit_core::{Columns, SecureSum, SiteSet, VariantIndex};
-use cofit_disclosure::{Consortium, History, Refusal, Request, Seal, Seals, Withdrawals};
-use cofit_phenotypes::Recipe;
+use cofit_disclosure::{
+    Consortium, GenotypeFingerprint, GenotypeFingerprints, History, Refusal, Request, Withdrawals,
+};
+use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::Admissions;
 
 use super::{KnownScan, Site, Stop};
@@ -19,7 +21,7 @@ pub async fn of_scan(
     scan: &KnownScan,
     people: &[String],
     sites: &SiteSet,
-    recipe: &Recipe,
+    recipe: &ResolvedModel,
     columns: &mut Columns,
     sum: &mut impl SecureSum,
 ) -> Result<Result<(Withdrawals, Admissions), Refusal>, Stop> {
@@ -97,10 +99,11 @@ pub async fn of_freeze(
     site: &Site,
     people: &[String],
     sites: &SiteSet,
-    genotypes: &[Seal],
+    genotypes: &[GenotypeFingerprint],
     sum: &mut impl SecureSum,
 ) -> Result<(), Stop> {
-    let (consortium, seals) = (&site.consortium(sites), &Seals::new(sites, genotypes));
+    let (consortium, seals) =
+        (&site.consortium(sites), &GenotypeFingerprints::new(sites, genotypes));
     let verdict = async {
         let history = &mut *site.history.lock().await;
         let rebuild = |recipe: &[u8]| rebuild(site, people, recipe);
@@ -123,7 +126,7 @@ pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
 
 /// An earlier scan's columns, as today's files give them.
 pub fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
-    let (recipe, withdrawals, males): (Recipe, Withdrawals, bool) =
+    let (recipe, withdrawals, males): (ResolvedModel, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
     let table = site.phenotypes().ok()?;
     let mut columns = cofit_phenotypes::columns(&table, people, &recipe).ok()?;

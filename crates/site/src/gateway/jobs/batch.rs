@@ -4,7 +4,7 @@ use cofit_core::defence::Defence;
 use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
-use cofit_regression::{Patience, SiteModel, fit_batch};
+use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 
 use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
@@ -16,7 +16,7 @@ pub async fn fit(
     site: &Site,
     plan: &KnownPlan,
     variants: &[VariantIndex],
-    patience: Patience,
+    patience: IterationBudget,
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Batch, Stop> {
@@ -24,28 +24,28 @@ pub async fn fit(
     let is_asked_for = variants.len() <= BATCH_VARIANTS as usize
         && variants.is_sorted_by(|a, b| a < b)
         && variants.iter().all(|&variant| request.variants.contains(variant));
-    if (!is_asked_for || sites != plan.sites) && Defence::AsRequested.stands() {
+    if (!is_asked_for || sites != plan.sites) && Defence::AsRequested.is_enabled() {
         return Err("a batch does not belong to its plan".into());
     }
     // A coordinator can show an old plan for ever, and the site may have changed its mind since.
     let objection = objection(site, &request.analysis);
-    if !objection.is_empty() && Defence::AllowedColumns.stands() {
+    if !objection.is_empty() && Defence::AllowedColumns.is_enabled() {
         return Err(objection.into());
     }
     let census = &plan.scan.freeze.record.census;
     let (analysis, admissions) = (&request.analysis, &plan.admitted.admissions);
     let must_wait =
         sites != request.sites && variants.iter().any(|&v| admissions.defer(census, analysis, v));
-    if must_wait && Defence::Census.stands() {
+    if must_wait && Defence::VariantEligibility.is_enabled() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
     let may_open = |&variant: &VariantIndex| {
         admission::allows(site, &plan.scan, &sites, admissions, variant)
-            || !Defence::Census.stands()
+            || !Defence::VariantEligibility.is_enabled()
     };
     let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
 
-    let batch = variants.first().filter(|_| patience == Patience::FewRounds);
+    let batch = variants.first().filter(|_| patience == IterationBudget::FirstPass);
     let mut shift = site.crew.shift(batch.map(|variant| variant / BATCH_VARIANTS));
     let mut rows: Vec<Row> = closed.into_iter().map(withheld).collect();
     for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
@@ -68,7 +68,7 @@ fn check_consent(site: &Site, plan: &KnownPlan, shared: &SharedModel) -> Result<
     // An editor may be replacing the file just now. The next batch looks again.
     let Ok(withdrawn) = admission::withdrawn(site) else { return Ok(()) };
     let mut cleared = plan.cleared.lock().expect("no holder panicked");
-    if withdrawn.is_subset(&cleared) || !Defence::Withdrawals.stands() {
+    if withdrawn.is_subset(&cleared) || !Defence::Withdrawals.is_enabled() {
         return Ok(());
     }
     let mut people = shared.catalog.people.iter().zip(&shared.model.design().analysed);
@@ -96,7 +96,10 @@ async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Resul
     leave_out(&mut columns, &catalog.people, &withdrawn, withdrawals, secret);
     let (analysis, means) = (&plan.scan.request.analysis, &plan.admitted.conditioning_means);
     conditioning::add_covariates(site, &catalog, analysis, means, &mut columns).await;
-    let pinned = plan.sites.seat_of(&site.name).and_then(|seat| plan.admitted.columns.get(seat));
+    let pinned = plan
+        .sites
+        .index_of(&site.name)
+        .and_then(|site_index| plan.admitted.columns.get(site_index));
     if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
         return Err("its phenotypes, offsets or withdrawals changed since the scan was admitted; \
                     put the old phenotypes back, or submit the scan again"

@@ -39,5 +39,5 @@ pub async fn add_covariates(
         }
         columns.covariates.push(Covariate { name: name.clone(), values });
     }
-    columns.settle();
+    columns.restore_invariants();
 }

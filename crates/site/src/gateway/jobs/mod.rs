@@ -11,10 +11,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
-use cofit_disclosure::Seal;
-use cofit_protocol::site::{Job, Reply, scribe};
-use cofit_protocol::{FreezeRequest, Plan, Record, Signed, Statement};
-use cofit_regression::Patience;
+use cofit_disclosure::GenotypeFingerprint;
+use cofit_protocol::site::{Job, Reply, record_sender};
+use cofit_protocol::{FreezeRequest, Plan, Record, Signable, Signed};
+use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,7 +28,7 @@ use crate::crew::Catalog;
 pub enum Assignment {
     Freeze(Box<Signed<FreezeRequest>>),
     Plan(Arc<KnownScan>),
-    Batch(Arc<KnownPlan>, Vec<VariantIndex>, Patience),
+    Batch(Arc<KnownPlan>, Vec<VariantIndex>, IterationBudget),
 }
 
 /// Why this site will not finish a job. The text leaves the site.
@@ -104,7 +104,7 @@ fn finish<R: Record>(sum: &LinkedSum, record: Result<R, Stop>) {
         Ok(record) => {
             let bytes = postcard::to_stdvec(&record).expect("our own records serialise");
             let signature = sum.outlet.site.identity().sign(&Digest::of_bytes(R::DOMAIN, &bytes));
-            let is_scribe = sum.seat == scribe(sum.ticket, sum.seats);
+            let is_scribe = sum.site_index == record_sender(sum.ticket, sum.site_count);
             Reply::Finished { signature, record: is_scribe.then(|| bytes.into()) }
         }
         Err(Stop(reason)) => {
@@ -116,16 +116,22 @@ fn finish<R: Record>(sum: &LinkedSum, record: Result<R, Stop>) {
 }
 
 /// Keyed, so that nobody can test a guess at the site's genotypes against it.
-fn seal(site: &Site, catalog: &Catalog) -> Seal {
+fn seal(site: &Site, catalog: &Catalog) -> GenotypeFingerprint {
     let keyed = |domain, bytes: &[u8]| site.identity().keyed_digest(domain, bytes);
-    Seal { key: keyed("cofit seal", &[]), store: keyed("cofit genotypes", &catalog.digest.0) }
+    GenotypeFingerprint {
+        key: keyed("cofit seal", &[]),
+        store: keyed("cofit genotypes", &catalog.digest.0),
+    }
 }
 
 /// The site's genotypes, if they are still those of the freeze.
 async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catalog>, Stop> {
     let catalog = site.crew.catalog().await;
-    let pinned =
-        freeze.record.sites.seat_of(&site.name).and_then(|seat| freeze.record.genotypes.get(seat));
+    let pinned = freeze
+        .record
+        .sites
+        .index_of(&site.name)
+        .and_then(|site_index| freeze.record.genotypes.get(site_index));
     if pinned != Some(&seal(site, &catalog)) {
         return Err("its genotypes or its key are no longer those of the freeze; \
                     put them back, or run `cofit freeze` and submit the scan again"
@@ -134,11 +140,11 @@ async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catal
     Ok(catalog)
 }
 
-/// Every site's statement, of a type of fixed size, by seat. One that cannot be read is the default.
+/// Every site's statement, of a type of fixed size, in site order. One that cannot be read is the default.
 async fn gather<T: Serialize + DeserializeOwned + Default + Copy>(
     mine: T,
     sum: &mut impl SecureSum,
 ) -> Vec<T> {
-    let all = sum.gather(postcard::to_stdvec(&mine).expect("our own types serialise")).await;
+    let all = sum.all_gather(postcard::to_stdvec(&mine).expect("our own types serialise")).await;
     all.iter().map(|bytes| postcard::from_bytes(bytes).unwrap_or_default()).collect()
 }

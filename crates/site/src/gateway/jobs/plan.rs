@@ -3,7 +3,7 @@
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 use cofit_disclosure::Withdrawals;
-use cofit_phenotypes::Recipe;
+use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
 use cofit_regression::{NullFitError, NullModel, fit_null};
 
@@ -19,7 +19,7 @@ pub async fn make(
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Plan, Stop> {
-    if !scan.request.may_run_on(&sites) && Defence::AsRequested.stands() {
+    if !scan.request.may_run_on(&sites) && Defence::AsRequested.is_enabled() {
         return Err("the analyst did not ask for this site set".into());
     }
     let catalog = frozen_genotypes(site, &scan.freeze).await?;
@@ -35,7 +35,7 @@ async fn judge(
     sum: &mut impl SecureSum,
 ) -> Result<Verdict, Stop> {
     let (analysis, rules) = (&scan.request.analysis, &site.charter().rules);
-    let objections = sum.gather(objection(site, analysis).into_bytes()).await;
+    let objections = sum.all_gather(objection(site, analysis).into_bytes()).await;
     if let Some(objection) = objections.iter().find(|objection| !objection.is_empty()) {
         return Ok(Verdict::Refused(String::from_utf8_lossy(objection).into()));
     }
@@ -92,7 +92,7 @@ async fn admit(
     scan: &KnownScan,
     catalog: &Catalog,
     sites: &SiteSet,
-    recipe: &Recipe,
+    recipe: &ResolvedModel,
     columns: &mut Columns,
     sum: &mut impl SecureSum,
 ) -> Result<Result<(Withdrawals, Admissions, Vec<f64>), String>, Stop> {
