@@ -7,7 +7,7 @@ use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
 use cofit_protocol::{Batch, Certified, Charter, Freeze, Plan, ScanId, Signable, Verdict, keys};
-use cofit_report::{CohortId, Results};
+use cofit_report::{Results, SiteSetId};
 use rayon::prelude::*;
 
 use crate::provenance::provenance;
@@ -31,7 +31,7 @@ pub struct Frozen {
 pub struct Reader {
     snapshot: Snapshot,
     /// By the plan's digest: who signs its batches, and whose people are in them.
-    plans: BTreeMap<Digest, (SiteSet, CohortId)>,
+    plans: BTreeMap<Digest, (SiteSet, SiteSetId)>,
     /// How many of the snapshot's site sets have had their plans read.
     planned: usize,
     /// The place in the ledger of the last batch read.
@@ -39,7 +39,7 @@ pub struct Reader {
 }
 
 pub struct CheckedBatch {
-    cohort: CohortId,
+    cohort: SiteSetId,
     pub rows: Vec<Row>,
 }
 
@@ -195,7 +195,7 @@ impl Reader {
                 fields
                     .extend(admitted.notices().into_iter().map(|notice| ("notice".into(), notice)));
                 let cohort =
-                    results.add_cohort(admitted.contributing, admitted.null_model.people());
+                    results.add_site_set(admitted.contributing, admitted.null_model.people());
                 self.plans.insert(certified.digest(), (plan.sites, cohort));
             }
             self.planned += 1;

@@ -101,8 +101,9 @@ pub struct CustodianConfig {
     pub key: PathBuf,
     pub listen: String,
     pub state_dir: PathBuf,
-    /// The record of releases, as given to `cofit panel build --custody`.
-    pub custody: PathBuf,
+    /// The record of releases, as given to `cofit panel build --release-log`.
+    #[serde(alias = "custody")]
+    pub release_log: PathBuf,
     pub panel: PathBuf,
     pub map: PathBuf,
     pub min_pool: u32,

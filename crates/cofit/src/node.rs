@@ -174,7 +174,7 @@ pub fn custodian(args: &Args) -> Result<()> {
         map: config.path(&settings.map),
         min_pool: settings.min_pool.max(1),
         threads: args.threads(settings.threads, cores()),
-        custody: config.path(&settings.custody),
+        release_log: config.path(&settings.release_log),
         state_dir: config.path(&settings.state_dir),
     };
     serve(args, 2, async {

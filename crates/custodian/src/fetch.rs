@@ -35,7 +35,8 @@ pub async fn fetch(
 
     let (folder, chunks) = (path.with_extension("chunks"), &release.manifest.chunks);
     let file = |entry: &ChunkEntry| folder.join(entry.digest.to_string());
-    let kept = |entry: &ChunkEntry| fs::read(file(entry)).ok().filter(|bytes| entry.names(bytes));
+    let kept =
+        |entry: &ChunkEntry| fs::read(file(entry)).ok().filter(|bytes| entry.matches_digest(bytes));
     let lacking: Vec<usize> = block_in_place(|| {
         (0..chunks.len()).filter(|&chunk| kept(&chunks[chunk]).is_none()).collect()
     });
@@ -44,7 +45,7 @@ pub async fn fetch(
     requests.by_ref().take(IN_FLIGHT).for_each(drop);
     for entry in lacking.iter().map(|&chunk| &chunks[chunk]) {
         let bytes: ByteBuf = link.receiver.recv().await?;
-        if !entry.names(&bytes) {
+        if !entry.matches_digest(&bytes) {
             return Err(Error::Peer("it sent a chunk that it did not sign"));
         }
         requests.next();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_imputation::model::Model;
-use cofit_imputation::panel::{Build, Custody};
+use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, greet};
 use cofit_transport::{Link, MemoryBudget};
@@ -31,7 +31,7 @@ pub struct Custodian {
     /// For building the model.
     pub threads: usize,
     /// The record of releases, which unlike the state directory cannot be made again.
-    pub custody: PathBuf,
+    pub release_log: PathBuf,
     /// Holds the model. It may be emptied, since the same panel always gives the same model.
     pub state_dir: PathBuf,
 }
@@ -81,7 +81,7 @@ impl Custodian {
             out: &path,
             min_pool: self.min_pool,
             identity: &self.identity,
-            custody: &Custody::open(&self.custody)?,
+            release_log: &ReleaseLog::open(&self.release_log)?,
             allow_second_release: false,
         };
         let found =

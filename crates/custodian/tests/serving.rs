@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use cofit_custodian::{Custodian, Error, fetch, model_path, open_whole};
 use cofit_imputation::model::Model;
-use cofit_imputation::panel::{Build, Custody};
+use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
 use cofit_protocol::{Charter, Member, greet};
 use cofit_transport::{Link, Listener, TlsDialer};
@@ -42,7 +42,7 @@ impl Setting {
             out: &path("released"),
             min_pool: 5,
             identity: &identity(CUSTODIAN),
-            custody: &Custody::open(&path("custody")).unwrap(),
+            release_log: &ReleaseLog::open(&path("custody")).unwrap(),
             allow_second_release: false,
         };
         let (model, listener) =
@@ -78,7 +78,7 @@ impl Setting {
             map: self.path("panel/genetic.map"),
             min_pool,
             threads: 2,
-            custody: self.path("custody"),
+            release_log: self.path("custody"),
             state_dir: self.path("state"),
         }
     }

@@ -9,8 +9,8 @@ use serde::Serialize;
 
 use crate::audit::{Audit, audit};
 use crate::model::Model;
-use crate::panel::{Build, Custody, DEFAULT_MIN_POOL};
-use crate::site::{Array, Matching, impute_into_vcf};
+use crate::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
+use crate::site::{ArrayGenotypes, Matching, impute_into_vcf};
 use crate::{Error, with_threads};
 
 /// Below this many people a panel imputes little but common variants.
@@ -37,8 +37,8 @@ pub struct BuildArgs {
     #[arg(long, default_value_t = DEFAULT_MIN_POOL, value_parser = clap::value_parser!(u32).range(1..))]
     pub min_pool: u32,
     /// Folder for the record of releases [default: .cofit-custody, beside the panel]
-    #[arg(long, env = "COFIT_CUSTODY", value_name = "DIR")]
-    pub custody: Option<PathBuf>,
+    #[arg(long, alias = "custody", env = "COFIT_RELEASE_LOG", value_name = "DIR")]
+    pub release_log: Option<PathBuf>,
     /// The custodian's signing key [default: one kept with the record of releases]
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
@@ -90,11 +90,18 @@ impl BuildArgs {
     /// Builds the model, and audits what was written.
     fn run(&self) -> Result<Audit, Error> {
         std::fs::metadata(&self.panel).map_err(Error::io(&self.panel))?;
-        let custody =
-            self.custody.as_deref().map_or_else(|| default_custody(&self.panel), Custody::open)?;
+        // clap allows one variable for each flag, so the former name is read here.
+        let former = || std::env::var_os("COFIT_CUSTODY").map(PathBuf::from);
+        let folder = self.release_log.clone().or_else(former);
+        if folder.as_ref().is_some_and(|folder| folder.as_os_str().is_empty()) {
+            let problem = "the variable is empty; unset it, or name the release log's folder";
+            return Err(Error::input(Path::new("COFIT_CUSTODY"), problem));
+        }
+        let release_log =
+            folder.as_deref().map_or_else(|| default_release_log(&self.panel), ReleaseLog::open)?;
         let identity = match &self.key {
             Some(path) => Identity::load(path)?,
-            None => custody.identity()?,
+            None => release_log.identity()?,
         };
         let build = Build {
             panel: &self.panel,
@@ -102,7 +109,7 @@ impl BuildArgs {
             out: &self.out,
             min_pool: self.min_pool,
             identity: &identity,
-            custody: &custody,
+            release_log: &release_log,
             allow_second_release: self.allow_second_release,
         };
         let built = with_threads(self.threads.unwrap_or(0), || build.run())?;
@@ -123,11 +130,11 @@ impl BuildArgs {
 }
 
 /// The record stays with the data, whichever account builds. Only beside a read-only panel does it go home.
-fn default_custody(panel: &Path) -> Result<Custody, Error> {
+fn default_release_log(panel: &Path) -> Result<ReleaseLog, Error> {
     let beside = folder_of(panel).join(".cofit-custody");
-    Custody::open(&beside).or_else(|error| {
+    ReleaseLog::open(&beside).or_else(|error| {
         match std::env::home_dir().filter(|_| !beside.exists()) {
-            Some(home) => Custody::open(&home.join(".local/state/cofit/custody")),
+            Some(home) => ReleaseLog::open(&home.join(".local/state/cofit/custody")),
             None => Err(error),
         }
     })
@@ -162,8 +169,11 @@ impl ImputeArgs {
             true => std::env::temp_dir(),
             false => folder_of(&self.out).into(),
         };
-        let array =
-            Array::read(&self.target, &model, &self.scratch.clone().unwrap_or_else(beside))?;
+        let array = ArrayGenotypes::read(
+            &self.target,
+            &model,
+            &self.scratch.clone().unwrap_or_else(beside),
+        )?;
         array.matching().notices().iter().for_each(|notice| eprintln!("{notice}"));
         Ok(Imputation {
             model: model.manifest().digest().to_string(),

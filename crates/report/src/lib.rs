@@ -13,4 +13,4 @@ pub use export::{
 };
 pub use page::Report;
 pub use provenance::Provenance;
-pub use results::{Cohort, CohortId, Duplicate, Results, Standing};
+pub use results::{Duplicate, Results, SiteSetId, SiteSetInfo, VariantStatus};

@@ -22,7 +22,7 @@ impl Provenance {
 impl Results {
     /// The provenance, with what the rows themselves say, as JSON.
     pub(crate) fn provenance_json(&self) -> String {
-        let site_sets = self.cohorts().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
+        let site_sets = self.site_sets().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
             serde_json::json!({"sites": cohort.sites, "people": cohort.people, "rows": cohort.rows})
         });
         let json = serde_json::json!({

@@ -12,7 +12,7 @@ pub struct Results {
     /// Whether an export, however old, can have `REFUSED` rows. Nobody signs those, so this is what
     /// keeps one from standing in for an unwelcome result.
     pub has_had_refusals: bool,
-    cohorts: Vec<Cohort>,
+    cohorts: Vec<SiteSetInfo>,
     slots: Vec<Slot>,
     /// Each variant's imputation quality or NaN, if the scan asked for them.
     infos: Option<Vec<f64>>,
@@ -22,7 +22,7 @@ pub struct Results {
 
 /// The people behind a row: its `SITES` and `N`.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Cohort {
+pub struct SiteSetInfo {
     pub sites: SiteSet,
     pub people: u32,
     /// `sites`, comma-separated.
@@ -32,16 +32,16 @@ pub struct Cohort {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CohortId(u16);
+pub struct SiteSetId(u16);
 
 /// Where a variant stands in a scan.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Standing<'a> {
+pub enum VariantStatus<'a> {
     /// Outside the scan's regions or list of variants.
     Unasked,
     Pending,
     Refused,
-    Published(&'a Cohort, Outcome),
+    Published(&'a SiteSetInfo, Outcome),
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -55,7 +55,7 @@ struct Slot {
     log10p: f64,
     alt_frequency: f64,
     called: u32,
-    cohort: CohortId,
+    cohort: SiteSetId,
     state: State,
 }
 
@@ -109,17 +109,17 @@ impl Results {
     }
 
     /// Adding the same cohort again gives the same id.
-    pub fn add_cohort(&mut self, sites: SiteSet, people: u32) -> CohortId {
+    pub fn add_site_set(&mut self, sites: SiteSet, people: u32) -> SiteSetId {
         let known = self.cohorts.iter().position(|c| c.sites == sites && c.people == people);
         let index = known.unwrap_or_else(|| {
-            self.cohorts.push(Cohort { label: sites.to_string(), sites, people, rows: 0 });
+            self.cohorts.push(SiteSetInfo { label: sites.to_string(), sites, people, rows: 0 });
             self.cohorts.len() - 1
         });
-        CohortId(index.try_into().expect("a scan is admitted on few site sets"))
+        SiteSetId(index.try_into().expect("a scan is admitted on few site sets"))
     }
 
     /// A published row takes the place of a refusal.
-    pub fn insert(&mut self, cohort: CohortId, row: Row) -> Result<(), Duplicate> {
+    pub fn insert(&mut self, cohort: SiteSetId, row: Row) -> Result<(), Duplicate> {
         let slot = self.slots.get_mut(row.variant as usize).ok_or(Duplicate(row.variant))?;
         match slot.state {
             State::Pending => {}
@@ -166,21 +166,21 @@ impl Results {
     }
 
     /// Panics beyond the end of the list.
-    pub fn get(&self, variant: VariantIndex) -> Standing<'_> {
+    pub fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
         let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =
             self.slots[variant as usize];
         let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
         let calls = CallStats { people: called, alt_frequency, info };
         let outcome = match state {
-            State::Unasked => return Standing::Unasked,
-            State::Pending => return Standing::Pending,
-            State::Refused => return Standing::Refused,
+            State::Unasked => return VariantStatus::Unasked,
+            State::Pending => return VariantStatus::Pending,
+            State::Refused => return VariantStatus::Refused,
             State::Withheld => Outcome::Withheld,
             State::Collinear => Outcome::Collinear(calls),
             State::NoConvergence => Outcome::NoConvergence(calls),
             State::Fitted(method) => Outcome::Fitted(calls, Estimate { beta, se, log10p, method }),
         };
-        Standing::Published(&self.cohorts[usize::from(cohort.0)], outcome)
+        VariantStatus::Published(&self.cohorts[usize::from(cohort.0)], outcome)
     }
 
     pub fn estimate(&self, variant: VariantIndex) -> Option<Estimate> {
@@ -189,12 +189,12 @@ impl Results {
         Some(Estimate { beta, se, log10p, method })
     }
 
-    pub fn cohorts(&self) -> &[Cohort] {
+    pub fn site_sets(&self) -> &[SiteSetInfo] {
         &self.cohorts
     }
 
     /// The cohort with the most sites, against which any other is a reduced one.
-    pub fn full_cohort(&self) -> Option<&Cohort> {
+    pub fn full_site_set(&self) -> Option<&SiteSetInfo> {
         self.cohorts.iter().max_by_key(|cohort| cohort.sites.len())
     }
 
@@ -207,7 +207,7 @@ impl Results {
     }
 }
 
-impl<'a> Standing<'a> {
+impl<'a> VariantStatus<'a> {
     /// The `STATUS` column.
     pub fn status(&self) -> &'static str {
         match self {
@@ -221,7 +221,7 @@ impl<'a> Standing<'a> {
         }
     }
 
-    pub fn cohort(&self) -> Option<&'a Cohort> {
+    pub fn cohort(&self) -> Option<&'a SiteSetInfo> {
         match self {
             Self::Published(cohort, _) => Some(cohort),
             _ => None,

@@ -148,7 +148,7 @@ async fn scan(rows: Rows) -> Answer {
             "loaded": results.published(),
             "is_whole": is_whole,
             "provenance": results.provenance.fields,
-            "people": results.full_cohort().map(|cohort| cohort.people),
+            "people": results.full_site_set().map(|cohort| cohort.people),
             "genome": genome,
             "bands": sketch.bands(),
             "tally": summary.tally,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cofit_client::{Error, Reader, snapshot};
 use cofit_protocol::ScanId;
 use cofit_report::Results;
-use cofit_report::summary::{GENOME_WIDE, Locus, Tally, inflation, loci};
+use cofit_report::summary::{GENOME_WIDE, Locus, StatusCounts, inflation, loci};
 use tokio::sync::{RwLock, RwLockWriteGuard};
 use tokio::time::{Instant, sleep};
 
@@ -40,7 +40,7 @@ pub struct Contents {
 
 #[derive(Default)]
 pub struct Summary {
-    pub tally: Tally,
+    pub tally: StatusCounts,
     pub inflation: Option<f64>,
     pub loci: Vec<Locus>,
 }
@@ -169,6 +169,6 @@ impl Follower {
 impl Summary {
     fn of(results: &Results) -> Self {
         let inflation = inflation(results).map(|inflation| inflation.lambda);
-        Self { tally: Tally::of(results), inflation, loci: loci(results, GENOME_WIDE) }
+        Self { tally: StatusCounts::of(results), inflation, loci: loci(results, GENOME_WIDE) }
     }
 }

@@ -182,7 +182,8 @@ mod tests {
         };
         let list = Arc::new((0..VARIANTS).map(variant).collect());
         let mut results = Results::new(list, Provenance { scan: "s".into(), fields: Vec::new() });
-        let (genome, cohort) = (lay_out(&results.list), results.add_cohort(SiteSet::default(), 9));
+        let (genome, cohort) =
+            (lay_out(&results.list), results.add_site_set(SiteSet::default(), 9));
         let mut sketch = Sketch::new(&genome, &results);
         for half in [0..VARIANTS / 2, VARIANTS / 2..VARIANTS] {
             assert_eq!(sketch.bands().len(), 1, "what is left is one pending stretch");

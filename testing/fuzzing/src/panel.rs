@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use cofit_imputation::audit::audit;
 use cofit_imputation::cli::{BuildArgs, PanelCommand};
 use cofit_imputation::model::{Block, ChunkEntry, Manifest, Model, ModelWriter, Release};
-use cofit_imputation::site::{Array, impute_into_vcf};
+use cofit_imputation::site::{ArrayGenotypes, impute_into_vcf};
 use cofit_masking::Identity;
 
 use crate::consortium::{Files, files_under, folder_of};
@@ -51,7 +51,7 @@ fn build(map: &[u8], out: &Path) -> Option<()> {
         map: map.path().into(),
         out: out.into(),
         min_pool: 2,
-        custody: Some(out.with_extension("custody")),
+        release_log: Some(out.with_extension("custody")),
         key: None,
         allow_second_release: false,
         threads: Some(1),
@@ -82,7 +82,7 @@ pub fn model(input: &[u8]) {
     let Some(model) = written.and_then(|()| Model::open(&path).ok()) else { return };
     let _ = (audit(&path, None), model.variant_list());
     let target = file_of(&haplotypes(2, 3), ".vcf");
-    if let Ok(array) = Array::read(target.path(), &model, folder.path()) {
+    if let Ok(array) = ArrayGenotypes::read(target.path(), &model, folder.path()) {
         let _ = impute_into_vcf(&model, &array, &folder.path().join("imputed.vcf.gz"));
     }
 }

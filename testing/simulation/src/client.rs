@@ -6,7 +6,7 @@ use cofit_client::Error;
 use cofit_core::{Analysis, Digest, Family};
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
-use cofit_report::Standing;
+use cofit_report::VariantStatus;
 use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -115,12 +115,12 @@ pub async fn look(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
         Look { at: Instant::now(), status, rows: Default::default(), refused: Default::default() };
     for variant in scanned_variants() {
         match results.get(variant) {
-            Standing::Published(cohort, outcome) => {
+            VariantStatus::Published(cohort, outcome) => {
                 let row = SeenRow { sites: cohort.sites.clone(), people: cohort.people, outcome };
                 look.rows.insert(variant, row);
             }
-            Standing::Refused => _ = look.refused.insert(variant),
-            Standing::Unasked | Standing::Pending => {}
+            VariantStatus::Refused => _ = look.refused.insert(variant),
+            VariantStatus::Unasked | VariantStatus::Pending => {}
         }
     }
     if look.rows.values().any(|row| row.sites != scan.request.sites)

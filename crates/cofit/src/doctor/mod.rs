@@ -44,7 +44,7 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
         site::worker(&settings(path, "a worker", findings)?, findings).await
     } else if has(&["phenotypes", "worker_keys", "archive"]) {
         gateway(&settings(path, "a gateway", findings)?, findings).await
-    } else if has(&["custody", "panel"]) {
+    } else if has(&["release_log", "custody", "panel"]) {
         custodian(&settings(path, "a custodian", findings)?, findings).await
     } else if has(&["ledger", "listen"]) {
         coordinator(&settings(path, "a coordinator", findings)?, findings).await
@@ -134,10 +134,10 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
 }
 
 async fn custodian(config: &Loaded<CustodianConfig>, findings: &mut Findings) -> Option<()> {
-    let CustodianConfig { charter, key, listen, state_dir, custody, panel, map, .. } =
+    let CustodianConfig { charter, key, listen, state_dir, release_log, panel, map, .. } =
         &config.settings;
     membership("custodian", &config.path(charter), &config.path(key), findings);
-    for (setting, path) in [("panel", panel), ("map", map), ("custody", custody)] {
+    for (setting, path) in [("panel", panel), ("map", map), ("release_log", release_log)] {
         files::readable(setting, &config.path(path), findings);
     }
     files::writable("state_dir", &config.path(state_dir), 0, findings);

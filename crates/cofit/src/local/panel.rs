@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cofit_imputation::model::Model;
-use cofit_imputation::panel::{Build, Custody, DEFAULT_MIN_POOL};
-use cofit_imputation::site::Array;
+use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
+use cofit_imputation::site::ArrayGenotypes;
 use cofit_masking::Identity;
 use cofit_protocol::Custodian;
 
@@ -34,7 +34,7 @@ impl Cluster {
             key: self.key_path(NAME),
             listen: address.clone(),
             state_dir: self.state_dir(&node),
-            custody: self.directory.join("custody"),
+            release_log: self.directory.join("custody"),
             panel,
             map: folder.join("genetic.map"),
             min_pool: DEFAULT_MIN_POOL,
@@ -46,7 +46,7 @@ impl Cluster {
             out: &cofit_custodian::model_path(&settings.state_dir),
             min_pool: settings.min_pool,
             identity: &Identity::load(&settings.key)?,
-            custody: &Custody::open(&settings.custody)?,
+            release_log: &ReleaseLog::open(&settings.release_log)?,
             // An earlier attempt here never started its custodian, so its model reached nobody.
             allow_second_release: true,
         };
@@ -77,8 +77,8 @@ impl Cluster {
                 panel.display()
             )
         })?;
-        let array =
-            Array::read(array, model, &self.directory).with_context(|| format!("site {site}"))?;
+        let array = ArrayGenotypes::read(array, model, &self.directory)
+            .with_context(|| format!("site {site}"))?;
         eprintln!("{site}: {}", array.matching().notices().join("; "));
         Ok(array.people().len() as u64)
     }

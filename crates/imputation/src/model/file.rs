@@ -62,7 +62,7 @@ impl Model {
         let entry = &self.manifest().chunks[chunk];
         let mut bytes = vec![0; entry.bytes as usize];
         self.file.read_exact_at(&mut bytes, self.offsets[chunk]).map_err(Error::io(&self.path))?;
-        if !entry.names(&bytes) {
+        if !entry.matches_digest(&bytes) {
             return Err(self.damaged(format!(
                 "chunk {chunk} is damaged: it is not what the custodian signed"
             )));

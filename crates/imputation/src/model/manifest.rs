@@ -74,7 +74,7 @@ impl ChunkEntry {
         })
     }
 
-    pub fn names(&self, bytes: &[u8]) -> bool {
+    pub fn matches_digest(&self, bytes: &[u8]) -> bool {
         address(bytes) == self.digest
     }
 

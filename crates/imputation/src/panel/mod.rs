@@ -3,9 +3,9 @@
 mod alleles;
 mod blocks;
 mod cluster;
-mod custody;
 mod edges;
 mod overlap;
+mod release_log;
 
 use std::path::Path;
 
@@ -13,7 +13,7 @@ use cofit_core::Digest;
 use cofit_genotypes::{ChromosomeKey, HaplotypeFile, NO_CALL, Phased, chromosome_key};
 use cofit_masking::Identity;
 
-pub use custody::Custody;
+pub use release_log::ReleaseLog;
 
 use self::blocks::Blocker;
 use self::overlap::Sketcher;
@@ -31,7 +31,7 @@ pub struct Build<'a> {
     pub out: &'a Path,
     pub min_pool: u32,
     pub identity: &'a Identity,
-    pub custody: &'a Custody,
+    pub release_log: &'a ReleaseLog,
     /// Release the model even if it can be differenced against an earlier one.
     pub allow_second_release: bool,
 }
@@ -70,7 +70,7 @@ impl Build<'_> {
         let file = HaplotypeFile::open(self.panel)?;
         let people = file.people().to_vec();
         self.check_size(people.len())?;
-        let earlier = self.custody.releases()?;
+        let earlier = self.release_log.releases()?;
         let mut sketcher = Sketcher::new(&people, &earlier);
         let mut pooling = Pooling {
             build: self,
@@ -103,9 +103,9 @@ impl Build<'_> {
         // The very same model again tells nobody anything new.
         if earlier.iter().all(|sketch| sketch.model != built.digest) {
             if let Some(overlap) = sketcher.overlap().filter(|_| !self.allow_second_release) {
-                return Err(Error::input(self.panel, self.custody.refusal(&overlap)));
+                return Err(Error::input(self.panel, self.release_log.refusal(&overlap)));
             }
-            self.custody.record(&sketcher.finish(built.digest))?;
+            self.release_log.record(&sketcher.finish(built.digest))?;
         }
         writer.finish(&Release::sign(manifest, self.identity))?;
         Ok(built)

@@ -19,7 +19,7 @@ use crate::phasing::phasing_advice;
 /// With fewer called haplotypes, a marker's frequency is too uncertain to show a flip.
 const FEWEST_FOR_FREQUENCY: u32 = 60;
 
-pub struct Array {
+pub struct ArrayGenotypes {
     people: Vec<String>,
     matching: Matching,
     chromosomes: BTreeSet<ChromosomeKey>,
@@ -29,7 +29,7 @@ pub struct Array {
     scratch: PathBuf,
 }
 
-impl Array {
+impl ArrayGenotypes {
     /// Working files go in `scratch`, and vanish with the process.
     pub fn read(path: &Path, model: &Model, scratch: &Path) -> Result<Self, Error> {
         let file = HaplotypeFile::open(path)?;

@@ -6,7 +6,7 @@ mod store;
 mod vcf;
 pub(crate) mod window;
 
-pub use array::Array;
+pub use array::ArrayGenotypes;
 pub use matching::Matching;
 pub use store::Imputer;
 pub use vcf::impute_into_vcf;

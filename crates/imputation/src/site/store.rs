@@ -4,7 +4,7 @@ use cofit_core::CHUNK_VARIANTS;
 use cofit_genotypes::{Dosages, VariantList};
 use rayon::prelude::*;
 
-use super::Array;
+use super::ArrayGenotypes;
 use super::array::Finder;
 use super::matching::Orientation;
 use super::window::{Imputed, Window, dosages, windows};
@@ -23,7 +23,7 @@ struct Origin {
 /// Imputes any of a store's chunks, always to the same bits. It keeps the last window, so ask in ascending order.
 pub struct Imputer {
     model: Model,
-    array: Array,
+    array: ArrayGenotypes,
     windows: Vec<Window>,
     /// By variant of the list.
     origins: Vec<Option<Origin>>,
@@ -31,14 +31,14 @@ pub struct Imputer {
 }
 
 impl Imputer {
-    pub fn new(model: Model, array: Array, list: &VariantList) -> Result<Self, Error> {
+    pub fn new(model: Model, array: ArrayGenotypes, list: &VariantList) -> Result<Self, Error> {
         let windows = windows(model.manifest());
         Self::with_windows(model, array, list, windows)
     }
 
     pub(crate) fn with_windows(
         model: Model,
-        array: Array,
+        array: ArrayGenotypes,
         list: &VariantList,
         windows: Vec<Window>,
     ) -> Result<Self, Error> {
@@ -64,7 +64,7 @@ impl Imputer {
         Ok(Self { model, array, windows, origins, current: None })
     }
 
-    pub fn array(&self) -> &Array {
+    pub fn array(&self) -> &ArrayGenotypes {
         &self.array
     }
 

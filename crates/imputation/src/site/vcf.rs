@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use cofit_core::durable::is_stream;
 use rayon::prelude::*;
 
-use super::Array;
+use super::ArrayGenotypes;
 use super::window::{DENOMINATOR, Imputed, windows};
 use crate::Error;
 use crate::model::{Locus, Model};
@@ -17,7 +17,7 @@ use crate::model::{Locus, Model};
 const PIECE_DOSAGES: usize = 1 << 20;
 
 /// Returns the number of variants written. The file appears only once it is whole.
-pub fn impute_into_vcf(model: &Model, array: &Array, out: &Path) -> Result<u64, Error> {
+pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Result<u64, Error> {
     if is_stream(out) {
         return write(model, array, out);
     }
@@ -33,7 +33,7 @@ pub fn impute_into_vcf(model: &Model, array: &Array, out: &Path) -> Result<u64, 
     written
 }
 
-fn write(model: &Model, array: &Array, path: &Path) -> Result<u64, Error> {
+fn write(model: &Model, array: &ArrayGenotypes, path: &Path) -> Result<u64, Error> {
     let mut file = File::create(path).map_err(Error::io(path))?;
     let mut append = |bytes: io::Result<Vec<u8>>| file.write_all(&bytes?);
     append(compress(header(model, array).as_bytes())).map_err(Error::io(path))?;
@@ -61,7 +61,7 @@ fn write(model: &Model, array: &Array, path: &Path) -> Result<u64, Error> {
     Ok(written)
 }
 
-fn header(model: &Model, array: &Array) -> String {
+fn header(model: &Model, array: &ArrayGenotypes) -> String {
     let manifest = model.manifest();
     let chromosomes = manifest.chunks.chunk_by(|a, b| a.chromosome == b.chromosome);
     let contigs: String =
@@ -96,7 +96,7 @@ fn dosage_texts() -> Vec<[u8; 8]> {
 struct Lines<'a> {
     chromosome: &'a str,
     imputed: &'a Imputed,
-    array: &'a Array,
+    array: &'a ArrayGenotypes,
     texts: &'a [[u8; 8]],
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use cofit_genotypes::Dosages;
 use rayon::prelude::*;
 
-use super::Array;
+use super::ArrayGenotypes;
 use crate::Error;
 use crate::hmm::{LANES, Lanes, Observed, Parameters, Sink, Stage, Workspace};
 use crate::model::{Block, Locus, Manifest, Model};
@@ -99,7 +99,7 @@ struct Prepared {
 }
 
 impl Window {
-    pub fn impute(&self, model: &Model, array: &Array) -> Result<Imputed, Error> {
+    pub fn impute(&self, model: &Model, array: &ArrayGenotypes) -> Result<Imputed, Error> {
         let variants = model.variants_of(self.core.clone());
         let (prepared, loci) = self.prepare(model, array)?;
         let imputed = Imputed {
@@ -122,7 +122,11 @@ impl Window {
         Ok(imputed)
     }
 
-    fn prepare(&self, model: &Model, array: &Array) -> Result<(Prepared, Vec<Locus>), Error> {
+    fn prepare(
+        &self,
+        model: &Model,
+        array: &ArrayGenotypes,
+    ) -> Result<(Prepared, Vec<Locus>), Error> {
         let chunks = self.flanked.clone().into_par_iter().map(|chunk| model.blocks(chunk));
         let blocks: Vec<Block> =
             chunks.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect();

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::Error;
 use crate::model::{Block, Model};
-use crate::panel::{Build, Built, Custody};
+use crate::panel::{Build, Built, ReleaseLog};
 
 struct Random(u64);
 
@@ -108,7 +108,7 @@ impl Folder {
             out: &self.path("model"),
             min_pool,
             identity: &Identity::from_seed([1; 32]),
-            custody: &Custody::open(&self.path("custody"))?,
+            release_log: &ReleaseLog::open(&self.path("custody"))?,
             allow_second_release,
         }
         .run()

@@ -4,7 +4,7 @@ use cofit_genotypes::{Variant, VariantList};
 
 use super::*;
 use crate::site::window::windows_of;
-use crate::site::{Array, Imputer, impute_into_vcf};
+use crate::site::{ArrayGenotypes, Imputer, impute_into_vcf};
 
 /// A model of 200 people over 12 cM, and 70 others, with their array.
 fn setting() -> (Folder, Vec<Record>, Vec<Record>) {
@@ -15,8 +15,8 @@ fn setting() -> (Folder, Vec<Record>, Vec<Record>) {
     (folder, truth, array)
 }
 
-fn read(folder: &Folder, text: &str) -> Result<Array, Error> {
-    Array::read(&folder.write("array.vcf", text), &folder.model(), folder.0.path())
+fn read(folder: &Folder, text: &str) -> Result<ArrayGenotypes, Error> {
+    ArrayGenotypes::read(&folder.write("array.vcf", text), &folder.model(), folder.0.path())
 }
 
 /// Each variant's position, R2 and dosages.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::layout::{Cell, Layout, Native, WithInfo};
 use super::ssf::Ssf;
 use super::{parquet, text};
-use crate::{Results, Standing};
+use crate::{Results, VariantStatus};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
@@ -174,7 +174,9 @@ impl<'a, L: Layout> Checker<'a, L> {
         let published = standing.cohort().is_some();
         if published && self.matches(index, standing, found) {
             self.checked.rows += 1;
-        } else if self.results.has_had_refusals && self.matches(index, Standing::Refused, found) {
+        } else if self.results.has_had_refusals
+            && self.matches(index, VariantStatus::Refused, found)
+        {
             self.checked.refused += 1;
             self.checked.superseded += u64::from(published);
         } else {
@@ -184,7 +186,12 @@ impl<'a, L: Layout> Checker<'a, L> {
         true
     }
 
-    fn matches(&mut self, index: VariantIndex, standing: Standing<'a>, found: &[Cell]) -> bool {
+    fn matches(
+        &mut self,
+        index: VariantIndex,
+        standing: VariantStatus<'a>,
+        found: &[Cell],
+    ) -> bool {
         L::fill(self.results.list.get(index), standing, &mut self.expected);
         !self.expected.is_empty() && self.expected.iter().zip(found).all(|(e, f)| same::<L>(e, f))
     }

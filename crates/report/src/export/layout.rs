@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use cofit_core::Method;
 use cofit_genotypes::Variant;
 
-use crate::Standing;
+use crate::VariantStatus;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell<'a> {
@@ -52,13 +52,13 @@ pub trait Layout {
     }
 
     /// Whether the variant gets a row.
-    fn includes(variant: &Variant, standing: &Standing) -> bool;
+    fn includes(variant: &Variant, standing: &VariantStatus) -> bool;
 
     /// Adds the cells of a variant that is included.
-    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>);
+    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>);
 
     /// Replaces `row` with the variant's cells, or with none if this layout leaves it out.
-    fn fill<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+    fn fill<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         row.clear();
         if Self::includes(&variant, &standing) {
             Self::cells(variant, standing, row);
@@ -77,11 +77,11 @@ impl Layout for Native {
     const ALLELES: [usize; 2] = [3, 4];
     const MISSING: &str = "NA";
 
-    fn includes(_: &Variant, standing: &Standing) -> bool {
-        !matches!(standing, Standing::Unasked | Standing::Pending)
+    fn includes(_: &Variant, standing: &VariantStatus) -> bool {
+        !matches!(standing, VariantStatus::Unasked | VariantStatus::Pending)
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         let (cohort, calls, estimate) = (standing.cohort(), standing.calls(), standing.estimate());
         row.extend([
             variant.chromosome.into(),
@@ -115,11 +115,11 @@ impl Layout for WithInfo {
     const ALLELES: [usize; 2] = Native::ALLELES;
     const MISSING: &str = Native::MISSING;
 
-    fn includes(variant: &Variant, standing: &Standing) -> bool {
+    fn includes(variant: &Variant, standing: &VariantStatus) -> bool {
         Native::includes(variant, standing)
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         Native::cells(variant, standing, row);
         row.push(standing.calls().and_then(|calls| calls.info).into());
     }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::layout::{Cell, Layout};
 use super::output::{with_suffix, write_whole};
 use super::{tabix, write_sidecar};
-use crate::{Results, Standing};
+use crate::{Results, VariantStatus};
 
 /// Writes a bgzipped file, its tabix index `FILE.tbi`, its metadata `FILE-meta.yaml` and its
 /// provenance, and returns the number of rows.
@@ -52,7 +52,7 @@ impl Layout for Ssf {
         chromosome_number(name).into()
     }
 
-    fn includes(variant: &Variant, standing: &Standing) -> bool {
+    fn includes(variant: &Variant, standing: &VariantStatus) -> bool {
         let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
         standing.estimate().is_some()
             && is_sequence(variant.reference)
@@ -60,7 +60,7 @@ impl Layout for Ssf {
             && chromosome_number(variant.chromosome).is_some()
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: Standing<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         let Variant { chromosome, position, id, reference, alternate } = variant;
         let (chromosome, estimate) = (chromosome_number(chromosome), standing.estimate());
         let is_rsid = id.strip_prefix("rs").is_some_and(|digits| {
@@ -120,9 +120,9 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         let items = provenance.field(name).filter(|items| !items.is_empty())?;
         Some(items.split(',').collect::<Vec<_>>())
     };
-    let people = results.full_cohort().map(|cohort| cohort.people);
+    let people = results.full_site_set().map(|cohort| cohort.people);
     let is_case_control = provenance.field("model").map(|model| model == "logistic");
-    let notes = results.cohorts().iter().filter(|cohort| cohort.rows > 0);
+    let notes = results.site_sets().iter().filter(|cohort| cohort.rows > 0);
     let notes =
         notes.map(|cohort| format!(" Rows with n = {}: sites {}.", cohort.people, cohort.label));
     let freeze = provenance.field("freeze").unwrap_or("unknown");

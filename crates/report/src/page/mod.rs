@@ -9,11 +9,11 @@ use std::path::Path;
 use crate::Results;
 use crate::export::write_whole;
 use crate::plot::{Figure, escape, manhattan, qq};
-use crate::summary::{GENOME_WIDE, Inflation, Locus, Tally, inflation, loci};
+use crate::summary::{GENOME_WIDE, Inflation, Locus, StatusCounts, inflation, loci};
 
 pub struct Report<'a> {
     results: &'a Results,
-    pub tally: Tally,
+    pub tally: StatusCounts,
     pub inflation: Option<Inflation>,
     pub loci: Vec<Locus>,
     pub manhattan: Figure,
@@ -24,7 +24,7 @@ impl<'a> Report<'a> {
     pub fn new(results: &'a Results) -> Self {
         let (loci, inflation) = (loci(results, GENOME_WIDE), inflation(results));
         let (manhattan, qq) = (manhattan(results, &loci), qq(results, inflation));
-        Self { results, tally: Tally::of(results), inflation, loci, manhattan, qq }
+        Self { results, tally: StatusCounts::of(results), inflation, loci, manhattan, qq }
     }
 
     pub fn write_html(&self, path: &Path) -> io::Result<()> {

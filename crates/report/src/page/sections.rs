@@ -13,7 +13,7 @@ const LOCI_LISTED: usize = 2000;
 
 impl Report<'_> {
     pub(super) fn overview(&self) -> String {
-        let (provenance, full) = (&self.results.provenance, self.results.full_cohort());
+        let (provenance, full) = (&self.results.provenance, self.results.full_site_set());
         let mut words = vec![format!("Scan {}", provenance.scan)];
         words.extend(provenance.field("model").map(|model| format!("{model} regression")));
         words.extend(provenance.field("consortium").map(String::from));
@@ -35,8 +35,8 @@ impl Report<'_> {
 
     pub(super) fn warnings(&self) -> String {
         let (results, tally) = (self.results, &self.tally);
-        let full = results.full_cohort().map_or(0, |cohort| cohort.sites.len());
-        let reduced = results.cohorts().iter().filter(|cohort| cohort.sites.len() < full);
+        let full = results.full_site_set().map_or(0, |cohort| cohort.sites.len());
+        let reduced = results.site_sets().iter().filter(|cohort| cohort.sites.len() < full);
         let counted = [
             (tally.pending, "have no result yet, so this report is partial"),
             (
@@ -162,8 +162,8 @@ impl Report<'_> {
 
     pub(super) fn site_sets(&self) -> String {
         let results = self.results;
-        let rows = results.cohorts().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
-            let full = results.full_cohort().unwrap_or(cohort);
+        let rows = results.site_sets().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
+            let full = results.full_site_set().unwrap_or(cohort);
             let without: Vec<_> =
                 full.sites.difference(&cohort.sites).map(|s| s.as_str()).collect();
             let sites = match without.as_slice() {

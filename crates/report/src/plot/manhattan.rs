@@ -6,7 +6,7 @@ use super::Figure;
 use super::canvas::{ACCENT, Canvas, DARK, Frame, INK, LIGHT, MINUS_LOG10_P, MUTED, escape};
 use super::scale::Scale;
 use crate::summary::{Caveat, GENOME_WIDE, Locus, caveat, thin};
-use crate::{Results, Standing};
+use crate::{Results, VariantStatus};
 
 const WIDTH: f64 = 1100.0;
 const HEIGHT: f64 = 430.0;
@@ -65,7 +65,8 @@ pub fn manhattan(results: &Results, loci: &[Locus]) -> Figure {
 
 fn lay_out(results: &Results, frame: &Frame) -> Vec<Band> {
     let list = &results.list;
-    let is_asked = |variant: &VariantIndex| !matches!(results.get(*variant), Standing::Unasked);
+    let is_asked =
+        |variant: &VariantIndex| !matches!(results.get(*variant), VariantStatus::Unasked);
     let chromosomes = list.chromosomes().into_iter().filter_map(|(name, mut variants)| {
         Some((name, variants.clone().find(is_asked)?..variants.rfind(is_asked)? + 1))
     });

@@ -7,7 +7,7 @@ mod thin;
 
 pub use inflation::{Inflation, Quantile, inflation, inflation_by_frequency, quantiles};
 pub use loci::{LOCUS_GAP, Locus, loci};
-pub use tally::{Caveat, Stretch, Tally, caveat, stretches};
+pub use tally::{Caveat, StatusCounts, Stretch, caveat, stretches};
 pub use thin::{Point, thin, thin_points};
 
 /// -log10 of 5e-8.

@@ -3,10 +3,10 @@
 use cofit_core::{Method, Outcome, VariantIndex};
 use serde::Serialize;
 
-use crate::{Results, Standing};
+use crate::{Results, VariantStatus};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Tally {
+pub struct StatusCounts {
     pub maximum_likelihood: u64,
     pub firth: u64,
     pub least_squares: u64,
@@ -17,22 +17,24 @@ pub struct Tally {
     pub pending: u64,
 }
 
-impl Tally {
+impl StatusCounts {
     pub fn of(results: &Results) -> Self {
         let mut tally = Self::default();
         for variant in 0..results.list.len() {
             *match results.get(variant) {
-                Standing::Unasked => continue,
-                Standing::Pending => &mut tally.pending,
-                Standing::Refused => &mut tally.refused,
-                Standing::Published(_, Outcome::Withheld) => &mut tally.withheld,
-                Standing::Published(_, Outcome::Collinear(_)) => &mut tally.collinear,
-                Standing::Published(_, Outcome::NoConvergence(_)) => &mut tally.no_convergence,
-                Standing::Published(_, Outcome::Fitted(_, estimate)) => match estimate.method {
-                    Method::MaximumLikelihood => &mut tally.maximum_likelihood,
-                    Method::Firth => &mut tally.firth,
-                    Method::LeastSquares => &mut tally.least_squares,
-                },
+                VariantStatus::Unasked => continue,
+                VariantStatus::Pending => &mut tally.pending,
+                VariantStatus::Refused => &mut tally.refused,
+                VariantStatus::Published(_, Outcome::Withheld) => &mut tally.withheld,
+                VariantStatus::Published(_, Outcome::Collinear(_)) => &mut tally.collinear,
+                VariantStatus::Published(_, Outcome::NoConvergence(_)) => &mut tally.no_convergence,
+                VariantStatus::Published(_, Outcome::Fitted(_, estimate)) => {
+                    match estimate.method {
+                        Method::MaximumLikelihood => &mut tally.maximum_likelihood,
+                        Method::Firth => &mut tally.firth,
+                        Method::LeastSquares => &mut tally.least_squares,
+                    }
+                }
             } += 1;
         }
         tally
@@ -65,12 +67,12 @@ impl Caveat {
 
 pub fn caveat(results: &Results, variant: VariantIndex) -> Option<Caveat> {
     match results.get(variant) {
-        Standing::Unasked => None,
-        Standing::Pending => Some(Caveat::Pending),
-        Standing::Refused => Some(Caveat::Refused),
-        Standing::Published(cohort, _) => {
-            (cohort.sites.len() < results.full_cohort()?.sites.len()).then_some(Caveat::FewerSites)
-        }
+        VariantStatus::Unasked => None,
+        VariantStatus::Pending => Some(Caveat::Pending),
+        VariantStatus::Refused => Some(Caveat::Refused),
+        VariantStatus::Published(cohort, _) => (cohort.sites.len()
+            < results.full_site_set()?.sites.len())
+        .then_some(Caveat::FewerSites),
     }
 }
 

@@ -20,10 +20,10 @@ fn with(results: &Results, changed: u32, change: impl Fn(Outcome) -> Option<Outc
     let mut copy = Results::new(results.list.clone(), results.provenance.clone());
     copy.has_had_refusals = results.has_had_refusals;
     for variant in 0..results.list.len() {
-        if let cofit_report::Standing::Published(cohort, outcome) = results.get(variant)
+        if let cofit_report::VariantStatus::Published(cohort, outcome) = results.get(variant)
             && let Some(outcome) = if variant == changed { change(outcome) } else { Some(outcome) }
         {
-            let cohort = copy.add_cohort(cohort.sites.clone(), cohort.people);
+            let cohort = copy.add_site_set(cohort.sites.clone(), cohort.people);
             copy.insert(cohort, Row { variant, outcome }).unwrap();
         }
     }

@@ -61,7 +61,7 @@ pub fn scan(variants: u32) -> Results {
     let sites =
         |count| (1..=count).map(|n| format!("site{n:02}").as_str().into()).collect::<SiteSet>();
     let [full, reduced] =
-        [(14, 620_000), (11, 590_000)].map(|(n, people)| results.add_cohort(sites(n), people));
+        [(14, 620_000), (11, 590_000)].map(|(n, people)| results.add_site_set(sites(n), people));
     for variant in 0..variants {
         let (row, share) = (
             Row { variant, outcome: outcome(variant, variants) },

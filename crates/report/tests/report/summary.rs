@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
-use cofit_report::summary::{self, Caveat, GENOME_WIDE, Point, Tally};
+use cofit_report::summary::{self, Caveat, GENOME_WIDE, Point, StatusCounts};
 use cofit_report::{Provenance, Report, Results};
 
 use crate::made_up;
@@ -18,7 +18,7 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
         alternate: "C",
     });
     let mut results = Results::new(Arc::new(variants.collect()), Provenance::default());
-    let cohort = results.add_cohort(Default::default(), 10);
+    let cohort = results.add_site_set(Default::default(), 10);
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
         let estimate = Estimate { beta: 1.0, se: 1.0, log10p, method: Method::LeastSquares };
         let outcome =
@@ -60,11 +60,11 @@ fn a_null_scan_lies_in_its_band_and_the_planted_loci_are_found() {
     assert!(quantiles.iter().all(|q| q.band[0] <= q.expected && q.expected <= q.band[1]));
     assert_eq!(summary::loci(&results, GENOME_WIDE).len(), made_up::LOCI.len());
 
-    let tally = Tally::of(&results);
+    let tally = StatusCounts::of(&results);
     assert_eq!(tally.fitted() + tally.withheld + tally.refused, 200_000);
     let stretches = summary::stretches(&results);
     let fewer = stretches.iter().filter(|stretch| stretch.caveat == Caveat::FewerSites);
-    assert_eq!(fewer.map(|stretch| stretch.variants).sum::<u64>(), results.cohorts()[1].rows);
+    assert_eq!(fewer.map(|stretch| stretch.variants).sum::<u64>(), results.site_sets()[1].rows);
 }
 
 #[test]
@@ -105,11 +105,11 @@ fn any_scan_can_be_reported_and_no_name_becomes_markup() {
 fn a_scan_of_one_region_is_whole_and_drawn_by_position() {
     let mut results = Results::new(made_up::scan(10_000).list, Provenance::default());
     results.limit_to(900..950);
-    let cohort = results.add_cohort(Default::default(), 10);
+    let cohort = results.add_site_set(Default::default(), 10);
     for variant in 900..949 {
         results.insert(cohort, Row { variant, outcome: Outcome::Withheld }).unwrap();
     }
     let report = Report::new(&results);
-    assert_eq!(report.tally, Tally { withheld: 49, pending: 1, ..Default::default() });
+    assert_eq!(report.tally, StatusCounts { withheld: 49, pending: 1, ..Default::default() });
     assert!(report.manhattan.svg.contains("Position on chromosome 2"));
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cofit_genotypes::{EncodedChunk, VariantList};
 use cofit_imputation::model::Model;
-use cofit_imputation::site::{Array, Imputer};
+use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_imputation::with_threads;
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
@@ -77,7 +77,7 @@ impl ImputingWorker {
         let (model, list) =
             (Model::open(&model_path(&self.store))?, VariantList::read_tsv(&self.variant_list)?);
         std::fs::create_dir_all(&self.scratch)?;
-        let array = Array::read(&self.array, &model, &self.scratch)?;
+        let array = ArrayGenotypes::read(&self.array, &model, &self.scratch)?;
         if Inputs::new(model.manifest().digest(), list.digest(), array.people(), &self.array)?
             != *inputs
         {

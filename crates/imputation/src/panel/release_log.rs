@@ -14,12 +14,12 @@ const RELEASE_EXTENSION: &str = "release";
 
 /// A private folder, since the record holds some of the panel's genotypes. It is locked while open, so that two
 /// builds cannot each be the first.
-pub struct Custody {
+pub struct ReleaseLog {
     folder: PathBuf,
     _lock: File,
 }
 
-impl Custody {
+impl ReleaseLog {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(Error::io(folder))?;
         let lock = File::create(folder.join("lock")).map_err(Error::io(folder))?;
