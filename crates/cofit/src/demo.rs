@@ -31,7 +31,8 @@ pub async fn run(args: Args, output: &Output) -> Result<()> {
     let folder = args.keep.as_deref().unwrap_or(scratch.path());
     let (data, state) = (folder.join("data"), folder.join("cluster"));
     eprintln!("1. Making up a consortium");
-    let synth = cofit_synth::Args { arrays: args.impute, ..cofit_synth::Args::new(data.clone()) };
+    let synth =
+        cofit_synth::SynthArgs { arrays: args.impute, ..cofit_synth::SynthArgs::new(data.clone()) };
     eprintln!("{}", cofit_synth::run(synth)?);
 
     eprintln!("2. Starting a coordinator, and a gateway and a worker for each site");

@@ -63,7 +63,7 @@ enum Command {
     #[command(subcommand)]
     Local(local::Command),
     /// Write synthetic cohorts
-    Synth(cofit_synth::Args),
+    Synth(cofit_synth::SynthArgs),
     /// Make or rotate a key, or show the public half of one
     #[command(subcommand)]
     Key(charter::KeyCommand),

@@ -28,13 +28,13 @@ impl Setting {
     /// The listener lets anyone in, so that any refusal is the custodian's own.
     async fn new() -> (Self, mpsc::Receiver<Link>) {
         let folder = TempDir::new().unwrap();
-        let small = cofit_synth::Args {
+        let small = cofit_synth::SynthArgs {
             sites: Some(1),
             people: Some(1),
             variants: Some(3000),
-            ..cofit_synth::Args::new(folder.path())
+            ..cofit_synth::SynthArgs::new(folder.path())
         };
-        cofit_synth::run(cofit_synth::Args { arrays: true, ..small }).unwrap();
+        cofit_synth::run(cofit_synth::SynthArgs { arrays: true, ..small }).unwrap();
         let path = |name: &str| folder.path().join(name);
         let build = Build {
             panel: &path("panel/haplotypes.vcf.gz"),

@@ -9,6 +9,7 @@ mod formats;
 mod import;
 mod input;
 mod record;
+mod simd_level;
 mod store;
 mod variants;
 
@@ -20,6 +21,7 @@ pub use formats::{
 pub use import::{Import, ImportReport};
 pub use input::bgzf;
 pub use record::{FloatDecoder, QuantisedDecoder};
+pub use simd_level::SimdLevel;
 pub use store::{
     Chunk, EncodedChunk, Inventory, Shard, Store, StoreRepair, StoreWriter, VariantSummary,
 };

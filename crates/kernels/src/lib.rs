@@ -8,10 +8,9 @@ mod simd;
 mod tiled;
 
 use cofit_core::Family;
-use cofit_genotypes::{Chunk, Dosages, StoreError};
+use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
 use cofit_regression::{Design, Partials, Task, Work};
 
-pub use self::simd::Level;
 use self::tiled::{Slab, Table};
 
 /// Which kernels run.
@@ -19,7 +18,7 @@ use self::tiled::{Slab, Table};
 pub enum Engine {
     Reference,
     /// At most at this level, and at most at the CPU's.
-    Tiled(Level),
+    Tiled(SimdLevel),
 }
 
 impl Engine {
@@ -27,15 +26,13 @@ impl Engine {
     pub fn chosen() -> Self {
         match std::env::var("COFIT_SIMD").as_deref() {
             Ok("reference") => Self::Reference,
-            Ok("portable") => Self::Tiled(Level::Portable),
-            Ok("avx2") => Self::Tiled(Level::Avx2.min(Level::best())),
-            _ => Self::Tiled(Level::best()),
+            _ => Self::Tiled(SimdLevel::from_env().min(simd::detected_level())),
         }
     }
 }
 
 /// A scan's design, ready to be shared by a worker's threads.
-pub struct Prepared {
+pub struct PreparedDesign {
     family: Family,
     people: usize,
     columns: usize,
@@ -46,10 +43,10 @@ pub struct Prepared {
 enum Form {
     Malformed,
     Reference(Design),
-    Tiled(Box<Table>, Level),
+    Tiled(Box<Table>, SimdLevel),
 }
 
-impl Prepared {
+impl PreparedDesign {
     pub fn new(design: Design) -> Self {
         Self::with(Engine::chosen(), design)
     }
@@ -66,7 +63,7 @@ impl Prepared {
         Self { family, people, columns, halves_males, form }
     }
 
-    fn level(&self) -> Option<Level> {
+    fn level(&self) -> Option<SimdLevel> {
         if let Form::Tiled(_, level) = self.form { Some(level) } else { None }
     }
 
@@ -103,37 +100,38 @@ impl KernelError {
 
 /// One scan's task on one chunk.
 #[derive(Clone, Copy)]
-pub struct Job<'a> {
+pub struct ChunkTask<'a> {
     pub chunk: &'a Chunk,
-    pub design: &'a Prepared,
+    pub design: &'a PreparedDesign,
     pub task: &'a Task,
 }
 
 /// Answers several scans' tasks on one chunk, in order.
 pub fn run(
     chunk: &Chunk,
-    work: &[(&Prepared, &Task)],
+    work: &[(&PreparedDesign, &Task)],
     scratch: &mut Scratch,
 ) -> Result<Vec<Partials>, KernelError> {
-    let jobs: Vec<Job> = work.iter().map(|&(design, task)| Job { chunk, design, task }).collect();
-    run_together(&jobs, scratch)
+    let jobs: Vec<ChunkTask> =
+        work.iter().map(|&(design, task)| ChunkTask { chunk, design, task }).collect();
+    run_fused(&jobs, scratch)
 }
 
 /// Answers jobs on one store, in order. Those on one chunk share its decoding, and those of one
 /// scan share the reading of its design. Each answer has the bits that it would have alone.
-pub fn run_together(jobs: &[Job], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+pub fn run_fused(jobs: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
     let mut answers = Vec::with_capacity(jobs.len());
-    let alike = |a: &Job, b: &Job| {
+    let alike = |a: &ChunkTask, b: &ChunkTask| {
         a.design.level() == b.design.level() && a.design.people == b.design.people
     };
     for jobs in jobs.chunk_by(alike) {
         let mut tiled = Vec::with_capacity(jobs.len());
-        for job @ &Job { chunk, design, task } in jobs {
+        for job @ &ChunkTask { chunk, design, task } in jobs {
             job.check()?;
             match &design.form {
                 Form::Malformed => return Err(KernelError::Malformed),
                 Form::Reference(design) => answers.push(reference::answer(chunk, design, task)?),
-                Form::Tiled(table, _) => tiled.push(tiled::Job { chunk, table, task }),
+                Form::Tiled(table, _) => tiled.push(tiled::TiledTask { chunk, table, task }),
             }
         }
         if let Some(level) = jobs[0].design.level() {
@@ -144,9 +142,9 @@ pub fn run_together(jobs: &[Job], scratch: &mut Scratch) -> Result<Vec<Partials>
     Ok(answers)
 }
 
-impl Job<'_> {
+impl ChunkTask<'_> {
     fn check(&self) -> Result<(), KernelError> {
-        let Prepared { family, people, columns, halves_males, .. } = *self.design;
+        let PreparedDesign { family, people, columns, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count | Work::Multiply(_) => true,
             Work::CountMales => halves_males,
@@ -165,9 +163,9 @@ impl Job<'_> {
 }
 
 /// The store's own account of the record that a kernel could not read.
-fn damage(jobs: &[Job]) -> KernelError {
+fn damage(jobs: &[ChunkTask]) -> KernelError {
     let mut decoded = Dosages::default();
-    let error = jobs.iter().find_map(|Job { chunk, task, .. }| {
+    let error = jobs.iter().find_map(|ChunkTask { chunk, task, .. }| {
         task.variants().iter().find_map(|&variant| chunk.decode(variant, &mut decoded).err())
     });
     error.map_or(KernelError::Malformed, KernelError::Store)

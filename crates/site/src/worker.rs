@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, Store};
-use cofit_kernels::{Job, KernelError, Prepared, Scratch};
+use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch};
 use cofit_masking::PublicKey;
 use cofit_protocol::greet;
 use cofit_regression::{Partials, Task};
@@ -63,7 +63,7 @@ impl Worker {
         loop {
             let (order, chunk, work) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::Design(id, design) => {
-                    designs.insert(id, Arc::new(offload(|| Prepared::new(*design)).await));
+                    designs.insert(id, Arc::new(offload(|| PreparedDesign::new(*design)).await));
                     bench.make_room(self.threads, &designs);
                     continue;
                 }
@@ -122,7 +122,7 @@ struct Bench {
     reading: Vec<tokio::sync::Mutex<()>>,
 }
 
-type Work = Vec<(Arc<Prepared>, Task)>;
+type Work = Vec<(Arc<PreparedDesign>, Task)>;
 
 enum Order {
     Fit(Work),
@@ -138,7 +138,7 @@ impl Bench {
         self.waiting.lock().expect("no holder panicked")
     }
 
-    fn make_room(&self, threads: u32, designs: &BTreeMap<DesignId, Arc<Prepared>>) {
+    fn make_room(&self, threads: u32, designs: &BTreeMap<DesignId, Arc<PreparedDesign>>) {
         let design_bytes = designs.values().map(|design| design.memory_bytes()).sum();
         self.shelf().resize(threads, designs.len(), design_bytes);
         self.store.free_spare_memory();
@@ -284,9 +284,9 @@ struct Ready {
 fn serve(mut sitting: Vec<(Arc<Chunk>, Ready)>, scratch: &mut Scratch) {
     let mut jobs = Vec::new();
     for (chunk, order) in &sitting {
-        jobs.extend(order.work.iter().map(|(design, task)| Job { chunk, design, task }));
+        jobs.extend(order.work.iter().map(|(design, task)| ChunkTask { chunk, design, task }));
     }
-    match cofit_kernels::run_together(&jobs, scratch) {
+    match cofit_kernels::run_fused(&jobs, scratch) {
         Ok(answers) => {
             let mut answers = answers.into_iter();
             for (_, Ready { work, reply }) in sitting {

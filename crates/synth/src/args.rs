@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use cofit_genotypes::Shard;
 
 #[derive(clap::Args, Clone, Debug, Default)]
-pub struct Args {
+pub struct SynthArgs {
     /// The folder to write: new or empty
     #[arg(long, value_name = "DATA", required_unless_present = "store")]
     pub out: Option<PathBuf>,
@@ -27,7 +27,7 @@ pub struct Args {
     pub seed: u64,
     /// The format of the genotypes
     #[arg(long, value_name = "F", value_enum, default_value_t)]
-    pub format: Format,
+    pub format: OutputFormat,
     /// Give the sites phased array genotypes only, and write a reference panel to impute from
     #[arg(long, conflicts_with_all = ["preset", "format", "only", "site", "no_genotypes"])]
     pub arrays: bool,
@@ -57,7 +57,7 @@ pub enum Preset {
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Format {
+pub enum OutputFormat {
     #[default]
     Pgen,
     Bed,
@@ -68,7 +68,7 @@ pub enum Format {
     Mixed,
 }
 
-impl Args {
+impl SynthArgs {
     /// The defaults: a consortium small enough for a demonstration.
     pub fn new(out: impl Into<PathBuf>) -> Self {
         Self { out: Some(out.into()), ..Self::default() }

@@ -14,7 +14,7 @@ mod random;
 mod traits;
 mod write;
 
-pub use args::{Args, Format, Preset};
+pub use args::{OutputFormat, Preset, SynthArgs};
 pub use traits::DISEASE;
 pub use write::arrays::{ARRAY_COVARIATES, ARRAY_TRAITS};
 
@@ -52,7 +52,7 @@ pub enum SynthError {
 
 /// What was written.
 #[derive(Debug, serde::Serialize)]
-pub struct Summary {
+pub struct SynthSummary {
     pub out: PathBuf,
     pub seed: u64,
     pub people: u32,
@@ -68,7 +68,7 @@ pub struct SiteSummary {
     pub people: u32,
 }
 
-impl fmt::Display for Summary {
+impl fmt::Display for SynthSummary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { people, variants, .. } = self;
         let (sites, out) = (self.sites.len(), self.out.display());
@@ -79,7 +79,7 @@ impl fmt::Display for Summary {
 }
 
 /// Writes a consortium's data as `cofit local up` reads them, or one worker's store, or both.
-pub fn run(args: Args) -> Result<Summary, SynthError> {
+pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     let (sites, people, variants) = args.dimensions();
     if people < sites {
         return Err(SynthError::TooFewPeople { people, sites });
@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result<Summary, SynthError> {
 
     let site = |n: usize| SiteSummary { name: names[n].clone(), people: consortium.sizes[n] };
     let sites: Vec<_> = numbers.iter().map(|&number| site(number as usize)).collect();
-    Ok(Summary {
+    Ok(SynthSummary {
         out: args.store.or(args.out).unwrap_or_default(),
         seed: args.seed,
         people: sites.iter().map(|site| site.people).sum(),
@@ -124,7 +124,7 @@ fn write_arrays(
     consortium: &Consortium,
     variants: u32,
     out: PathBuf,
-) -> Result<Summary, SynthError> {
+) -> Result<SynthSummary, SynthError> {
     check_empty(&out)?;
     let (seed, sites) =
         (consortium.seed, consortium.site_names().into_iter().zip(&consortium.sizes));
@@ -132,7 +132,7 @@ fn write_arrays(
     write::arrays::write(seed, &sites, variants, &out)?;
     let [traits, covariates] =
         [ARRAY_TRAITS, ARRAY_COVARIATES].map(|names| names.map(String::from).to_vec());
-    Ok(Summary {
+    Ok(SynthSummary {
         out,
         seed,
         people: consortium.sizes.iter().sum(),
@@ -154,7 +154,7 @@ fn write_folder(
     consortium: &Consortium,
     sites: &[u32],
     variants: &[u32],
-    format: Option<Format>,
+    format: Option<OutputFormat>,
     out: &Path,
 ) -> Result<(), SynthError> {
     check_empty(out)?;

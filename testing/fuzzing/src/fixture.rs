@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter, Variant, VariantList};
-use cofit_kernels::{Prepared, Scratch};
+use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_masking::Identity;
 use cofit_phenotypes::Table;
 use cofit_protocol::{Charter, Coordinator, Member};
@@ -145,7 +145,7 @@ pub fn write_store(folder: &Path, site: &str) {
 /// The real kernels, without a link.
 pub struct Worker<'a> {
     pub chunk: &'a Chunk,
-    pub prepared: Prepared,
+    pub prepared: PreparedDesign,
     pub done: Vec<Task>,
 }
 

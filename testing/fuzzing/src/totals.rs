@@ -10,7 +10,7 @@ use cofit_disclosure::{
     Consortium, History, Request, VariantCounts, VariantEligibility, admit, admit_freeze,
     take_census,
 };
-use cofit_kernels::Prepared;
+use cofit_kernels::PreparedDesign;
 use cofit_regression::{Design, IterationBudget, NullModel, SiteModel, Task, fit_batch, fit_null};
 use futures::future::join_all;
 
@@ -159,8 +159,11 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
     let null_model = fit_null(&columns, sum).await.ok()?;
     let model = SiteModel::new(&null_model, &columns);
     let design = model.design().clone();
-    let mut worker =
-        Worker { chunk: &site.chunk, prepared: Prepared::new(design.clone()), done: Vec::new() };
+    let mut worker = Worker {
+        chunk: &site.chunk,
+        prepared: PreparedDesign::new(design.clone()),
+        done: Vec::new(),
+    };
     let patience =
         if chosen(3) { IterationBudget::FirstPass } else { IterationBudget::UntilConverged };
     let rows = fit_batch(&model, rules, &VARIANTS, patience, sum, &mut worker).await;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use cofit_genotypes::{Chunk, Dosages, EncodedChunk, Store};
-use cofit_kernels::{Prepared, Scratch};
+use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_regression::{Design, Task};
 
 use crate::edits::{apply, edited};
@@ -16,7 +16,7 @@ pub static SOUND: LazyLock<[Outcome; 4]> =
     LazyLock::new(|| [0, 1, 2, 3].map(|choices| scan(choices, &[]).expect("nobody lies")));
 
 fn work(chunk: &Chunk, design: Design, task: &Task) {
-    let prepared = Prepared::new(design);
+    let prepared = PreparedDesign::new(design);
     let _ = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
 }
 
@@ -29,7 +29,7 @@ pub fn orders(input: &[u8]) {
         0 => edited(design, edits).map(|design| work(chunk, design, task)),
         1 => edited(task, edits).map(|task| work(chunk, design.clone(), &task)),
         _ => {
-            let prepared = Prepared::new(design.clone());
+            let prepared = PreparedDesign::new(design.clone());
             let sound = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
             let partials = edited(&sound.expect("the task is sound")[0], edits);
             partials.map(|partials| {

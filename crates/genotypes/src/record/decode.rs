@@ -1,5 +1,5 @@
 use super::reals::{FloatDecoder, set_bits};
-use super::simd::Level;
+use super::simd::InstructionSet;
 use super::walk::{QuantisedDecoder, Walk};
 use super::{SPARSE_ONE_IN, form, gaps, layer_codes};
 use crate::input::Cursor;
@@ -88,13 +88,13 @@ pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()
     *into = match record.form {
         form::DENSE => {
             codes.resize(people as usize, 0);
-            record.walk(codes.len())?.next_codes(Level::best(), &mut codes)?;
+            record.walk(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
             Dosages::Dense { codes, denominator }
         }
         form::SPARSE => {
             gaps::read(&mut record.body, people as usize, &mut at)?;
             codes.resize(at.len(), 0);
-            record.walk(codes.len())?.next_codes(Level::best(), &mut codes)?;
+            record.walk(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
             Dosages::Sparse { people, base, at, codes, denominator }
         }
         form::REAL => {

@@ -15,7 +15,7 @@ impl Value for u64 {}
 
 impl Value for u16 {
     fn peel(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
-        simd::Level::best().peel(values, fill, mask)
+        simd::InstructionSet::best().peel(values, fill, mask)
     }
 }
 

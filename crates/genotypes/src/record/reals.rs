@@ -2,7 +2,7 @@
 //! for those serves, and the tail's values are merged in afterwards.
 
 use super::layers::count;
-use super::simd::{Level, widely};
+use super::simd::{InstructionSet, widely};
 use super::walk::{Tail, Walk, read_reals};
 
 /// So many people are decoded together, within the first-level cache.
@@ -36,11 +36,11 @@ impl<'a> FloatDecoder<'a> {
         let mut calls = [0; PIECE];
         for values in values.chunks_mut(PIECE) {
             let calls = &mut calls[..values.len()];
-            self.calls.next_codes(Level::best(), calls)?;
+            self.calls.next_codes(InstructionSet::best(), calls)?;
             let listed = count(calls, |call| call == IN_TAIL);
             let bits = bytemuck::cast_slice_mut(&mut values[..listed]);
             widely(|| read_reals(self.form, &mut self.tail, bits))?;
-            Level::best().merge(values, listed, calls);
+            InstructionSet::best().merge(values, listed, calls);
         }
         Some(())
     }

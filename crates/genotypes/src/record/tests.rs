@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 
-use super::simd::Level;
+use super::simd::InstructionSet;
 use super::*;
 use crate::{Dosages, MISSING};
 
@@ -95,7 +95,7 @@ proptest! {
         let kept: Vec<u16> = codes.iter().copied().filter(|&code| code != 0).collect();
         let bits = |eight: &[u16]| eight.iter().rev().fold(0, |bits, &code| bits << 1 | u8::from(code != 0));
         let expected_mask: Vec<u8> = codes.chunks(8).map(bits).collect();
-        for level in Level::available() {
+        for level in InstructionSet::available() {
             let (mut values, mut mask) = (codes.clone(), vec![0xaa; expected_mask.len()]);
             prop_assert_eq!(level.peel(&mut values, 0, &mut mask), kept.len());
             prop_assert_eq!((&values[..kept.len()], &mask), (&kept[..], &expected_mask));
@@ -114,7 +114,7 @@ prop_assert_eq!(values, expected);
             _ => call.into(),
         };
         let expected: Vec<f64> = calls.iter().enumerate().map(value).collect();
-        for level in Level::available() {
+        for level in InstructionSet::available() {
             let mut values: Vec<f64> = expected.iter().zip(&calls).filter(|(_, call)| **call == reals::IN_TAIL).map(|(&value, _)| value).collect();
             let listed = values.len();
             values.resize(calls.len(), 7.0);
@@ -128,7 +128,7 @@ prop_assert_eq!(values, expected);
         let (codes, step) = (codes.repeat(7), if small { 1 + step % 200 } else { step });
         let (mut bytes, _) = encode(&Dosages::Dense { codes: codes.clone(), denominator });
         bytes.resize(bytes.len() + slack, 0xff);
-        for level in Level::available() {
+        for level in InstructionSet::available() {
             let Some(mut walk) = walk(&bytes, codes.len() as u32) else { continue };
             let mut got = vec![7; codes.len()];
             got.chunks_mut(step).for_each(|tile| walk.walk.next_codes(level, tile).unwrap());

@@ -1,6 +1,6 @@
 //! Decodes a record's layers from front to back, any number of people at a time.
 
-use super::simd::{Level, prefetch_after, widely};
+use super::simd::{InstructionSet, prefetch_after, widely};
 use super::tail;
 use crate::MISSING;
 use crate::input::Cursor;
@@ -76,7 +76,7 @@ impl<'a> Walk<'a> {
         self.restore_from(depth + 1, kept, values)?;
         // Whole vectors are quicker than a ragged end, and the mask is clear beyond `count`.
         let rounded = values.len().min(count.next_multiple_of(32));
-        Level::best().restore(
+        InstructionSet::best().restore(
             &mut values[..rounded],
             kept,
             self.layers[depth].fill,
@@ -106,7 +106,7 @@ impl Layer<'_> {
 }
 
 impl Walk<'_> {
-    pub fn next_codes(&mut self, level: Level, codes: &mut [u16]) -> Option<()> {
+    pub fn next_codes(&mut self, level: InstructionSet, codes: &mut [u16]) -> Option<()> {
         if codes.len() > self.remaining {
             return None;
         }
@@ -136,7 +136,7 @@ impl QuantisedDecoder<'_> {
     /// Gives `None` past the last person, or if the record contradicts itself.
     #[must_use]
     pub fn next_codes(&mut self, codes: &mut [u16]) -> Option<()> {
-        self.walk.next_codes(Level::best(), codes)
+        self.walk.next_codes(InstructionSet::best(), codes)
     }
 }
 

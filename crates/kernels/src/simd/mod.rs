@@ -1,7 +1,7 @@
 //! Vectors of numbers, so that each kernel is written once for every instruction set.
 //!
 //! All of the crate's unsafe code is here. It rests on one rule: the x86 types are private to this
-//! module, and only [`Level::run`] names them, after it has asked the CPU.
+//! module, and only [`dispatch`] names them, after it has asked the CPU.
 
 mod portable;
 #[cfg(target_arch = "x86_64")]
@@ -10,6 +10,7 @@ mod x86;
 use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::Pod;
+use cofit_genotypes::SimdLevel;
 
 pub(crate) trait Real: Pod + PartialOrd {
     /// The bits after the binary point.
@@ -203,35 +204,25 @@ pub(crate) trait Vectorised {
     fn run<V: Lanes<Real = f32>>(self) -> Self::Output;
 }
 
-/// An instruction set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Level {
-    Portable,
-    Avx2,
-    Avx512,
+/// Returns the widest level at which this CPU has every extension that the kernels use.
+pub(crate) fn detected_level() -> SimdLevel {
+    #[cfg(target_arch = "x86_64")]
+    if x86::has_avx512() {
+        return SimdLevel::Avx512;
+    } else if x86::has_avx2() {
+        return SimdLevel::Avx2;
+    }
+    SimdLevel::Portable
 }
 
-impl Level {
-    /// The widest that this CPU has.
-    pub fn best() -> Self {
+/// Runs `work` at `level`, or at the CPU's widest level if that is lower.
+pub(crate) fn dispatch<W: Vectorised>(level: SimdLevel, work: W) -> W::Output {
+    match level.min(detected_level()) {
         #[cfg(target_arch = "x86_64")]
-        if x86::has_avx512() {
-            return Self::Avx512;
-        } else if x86::has_avx2() {
-            return Self::Avx2;
-        }
-        Self::Portable
-    }
-
-    /// Runs at this level, or at the CPU's best if that is lower.
-    pub(crate) fn run<W: Vectorised>(self, work: W) -> W::Output {
-        match self.min(Self::best()) {
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx512 => work.run::<x86::F32x16>(),
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => work.run::<x86::F32x8>(),
-            _ => work.run::<portable::F32x4>(),
-        }
+        SimdLevel::Avx512 => work.run::<x86::F32x16>(),
+        #[cfg(target_arch = "x86_64")]
+        SimdLevel::Avx2 => work.run::<x86::F32x8>(),
+        _ => work.run::<portable::F32x4>(),
     }
 }
 
@@ -269,8 +260,8 @@ mod tests {
 
     #[test]
     fn exponentials_are_right_to_the_last_bits() {
-        for level in [Level::Portable, Level::Avx2, Level::Avx512] {
-            let [single, double] = level.run(WorstExp);
+        for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
+            let [single, double] = dispatch(level, WorstExp);
             assert!(single < 2e-7 && double < 1e-15, "{level:?}: {single:e} {double:e}");
         }
     }

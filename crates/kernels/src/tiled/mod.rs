@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use std::iter::repeat;
 
 use cofit_core::Family;
-use cofit_genotypes::Chunk;
+use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{
     Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
 };
@@ -36,22 +36,26 @@ pub(crate) use self::reel::Slab;
 use self::reel::{Feed, Reel, SLAB, Slot};
 pub(crate) use self::table::Table;
 use self::walk::Tour;
-use crate::simd::{Lanes, Level, Vectorised};
+use crate::simd::{Lanes, Vectorised, dispatch};
 
 /// The sums of the variants that sit together take about this much at most.
 const MOST_SUMS_BYTES: usize = 16 << 20;
 
 /// A task that suits its table and its chunk.
 #[derive(Clone, Copy)]
-pub(crate) struct Job<'a> {
+pub(crate) struct TiledTask<'a> {
     pub chunk: &'a Chunk,
     pub table: &'a Table,
     pub task: &'a Task,
 }
 
 /// The jobs' chunks must all have the same people. `None` if some record does not decode.
-pub(crate) fn answer(level: Level, jobs: &[Job], slabs: &mut Vec<Slab>) -> Option<Vec<Partials>> {
-    let answers = level.run(Jobs { jobs, slabs })?;
+pub(crate) fn answer(
+    level: SimdLevel,
+    jobs: &[TiledTask],
+    slabs: &mut Vec<Slab>,
+) -> Option<Vec<Partials>> {
+    let answers = dispatch(level, Jobs { jobs, slabs })?;
     let mut answers = answers.into_iter().map(|answer| answer.expect("every variant is answered"));
     Some(jobs.iter().map(|job| pack(job.task, &mut answers)).collect())
 }
@@ -163,7 +167,7 @@ struct Sitting<'a, 'b> {
 }
 
 struct Jobs<'a> {
-    jobs: &'a [Job<'a>],
+    jobs: &'a [TiledTask<'a>],
     slabs: &'a mut Vec<Slab>,
 }
 
@@ -178,7 +182,7 @@ impl Vectorised for Jobs<'_> {
             let (mut reel, mut agendas) = (Reel::new(people, self.slabs), BTreeMap::new());
             let mut bytes = 0;
             while bytes < MOST_SUMS_BYTES
-                && let Some((&Job { chunk, table, task }, place)) = waiting.next()
+                && let Some((&TiledTask { chunk, table, task }, place)) = waiting.next()
             {
                 let key = std::ptr::from_ref(table);
                 let (_, agenda) = agendas.entry(key).or_insert((table, Agenda::default()));

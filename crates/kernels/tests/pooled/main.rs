@@ -8,7 +8,8 @@ mod together;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cofit_core::{Method, Outcome, Row};
-use cofit_kernels::{Engine, Level};
+use cofit_genotypes::SimdLevel;
+use cofit_kernels::Engine;
 use cofit_regression::NullFitError;
 use fastrand::Rng;
 use rayon::prelude::*;
@@ -112,7 +113,7 @@ fn a_common_trait() {
 
 #[test]
 fn every_instruction_set_and_the_plain_path() {
-    let tiled = [Level::Portable, Level::Avx2, Level::Avx512].map(Engine::Tiled);
+    let tiled = [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512].map(Engine::Tiled);
     let rng = &mut rng();
     for (case_rate, site_intercepts) in [(Some(0.2), false), (Some(0.2), true), (None, true)] {
         let shape = Shape { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cofit_core::sum::{LocalSum, local_sums};
 use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, DisclosureThresholds, Row, Segment};
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
-use cofit_kernels::{Engine, Prepared, Scratch};
+use cofit_kernels::{Engine, PreparedDesign, Scratch};
 use cofit_regression::{
     Design, IterationBudget, NullFitError, NullModel, Partials, Point, SiteModel, Task, Work,
     Workers, fit_batch, fit_null,
@@ -84,7 +84,7 @@ async fn scan_at(
     let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
     let (_folder, store) = store_of(cohort, &people);
     let prepared =
-        Prepared::with(path.engine, postcard::from_bytes(&wire(model.design())).unwrap());
+        PreparedDesign::with(path.engine, postcard::from_bytes(&wire(model.design())).unwrap());
     let mut worker =
         Worker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
 
@@ -173,7 +173,7 @@ pub fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
 
 struct Worker {
     store: Store,
-    prepared: Prepared,
+    prepared: PreparedDesign,
     scratch: Scratch,
     /// The last point asked about, by variant.
     points: BTreeMap<u32, Point>,

@@ -2,8 +2,9 @@
 
 use cofit_core::sum::local_sums;
 use cofit_core::{DisclosureThresholds, Family};
+use cofit_genotypes::SimdLevel;
 use cofit_genotypes::Store;
-use cofit_kernels::{Engine, Job, Level, Prepared, Scratch, run_together};
+use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::{
     Design, IterationBudget, Partials, SiteModel, Task, Workers, fit_batch, fit_null,
 };
@@ -15,7 +16,7 @@ use crate::{ORDINARY, rng};
 
 struct Recorder<'a> {
     store: &'a Store,
-    design: Prepared,
+    design: PreparedDesign,
     tasks: Vec<Task>,
 }
 
@@ -35,7 +36,7 @@ impl Workers for Recorder<'_> {
 async fn record(cohort: &Cohort, store: &Store) -> (Design, Vec<Task>) {
     let (columns, sum) = (columns_of(cohort, &cohort.people_at(0)), &mut local_sums(1).remove(0));
     let model = SiteModel::new(&fit_null(&columns, sum).await.unwrap(), &columns);
-    let design = Prepared::new(model.design().clone());
+    let design = PreparedDesign::new(model.design().clone());
     let mut recorder = Recorder { store, design, tasks: Vec::new() };
     let rules = DisclosureThresholds { min_carriers: 0, ..DisclosureThresholds::default() };
     let variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
@@ -61,23 +62,20 @@ fn scans_and_chunks_together_give_the_bits_that_they_give_alone() {
     let whole = |chunk| store.inventory().variants_of(chunk).collect::<Vec<_>>();
     let chunks = [0, 1].map(|chunk| store.read(chunk, &whole(chunk)).unwrap());
 
-    for level in [Level::Portable, Level::Avx2, Level::Avx512] {
+    for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
         let designs =
-            scans.each_ref().map(|scan| Prepared::with(Engine::Tiled(level), scan.0.clone()));
+            scans.each_ref().map(|scan| PreparedDesign::with(Engine::Tiled(level), scan.0.clone()));
         let mut jobs = Vec::new();
         for (design, (_, tasks)) in designs.iter().zip(&scans) {
-            let job = |task| Job { chunk: &chunks[Task::chunk(task) as usize], design, task };
+            let job = |task| ChunkTask { chunk: &chunks[Task::chunk(task) as usize], design, task };
             jobs.extend(tasks.iter().map(job));
         }
         rng.shuffle(&mut jobs);
         let scratch = &mut Scratch::default();
-        let together = run_together(&jobs, scratch).unwrap();
+        let together = run_fused(&jobs, scratch).unwrap();
         assert!(together.len() == jobs.len() && jobs.len() > 40);
         for (job, together) in jobs.iter().zip(&together) {
-            assert!(
-                wire(together) == wire(&run_together(&[*job], scratch).unwrap()[0]),
-                "{level:?}"
-            );
+            assert!(wire(together) == wire(&run_fused(&[*job], scratch).unwrap()[0]), "{level:?}");
         }
     }
 }

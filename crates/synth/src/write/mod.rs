@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use crate::consortium::{Listing, Site};
 use crate::genome::{self, Locus};
-use crate::{Format, SynthError, dosages};
+use crate::{OutputFormat, SynthError, dosages};
 
 /// Digits gain little from more effort.
 const GZIP_LEVEL: u32 = 2;
@@ -43,19 +43,25 @@ struct Label {
 pub fn genotypes(
     site: &Site,
     chosen: &[u32],
-    format: Format,
+    format: OutputFormat,
     dir: &Path,
 ) -> Result<(), SynthError> {
     let variants = chosen.iter().copied().filter(|&v| site.listing(v) != Listing::Absent).collect();
     let source = Source { site, variants };
     match format {
-        Format::Pgen => pgen::write(&source, dir),
-        Format::Bed => bed::write(&source, dir),
-        Format::Bgen => bgen::write(&source, dir),
-        Format::Vcf => vcf::write_text(&source, dir),
-        Format::Bcf => vcf::write_binary(&source, dir),
-        Format::Mixed => {
-            let turns = [Format::Pgen, Format::Vcf, Format::Bgen, Format::Bed, Format::Bcf];
+        OutputFormat::Pgen => pgen::write(&source, dir),
+        OutputFormat::Bed => bed::write(&source, dir),
+        OutputFormat::Bgen => bgen::write(&source, dir),
+        OutputFormat::Vcf => vcf::write_text(&source, dir),
+        OutputFormat::Bcf => vcf::write_binary(&source, dir),
+        OutputFormat::Mixed => {
+            let turns = [
+                OutputFormat::Pgen,
+                OutputFormat::Vcf,
+                OutputFormat::Bgen,
+                OutputFormat::Bed,
+                OutputFormat::Bcf,
+            ];
             genotypes(site, chosen, turns[site.number as usize % turns.len()], dir)
         }
     }

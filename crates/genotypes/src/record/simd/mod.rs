@@ -11,10 +11,11 @@ use std::sync::LazyLock;
 use super::layers::{peel_from, restore_down_to};
 use super::reals::merge_down_to;
 use super::walk::Walk;
+use crate::SimdLevel;
 
 /// An instruction set that this CPU has. All give the same results.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Level(Instructions);
+pub(super) struct InstructionSet(Instructions);
 
 #[derive(Clone, Copy, Debug)]
 enum Instructions {
@@ -28,7 +29,7 @@ enum Instructions {
     Avx512,
 }
 
-impl Level {
+impl InstructionSet {
     /// From the slowest to the fastest.
     pub fn available() -> Vec<Self> {
         let mut levels = vec![Self(Instructions::Portable)];
@@ -47,14 +48,9 @@ impl Level {
 
     /// `COFIT_SIMD=avx2` or `portable` holds it back, for measuring.
     pub fn best() -> Self {
-        static BEST: LazyLock<Level> = LazyLock::new(|| {
-            let most = match std::env::var("COFIT_SIMD").as_deref() {
-                Ok("portable") => 0,
-                Ok("avx2") => 1,
-                _ => usize::MAX,
-            };
-            let levels = Level::available();
-            levels[most.min(levels.len() - 1)]
+        static BEST: LazyLock<InstructionSet> = LazyLock::new(|| {
+            let levels = InstructionSet::available();
+            levels[(SimdLevel::from_env() as usize).min(levels.len() - 1)]
         });
         *BEST
     }
@@ -62,7 +58,7 @@ impl Level {
     pub fn peel(self, values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
         let whole = values.len() / 32 * 32;
         let (vectors, bits) = (&mut values[..whole], &mut mask[..whole / 8]);
-        // SAFETY: a `Level` only names instructions that `available` has detected.
+        // SAFETY: an `InstructionSet` only names instructions that `available` has detected.
         let (done, kept) = match self.0 {
             Instructions::Portable => (0, 0),
             #[cfg(target_arch = "x86_64")]
@@ -147,7 +143,7 @@ pub(super) fn prefetch_after(used: &[u8]) {
 /// Runs a plain loop as the compiler vectorises it for AVX2, where the CPU has that.
 #[inline]
 pub(super) fn widely<R>(work: impl FnOnce() -> R) -> R {
-    match Level::best().0 {
+    match InstructionSet::best().0 {
         Instructions::Portable => work(),
         // SAFETY: the other levels include AVX2 and POPCNT.
         #[cfg(target_arch = "x86_64")]
