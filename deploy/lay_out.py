@@ -111,7 +111,7 @@ class Bundle:
                 "state_dir": f"{state}/{name}",
                 "worker_keys": [self.key(f"{site}-workers")],
                 "phenotypes": f"{data}/sites/{site}/phenotypes.tsv",
-                "archive": f"{state}/archive/{site}",
+                "history_dir": f"{state}/archive/{site}",
             }
         listen = f"0.0.0.0:{node['port']}"
         self.write(name, charter="charter.toml", key=f"keys/{name}.key", listen=listen, **own)

@@ -70,7 +70,7 @@ def test_a_gateway_that_lists_itself_in_its_own_charter_cannot_contribute(cluste
     charter = cluster.state / "forged.toml"
     text = setting(real, "charter").read_text()
     charter.write_text(text.replace(public(setting(real, "key")), public(key)))
-    own = {name: cluster.state / f"intruder-{name}" for name in ("state_dir", "archive")}
+    own = {name: cluster.state / f"intruder-{name}" for name in ("state_dir", "history_dir")}
     with intruder(
         cluster, "gateway", real, key=key, charter=charter, listen="127.0.0.1:0", **own
     ) as log:

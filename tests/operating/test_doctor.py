@@ -141,9 +141,9 @@ def test_stores(cluster, examine, tmp_path):
 
 
 def test_disks(cluster, examine, tmp_path):
-    findings = examine(GATEWAY, state_dir="/dev/null/state", archive="/dev/null/state/archive")
+    findings = examine(GATEWAY, state_dir="/dev/null/state", history_dir="/dev/null/state/archive")
     assert says(findings["state_dir"], "fail", "cannot write")
-    assert says(findings["archive"], "warn", "back it up")
+    assert says(findings["history_dir"], "warn", "back it up")
     assert says(examine(COORDINATOR, ledger=tmp_path / "new")["ledger"], "warn", "restore")
     assert not (tmp_path / "new").exists()
 
@@ -152,13 +152,13 @@ def test_a_disk_that_is_too_small(cluster, tmp_path):
     small = tmp_path / "small"
     small.mkdir()
     config = Path(shutil.copy(cluster.config(GATEWAY), tmp_path))
-    amend(config, archive=small)
+    amend(config, history_dir=small)
     mount = f'mount -t tmpfs -o size=1m none {small} && exec "$@"'
     words = ["--map-root-user"] * (os.geteuid() != 0) + ["--mount", "sh", "-c", mount, "sh"]
     if subprocess.run(["unshare", *words, "true"]).returncode:
         pytest.skip("this needs the right to mount a small disk")
     done = cofit(*words, COFIT, "doctor", config, program="unshare")
-    assert "make room for 2.00 GB, or change `archive`" in done.stdout
+    assert "make room for 2.00 GB, or change `history_dir`" in done.stdout
 
 
 def test_a_consortium_that_imputes(tmp_path):

@@ -50,11 +50,11 @@ def documented(title):
 
 
 @pytest.mark.parametrize(
-    "title", ["Analyst", "Coordinator", "Gateway", "Worker", "Custodian", "Genotypes", "Arrays"]
+    "title", ["Analyst", "Coordinator", "Gateway", "Worker", "Custodian", "Genotypes", "Imputation"]
 )
 def test_every_setting_is_documented(tmp_path, title):
     """The error for an unknown setting lists the known ones."""
-    config, is_table = tmp_path / "settings.toml", title in ("Genotypes", "Arrays")
+    config, is_table = tmp_path / "settings.toml", title in ("Genotypes", "Imputation")
     config.write_text(f"[{title.lower()}]\n" * is_table + "nonsense = 1\n")
     role = "gateway" if is_table else title.lower()
     words = ("scan", "list", "--profile") if role == "analyst" else (role, "--config")

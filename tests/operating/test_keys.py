@@ -126,7 +126,7 @@ def test_a_sites_old_key_opens_nothing(tmp_path):
 
 def amended(stale, **settings):
     """A second gateway needs a port and directories of its own."""
-    places = {name: stale.parent / f"thief-{name}" for name in ("state_dir", "archive")}
+    places = {name: stale.parent / f"thief-{name}" for name in ("state_dir", "history_dir")}
     amend(stale, listen=f"127.0.0.1:{free_port()}", **places, **settings)
     return stale
 

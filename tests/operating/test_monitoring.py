@@ -86,7 +86,7 @@ def test_the_metrics_count_the_work(run):
         0 < gateway["cofit_upload_bytes_total",] < hub["cofit_site_received_bytes_total", "site01"]
     )
     assert gateway["cofit_link_up", "coordinator-1"] == gateway["cofit_workers",] == 1
-    assert samples(run.ports["site01-worker-1"])["cofit_orders_total", "done"] >= VARIANTS / 128
+    assert samples(run.ports["site01-worker-1"])["cofit_worker_requests_total", "done"] >= VARIANTS / 128
 
     page = (ROOT / "docs/monitoring.md").read_text()
     assert not {

@@ -9,7 +9,7 @@ use cofit_client::Analyst;
 use cofit_genotypes::Shard;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, parse_toml};
-use cofit_site::Keeper;
+use cofit_site::StoreImporter;
 use cofit_transport::TlsDialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,8 @@ pub struct GatewayConfig {
     pub phenotypes: PathBuf,
     pub allowed_columns: Option<Vec<String>>,
     /// Every scan's columns as they were. Back it up with the inputs, apart from `state_dir`.
-    pub archive: PathBuf,
+    #[serde(alias = "archive")]
+    pub history_dir: PathBuf,
     /// The IIDs of people who have withdrawn their consent, one a line.
     pub withdrawn: Option<PathBuf>,
     /// By default `state_dir/store`.
@@ -72,7 +73,8 @@ pub struct GatewayConfig {
     /// With this the gateway keeps the store, for workers that share its file system.
     pub genotypes: Option<Genotypes>,
     /// With this instead, it has the workers impute that store.
-    pub arrays: Option<Arrays>,
+    #[serde(alias = "arrays")]
+    pub imputation: Option<ImputationConfig>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +91,8 @@ pub struct WorkerConfig {
     /// With this the worker keeps its store itself, on its own disk.
     pub genotypes: Option<Genotypes>,
     /// With this the worker also imputes, for a gateway that has the same table.
-    pub arrays: Option<Arrays>,
+    #[serde(alias = "arrays")]
+    pub imputation: Option<ImputationConfig>,
     /// For imputation's working files. By default, the system's folder for temporary files.
     pub scratch: Option<PathBuf>,
 }
@@ -113,7 +116,7 @@ pub struct CustodianConfig {
 /// What a store is imputed from.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Arrays {
+pub struct ImputationConfig {
     /// Phased genotypes, as VCF or BCF.
     pub file: PathBuf,
     /// The consortium's variant list.
@@ -161,12 +164,12 @@ impl<T> Loaded<T> {
         Ok(Arc::new(Charter::read(&self.path(charter))?))
     }
 
-    fn keeper(
+    fn importer(
         &self,
         genotypes: Option<&Genotypes>,
         store: PathBuf,
         threads: Option<NonZeroUsize>,
-    ) -> Result<Option<Arc<Keeper>>> {
+    ) -> Result<Option<Arc<StoreImporter>>> {
         let Some(Genotypes { files, variants, shard }) = genotypes else { return Ok(None) };
         let (index, count) = shard.unwrap_or((0, 1));
         ensure!(
@@ -174,14 +177,15 @@ impl<T> Loaded<T> {
             "shard = [{index}, {count}] must count from 0 and stay below {count}"
         );
         let files = files.iter().map(|file| self.path(file)).collect();
-        let keeper = Keeper::new(files, self.path(variants), store, Shard { index, count });
-        Ok(Some(Arc::new(keeper.with_threads(threads.map(usize::from)))))
+        let importer =
+            StoreImporter::new(files, self.path(variants), store, Shard { index, count });
+        Ok(Some(Arc::new(importer.with_threads(threads.map(usize::from)))))
     }
 }
 
 impl Loaded<GatewayConfig> {
-    pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
-        self.keeper(self.settings.genotypes.as_ref(), self.store(), self.settings.threads)
+    pub fn store_importer(&self) -> Result<Option<Arc<StoreImporter>>> {
+        self.importer(self.settings.genotypes.as_ref(), self.store(), self.settings.threads)
     }
 
     pub fn store(&self) -> PathBuf {
@@ -191,8 +195,8 @@ impl Loaded<GatewayConfig> {
 }
 
 impl Loaded<WorkerConfig> {
-    pub fn store_keeper(&self) -> Result<Option<Arc<Keeper>>> {
-        self.keeper(
+    pub fn store_importer(&self) -> Result<Option<Arc<StoreImporter>>> {
+        self.importer(
             self.settings.genotypes.as_ref(),
             self.path(&self.settings.store),
             self.settings.threads,

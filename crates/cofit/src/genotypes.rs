@@ -72,18 +72,18 @@ pub fn variants(command: VariantsCommand, output: &Output) -> Result<()> {
 
 pub fn import(args: ImportArgs, output: &Output) -> Result<()> {
     let ImportArgs { settings, threads } = args;
-    let keeper = if let Some(gateway) = settings.gateway {
+    let importer = if let Some(gateway) = settings.gateway {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
         config.settings.threads = threads.or(config.settings.threads);
-        config.store_keeper()?
+        config.store_importer()?
     } else {
         let mut config = Loaded::<WorkerConfig>::read(&settings.worker.unwrap_or_default())?;
         config.settings.threads = threads.or(config.settings.threads);
-        config.store_keeper()?
+        config.store_importer()?
     };
-    match keeper
+    match importer
         .context("the settings have no [genotypes] table with `files` and `variants`")?
-        .ensure()?
+        .import_if_stale()?
     {
         Some(report) => output.show(&report),
         None => output.either(&"the store already holds these files", &json!({})),

@@ -10,16 +10,16 @@ use cofit_coordinator::Coordinator;
 use cofit_custodian::Custodian;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::PROTOCOL_VERSION;
-use cofit_site::Keeper;
-use cofit_site::arrays::{Dispatcher, ImputingWorker};
+use cofit_site::StoreImporter;
 use cofit_site::gateway::Gateway;
+use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::worker::Worker;
 use cofit_transport::{Link, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
 use crate::config::{
-    Arrays, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, WorkerConfig,
+    CoordinatorConfig, CustodianConfig, GatewayConfig, ImputationConfig, Loaded, WorkerConfig,
 };
 use crate::cores;
 use crate::exporter::Exporter;
@@ -89,8 +89,8 @@ pub fn gateway(args: &Args) -> Result<()> {
         Exporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers =
             listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
-        if let Some(arrays) = &settings.arrays {
-            gateway.keeper = Some(start_imputing(&config, arrays, &gateway).await?);
+        if let Some(arrays) = &settings.imputation {
+            gateway.importer = Some(start_imputing(&config, arrays, &gateway).await?);
         }
         let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
         Err(error.into())
@@ -105,30 +105,35 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         state_dir: config.path(&settings.state_dir),
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.allowed_columns.clone(),
-        archive: config.path(&settings.archive),
+        history_dir: config.path(&settings.history_dir),
         withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
-        keeper: config.store_keeper()?,
+        importer: config.store_importer()?,
         peer_memory_bytes: peer_memory_bytes(settings.peer_memory_mb),
     })
 }
 
 async fn start_imputing(
     config: &Loaded<GatewayConfig>,
-    arrays: &Arrays,
+    arrays: &ImputationConfig,
     gateway: &Gateway,
-) -> Result<Arc<Keeper>> {
-    ensure!(gateway.keeper.is_none(), "the settings have both [genotypes] and [arrays]; keep one");
-    let dispatcher =
-        Dispatcher::new(&gateway.charter, Arc::new(TlsDialer::new(gateway.identity.clone())));
-    let dispatcher = Arc::new(
-        dispatcher.context("the settings have [arrays], but the charter has no [custodian]")?,
+) -> Result<Arc<StoreImporter>> {
+    ensure!(
+        gateway.importer.is_none(),
+        "the settings have both [genotypes] and [imputation]; keep one"
+    );
+    let scheduler = ImputationScheduler::new(
+        &gateway.charter,
+        Arc::new(TlsDialer::new(gateway.identity.clone())),
+    );
+    let scheduler = Arc::new(
+        scheduler.context("the settings have [imputation], but the charter has no [custodian]")?,
     );
     let workers = config.settings.worker_keys.clone();
     tokio::spawn(
-        dispatcher.clone().run(listen(&arrays.address, gateway.identity.clone(), workers).await?),
+        scheduler.clone().run(listen(&arrays.address, gateway.identity.clone(), workers).await?),
     );
     let (array, variants) = (config.path(&arrays.file), config.path(&arrays.variants));
-    Ok(Arc::new(Keeper::imputing(array, variants, config.store(), dispatcher)))
+    Ok(Arc::new(StoreImporter::imputing(array, variants, config.store(), scheduler)))
 }
 
 pub fn worker(args: &Args) -> Result<()> {
@@ -140,10 +145,10 @@ pub fn worker(args: &Args) -> Result<()> {
         gateway_address: settings.gateway.clone(),
         gateway_key: settings.gateway_key,
         store: config.path(&settings.store),
-        keeper: config.store_keeper()?,
+        importer: config.store_importer()?,
         threads: args.threads(settings.threads, cores()) as u32,
     };
-    let imputing = settings.arrays.as_ref().map(|arrays| ImputingWorker {
+    let imputing = settings.imputation.as_ref().map(|arrays| ImputingWorker {
         gateway_address: arrays.address.clone(),
         gateway_key: worker.gateway_key,
         array: config.path(&arrays.file),

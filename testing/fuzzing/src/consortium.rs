@@ -167,9 +167,9 @@ impl Consortium {
                 state_dir: home.join("state"),
                 phenotypes: home.join("phenotypes.tsv"),
                 allowed_columns: None,
-                archive: home.join("archive"),
+                history_dir: home.join("archive"),
                 withdrawn: Some(home.join("withdrawn")),
-                keeper: None,
+                importer: None,
                 peer_memory_bytes: 1 << 26,
             };
             let gateway = gateway.run(dialer(site), wires.listen(identity(site).public()));
@@ -211,7 +211,7 @@ pub fn worker(folder: &Path, site: &str) -> Worker {
         gateway_address: String::new(),
         gateway_key: identity(site).public(),
         store: folder.join(site).join("store"),
-        keeper: None,
+        importer: None,
         threads: 1,
     }
 }

@@ -6,7 +6,7 @@ use cofit_masking::Handshake;
 use cofit_protocol::analyst::{Answer, Request};
 use cofit_protocol::site::{FromSite, JobContext, Reply, ToSite};
 use cofit_protocol::{Batch, Certified, Freeze, HealthReport, Plan, Record, ScanRequest};
-use cofit_site::orders::{Joining, Report, ToWorker};
+use cofit_site::worker::messages::{ToWorker, WorkerHello, WorkerResponse};
 use cofit_transport::Link;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, duplex};
@@ -37,8 +37,8 @@ pub fn link(input: &[u8]) {
         8 => _ = edited(&SOUND[0].census, bytes).map(|census| census.needs_every_group(1)),
         9 => receive(stream, |release: Release| assert!(release.check().is_err())),
         11 => receive(stream, drop::<ToWorker>),
-        12 => receive(stream, drop::<Joining>),
-        13 => receive(stream, drop::<Report>),
+        12 => receive(stream, drop::<WorkerHello>),
+        13 => receive(stream, drop::<WorkerResponse>),
         14 => receive(stream, drop::<HealthReport>),
         _ => drop(edited(&SOUND[0].null_model, bytes).map(|model| model.notices())),
     }

@@ -26,8 +26,8 @@ pub fn settings(input: &[u8]) {
         assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
     }
     let _ = (Loaded::<AnalystConfig>::read(path), Loaded::<CustodianConfig>::read(path));
-    let _ = Loaded::<GatewayConfig>::read(path).and_then(|gateway| gateway.store_keeper());
-    let _ = Loaded::<WorkerConfig>::read(path).and_then(|worker| worker.store_keeper());
+    let _ = Loaded::<GatewayConfig>::read(path).and_then(|gateway| gateway.store_importer());
+    let _ = Loaded::<WorkerConfig>::read(path).and_then(|worker| worker.store_importer());
     if let Ok(url) = Loaded::<CoordinatorConfig>::read(path).map(|config| config.ledger_url()) {
         // Its certificates may be any file on the machine, and some of those never end.
         if url.split_once('?').is_none_or(|(_, options)| !options.contains(['/', '%'])) {

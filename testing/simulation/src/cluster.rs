@@ -121,9 +121,9 @@ impl Cluster {
             state_dir: self.state_dir(site),
             phenotypes: self.world.phenotypes(site),
             allowed_columns: None,
-            archive: self.disks.path().join("archives").join(site),
+            history_dir: self.disks.path().join("archives").join(site),
             withdrawn: None,
-            keeper: None,
+            importer: None,
         };
         let running = gateway.run(self.dialer(site), self.network.listen(site, 0));
         spawn(async { panic!("a gateway stopped: {}", running.await.unwrap_err()) })
@@ -137,7 +137,7 @@ impl Cluster {
             gateway_address: site.to_owned(),
             gateway_key: identity(site).public(),
             store: self.world.store(store),
-            keeper: None,
+            importer: None,
             threads: 2,
         };
         let running = worker.run(self.dialer(node));

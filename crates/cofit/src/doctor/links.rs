@@ -72,7 +72,7 @@ pub async fn gateway(identity: &Identity, address: &str, key: PublicKey, finding
 
 pub async fn custodian(Membership { charter, identity }: &Membership, findings: &mut Findings) {
     let Some(custodian) = &charter.custodian else {
-        let remedy = "have the charter name one, or import [genotypes] instead of [arrays]";
+        let remedy = "have the charter name one, or import [genotypes] instead of [imputation]";
         return findings.fail("custodian", "the charter has none", remedy);
     };
     let (address, key) = (&custodian.address, custodian.key);

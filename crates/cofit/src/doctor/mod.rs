@@ -42,7 +42,7 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
     let has = |names: &[&str]| names.iter().any(|&name| table.contains_key(name));
     if has(&["gateway", "gateway_key"]) {
         site::worker(&settings(path, "a worker", findings)?, findings).await
-    } else if has(&["phenotypes", "worker_keys", "archive"]) {
+    } else if has(&["phenotypes", "worker_keys", "history_dir", "archive"]) {
         gateway(&settings(path, "a gateway", findings)?, findings).await
     } else if has(&["release_log", "custody", "panel"]) {
         custodian(&settings(path, "a custodian", findings)?, findings).await
@@ -118,7 +118,7 @@ async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Opt
             "unless a new freeze is coming, get the consortium's list and run `cofit import`",
         );
     }
-    if config.settings.arrays.is_some() {
+    if config.settings.imputation.is_some() {
         links::custodian(&member, findings).await;
     }
     Some(())

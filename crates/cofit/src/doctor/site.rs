@@ -5,10 +5,10 @@ use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
 use cofit_phenotypes::Table;
-use cofit_site::Keeper;
+use cofit_site::StoreImporter;
 
 use super::{Findings, files, links};
-use crate::config::{Arrays, GatewayConfig, Genotypes, Loaded, WorkerConfig};
+use crate::config::{GatewayConfig, Genotypes, ImputationConfig, Loaded, WorkerConfig};
 
 /// Fractional dosages took 0.35, and hard calls take less. See `journal/store-format.md`.
 const STORE_BYTES_PER_DOSAGE: f64 = 0.4;
@@ -25,15 +25,15 @@ pub async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Findings) -> O
     let settings = &config.settings;
     let identity = files::key(&config.path(&settings.key), findings);
     let store = config.path(&settings.store);
-    let keeper = findings.require("genotypes", config.store_keeper(), "mend `shard`").flatten();
-    if let Some((genotypes, keeper)) = settings.genotypes.as_ref().zip(keeper) {
-        kept_store(config, genotypes, &keeper, &store, findings);
+    let importer = findings.require("genotypes", config.store_importer(), "mend `shard`").flatten();
+    if let Some((genotypes, importer)) = settings.genotypes.as_ref().zip(importer) {
+        kept_store(config, genotypes, &importer, &store, findings);
     } else {
         let remedy = "`store` must be the gateway's store, on a file system that this machine \
                       shares; run `cofit import --gateway` there first";
         match Store::open(&store) {
             Ok(store) => sample(&store, findings),
-            Err(error) if settings.arrays.is_some() => findings.warn("store", error, TO_IMPUTE),
+            Err(error) if settings.imputation.is_some() => findings.warn("store", error, TO_IMPUTE),
             Err(error) => findings.fail("store", error, remedy),
         }
     }
@@ -50,25 +50,30 @@ const TO_IMPUTE: &str = "start the gateway and its workers, and they will impute
 /// Returns the length of the site's variant list.
 pub fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<u32> {
     let settings = &config.settings;
-    let (state_dir, archive) = (config.path(&settings.state_dir), config.path(&settings.archive));
+    let (state_dir, history_dir) =
+        (config.path(&settings.state_dir), config.path(&settings.history_dir));
     files::writable("state_dir", &state_dir, 0, findings);
-    files::writable("archive", &archive, 0, findings);
-    if archive.starts_with(&state_dir) {
+    files::writable("history_dir", &history_dir, 0, findings);
+    if history_dir.starts_with(&state_dir) {
         let finding = "it is inside `state_dir`, but unlike that it cannot be made again";
-        findings.warn("archive", finding, "move it elsewhere, and back it up");
+        findings.warn("history_dir", finding, "move it elsewhere, and back it up");
     }
     if settings.worker_keys.is_empty() {
         let remedy = "make a key with `cofit key new`, and list the public key that it prints";
         findings.fail("worker_keys", "no worker could join", remedy);
     }
-    let keeper = findings.require("genotypes", config.store_keeper(), "mend `shard`").flatten();
-    let cohort = match (settings.genotypes.as_ref().zip(keeper), &settings.arrays) {
+    let importer = findings.require("genotypes", config.store_importer(), "mend `shard`").flatten();
+    let cohort = match (settings.genotypes.as_ref().zip(importer), &settings.imputation) {
         (Some(_), Some(_)) => {
-            findings.fail("genotypes", "there is also an [arrays] table", "keep one of the two");
+            findings.fail(
+                "genotypes",
+                "there is also an [imputation] table",
+                "keep one of the two",
+            );
             None
         }
-        (Some((genotypes, keeper)), None) => {
-            kept_store(config, genotypes, &keeper, &config.store(), findings)
+        (Some((genotypes, importer)), None) => {
+            kept_store(config, genotypes, &importer, &config.store(), findings)
         }
         (None, Some(arrays)) => imputed_store(config, arrays, findings),
         (None, None) => {
@@ -90,11 +95,11 @@ type Cohort = (BTreeSet<String>, u32);
 fn kept_store<T>(
     config: &Loaded<T>,
     genotypes: &Genotypes,
-    keeper: &Keeper,
+    importer: &StoreImporter,
     path: &Path,
     findings: &mut Findings,
 ) -> Option<Cohort> {
-    let store = Store::open(path).ok().filter(|_| keeper.is_current());
+    let store = Store::open(path).ok().filter(|_| importer.is_current());
     let source = source(config, genotypes, store.is_some(), findings);
     if let Some(store) = store {
         sample(&store, findings);
@@ -140,13 +145,13 @@ fn source<T>(
 
 fn imputed_store(
     config: &Loaded<GatewayConfig>,
-    arrays: &Arrays,
+    arrays: &ImputationConfig,
     findings: &mut Findings,
 ) -> Option<Cohort> {
     let array = HaplotypeFile::open(&config.path(&arrays.file));
-    let array = findings.require("arrays", array, "mend `file`")?;
+    let array = findings.require("imputation", array, "mend `file`")?;
     let list = VariantList::read_tsv(&config.path(&arrays.variants));
-    let list = findings.require("arrays", list, "mend `variants`")?;
+    let list = findings.require("imputation", list, "mend `variants`")?;
     match Store::open(&config.store()) {
         Ok(store) => sample(&store, findings),
         Err(error) => findings.warn("store", error, TO_IMPUTE),

@@ -11,7 +11,7 @@ use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
 use cofit_phenotypes::Table;
 use cofit_protocol::{Charter, Coordinator, Member};
-use cofit_site::Keeper;
+use cofit_site::StoreImporter;
 use rayon::prelude::*;
 
 use super::panel::find_haplotypes;
@@ -19,7 +19,8 @@ use super::ports::Ports;
 use super::{Cluster, Node, Role, Roster, UpArgs};
 use crate::charter::with_rules;
 use crate::config::{
-    self, AnalystConfig, Arrays, CoordinatorConfig, GatewayConfig, Genotypes, WorkerConfig,
+    self, AnalystConfig, CoordinatorConfig, GatewayConfig, Genotypes, ImputationConfig,
+    WorkerConfig,
 };
 
 /// One machine holds all the data anyway, and small trial cohorts have few carriers.
@@ -168,8 +169,11 @@ impl Cluster {
             return self.check_array(&site.name, array, model);
         }
         let list = self.variants_path();
-        let keeper = Keeper::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
-        if let Some(report) = keeper.ensure().with_context(|| format!("site {}", site.name))? {
+        let importer =
+            StoreImporter::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
+        if let Some(report) =
+            importer.import_if_stale().with_context(|| format!("site {}", site.name))?
+        {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
         }
         Ok(Store::open(&self.store(site))?.inventory().people.len() as u64)
@@ -213,9 +217,11 @@ impl Cluster {
         let (gateway_key, address) = (self.new_key(&gateway.name)?, ports.address()?);
         let variants = self.variants_path();
         let arrays = match site.array.clone() {
-            Some(file) => {
-                Some(Arrays { file, variants: variants.clone(), address: ports.address()? })
-            }
+            Some(file) => Some(ImputationConfig {
+                file,
+                variants: variants.clone(),
+                address: ports.address()?,
+            }),
             None => None,
         };
         let settings = GatewayConfig {
@@ -230,14 +236,14 @@ impl Cluster {
             store: None,
             threads: None,
             metrics: None,
-            archive: self.directory.join("archive").join(site.name.as_str()),
+            history_dir: self.directory.join("archive").join(site.name.as_str()),
             withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
             genotypes: arrays.is_none().then(|| Genotypes {
                 files: site.genotypes.clone(),
                 variants,
                 shard: None,
             }),
-            arrays: arrays.clone(),
+            imputation: arrays.clone(),
         };
         config::write(&self.config_path(&gateway.name), &settings)?;
         self.roster.nodes.push(gateway);
@@ -250,7 +256,7 @@ impl Cluster {
             threads: NonZeroUsize::new(threads.max(1) as usize),
             metrics: None,
             genotypes: None,
-            arrays,
+            imputation: arrays,
             scratch: None,
         };
         for number in 1..=workers {

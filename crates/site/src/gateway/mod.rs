@@ -1,13 +1,14 @@
 //! The gateway holds the site's key, applies the disclosure rules, and masks.
 //! It dials every coordinator of the charter, and takes none of them at its word.
 
-mod briefs;
+mod audit;
+mod context_cache;
 mod jobs;
 mod models;
-mod outlet;
 mod rounds;
 mod session;
 mod witness;
+mod worker_pool;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -23,12 +24,12 @@ use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
-use self::outlet::AuditLog;
+use self::audit::AuditLog;
 use self::witness::Witness;
+use crate::backoff::Redial;
 use crate::blocking::offload;
-use crate::crew::Crew;
-use crate::redial::Redial;
-use crate::{Keeper, KeeperError};
+use crate::gateway::worker_pool::Crew;
+use crate::{ImporterError, StoreImporter};
 
 pub struct Gateway {
     pub charter: Arc<Charter>,
@@ -39,11 +40,11 @@ pub struct Gateway {
     /// The phenotype file's columns that scans may use. `None` allows all.
     pub allowed_columns: Option<Vec<String>>,
     /// The history of scans. It holds participant records that cannot always be made again.
-    pub archive: PathBuf,
+    pub history_dir: PathBuf,
     /// The IIDs of people who have withdrawn their consent, one a line.
     pub withdrawn: Option<PathBuf>,
     /// For a store that the workers share.
-    pub keeper: Option<Arc<Keeper>>,
+    pub importer: Option<Arc<StoreImporter>>,
     /// What each coordinator's briefs, jobs and messages may take. Beyond it, it loses its link.
     pub peer_memory_bytes: usize,
 }
@@ -55,10 +56,10 @@ pub enum GatewayError {
          check the `key` setting, or have the charter list this key"
     )]
     NotInCharter(cofit_masking::PublicKey),
-    #[error("cannot open the archive: {0}; check the `archive` setting")]
+    #[error("cannot open the archive: {0}; check the `history_dir` setting")]
     Archive(std::io::Error),
     #[error(transparent)]
-    Store(#[from] KeeperError),
+    Store(#[from] ImporterError),
 }
 
 /// What all of a gateway's sessions share.
@@ -85,13 +86,13 @@ impl Gateway {
     ) -> Result<Infallible, GatewayError> {
         let key = self.identity.public();
         let name = self.charter.site_with_key(&key).ok_or(GatewayError::NotInCharter(key))?;
-        if let Some(keeper) = self.keeper.clone() {
-            offload(move || keeper.ensure()).await?;
+        if let Some(importer) = self.importer.clone() {
+            offload(move || importer.import_if_stale()).await?;
         }
-        let (archive, secret) = (self.archive.clone(), self.disclosure_secret());
+        let (archive, secret) = (self.history_dir.clone(), self.disclosure_secret());
         let history = offload(move || History::open(&archive, secret)).await;
         let history = history.map_err(GatewayError::Archive)?;
-        let (crew, foreman) = Crew::new(workers, self.keeper.clone());
+        let (crew, foreman) = Crew::new(workers, self.importer.clone());
         let site = Arc::new(Site {
             name,
             crew,
@@ -99,7 +100,7 @@ impl Gateway {
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
             last_table: PhenotypeCache::default(),
-            lookout: Lookout::new(self.archive.clone(), secret),
+            lookout: Lookout::new(self.history_dir.clone(), secret),
             modelling: Mutex::default(),
             settings: self,
         });

@@ -6,7 +6,7 @@ use cofit_transport::Held;
 use tokio::sync::OnceCell;
 
 use super::jobs::Stop;
-use crate::crew::SharedModel;
+use crate::gateway::worker_pool::SharedModel;
 
 /// Batches come in genome order, so a few suffice. One for every chromosome would take a gigabyte.
 const KEPT: usize = 4;

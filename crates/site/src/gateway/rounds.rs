@@ -6,7 +6,7 @@ use cofit_protocol::site::{Reply, Ticket};
 use cofit_transport::Held;
 use tokio::sync::oneshot;
 
-use super::outlet::Outlet;
+use super::audit::Outlet;
 
 /// Between rounds a job keeps its totals, and what it has worked out from them.
 const KEPT_PER_UPLOAD_BYTE: usize = 2;

@@ -13,11 +13,11 @@ use cofit_transport::{Dial, Held, MemoryBudget, Task, spawn};
 use tokio::sync::watch;
 
 use super::Site;
-use super::briefs::Briefs;
+use super::audit::Outlet;
+use super::context_cache::Briefs;
 use super::jobs::Assignment;
-use super::outlet::Outlet;
 use super::rounds::{Awaited, LinkedSum};
-use crate::redial::link_gauge;
+use crate::backoff::link_gauge;
 
 /// Far above what an honest coordinator asks for. They only bound a dishonest one.
 const MAX_EPOCHS: usize = 256;

@@ -213,17 +213,17 @@ impl World {
             state_dir,
             phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
-            archive: self.path(site, "archive"),
+            history_dir: self.path(site, "archive"),
             withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,
-            keeper: None,
+            importer: None,
         };
         let gateway = gateway.run(self.network.dialer(key), self.network.listen(key));
         let worker = Worker {
             gateway_address: "memory".into(),
             gateway_key: key,
             store: self.path(site, "store"),
-            keeper: None,
+            importer: None,
             threads: 1,
         };
         let worker = worker.run(self.network.dialer(identity("worker").public()));

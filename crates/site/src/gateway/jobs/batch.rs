@@ -9,8 +9,8 @@ use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 use super::plan::{columns_digest, objection};
 use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
 use crate::blocking::heavy;
-use crate::crew::SharedModel;
 use crate::gateway::models::HeldModel;
+use crate::gateway::worker_pool::SharedModel;
 
 pub async fn fit(
     site: &Site,

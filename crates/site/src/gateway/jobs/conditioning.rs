@@ -4,7 +4,7 @@ use cofit_core::{Analysis, Columns, Covariate, NamedVariant, SecureSum};
 use cofit_regression::gated_mean;
 
 use super::Site;
-use crate::crew::Catalog;
+use crate::gateway::worker_pool::Catalog;
 
 /// The pooled means that fill the variants' missing dosages, or the first that the gate withholds.
 /// These are sums over genotypes, so the scan's people must have been admitted already.

@@ -6,7 +6,7 @@ use cofit_core::{SecureSum, VariantIndex};
 
 use super::{KnownPlan, Site, Stop, admission};
 use crate::blocking::heavy;
-use crate::crew::SharedModel;
+use crate::gateway::worker_pool::SharedModel;
 
 /// Those of `variants` that must be withheld. Most batches have none to ask about, and no round.
 pub async fn too_narrow(

@@ -19,10 +19,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Site;
-use super::briefs::{Briefs, KnownFreeze, KnownPlan, KnownScan};
+use super::context_cache::{Briefs, KnownFreeze, KnownPlan, KnownScan};
 use super::rounds::LinkedSum;
 use crate::blocking::heavy;
-use crate::crew::Catalog;
+use crate::gateway::worker_pool::Catalog;
 
 /// A job, with the briefs that it names looked up.
 pub enum Assignment {

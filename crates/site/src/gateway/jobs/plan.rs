@@ -8,7 +8,7 @@ use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
 use cofit_regression::{NullFitError, NullModel, fit_null};
 
 use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather};
-use crate::crew::Catalog;
+use crate::gateway::worker_pool::Catalog;
 
 /// The columns themselves, admission's weights, and its part for the archive.
 const COPIES_OF_COLUMNS: usize = 3;

@@ -12,13 +12,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::SharedModel;
-use super::catalog::{Catalog, Holding};
+use super::manifest::{Catalog, Holding};
+use super::partial_sum_cache::Recall;
 use super::queue::{ErrandId, Lot, Queue};
-use super::recall::Recall;
-use crate::Keeper;
+use crate::StoreImporter;
 use crate::blocking::offload;
-use crate::orders::{
-    self, DesignId, Joining, OrderId, Output, PinnedChunk, Query, Report, ToWorker,
+use crate::worker::messages::{
+    self, DesignId, OrderId, Output, PinnedChunk, Query, ToWorker, WorkerHello, WorkerResponse,
 };
 
 /// How often to look for overdue orders.
@@ -33,8 +33,8 @@ pub type WorkerId = u64;
 
 pub enum Event {
     Errands(Vec<Errand>),
-    Joined(WorkerId, Sender, Joining),
-    Reported(WorkerId, Report),
+    Joined(WorkerId, Sender, WorkerHello),
+    Reported(WorkerId, WorkerResponse),
     Left(WorkerId),
 }
 
@@ -65,7 +65,7 @@ impl Hand {
     /// of their own.
     fn has_room(&self, is_query: bool) -> bool {
         let is_stuck = self.orders.values().any(|order| order.is_overdue);
-        let slots = if is_stuck { self.threads as usize } else { orders::slots(self.threads) };
+        let slots = if is_stuck { self.threads as usize } else { messages::slots(self.threads) };
         let alike = self.orders.values().filter(|order| is_stuck || order.lot.is_query == is_query);
         let taken = |order: &Order| if is_stuck { 1.0 } else { order.slots };
         alike.map(taken).sum::<f64>() < slots as f64
@@ -89,12 +89,12 @@ pub struct Foreman {
     recall: Arc<Mutex<Recall>>,
     catalog: watch::Sender<Option<Arc<Catalog>>>,
     capacity: watch::Sender<u32>,
-    keeper: Option<Arc<Keeper>>,
+    importer: Option<Arc<StoreImporter>>,
     repair: JoinSet<()>,
 }
 
 impl Foreman {
-    pub fn new(keeper: Option<Arc<Keeper>>) -> Self {
+    pub fn new(importer: Option<Arc<StoreImporter>>) -> Self {
         Self {
             hands: BTreeMap::new(),
             errands: BTreeMap::new(),
@@ -104,7 +104,7 @@ impl Foreman {
             recall: Arc::default(),
             catalog: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
-            keeper,
+            importer,
             repair: JoinSet::new(),
         }
     }
@@ -144,7 +144,7 @@ impl Foreman {
     fn handle(&mut self, event: Event, now: Instant) {
         match event {
             Event::Errands(errands) => errands.into_iter().for_each(|e| self.take_on(e, now)),
-            Event::Joined(worker, sender, Joining { threads, inventory }) => {
+            Event::Joined(worker, sender, WorkerHello { threads, inventory }) => {
                 tracing::info!(worker, threads, chunks = inventory.chunks.len(), "a worker joined");
                 let hand = Hand {
                     sender,
@@ -228,7 +228,7 @@ impl Foreman {
             }
         }
         let variants = tasks.iter().map(|(_, task)| task.variants().len()).sum();
-        let slots = if lot.is_query { 1.0 } else { orders::share_of_slot(variants) };
+        let slots = if lot.is_query { 1.0 } else { messages::share_of_slot(variants) };
         hand.sender.send::<ToWorker>(&match &self.errands[&lot.errands[0]].work {
             Work::Describe(query) => ToWorker::Describe(self.serial, lot.chunk, query.clone()),
             Work::Fit { .. } => ToWorker::Fit(self.serial, lot.chunk, tasks),
@@ -237,7 +237,7 @@ impl Foreman {
         true
     }
 
-    fn accept(&mut self, worker: WorkerId, report: Report, now: Instant) {
+    fn accept(&mut self, worker: WorkerId, report: WorkerResponse, now: Instant) {
         let Some(hand) = self.hands.get_mut(&worker) else { return };
         let Some(Order { lot, sent, .. }) = hand.orders.remove(&report.order) else { return };
         let took = now - sent;
@@ -292,9 +292,11 @@ impl Foreman {
     /// One repair at a time. Another damaged chunk fails again, and so gets its turn.
     fn start_repair(&mut self, chunk: u32) {
         while self.repair.try_join_next().is_some() {}
-        let Some(keeper) = self.keeper.clone().filter(|_| self.repair.is_empty()) else { return };
+        let Some(importer) = self.importer.clone().filter(|_| self.repair.is_empty()) else {
+            return;
+        };
         self.repair.spawn(async move {
-            if let Err(error) = offload(move || keeper.repair(chunk)).await {
+            if let Err(error) = offload(move || importer.repair(chunk)).await {
                 tracing::error!(chunk, "cannot repair the store: {error}");
             }
         });
@@ -306,7 +308,7 @@ impl Foreman {
             let grace = GRACE * order.lot.errands.len().div_ceil(TASKS_PER_GRACE) as u32;
             if !order.is_overdue && now - order.sent > grace + 3 * quickest {
                 order.is_overdue = true;
-                metrics::counter!("cofit_overdue_orders_total").increment(1);
+                metrics::counter!("cofit_worker_requests_overdue_total").increment(1);
                 self.queue.push(order.lot.clone(), now);
             }
         }
@@ -317,7 +319,7 @@ impl Foreman {
         self.errands.retain(|id, errand| !errand.reply.is_closed() || under_way.contains(id));
         self.queue.retain(|id| self.errands.contains_key(id));
 
-        metrics::gauge!("cofit_waiting_tasks").set(self.errands.len() as f64);
+        metrics::gauge!("cofit_pending_tasks").set(self.errands.len() as f64);
 
         self.models.retain(|_, model| model.strong_count() > 0);
         for hand in self.hands.values_mut() {

@@ -1,6 +1,10 @@
 //! A worker reads chunks and returns plain partial sums to its gateway. It keeps nothing that
 //! matters, so it may join, leave or die at any time.
 
+mod chunk_cache;
+pub mod messages;
+mod run_queue;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
@@ -17,12 +21,14 @@ use cofit_transport::{Dial, Link};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
-use crate::Keeper;
+use self::chunk_cache::Shelf;
+use self::run_queue::Waiting;
+use crate::StoreImporter;
+use crate::backoff::{Redial, link_gauge};
 use crate::blocking::offload;
-use crate::orders::{DesignId, FRAME_LIMIT, Joining, Output, PinnedChunk, Query, Report, ToWorker};
-use crate::redial::{Redial, link_gauge};
-use crate::shelf::Shelf;
-use crate::sitting::Waiting;
+use crate::worker::messages::{
+    DesignId, FRAME_LIMIT, Output, PinnedChunk, Query, ToWorker, WorkerHello, WorkerResponse,
+};
 
 type BoxError = Box<dyn Error + Send + Sync>;
 
@@ -35,7 +41,7 @@ pub struct Worker {
     pub gateway_key: PublicKey,
     pub store: PathBuf,
     /// For a worker with a shard on its own disk. A shared store is the gateway's to keep.
-    pub keeper: Option<Arc<Keeper>>,
+    pub importer: Option<Arc<StoreImporter>>,
     pub threads: u32,
 }
 
@@ -54,7 +60,10 @@ impl Worker {
         let bench = Arc::new(self.set_up().await?);
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(FRAME_LIMIT);
-        sender.send(&Joining { threads: self.threads, inventory: bench.store.inventory().clone() });
+        sender.send(&WorkerHello {
+            threads: self.threads,
+            inventory: bench.store.inventory().clone(),
+        });
         tracing::info!(chunks = bench.store.inventory().chunks.len(), "joined the gateway");
         link_gauge("gateway").set(1);
 
@@ -85,20 +94,20 @@ impl Worker {
             let (bench, sender) = (bench.clone(), sender.clone());
             orders.spawn(async move {
                 let outputs = bench.carry_out(chunk, work).await;
-                sender.send(&Report { order, outputs });
+                sender.send(&WorkerResponse { order, outputs });
             });
         }
     }
 
     async fn set_up(&self) -> Result<Bench, BoxError> {
-        let (keeper, path) = (self.keeper.clone(), self.store.clone());
+        let (importer, path) = (self.importer.clone(), self.store.clone());
         let store = offload(move || -> Result<Store, BoxError> {
-            keeper.map(|keeper| keeper.ensure()).transpose()?;
+            importer.map(|importer| importer.import_if_stale()).transpose()?;
             Ok(Store::open(&path)?)
         });
         Ok(Bench {
             store: store.await?,
-            keeper: self.keeper.clone(),
+            importer: self.importer.clone(),
             threads: self.threads as usize,
             turns: Semaphore::new(self.threads as usize),
             waiting: Mutex::default(),
@@ -112,7 +121,7 @@ impl Worker {
 /// What a worker's orders share.
 struct Bench {
     store: Store,
-    keeper: Option<Arc<Keeper>>,
+    importer: Option<Arc<StoreImporter>>,
     threads: usize,
     turns: Semaphore,
     waiting: Mutex<Waiting<(Records, Ready)>>,
@@ -177,9 +186,9 @@ impl Bench {
             }
         };
         let outcome = if outputs.is_ok() { "done" } else { "failed" };
-        metrics::counter!("cofit_orders_total", "outcome" => outcome).increment(1);
-        if let (Err(_), Some(keeper)) = (&outputs, self.keeper.clone()) {
-            offload(move || keeper.repair(chunk.number)).await.map_err(|e| e.to_string())?;
+        metrics::counter!("cofit_worker_requests_total", "outcome" => outcome).increment(1);
+        if let (Err(_), Some(importer)) = (&outputs, self.importer.clone()) {
+            offload(move || importer.repair(chunk.number)).await.map_err(|e| e.to_string())?;
         }
         outputs.map_err(|trouble| trouble.to_string())
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 
-use crate::orders::PinnedChunk;
+use crate::worker::messages::PinnedChunk;
 
 pub type ErrandId = u64;
 

@@ -16,10 +16,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::rota::Rota;
+use super::chunk_assigner::Rota;
 use super::{BoxError, Imputed, Inputs, model_path};
-use crate::orders::FRAME_LIMIT;
-use crate::redial::Redial;
+use crate::backoff::Redial;
+use crate::worker::messages::FRAME_LIMIT;
 
 /// A run has at most this many chunks, and this many dosages unless one chunk has more.
 const RUN_CHUNKS: usize = 32;
@@ -27,7 +27,7 @@ const RUN_DOSAGES: usize = 64 << 20;
 /// Keeps a worker that cannot impute from taking run after run.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-pub struct Dispatcher {
+pub struct ImputationScheduler {
     custodian: Custodian,
     charter: Digest,
     dialer: Arc<dyn Dial>,
@@ -54,7 +54,7 @@ struct SiteFiles<'a> {
     people: &'a [String],
 }
 
-impl Dispatcher {
+impl ImputationScheduler {
     /// `None` if the charter names no custodian.
     pub fn new(charter: &Charter, dialer: Arc<dyn Dial>) -> Option<Self> {
         let (custodian, campaign) = (charter.custodian.clone()?, watch::Sender::new(None));

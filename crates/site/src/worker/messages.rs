@@ -45,13 +45,13 @@ pub enum Query {
 
 /// A worker's first message.
 #[derive(Serialize, Deserialize)]
-pub struct Joining {
+pub struct WorkerHello {
     pub threads: u32,
     pub inventory: Inventory,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Report {
+pub struct WorkerResponse {
     pub order: OrderId,
     pub outputs: Result<Vec<Output>, String>,
 }

@@ -1,7 +1,7 @@
 use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::Inventory;
 
-use crate::orders::PinnedChunk;
+use crate::worker::messages::PinnedChunk;
 
 /// A site's whole set of genotypes, pieced together from what its workers can read.
 pub struct Catalog {

@@ -5,8 +5,8 @@
 //! bytes, so work may be repeated or moved, and a lost store comes back with its digests. All this
 //! has links of its own, since a worker joins its gateway for scans only once there is a store.
 
-mod dispatcher;
-mod rota;
+mod chunk_assigner;
+mod scheduler;
 mod worker;
 
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use cofit_core::Digest;
 use cofit_genotypes::EncodedChunk;
 use serde::{Deserialize, Serialize};
 
-pub use dispatcher::Dispatcher;
+pub use scheduler::ImputationScheduler;
 pub use worker::ImputingWorker;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

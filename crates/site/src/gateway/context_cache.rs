@@ -11,8 +11,8 @@ use cofit_transport::{Held, Sender};
 use tokio::sync::OnceCell;
 
 use super::Site;
+use super::audit::Outlet;
 use super::models::Models;
-use super::outlet::Outlet;
 
 const MAX_BRIEFS: usize = 256;
 

@@ -13,8 +13,8 @@ use cofit_protocol::greet;
 use cofit_transport::Dial;
 
 use super::{BoxError, Imputed, Inputs, model_path};
+use crate::backoff::Redial;
 use crate::blocking::offload;
-use crate::redial::Redial;
 
 pub struct ImputingWorker {
     /// Where the gateway hands out imputation.

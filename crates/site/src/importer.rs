@@ -4,30 +4,30 @@ use std::sync::{Arc, Mutex};
 use cofit_core::{Digest, durable};
 use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_companions};
 
-use crate::arrays::Dispatcher;
+use crate::imputation::ImputationScheduler;
 
 /// Keeps a store equal to the files that it came from. The store is only ever a copy, so a node
 /// whose disk is empty, old or damaged imports again by itself.
-pub struct Keeper {
+pub struct StoreImporter {
     files: Vec<PathBuf>,
     variant_list: PathBuf,
     store: PathBuf,
     shard: Shard,
     threads: usize,
     /// With this the one file holds array genotypes, and the workers impute the store from them.
-    imputing: Option<Arc<Dispatcher>>,
+    imputing: Option<Arc<ImputationScheduler>>,
     importing: Mutex<()>,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct KeeperError(String);
+pub struct ImporterError(String);
 
-fn failed(error: impl std::fmt::Display) -> KeeperError {
-    KeeperError(error.to_string())
+fn failed(error: impl std::fmt::Display) -> ImporterError {
+    ImporterError(error.to_string())
 }
 
-impl Keeper {
+impl StoreImporter {
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let importing = Mutex::new(());
@@ -43,7 +43,7 @@ impl Keeper {
         array: PathBuf,
         variant_list: PathBuf,
         store: PathBuf,
-        dispatcher: Arc<Dispatcher>,
+        dispatcher: Arc<ImputationScheduler>,
     ) -> Self {
         Self {
             imputing: Some(dispatcher),
@@ -52,7 +52,7 @@ impl Keeper {
     }
 
     /// Imports, unless the store already holds these very files.
-    pub fn ensure(&self) -> Result<Option<ImportReport>, KeeperError> {
+    pub fn import_if_stale(&self) -> Result<Option<ImportReport>, ImporterError> {
         let _alone = self.importing.lock().expect("no import panicked");
         let stamp = self.stamp().map(|digest| digest.to_string());
         if self.is_current() {
@@ -85,8 +85,8 @@ impl Keeper {
     }
 
     /// Imports a chunk again, if it cannot be read.
-    pub fn repair(&self, chunk: u32) -> Result<(), KeeperError> {
-        self.ensure()?;
+    pub fn repair(&self, chunk: u32) -> Result<(), ImporterError> {
+        self.import_if_stale()?;
         let _alone = self.importing.lock().expect("no import panicked");
         if Store::open(&self.store).and_then(|store| store.check(chunk)).is_ok() {
             return Ok(());
@@ -101,7 +101,7 @@ impl Keeper {
         }
     }
 
-    fn list(&self) -> Result<VariantList, KeeperError> {
+    fn list(&self) -> Result<VariantList, ImporterError> {
         VariantList::read_tsv(&self.variant_list).map_err(failed)
     }
 
@@ -138,10 +138,11 @@ mod tests {
         write("genotypes.bim", b"1 v 0 5 C A\n");
         let (files, store) =
             (vec![write("genotypes.bed", b"l\x1b\x01\0")], folder.path().join("s"));
-        let keeper = Keeper::new(files, write("list", b"1 5 v A C\n"), store.clone(), Shard::WHOLE);
+        let importer =
+            StoreImporter::new(files, write("list", b"1 5 v A C\n"), store.clone(), Shard::WHOLE);
         for id in ["7", "007"] {
             write("genotypes.fam", format!("0 {id}\n").as_bytes());
-            keeper.ensure().unwrap();
+            importer.import_if_stale().unwrap();
             assert_eq!(Store::open(&store).unwrap().inventory().people, [id]);
         }
     }

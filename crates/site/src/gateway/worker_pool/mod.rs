@@ -1,10 +1,10 @@
 //! The gateway's side of its workers: who can read what, and who does which task.
 
-mod catalog;
-mod company;
-mod foreman;
+mod coalescer;
+mod manifest;
+mod partial_sum_cache;
 mod queue;
-mod recall;
+mod scheduler;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -19,13 +19,13 @@ use cofit_transport::{Frame, Link};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-pub use catalog::Catalog;
-use company::{Companies, Companion, GATHERING};
-use foreman::{Errand, Event, Foreman, Work};
-use recall::Recall;
+use coalescer::{Companies, Companion, GATHERING};
+pub use manifest::Catalog;
+use partial_sum_cache::Recall;
+use scheduler::{Errand, Event, Foreman, Work};
 
-use crate::Keeper;
-use crate::orders::{DesignId, FRAME_LIMIT, Output, PinnedChunk, Query, ToWorker};
+use crate::StoreImporter;
+use crate::worker::messages::{DesignId, FRAME_LIMIT, Output, PinnedChunk, Query, ToWorker};
 
 /// A handle on all of a site's workers. Work that is handed in waits until someone has done it.
 #[derive(Clone)]
@@ -55,10 +55,10 @@ impl Crew {
     /// The handle, and the future that must run for it to do anything.
     pub fn new(
         arrivals: mpsc::Receiver<Link>,
-        keeper: Option<Arc<Keeper>>,
+        importer: Option<Arc<StoreImporter>>,
     ) -> (Self, impl Future<Output = ()>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let foreman = Foreman::new(keeper);
+        let foreman = Foreman::new(importer);
         (foreman.crew(events.clone()), async move {
             tokio::join!(biased; foreman.run(inbox), welcome(arrivals, events));
         })
