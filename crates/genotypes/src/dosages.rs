@@ -14,14 +14,14 @@ pub enum Dosages {
     ///
     /// Out of a store, `base` is the commoner homozygote, or `MISSING` if nobody has a dosage.
     Sparse {
-        people: u32,
+        sample_count: u32,
         base: u16,
-        at: Vec<u32>,
+        indices: Vec<u32>,
         codes: Vec<u16>,
         denominator: u16,
     },
     /// Values that fit no 16-bit grid. NaN is missing.
-    Real(Vec<f64>),
+    Float(Vec<f64>),
 }
 
 impl Default for Dosages {
@@ -34,16 +34,16 @@ impl Dosages {
     pub const MISSING: u16 = MISSING;
     pub const MAX_DENOMINATOR: u16 = 32_767;
 
-    pub fn people(&self) -> usize {
+    pub fn sample_count(&self) -> usize {
         match self {
             Self::Dense { codes, .. } => codes.len(),
-            Self::Sparse { people, .. } => *people as usize,
-            Self::Real(values) => values.len(),
+            Self::Sparse { sample_count: people, .. } => *people as usize,
+            Self::Float(values) => values.len(),
         }
     }
 
     /// Who has no dosage: bit `i % 64` of word `i / 64` for person `i`.
-    pub fn uncalled(&self) -> Vec<u64> {
+    pub fn missing_mask(&self) -> Vec<u64> {
         fn words<T>(values: &[T], is_missing: impl Fn(&T) -> bool) -> Vec<u64> {
             let word =
                 |of: &[T]| (0..).zip(of).fold(0, |w, (i, x)| w | u64::from(is_missing(x)) << i);
@@ -51,8 +51,8 @@ impl Dosages {
         }
         match self {
             Self::Dense { codes, .. } => words(codes, |&code| code == MISSING),
-            Self::Real(values) => words(values, |value| value.is_nan()),
-            Self::Sparse { people, base, at, codes, .. } => {
+            Self::Float(values) => words(values, |value| value.is_nan()),
+            Self::Sparse { sample_count: people, base, indices: at, codes, .. } => {
                 let mut all = vec![*base; *people as usize];
                 at.iter().zip(codes).for_each(|(&person, &code)| all[person as usize] = code);
                 words(&all, |&code| code == MISSING)
@@ -67,13 +67,13 @@ impl Dosages {
             Self::Dense { codes, denominator } => {
                 values.extend(codes.iter().map(|&code| value_of(code, *denominator)));
             }
-            Self::Sparse { people, base, at, codes, denominator } => {
+            Self::Sparse { sample_count: people, base, indices: at, codes, denominator } => {
                 values.resize(*people as usize, value_of(*base, *denominator));
                 for (&person, &code) in at.iter().zip(codes) {
                     values[person as usize] = value_of(code, *denominator);
                 }
             }
-            Self::Real(real) => values.extend_from_slice(real),
+            Self::Float(real) => values.extend_from_slice(real),
         }
     }
 
@@ -81,12 +81,12 @@ impl Dosages {
     pub(crate) fn take_codes(&mut self) -> Vec<u16> {
         match self {
             Self::Dense { codes, .. } | Self::Sparse { codes, .. } => std::mem::take(codes),
-            Self::Real(_) => Vec::new(),
+            Self::Float(_) => Vec::new(),
         }
     }
 
     pub(crate) fn take_values(&mut self) -> Vec<f64> {
-        if let Self::Real(values) = self { std::mem::take(values) } else { Vec::new() }
+        if let Self::Float(values) = self { std::mem::take(values) } else { Vec::new() }
     }
 
     /// Reals as codes, if one of the grids that files use gives back every one of them exactly.
@@ -123,7 +123,7 @@ impl Dosages {
             Self::Sparse { base, codes, denominator, .. } => {
                 codes.iter_mut().chain([base]).for_each(|code| swap(code, *denominator));
             }
-            Self::Real(values) => values.iter_mut().for_each(|value| *value = 2.0 - *value),
+            Self::Float(values) => values.iter_mut().for_each(|value| *value = 2.0 - *value),
         }
     }
 }

@@ -16,7 +16,8 @@ mod variants;
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
-    Format, GenotypeFile, HaplotypeFile, NO_CALL, Phased, find_genotype_files, with_companions,
+    GenotypeFile, GenotypeFormat, HaplotypeFile, NO_CALL, PhasedVariant, find_genotype_files,
+    with_sidecar_files,
 };
 pub use import::{Import, ImportReport};
 pub use input::bgzf;

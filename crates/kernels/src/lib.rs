@@ -151,7 +151,7 @@ impl ChunkTask<'_> {
             Work::Survey { .. } => !halves_males,
             Work::Expand(_) | Work::Probe(_) | Work::Evaluate(_) => family == Family::Logistic,
         };
-        let store = self.chunk.people() as usize;
+        let store = self.chunk.sample_count() as usize;
         if !(suits && self.task.suits(columns)) {
             Err(KernelError::Malformed)
         } else if people != store {

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use cofit_core::{Digest, durable};
-use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_companions};
+use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_sidecar_files};
 
 use crate::imputation::ImputationScheduler;
 
@@ -116,7 +116,7 @@ impl StoreImporter {
             let metadata = path.metadata().ok()?;
             Some((metadata.len(), metadata.modified().ok()?))
         };
-        let files = self.files.iter().flat_map(|file| with_companions(file));
+        let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
         let inputs: Option<Vec<_>> =
             files.chain([self.variant_list.clone()]).map(describe).collect();
         let model = self.imputing.as_ref().map(|dispatcher| dispatcher.model());
@@ -143,7 +143,7 @@ mod tests {
         for id in ["7", "007"] {
             write("genotypes.fam", format!("0 {id}\n").as_bytes());
             importer.import_if_stale().unwrap();
-            assert_eq!(Store::open(&store).unwrap().inventory().people, [id]);
+            assert_eq!(Store::open(&store).unwrap().inventory().sample_ids, [id]);
         }
     }
 }

@@ -6,7 +6,7 @@ use cofit_core::sum::local_sums;
 use cofit_core::{
     Analysis, CallStats, ColumnValue, Columns, Estimate, Method, Outcome, Row, Segment,
 };
-use cofit_genotypes::{Format, GenotypeFile, HaplotypeFile, InputError, VariantList};
+use cofit_genotypes::{GenotypeFile, GenotypeFormat, HaplotypeFile, InputError, VariantList};
 use cofit_phenotypes::{Table, TableError};
 use cofit_report::{Provenance, Results};
 use futures::executor::block_on;
@@ -29,12 +29,12 @@ pub fn file_of(bytes: &[u8], suffix: &str) -> NamedTempFile {
     file
 }
 
-fn read_genotypes(format: Format, genotypes: &[u8], variants: &[u8], people: &[u8]) {
+fn read_genotypes(format: GenotypeFormat, genotypes: &[u8], variants: &[u8], people: &[u8]) {
     let Ok(file) = GenotypeFile::of_bytes(format, genotypes, variants, people) else { return };
     let mut values = Vec::new();
     let _ = file.for_each(|_, dosages| {
         dosages.to_f64(&mut values);
-        assert_eq!(values.len(), file.people().len());
+        assert_eq!(values.len(), file.sample_ids().len());
         assert!(values.iter().all(|value| value.is_nan() || (0.0..=2.0).contains(value)));
     });
 }
@@ -43,20 +43,20 @@ fn read_genotypes(format: Format, genotypes: &[u8], variants: &[u8], people: &[u
 pub fn plink(input: &[u8]) {
     let (people, rest) = split(input);
     let (variants, genotypes) = split(rest);
-    read_genotypes(Format::Pgen, genotypes, variants, people);
+    read_genotypes(GenotypeFormat::Pgen, genotypes, variants, people);
 }
 
 pub fn bgen(input: &[u8]) {
     let (people, genotypes) = split(input);
-    read_genotypes(Format::Bgen, genotypes, &[], people);
+    read_genotypes(GenotypeFormat::Bgen, genotypes, &[], people);
 }
 
 /// VCF or BCF, packed or not, read for dosages and for haplotypes.
 pub fn vcf(input: &[u8]) {
-    read_genotypes(Format::Vcf, input, &[], &[]);
+    read_genotypes(GenotypeFormat::Vcf, input, &[], &[]);
     if let Ok(file) = HaplotypeFile::open(file_of(input, ".vcf").path()) {
         let _ = file.for_each(|phased| {
-            assert_eq!(phased.alleles.len(), 2 * file.people().len());
+            assert_eq!(phased.alleles.len(), 2 * file.sample_ids().len());
             Ok::<(), InputError>(())
         });
     }

@@ -125,7 +125,7 @@ pub fn dosages(site: &str) -> [Option<Dosages>; 6] {
         dense(1, &|_, random| random % 3),
         dense(255, &|person, random| [MISSING, 0, 255, 0, random, 2 * random][person % 6]),
         dense(1, &|person, _| u16::from(person % 20 == 0)),
-        Some(Dosages::Real(reals.collect())),
+        Some(Dosages::Float(reals.collect())),
         dense(1, &|person, random| u16::from(is_case(site, person)) * (random % 2)),
         dense(1, &|_, random| random / 100).filter(|_| site != "c"),
     ]

@@ -103,7 +103,7 @@ fn kept_store<T>(
     let source = source(config, genotypes, store.is_some(), findings);
     if let Some(store) = store {
         sample(&store, findings);
-        let Inventory { people, variants, .. } = store.inventory();
+        let Inventory { sample_ids: people, variants, .. } = store.inventory();
         return Some((people.iter().cloned().collect(), *variants));
     }
     let Source { people, list } = source?;
@@ -125,7 +125,7 @@ fn source<T>(
         anyhow::ensure!(!genotypes.files.is_empty(), "`files` is empty");
         let mut people = BTreeSet::new();
         for file in &genotypes.files {
-            people.extend(GenotypeFile::open(&config.path(file))?.people().iter().cloned());
+            people.extend(GenotypeFile::open(&config.path(file))?.sample_ids().iter().cloned());
         }
         Ok(Source { people, list: VariantList::read_tsv(&config.path(&genotypes.variants))? })
     };
@@ -156,7 +156,7 @@ fn imputed_store(
         Ok(store) => sample(&store, findings),
         Err(error) => findings.warn("store", error, TO_IMPUTE),
     }
-    Some((array.people().iter().cloned().collect(), list.len()))
+    Some((array.sample_ids().iter().cloned().collect(), list.len()))
 }
 
 fn sample(store: &Store, findings: &mut Findings) {

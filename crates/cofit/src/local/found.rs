@@ -176,7 +176,7 @@ impl Cluster {
         {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
         }
-        Ok(Store::open(&self.store(site))?.inventory().people.len() as u64)
+        Ok(Store::open(&self.store(site))?.inventory().sample_ids.len() as u64)
     }
 
     fn add_coordinator(

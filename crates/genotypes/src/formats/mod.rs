@@ -12,8 +12,8 @@ mod vcf;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-pub use paths::{Format, find_genotype_files, with_companions};
-pub use vcf::{HaplotypeFile, NO_CALL, Phased};
+pub use paths::{GenotypeFormat, find_genotype_files, with_sidecar_files};
+pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 
 use crate::error::Problem;
 use crate::input::Input;
@@ -46,7 +46,7 @@ trait Source: Send + Sync {
 
 /// One thread's buffers for reading a file.
 pub(crate) trait Reader {
-    /// Gives `Dense` or `Real` dosages in the file's order of people, all between 0 and 2.
+    /// Gives `Dense` or `Float` dosages in the file's order of people, all between 0 and 2.
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError>;
 }
 
@@ -62,7 +62,7 @@ pub struct GenotypeFile {
 impl GenotypeFile {
     /// Takes the path of the .pgen, .bed, .bgen, .vcf, .vcf.gz or .bcf.
     pub fn open(path: &Path) -> Result<Self, InputError> {
-        let format = Format::of(path)?;
+        let format = GenotypeFormat::of(path)?;
         let main = Input::open(path)?;
         let beside =
             |suffixes| paths::companion(path, suffixes).as_deref().map(Input::open).transpose();
@@ -77,7 +77,7 @@ impl GenotypeFile {
     /// Opens files that are in memory. `variants` is a .pvar or .bim, and `people` a .psam, .fam or
     /// .sample; they are empty where there is none.
     pub fn of_bytes(
-        format: Format,
+        format: GenotypeFormat,
         genotypes: &[u8],
         variants: &[u8],
         people: &[u8],
@@ -89,7 +89,7 @@ impl GenotypeFile {
     }
 
     fn of_inputs(
-        format: Format,
+        format: GenotypeFormat,
         main: Input,
         variants: Option<Input>,
         people: Option<Input>,
@@ -103,13 +103,13 @@ impl GenotypeFile {
             )
         };
         let (people, source) = match format {
-            Format::Pgen | Format::Bed => {
+            GenotypeFormat::Pgen | GenotypeFormat::Bed => {
                 let variants = variants.ok_or_else(|| lacking(format.variant_suffixes()))?;
                 let people = people.ok_or_else(|| lacking(format.people_suffixes()))?;
                 pgen::open(main, variants, &people)?
             }
-            Format::Bgen => bgen::open(main, people.as_ref())?,
-            Format::Vcf | Format::Bcf => vcf::open(main)?,
+            GenotypeFormat::Bgen => bgen::open(main, people.as_ref())?,
+            GenotypeFormat::Vcf | GenotypeFormat::Bcf => vcf::open(main)?,
         };
         if people.is_empty() {
             return Err(InputError::new(&paths[0], "holds no people; export it with genotypes"));
@@ -118,7 +118,7 @@ impl GenotypeFile {
     }
 
     /// The IIDs, in the order of the dosages.
-    pub fn people(&self) -> &[String] {
+    pub fn sample_ids(&self) -> &[String] {
         &self.people
     }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use crate::InputError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
+pub enum GenotypeFormat {
     Pgen,
     Bed,
     Bgen,
@@ -15,17 +15,17 @@ pub enum Format {
 
 const STEM: &str = "genotypes";
 const KNOWN: &str = ".pgen, .bed, .bgen, .vcf, .vcf.gz or .bcf";
-const SUFFIXES: [(&str, Format); 7] = [
-    (".pgen", Format::Pgen),
-    (".bed", Format::Bed),
-    (".bgen", Format::Bgen),
-    (".vcf", Format::Vcf),
-    (".vcf.gz", Format::Vcf),
-    (".vcf.bgz", Format::Vcf),
-    (".bcf", Format::Bcf),
+const SUFFIXES: [(&str, GenotypeFormat); 7] = [
+    (".pgen", GenotypeFormat::Pgen),
+    (".bed", GenotypeFormat::Bed),
+    (".bgen", GenotypeFormat::Bgen),
+    (".vcf", GenotypeFormat::Vcf),
+    (".vcf.gz", GenotypeFormat::Vcf),
+    (".vcf.bgz", GenotypeFormat::Vcf),
+    (".bcf", GenotypeFormat::Bcf),
 ];
 
-impl Format {
+impl GenotypeFormat {
     pub fn of(path: &Path) -> Result<Self, InputError> {
         let unknown =
             || InputError::new(path, format!("is in no known format; give a {KNOWN} file"));
@@ -50,7 +50,7 @@ impl Format {
     }
 }
 
-fn split_name(path: &Path) -> Option<(&str, Format)> {
+fn split_name(path: &Path) -> Option<(&str, GenotypeFormat)> {
     let name = path.file_name()?.to_str()?;
     SUFFIXES.iter().find_map(|&(suffix, format)| Some((name.strip_suffix(suffix)?, format)))
 }
@@ -68,7 +68,7 @@ pub(super) fn companion(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
 }
 
 /// A genotype file, and those beside it that name its variants and people.
-pub fn with_companions(path: &Path) -> Vec<PathBuf> {
+pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
     let suffixes = split_name(path).map(|(_, f)| [f.variant_suffixes(), f.people_suffixes()]);
     let companions = suffixes.into_iter().flatten().filter_map(|kind| companion(path, kind));
     std::iter::once(path.to_owned()).chain(companions).collect()

@@ -162,7 +162,7 @@ impl SiteFiles {
             readers[file as usize].get_or_insert_with(|| genotypes.reader()).read(at, &mut raw)?;
             // Onto the grid first, where 2 - d is exact.
             let mut gridded =
-                if let Dosages::Real(values) = &raw { Dosages::on_grid(values) } else { None };
+                if let Dosages::Float(values) = &raw { Dosages::on_grid(values) } else { None };
             let dosages = gridded.as_mut().unwrap_or(&mut raw);
             if swapped {
                 dosages.swap_alleles();

@@ -18,8 +18,8 @@ impl Roster {
         let (mut ids, mut appearances, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for file in files {
             let before = ids.len() as u32;
-            let mut own = Vec::with_capacity(file.people().len());
-            for id in file.people() {
+            let mut own = Vec::with_capacity(file.sample_ids().len());
+            for id in file.sample_ids() {
                 let place = *known.entry(id).or_insert(ids.len() as u32);
                 if place as usize == ids.len() {
                     ids.push(id.clone());
@@ -48,7 +48,7 @@ impl Roster {
         let Some(places) = &self.places[file] else { return };
         match dosages {
             Dosages::Dense { codes, .. } => *codes = self.scatter(places, codes, MISSING),
-            Dosages::Real(values) => *values = self.scatter(places, values, f64::NAN),
+            Dosages::Float(values) => *values = self.scatter(places, values, f64::NAN),
             Dosages::Sparse { .. } => unreachable!("readers give one value per person"),
         }
     }

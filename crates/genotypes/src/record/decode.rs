@@ -38,7 +38,7 @@ impl<'a> Record<'a> {
         Walk::start(self.body, self.layers, self.tail, fills, values)
     }
 
-    fn walk_reals(self, values: usize) -> Option<FloatDecoder<'a>> {
+    fn float_decoder(self, values: usize) -> Option<FloatDecoder<'a>> {
         Self { denominator: 1, ..self }.walk(values).map(FloatDecoder::new)
     }
 }
@@ -49,14 +49,14 @@ pub(crate) fn walk(bytes: &[u8], people: u32) -> Option<QuantisedDecoder<'_>> {
     Some(QuantisedDecoder { denominator: record.denominator, walk: record.walk(people as usize)? })
 }
 
-/// Gives `None` unless the record would decode as `Real`.
-pub(crate) fn walk_reals(bytes: &[u8], people: u32) -> Option<FloatDecoder<'_>> {
-    Record::parse(bytes).filter(|record| record.form == form::REAL)?.walk_reals(people as usize)
+/// Gives `None` unless the record would decode as `Float`.
+pub(crate) fn float_decoder(bytes: &[u8], people: u32) -> Option<FloatDecoder<'_>> {
+    Record::parse(bytes).filter(|record| record.form == form::REAL)?.float_decoder(people as usize)
 }
 
 /// The people who differ from the commoner homozygote and their dosages, if these are reals and
 /// as few as a sparse record's.
-pub(crate) fn list_reals(bytes: &[u8], people: u32) -> Option<(Vec<u32>, Vec<f64>)> {
+pub(crate) fn sparse_floats(bytes: &[u8], people: u32) -> Option<(Vec<u32>, Vec<f64>)> {
     let mut record = Record::parse(bytes).filter(|r| r.form == form::REAL && r.layers & 1 == 1)?;
     let count = record.body.u32().ok()? as usize;
     if count * SPARSE_ONE_IN > people as usize {
@@ -68,19 +68,30 @@ pub(crate) fn list_reals(bytes: &[u8], people: u32) -> Option<(Vec<u32>, Vec<f64
     let mut at = Vec::with_capacity(count + 1);
     at.extend(set_bits(words).take(count + 1).map(|person| person as u32));
     let mut values = vec![0.0; count];
-    Record { layers: record.layers & !1, ..record }.walk_reals(count)?.next_reals(&mut values)?;
+    Record { layers: record.layers & !1, ..record }
+        .float_decoder(count)?
+        .next_floats(&mut values)?;
     (at.len() == count && at.last() < Some(&people)).then_some((at, values))
 }
 
 /// An empty record is a variant that the site lacks. Gives `None` if the bytes are no record.
 pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()> {
-    let mut at =
-        if let Dosages::Sparse { at, .. } = into { std::mem::take(at) } else { Vec::new() };
+    let mut at = if let Dosages::Sparse { indices: at, .. } = into {
+        std::mem::take(at)
+    } else {
+        Vec::new()
+    };
     let mut codes = into.take_codes();
     if bytes.is_empty() || Record::parse(bytes)?.is_all_missing() {
         at.clear();
         codes.clear();
-        *into = Dosages::Sparse { people, base: MISSING, at, codes, denominator: 1 };
+        *into = Dosages::Sparse {
+            sample_count: people,
+            base: MISSING,
+            indices: at,
+            codes,
+            denominator: 1,
+        };
         return Some(());
     }
     let mut record = Record::parse(bytes)?;
@@ -95,13 +106,13 @@ pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()
             gaps::read(&mut record.body, people as usize, &mut at)?;
             codes.resize(at.len(), 0);
             record.walk(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
-            Dosages::Sparse { people, base, at, codes, denominator }
+            Dosages::Sparse { sample_count: people, base, indices: at, codes, denominator }
         }
         form::REAL => {
             let mut values = into.take_values();
             values.resize(people as usize, 0.0);
-            record.walk_reals(values.len())?.next_reals(&mut values)?;
-            Dosages::Real(values)
+            record.float_decoder(values.len())?.next_floats(&mut values)?;
+            Dosages::Float(values)
         }
         _ => return None,
     };

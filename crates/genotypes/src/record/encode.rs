@@ -24,7 +24,7 @@ impl Encoder {
                 self.codes.clone_from(codes);
                 self.encode_dense(*denominator, out)
             }
-            Dosages::Sparse { people, base, at, codes, denominator } => {
+            Dosages::Sparse { sample_count: people, base, indices: at, codes, denominator } => {
                 if at.len() != codes.len()
                     || !at.is_sorted_by(|a, b| a < b)
                     || at.last() >= Some(people)
@@ -33,7 +33,7 @@ impl Encoder {
                 }
                 self.encode_sparse(*people as usize, *base, at, codes, *denominator, out)
             }
-            Dosages::Real(values) => match Dosages::on_grid(values) {
+            Dosages::Float(values) => match Dosages::on_grid(values) {
                 Some(gridded) => self.encode(&gridded, out),
                 None => encode_real(values, out),
             },
@@ -77,7 +77,7 @@ impl Encoder {
     fn encode_dense(&mut self, denominator: u16, out: &mut Vec<u8>) -> Result<Tally, &'static str> {
         check_range(&self.codes, denominator)?;
         let people = self.codes.len();
-        let homozygote = commoner_homozygote(&self.codes, denominator);
+        let homozygote = major_homozygote(&self.codes, denominator);
         let base = u16::from(homozygote) * denominator;
         if count(&self.codes, |code| code != base) * SPARSE_ONE_IN > people {
             return Ok(self.write_codes(None, homozygote, denominator, out));
@@ -127,7 +127,7 @@ impl Encoder {
         let form = if sparse_among.is_some() { form::SPARSE } else { form::DENSE };
         let [low, high] = denominator.to_le_bytes();
         out[start..][..HEADER_BYTES].copy_from_slice(&[form, homozygote, layers, tail, low, high]);
-        Tally { carriers: carriers as u32, missing, commoner_homozygote: homozygote }
+        Tally { carriers: carriers as u32, missing, major_homozygote: homozygote }
     }
 }
 
@@ -142,7 +142,7 @@ fn check_range(codes: &[u16], denominator: u16) -> Result<(), &'static str> {
     if excess == 0 { Ok(()) } else { Err(OUT_OF_RANGE) }
 }
 
-fn commoner_homozygote(codes: &[u16], denominator: u16) -> u8 {
+fn major_homozygote(codes: &[u16], denominator: u16) -> u8 {
     let block_sum =
         |block: &[u16]| block.iter().fold(0u32, |sum, &code| sum.wrapping_add(code.into()));
     let sum: u64 = codes.chunks(1 << 15).map(|block| u64::from(widely(|| block_sum(block)))).sum();
@@ -232,7 +232,7 @@ fn encode_real(values: &[f64], out: &mut Vec<u8>) -> Result<Tally, &'static str>
     let tail = uniform.unwrap_or_else(|| write_real_tail(bytemuck::cast_slice(&bits), out));
     out[start..][..HEADER_BYTES].copy_from_slice(&[form::REAL, homozygote, layers, tail, 1, 0]);
     let missing = count(values, f64::is_nan) as u32;
-    Ok(Tally { carriers: carriers as u32, missing, commoner_homozygote: homozygote })
+    Ok(Tally { carriers: carriers as u32, missing, major_homozygote: homozygote })
 }
 
 fn write_real_tail(values: &[f64], out: &mut Vec<u8>) -> u8 {

@@ -24,7 +24,7 @@ mod simd;
 mod tests;
 mod walk;
 
-pub(crate) use decode::{decode, list_reals, walk, walk_reals};
+pub(crate) use decode::{decode, float_decoder, sparse_floats, walk};
 pub(crate) use encode::Encoder;
 pub use reals::FloatDecoder;
 pub use walk::QuantisedDecoder;
@@ -56,18 +56,18 @@ mod tail {
 pub(crate) struct Tally {
     pub carriers: u32,
     pub missing: u32,
-    pub commoner_homozygote: u8,
+    pub major_homozygote: u8,
 }
 
 /// The values that layers can take, in order: the commoner homozygote, the heterozygote, the other
 /// homozygote, and missing.
-fn layer_codes(commoner_homozygote: u8, denominator: u16) -> [u16; 4] {
-    let base = u16::from(commoner_homozygote) * denominator;
+fn layer_codes(major_homozygote: u8, denominator: u16) -> [u16; 4] {
+    let base = u16::from(major_homozygote) * denominator;
     [base, denominator, 2 * denominator - base, crate::MISSING]
 }
 
 /// The same for reals, as their bits.
-fn layer_reals(commoner_homozygote: u8) -> [u64; 4] {
-    let base = f64::from(commoner_homozygote);
+fn layer_reals(major_homozygote: u8) -> [u64; 4] {
+    let base = f64::from(major_homozygote);
     [base, 1.0, 2.0 - base, f64::NAN].map(f64::to_bits)
 }

@@ -32,7 +32,7 @@ impl<'a> FloatDecoder<'a> {
     ///
     /// Gives `None` past the last person, or if the record contradicts itself.
     #[must_use]
-    pub fn next_reals(&mut self, values: &mut [f64]) -> Option<()> {
+    pub fn next_floats(&mut self, values: &mut [f64]) -> Option<()> {
         let mut calls = [0; PIECE];
         for values in values.chunks_mut(PIECE) {
             let calls = &mut calls[..values.len()];

@@ -20,17 +20,17 @@ fn check_round_trip(dosages: &Dosages) {
     let (bytes, tally) = encode(dosages);
     // Whatever the buffer held before must not show through.
     let mut decoded = Dosages::Dense { codes: vec![7; 100], denominator: 9 };
-    decode(&bytes, dosages.people() as u32, &mut decoded).unwrap();
+    decode(&bytes, dosages.sample_count() as u32, &mut decoded).unwrap();
     assert_eq!(values_of(&decoded), values_of(dosages));
     assert_eq!(encode(&decoded), (bytes, tally));
 
     let called: Vec<f64> = values_of(dosages).into_iter().flatten().collect();
     let excess = called.iter().sum::<f64>() - called.len() as f64;
     if excess.abs() > 1e-9 {
-        assert_eq!(tally.commoner_homozygote, if excess < 0.0 { 0 } else { 2 });
+        assert_eq!(tally.major_homozygote, if excess < 0.0 { 0 } else { 2 });
     }
-    let is_carrier = |value: &&f64| (**value - f64::from(tally.commoner_homozygote)).abs() >= 0.5;
-    assert_eq!(tally.missing as usize, dosages.people() - called.len());
+    let is_carrier = |value: &&f64| (**value - f64::from(tally.major_homozygote)).abs() >= 0.5;
+    assert_eq!(tally.missing as usize, dosages.sample_count() - called.len());
     assert_eq!(tally.carriers as usize, called.iter().filter(is_carrier).count());
 }
 
@@ -64,16 +64,16 @@ proptest! {
         Dosages::Dense { codes, denominator }.to_f64(&mut values);
         let real = |value: f64| [value, f64::from(value as f32), 2.0 - f64::from(value as f32)][kind];
         let values: Vec<f64> = values.into_iter().map(real).collect();
-        check_round_trip(&Dosages::Real(values.clone()));
+        check_round_trip(&Dosages::Float(values.clone()));
 
-        let (bytes, tally) = encode(&Dosages::Real(values.clone()));
-        let mut listed = vec![f64::from(tally.commoner_homozygote); values.len()];
+        let (bytes, tally) = encode(&Dosages::Float(values.clone()));
+        let mut listed = vec![f64::from(tally.major_homozygote); values.len()];
         let others = values.iter().filter(|&&value| value != listed[0]).count();
-        let list = list_reals(&bytes, values.len() as u32);
+        let list = sparse_floats(&bytes, values.len() as u32);
         prop_assert_eq!(list.is_some(), bytes[0] == form::REAL && others * SPARSE_ONE_IN <= values.len());
         if let Some((at, own)) = list {
             at.iter().zip(own).for_each(|(&person, value)| listed[person as usize] = value);
-            prop_assert_eq!(values_of(&Dosages::Real(listed)), values_of(&Dosages::Real(values)));
+            prop_assert_eq!(values_of(&Dosages::Float(listed)), values_of(&Dosages::Float(values)));
         }
     }
 
@@ -82,7 +82,7 @@ proptest! {
         let dense = encode(&Dosages::Dense { codes: codes.clone(), denominator });
         let base = layer_codes(0, denominator)[layer];
         let (at, others) = (0..).zip(codes.iter().copied()).filter(|&(i, code)| code != base || i == 3).unzip();
-        let sparse = Dosages::Sparse { people: codes.len() as u32, base, at, codes: others, denominator };
+        let sparse = Dosages::Sparse { sample_count: codes.len() as u32, base, indices: at, codes: others, denominator };
         prop_assert_eq!(&encode(&sparse), &dense);
         if denominator <= 10_000 {
             let codes = codes.iter().map(|&code| if code == MISSING { code } else { 3 * code }).collect();
@@ -119,7 +119,7 @@ prop_assert_eq!(values, expected);
             let listed = values.len();
             values.resize(calls.len(), 7.0);
             level.merge(&mut values, listed, &calls);
-            prop_assert_eq!(values_of(&Dosages::Real(values)), values_of(&Dosages::Real(expected.clone())));
+            prop_assert_eq!(values_of(&Dosages::Float(values)), values_of(&Dosages::Float(expected.clone())));
         }
     }
 
@@ -159,21 +159,32 @@ fn gaps_of_any_size_come_back() {
     let narrow = (0..1000).chain([1254, 1510, 1767, 199_999]).collect();
     for at in [wide, narrow] {
         let codes = vec![1; at.len()];
-        check_round_trip(&Dosages::Sparse { people: 200_000, base: 2, at, codes, denominator: 1 });
+        check_round_trip(&Dosages::Sparse {
+            sample_count: 200_000,
+            base: 2,
+            indices: at,
+            codes,
+            denominator: 1,
+        });
     }
 }
 
 #[test]
 fn impossible_dosages_are_refused() {
-    let sparse =
-        |base, at| Dosages::Sparse { people: 99, base, at, codes: vec![1, 1], denominator: 1 };
+    let sparse = |base, at| Dosages::Sparse {
+        sample_count: 99,
+        base,
+        indices: at,
+        codes: vec![1, 1],
+        denominator: 1,
+    };
     for dosages in [
         Dosages::Dense { codes: vec![0, 3], denominator: 1 },
         Dosages::Dense { codes: vec![0], denominator: 0 },
         Dosages::Dense { codes: vec![0], denominator: 32_768 },
-        Dosages::Real(vec![2.0001]),
-        Dosages::Real(vec![-1e-9]),
-        Dosages::Real(vec![f64::INFINITY]),
+        Dosages::Float(vec![2.0001]),
+        Dosages::Float(vec![-1e-9]),
+        Dosages::Float(vec![f64::INFINITY]),
         sparse(0, vec![5, 5]),
         sparse(0, vec![5, 99]),
         sparse(3, vec![5, 6]),

@@ -39,7 +39,7 @@ pub(super) struct Entry {
     pub length: u32,
     pub carriers: u32,
     pub missing: u32,
-    pub commoner_homozygote: u8,
+    pub major_homozygote: u8,
     pub checksum: u128,
 }
 
@@ -47,13 +47,13 @@ impl Entry {
     pub const BYTES: usize = 29;
 
     pub fn parse(bytes: &[u8; Self::BYTES]) -> Self {
-        let [l0, l1, l2, l3, c0, c1, c2, c3, m0, m1, m2, m3, commoner_homozygote, checksum @ ..] =
+        let [l0, l1, l2, l3, c0, c1, c2, c3, m0, m1, m2, m3, major_homozygote, checksum @ ..] =
             *bytes;
         Self {
             length: u32::from_le_bytes([l0, l1, l2, l3]),
             carriers: u32::from_le_bytes([c0, c1, c2, c3]),
             missing: u32::from_le_bytes([m0, m1, m2, m3]),
-            commoner_homozygote,
+            major_homozygote,
             checksum: u128::from_le_bytes(checksum),
         }
     }
@@ -108,7 +108,7 @@ impl EncodedChunk {
     }
 
     pub fn push(&mut self, dosages: &Dosages) -> Result<(), &'static str> {
-        if dosages.people() != self.people {
+        if dosages.sample_count() != self.people {
             return Err("there is not one dosage per person");
         }
         let start = self.records.len();
@@ -126,7 +126,7 @@ impl EncodedChunk {
         self.table.extend((record.len() as u32).to_le_bytes());
         self.table.extend(tally.carriers.to_le_bytes());
         self.table.extend(tally.missing.to_le_bytes());
-        self.table.push(tally.commoner_homozygote);
+        self.table.push(tally.major_homozygote);
         self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
     }
 
@@ -200,7 +200,7 @@ impl Chunk {
         self.number
     }
 
-    pub fn people(&self) -> u32 {
+    pub fn sample_count(&self) -> u32 {
         self.people
     }
 
@@ -233,19 +233,19 @@ impl Chunk {
     }
 
     /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
-    pub fn walk(&self, variant: VariantIndex) -> Option<QuantisedDecoder<'_>> {
+    pub fn quantised_decoder(&self, variant: VariantIndex) -> Option<QuantisedDecoder<'_>> {
         record::walk(self.record(variant)?, self.people)
     }
 
-    /// The same for a variant that decodes as `Real`.
-    pub fn walk_reals(&self, variant: VariantIndex) -> Option<FloatDecoder<'_>> {
-        record::walk_reals(self.record(variant)?, self.people)
+    /// The same for a variant that decodes as `Float`.
+    pub fn float_decoder(&self, variant: VariantIndex) -> Option<FloatDecoder<'_>> {
+        record::float_decoder(self.record(variant)?, self.people)
     }
 
-    /// If a variant that decodes as `Real` is rare: who differs from the commoner homozygote, and
+    /// If a variant that decodes as `Float` is rare: who differs from the commoner homozygote, and
     /// their dosages.
-    pub fn list_reals(&self, variant: VariantIndex) -> Option<(Vec<u32>, Vec<f64>)> {
-        record::list_reals(self.record(variant)?, self.people)
+    pub fn sparse_floats(&self, variant: VariantIndex) -> Option<(Vec<u32>, Vec<f64>)> {
+        record::sparse_floats(self.record(variant)?, self.people)
     }
 
     /// Whether anybody lacks a dosage, where the site's files have the variant.
@@ -254,8 +254,8 @@ impl Chunk {
     }
 
     /// 0 if the mean over all the site's people is at most 1, else 2.
-    pub fn commoner_homozygote(&self, variant: VariantIndex) -> u8 {
-        self.slot(variant).map_or(0, |slot| self.entries[slot].commoner_homozygote)
+    pub fn major_homozygote(&self, variant: VariantIndex) -> u8 {
+        self.slot(variant).map_or(0, |slot| self.entries[slot].major_homozygote)
     }
 
     /// With some bytes after it that are never used, but let vector loads run over its end.

@@ -41,7 +41,7 @@ impl Shard {
 pub struct Inventory {
     pub list: Digest,
     pub variants: u32,
-    pub people: Vec<String>,
+    pub sample_ids: Vec<String>,
     /// Ascending.
     pub chunks: Vec<(u32, Digest)>,
 }

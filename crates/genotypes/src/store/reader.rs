@@ -101,7 +101,7 @@ impl Store {
             }
             offset += u64::from(entry.length);
         }
-        let people = self.inventory.people.len() as u32;
+        let people = self.inventory.sample_ids.len() as u32;
         Ok(Chunk {
             store: self.dir.clone(),
             number: chunk,
@@ -123,7 +123,7 @@ impl Store {
         let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
         let mut table = vec![0; self.inventory.variants_of(chunk).len() * Entry::BYTES];
         file.read_exact_at(&mut table, offset).map_err(|error| self.unreadable(chunk, error))?;
-        if table_digest(chunk, self.inventory.people.len(), &table)
+        if table_digest(chunk, self.inventory.sample_ids.len(), &table)
             != self.inventory.chunks[place].1
         {
             return Err(self.corrupt(chunk, "it does not match the index".into()));

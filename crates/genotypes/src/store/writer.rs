@@ -49,7 +49,12 @@ impl StoreWriter {
         people: Vec<String>,
         shard: Shard,
     ) -> Result<Self, StoreError> {
-        Self::start(dir, Inventory { list, variants, people, chunks: Vec::new() }, shard, None)
+        Self::start(
+            dir,
+            Inventory { list, variants, sample_ids: people, chunks: Vec::new() },
+            shard,
+            None,
+        )
     }
 
     /// Like `create`, but keeps the chunks that an earlier writer saved, finished or not, if it
@@ -65,7 +70,7 @@ impl StoreWriter {
         let source = Digest::of("cofit store source", &(source, list, variants, &people, shard));
         Self::start(
             dir,
-            Inventory { list, variants, people, chunks: Vec::new() },
+            Inventory { list, variants, sample_ids: people, chunks: Vec::new() },
             shard,
             Some(source),
         )
@@ -134,7 +139,8 @@ impl StoreWriter {
         variants: impl IntoIterator<Item = V>,
     ) -> Result<(), StoreError> {
         let spare = locked(&self.spare_chunks).pop();
-        let mut encoded = spare.unwrap_or_else(|| EncodedChunk::new(self.inventory.people.len()));
+        let mut encoded =
+            spare.unwrap_or_else(|| EncodedChunk::new(self.inventory.sample_ids.len()));
         encoded.clear();
         encoded.push_all(variants).map_err(|why| self.invalid(format!("chunk {chunk}, {why}")))?;
         self.put_encoded(chunk, &encoded)?;

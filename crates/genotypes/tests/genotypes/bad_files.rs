@@ -1,6 +1,6 @@
 use std::sync::LazyLock;
 
-use cofit_genotypes::{Format, GenotypeFile, InputError};
+use cofit_genotypes::{GenotypeFile, GenotypeFormat, InputError};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -11,17 +11,20 @@ use crate::support::*;
 type Parts = [Vec<u8>; 3];
 
 /// Reads everything, and checks what every reader promises of its dosages.
-fn read(format: Format, [genotypes, variants, people]: &Parts) -> Result<usize, InputError> {
+fn read(
+    format: GenotypeFormat,
+    [genotypes, variants, people]: &Parts,
+) -> Result<usize, InputError> {
     let (file, mut count) = (GenotypeFile::of_bytes(format, genotypes, variants, people)?, 0);
     file.for_each(|_, dosages| {
-        assert_eq!(dosages.people(), file.people().len());
+        assert_eq!(dosages.sample_count(), file.sample_ids().len());
         assert!(row_of(dosages).iter().flatten().all(|dosage| (0.0..=2.0).contains(dosage)));
         count += 1;
     })?;
     Ok(count)
 }
 
-static SAMPLES: LazyLock<Vec<(&str, Format, Parts)>> = LazyLock::new(|| {
+static SAMPLES: LazyLock<Vec<(&str, GenotypeFormat, Parts)>> = LazyLock::new(|| {
     let folder = Folder::new();
     folder.write("in.vcf", Cohort::new(35, 16).vcf);
     folder.write(
@@ -50,7 +53,9 @@ static SAMPLES: LazyLock<Vec<(&str, Format, Parts)>> = LazyLock::new(|| {
         ["multi.vcf", "", ""],
     ];
     let part = |name: &str| if name.is_empty() { Vec::new() } else { folder.read(name) };
-    samples.map(|names| (names[0], Format::of(names[0].as_ref()).unwrap(), names.map(part))).into()
+    samples
+        .map(|names| (names[0], GenotypeFormat::of(names[0].as_ref()).unwrap(), names.map(part)))
+        .into()
 });
 
 #[test]
@@ -97,7 +102,8 @@ proptest! {
 #[test]
 fn errors_name_the_place_and_the_remedy() {
     let vcf = |people, record| {
-        read(Format::Vcf, &[small_vcf(people, &[record]).into(), vec![], vec![]]).unwrap_err()
+        read(GenotypeFormat::Vcf, &[small_vcf(people, &[record]).into(), vec![], vec![]])
+            .unwrap_err()
     };
     assert_says(
         vcf("a b a", "1 1 A C GT 0 0 0"),
@@ -126,5 +132,8 @@ fn errors_name_the_place_and_the_remedy() {
         &["needs its .pvar"],
     );
     let too_likely = [bgen("AC", false, 8, &[(2, &[200, 200])]), vec![], vec![]];
-    assert_says(read(Format::Bgen, &too_likely).unwrap_err(), &["variant 1", "more than 1"]);
+    assert_says(
+        read(GenotypeFormat::Bgen, &too_likely).unwrap_err(),
+        &["variant 1", "more than 1"],
+    );
 }

@@ -1,6 +1,6 @@
 //! What the specifications allow and the usual tools do not write.
 
-use cofit_genotypes::{Format, GenotypeFile};
+use cofit_genotypes::{GenotypeFile, GenotypeFormat};
 
 use crate::support::*;
 
@@ -28,7 +28,7 @@ pub fn bgen(alleles: &str, phased: bool, bits: usize, people: &[(u8, &[u64])]) -
     [file, long(block.len()).into(), block].concat()
 }
 
-fn read(format: Format, genotypes: &[u8], variants: &str, people: &str) -> Vec<Row> {
+fn read(format: GenotypeFormat, genotypes: &[u8], variants: &str, people: &str) -> Vec<Row> {
     rows_of_file(
         &GenotypeFile::of_bytes(format, genotypes, variants.as_bytes(), people.as_bytes()).unwrap(),
     )
@@ -46,12 +46,12 @@ fn bgen_probabilities_are_exact_at_every_depth() {
         let unphased = row([b + 2 * (one - a - b), 2 * (one - a), 2 * one]);
         let phased = row([2 * one - a - b, 2 * (one - a), 2 * one]);
         assert_same(
-            &read(Format::Bgen, &bgen("AC", false, bits, &people), "", ""),
+            &read(GenotypeFormat::Bgen, &bgen("AC", false, bits, &people), "", ""),
             &[unphased],
             "unphased",
         );
         assert_same(
-            &read(Format::Bgen, &bgen("AC", true, bits, &people), "", ""),
+            &read(GenotypeFormat::Bgen, &bgen("AC", true, bits, &people), "", ""),
             &[phased],
             "phased",
         );
@@ -63,9 +63,13 @@ fn multiallelic_bgen_is_split() {
     let fifteenths = |lines| map_rows(&rows(lines), |copies| copies / 15.0);
     // AA 1, AC 2, CC 3, AG 4, CG 0, which leaves GG 5; and A 2, C 3, which leaves G 10.
     let unphased = bgen("ACG", false, 4, &[(2, &[1, 2, 3, 4, 0]), (1, &[2, 3])]);
-    assert_same(&read(Format::Bgen, &unphased, "", ""), &fifteenths(&["8 6", "14 20"]), "unphased");
+    assert_same(
+        &read(GenotypeFormat::Bgen, &unphased, "", ""),
+        &fifteenths(&["8 6", "14 20"]),
+        "unphased",
+    );
     let phased = bgen("ACG", true, 4, &[(2, &[1, 2, 3, 4])]);
-    assert_same(&read(Format::Bgen, &phased, "", ""), &fifteenths(&["6", "20"]), "phased");
+    assert_same(&read(GenotypeFormat::Bgen, &phased, "", ""), &fifteenths(&["6", "20"]), "phased");
 }
 
 #[test]
@@ -75,7 +79,12 @@ fn fixed_width_pgen_with_dosages() {
         // The header ends with a byte of provisional-REF flags.
         let header = [0x6c, 0x1b, mode, 2, 0, 0, 0, 3, 0, 0, 0, 0xc0, 1];
         let pgen = [&header[..], &record, phases, &record, phases].concat();
-        let got = read(Format::Pgen, &pgen, "1 a 1 A C\r\n1 b 2 A C\r\n", "# note\n#IID\na\nb\nc");
+        let got = read(
+            GenotypeFormat::Pgen,
+            &pgen,
+            "1 a 1 A C\r\n1 b 2 A C\r\n",
+            "# note\n#IID\na\nb\nc",
+        );
         assert_same(&got, &rows(&["0.0625 1.125 ."; 2]), "fixed width");
     }
 }
@@ -92,5 +101,9 @@ fn vcf_fields_in_their_rarer_forms() {
         ],
     );
     let expected = rows(&["1 0.001 2 1.5", "0.5 0 2 .", "0.9 0 0 0", "1.1 1 0 1.5", "0 0 . 0"]);
-    assert_same(&read(Format::Vcf, vcf.replace('\n', "\r\n").as_bytes(), "", ""), &expected, "VCF");
+    assert_same(
+        &read(GenotypeFormat::Vcf, vcf.replace('\n', "\r\n").as_bytes(), "", ""),
+        &expected,
+        "VCF",
+    );
 }

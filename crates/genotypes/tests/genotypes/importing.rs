@@ -24,7 +24,7 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     let report = import(&files, &list, &folder.path("store")).run().unwrap();
 
     let store = Store::open(&folder.path("store")).unwrap();
-    assert_eq!(store.inventory().people, ["a", "b", "c", "d"]);
+    assert_eq!(store.inventory().sample_ids, ["a", "b", "c", "d"]);
     let fine = format!("{} 2 0 .", 2.0 - 0.123456789);
     let expected = rows(&[". . . .", "1 . 0 2", ". . 1 2", &fine, "1.9 0.123 . .", ". . . ."]);
     assert_same(&rows_of_store(&store), &expected, "store");

@@ -13,7 +13,7 @@ fn variant(index: u32) -> Option<Dosages> {
     match index % 128 {
         0 => Some(Dosages::Dense { codes: codes(2), denominator: 500 + index as u16 }),
         1 => Some(Dosages::Dense { codes: codes(37), denominator: 20 }),
-        2 => Some(Dosages::Real((0..40).map(|person| f64::from(person) / 21.0).collect())),
+        2 => Some(Dosages::Float((0..40).map(|person| f64::from(person) / 21.0).collect())),
         3 => Some(Dosages::Dense { codes: vec![MISSING; 40], denominator: 1 }),
         _ => None,
     }
@@ -60,10 +60,16 @@ fn each_variant_comes_back_in_the_form_that_suits_it() {
     chunk.decode(1, &mut dosages).unwrap();
     assert_eq!(
         dosages,
-        Dosages::Sparse { people: 40, base: 0, at: vec![36], codes: vec![37], denominator: 20 }
+        Dosages::Sparse {
+            sample_count: 40,
+            base: 0,
+            indices: vec![36],
+            codes: vec![37],
+            denominator: 20
+        }
     );
     assert_eq!(
-        [0, 1, 2, 3].map(|variant| chunk.walk(variant).is_some()),
+        [0, 1, 2, 3].map(|variant| chunk.quantised_decoder(variant).is_some()),
         [true, false, false, false]
     );
     assert!(matches!(chunk.decode(2, &mut dosages), Err(StoreError::NotRead { .. })));

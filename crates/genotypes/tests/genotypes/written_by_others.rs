@@ -132,7 +132,7 @@ fn bgen_at_any_depth() {
             );
         }
     }
-    assert_eq!(Store::open(&folder.path("store")).unwrap().inventory().people[300], "p300");
+    assert_eq!(Store::open(&folder.path("store")).unwrap().inventory().sample_ids[300], "p300");
 }
 
 #[test]

@@ -10,7 +10,7 @@ mod release_log;
 use std::path::Path;
 
 use cofit_core::Digest;
-use cofit_genotypes::{ChromosomeKey, HaplotypeFile, NO_CALL, Phased, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, HaplotypeFile, NO_CALL, PhasedVariant, chromosome_key};
 use cofit_masking::Identity;
 
 pub use release_log::ReleaseLog;
@@ -68,7 +68,7 @@ impl Build<'_> {
     pub fn run(&self) -> Result<Built, Error> {
         let map = GeneticMap::read(self.map)?;
         let file = HaplotypeFile::open(self.panel)?;
-        let people = file.people().to_vec();
+        let people = file.sample_ids().to_vec();
         self.check_size(people.len())?;
         let earlier = self.release_log.releases()?;
         let mut sketcher = Sketcher::new(&people, &earlier);
@@ -146,8 +146,8 @@ struct Chromosome<'a> {
 }
 
 impl Pooling<'_> {
-    fn take(&mut self, phased: &Phased) -> Result<(), Error> {
-        let Phased { variant, alleles, .. } = phased;
+    fn take(&mut self, phased: &PhasedVariant) -> Result<(), Error> {
+        let PhasedVariant { variant, alleles, .. } = phased;
         self.check_calls(phased)?;
         if self.chromosome.as_ref().is_none_or(|chromosome| chromosome.name != variant.chromosome) {
             self.finish_chromosome()?;
@@ -183,7 +183,10 @@ impl Pooling<'_> {
         self.write(variant.chromosome, &blocks)
     }
 
-    fn check_calls(&self, Phased { variant, alleles, unphased }: &Phased) -> Result<(), Error> {
+    fn check_calls(
+        &self,
+        PhasedVariant { variant, alleles, unphased }: &PhasedVariant,
+    ) -> Result<(), Error> {
         let (person, problem) = match unphased {
             Some(person) => (*person, "is unphased"),
             None if !alleles.contains(&NO_CALL) => return Ok(()),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::Digest;
-use cofit_genotypes::{ChromosomeKey, Phased, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, PhasedVariant, chromosome_key};
 use serde::{Deserialize, Serialize};
 
 /// The common variants remembered for each chromosome.
@@ -61,7 +61,7 @@ impl<'a> Sketcher<'a> {
         Self { people, earlier, chromosomes: BTreeMap::new(), revisited }
     }
 
-    pub fn observe(&mut self, Phased { variant, alleles, .. }: &Phased) {
+    pub fn observe(&mut self, PhasedVariant { variant, alleles, .. }: &PhasedVariant) {
         let chromosome = chromosome_key(variant.chromosome);
         // Neither the key nor the genotypes depend on which allele is REF.
         let mut names = [variant.reference, variant.alternate].map(str::to_ascii_uppercase);

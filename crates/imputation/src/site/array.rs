@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cofit_genotypes::{ChromosomeKey, HaplotypeFile, Phased, Variant, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, HaplotypeFile, PhasedVariant, Variant, chromosome_key};
 
 use super::matching::{Matching, Orientation, is_palindromic, orient};
 use crate::Error;
@@ -34,7 +34,7 @@ impl ArrayGenotypes {
     pub fn read(path: &Path, model: &Model, scratch: &Path) -> Result<Self, Error> {
         let file = HaplotypeFile::open(path)?;
         let mut array = Self {
-            people: file.people().to_vec(),
+            people: file.sample_ids().to_vec(),
             matching: Matching::default(),
             chromosomes: BTreeSet::new(),
             rows: BTreeMap::new(),
@@ -62,7 +62,7 @@ impl ArrayGenotypes {
 
     fn take(
         &mut self,
-        Phased { variant, alleles, .. }: &Phased,
+        PhasedVariant { variant, alleles, .. }: &PhasedVariant,
         finder: &mut Finder,
     ) -> Result<(), Error> {
         self.matching.markers += 1;

@@ -8,7 +8,7 @@ use cofit_regression::{Counts, Design, Partials, Task, Work};
 
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
     let variants = Variants { chunk, design, task };
-    let origin = |at: usize| f64::from(chunk.commoner_homozygote(task.variants()[at]));
+    let origin = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
     Ok(match task.work() {
         Work::Count => Partials::Counts(variants.map(|_, dosages| Counts::of(dosages))?),
         Work::CountMales => {

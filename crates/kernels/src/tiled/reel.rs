@@ -94,7 +94,7 @@ impl<'a> Reel<'a> {
             return Some(slot);
         }
         let (slot, record) = (self.tracks.len(), Record::of(chunk, variant)?);
-        let origin = chunk.commoner_homozygote(variant).into();
+        let origin = chunk.major_homozygote(variant).into();
         let is_absent = matches!(&record, Record::Listed(carriers) if carriers.base.is_nan());
         let has_missing = is_absent || chunk.has_missing(variant);
         let grid = record.denominator();
@@ -148,7 +148,7 @@ impl Track<'_> {
         }
         match &mut self.record {
             Record::Codes(walk) => walk.next_codes(&mut codes[..count])?,
-            Record::Reals(walk) => walk.next_reals(&mut self.reals[..count])?,
+            Record::Reals(walk) => walk.next_floats(&mut self.reals[..count])?,
             Record::Listed(Carriers { base, at, own: Own::Reals(own), .. }) => {
                 scatter(*base, at, own, people, &mut self.reals);
             }
@@ -178,18 +178,20 @@ fn scatter<T: Copy>(base: T, at: &[u32], own: &[T], people: Range<usize>, to: &m
 impl<'a> Record<'a> {
     fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
         let has_missing = chunk.has_missing(variant);
-        if let Some(walk) = chunk.walk(variant) {
+        if let Some(walk) = chunk.quantised_decoder(variant) {
             return Some(Self::Codes(walk));
-        } else if let Some((at, mut own)) = chunk.list_reals(variant) {
+        } else if let Some((at, mut own)) = chunk.sparse_floats(variant) {
             own.extend([0.0; MOST_LANES]);
-            let base = chunk.commoner_homozygote(variant).into();
+            let base = chunk.major_homozygote(variant).into();
             return Some(Self::Listed(Carriers { base, at, own: Own::Reals(own), has_missing }));
-        } else if let Some(walk) = chunk.walk_reals(variant) {
+        } else if let Some(walk) = chunk.float_decoder(variant) {
             return Some(Self::Reals(walk));
         }
         let mut decoded = Dosages::default();
         chunk.decode(variant, &mut decoded).ok()?;
-        let Dosages::Sparse { base, at, mut codes, denominator, .. } = decoded else { return None };
+        let Dosages::Sparse { base, indices: at, mut codes, denominator, .. } = decoded else {
+            return None;
+        };
         codes.extend([0; MOST_LANES]);
         let base = if base == MISSING { f64::NAN } else { f64::from(base / denominator) };
         Some(Self::Listed(Carriers {

@@ -158,7 +158,7 @@ pub fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
         if values.iter().all(|value| value.is_nan()) {
             None
         } else if values.iter().any(|value| (value * 16384.0).fract() > 0.0) {
-            Some(Dosages::Real(values))
+            Some(Dosages::Float(values))
         } else {
             Some(Dosages::Dense { codes: values.iter().map(code).collect(), denominator: 16384 })
         }

@@ -102,7 +102,7 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         store: &Path,
         source: Digest,
     ) -> Result<(), BoxError> {
-        let people = HaplotypeFile::open(array)?.people().to_vec();
+        let people = HaplotypeFile::open(array)?.sample_ids().to_vec();
         let writer = StoreWriter::resume(
             store,
             list.digest(),
@@ -147,7 +147,7 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
             .into_iter()
             .filter_map(|c| mender.is_damaged(c).map(|is| is.then_some(c)).transpose());
         let damaged = damaged.collect::<Result<Vec<u32>, StoreError>>()?;
-        let people = HaplotypeFile::open(array)?.people().to_vec();
+        let people = HaplotypeFile::open(array)?.sample_ids().to_vec();
         let site = SiteFiles { array, list, store, people: &people };
         self.collect(&site, damaged, |chunks, _| {
             for (chunk, encoded) in chunks {

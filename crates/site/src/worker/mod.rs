@@ -209,7 +209,7 @@ impl Bench {
             let mut dosages = Dosages::default();
             let sets = variants
                 .iter()
-                .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.uncalled()));
+                .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.missing_mask()));
             Ok(vec![Output::Uncalled(sets.collect::<Result<_, _>>()?)])
         })
         .await

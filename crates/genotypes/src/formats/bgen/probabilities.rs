@@ -30,7 +30,7 @@ pub(super) fn to_dosages(
             let mut values = into.take_values();
             values.resize(people, 0.0);
             block.fill(&mut values, f64::NAN, |copies| copies as f64 / block.certain as f64)?;
-            *into = Dosages::Real(values);
+            *into = Dosages::Float(values);
         }
     }
     Ok(())

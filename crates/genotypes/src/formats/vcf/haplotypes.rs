@@ -12,7 +12,7 @@ use crate::{InputError, Variant};
 pub const NO_CALL: u8 = 2;
 
 /// One ALT allele of one record.
-pub struct Phased<'a> {
+pub struct PhasedVariant<'a> {
     pub variant: Variant<'a>,
     /// Two for each person: 1 for this ALT, 0 for any other allele, or [`NO_CALL`]. A haploid call is doubled.
     pub alleles: &'a [u8],
@@ -34,14 +34,14 @@ impl HaplotypeFile {
         Ok(Self { vcf, people })
     }
 
-    pub fn people(&self) -> &[String] {
+    pub fn sample_ids(&self) -> &[String] {
         &self.people
     }
 
     /// Visits every variant in the file's order, in one pass, until `visit` fails.
     pub fn for_each<E: From<InputError>>(
         &self,
-        mut visit: impl FnMut(&Phased) -> Result<(), E>,
+        mut visit: impl FnMut(&PhasedVariant) -> Result<(), E>,
     ) -> Result<(), E> {
         let Vcf { input, packing, header } = &self.vcf;
         let mut stream = Stream::sequential(input, *packing);
@@ -61,7 +61,7 @@ impl HaplotypeFile {
                 };
                 read.map_err(|problem| self.vcf.locate(problem, number))?;
                 let variant = Variant { chromosome, position: *position, id, reference, alternate };
-                visit(&Phased {
+                visit(&PhasedVariant {
                     variant,
                     unphased: calls.unphased,
                     alleles: alleles.as_flattened(),

@@ -11,7 +11,7 @@ mod typed;
 use std::io::BufRead;
 use std::path::Path;
 
-pub use haplotypes::{HaplotypeFile, NO_CALL, Phased};
+pub use haplotypes::{HaplotypeFile, NO_CALL, PhasedVariant};
 use header::Header;
 
 use super::{Locator, Opened, Reader, Source, Visitor, next_number};
@@ -111,7 +111,7 @@ impl Reader for VcfReader<'_> {
         values.resize(self.file.header.people, 0.0);
         self.read_values(at, &mut values)
             .map_err(|problem| self.file.locate(problem, at.number))?;
-        *into = Dosages::Real(values);
+        *into = Dosages::Float(values);
         Ok(())
     }
 }

@@ -23,8 +23,10 @@ pub struct Holding {
 impl Holding {
     pub fn new(mut inventory: Inventory) -> Self {
         inventory.chunks.sort_unstable();
-        let cohort =
-            Digest::of("cofit cohort", &(inventory.list, inventory.variants, &inventory.people));
+        let cohort = Digest::of(
+            "cofit cohort",
+            &(inventory.list, inventory.variants, &inventory.sample_ids),
+        );
         Self { inventory, cohort }
     }
 }
@@ -34,7 +36,7 @@ impl Catalog {
     /// A wrong choice costs only time: a scan runs on no genotypes but its freeze's.
     pub fn assemble(holdings: &[&Holding]) -> Option<Self> {
         holdings.iter().rev().find_map(|pattern| {
-            let Inventory { list, variants, people, .. } = &pattern.inventory;
+            let Inventory { list, variants, sample_ids: people, .. } = &pattern.inventory;
             let alike = holdings.iter().filter(|holding| holding.cohort == pattern.cohort);
             let wanted = variants.div_ceil(CHUNK_VARIANTS) as usize;
             if alike.clone().map(|holding| holding.inventory.chunks.len()).sum::<usize>() < wanted {
