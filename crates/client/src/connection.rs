@@ -8,13 +8,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use crate::{Analyst, Error, Source};
+use crate::{Analyst, CoordinatorApi, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A paused coordinator accepts and then says nothing, so the next is tried meanwhile.
 const HEAD_START: Duration = Duration::from_millis(300);
 
-impl Source for Analyst {
+impl CoordinatorApi for Analyst {
     fn charter(&self) -> &Charter {
         &self.charter
     }
@@ -23,7 +23,7 @@ impl Source for Analyst {
         let began = Instant::now();
         loop {
             match self.ask_once(&request).await {
-                Err(Error::Unavailable(_)) if began.elapsed() < self.patience => {
+                Err(Error::Unavailable(_)) if began.elapsed() < self.retry_timeout => {
                     sleep(RETRY_PAUSE).await
                 }
                 answer => return answer,

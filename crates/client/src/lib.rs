@@ -16,7 +16,9 @@ use cofit_protocol::{
 };
 use cofit_transport::{Dial, Link};
 
-pub use reader::{CheckedBatch, Frozen, Reader, Source, freeze, frozen, snapshot};
+pub use reader::{
+    CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
+};
 
 /// Well under a frame's limit, and a few seconds on a slow link.
 const PIECE_BYTES: usize = 16 << 20;
@@ -24,7 +26,7 @@ const PIECE_BYTES: usize = 16 << 20;
 pub struct Analyst {
     pub charter: Arc<Charter>,
     /// How long a request keeps trying while no coordinator can answer.
-    pub patience: Duration,
+    pub retry_timeout: Duration,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -53,7 +55,7 @@ impl From<VerificationError> for Error {
 /// Asks, and takes the one kind of reply that answers the request.
 macro_rules! ask {
     ($analyst:expr, $request:expr, $kind:ident) => {
-        match $crate::Source::ask($analyst, $request).await? {
+        match $crate::CoordinatorApi::ask($analyst, $request).await? {
             cofit_protocol::analyst::Reply::$kind(reply) => reply,
             _ => return Err($crate::Error::Untrusted("it answers another question".into())),
         }
@@ -79,7 +81,7 @@ impl Analyst {
             dialer,
             link: None,
             preferred: 0,
-            patience: Duration::from_secs(60),
+            retry_timeout: Duration::from_secs(60),
         }
     }
 
@@ -118,12 +120,12 @@ impl Analyst {
         Ok(ask!(self, Request::List, List))
     }
 
-    pub async fn steer(&mut self, id: &ScanId, steer: ScanControl) -> Result<(), Error> {
-        self.tell(Request::ScanControl(id.clone(), steer)).await
+    pub async fn control(&mut self, id: &ScanId, control: ScanControl) -> Result<(), Error> {
+        self.tell(Request::ScanControl(id.clone(), control)).await
     }
 
     /// A link to the web page of the first coordinator that serves one.
-    pub async fn invitation(&mut self) -> Result<Option<String>, Error> {
+    pub async fn web_login(&mut self) -> Result<Option<String>, Error> {
         for coordinator in 0..self.charter.coordinators.len() {
             (self.link, self.preferred) = (None, coordinator);
             if let Some(link) = ask!(self, Request::Invitation, Invitation) {

@@ -14,13 +14,13 @@ use crate::provenance::provenance;
 use crate::{Error, ask, untrusted};
 
 /// A coordinator, over a link or in the same process.
-pub trait Source {
+pub trait CoordinatorApi {
     fn charter(&self) -> &Charter;
     fn ask(&mut self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
 }
 
 /// What a reader needs of a freeze. Scans of the same freeze can share it.
-pub struct Frozen {
+pub struct FrozenVariants {
     pub digest: Digest,
     pub list: Arc<VariantList>,
     /// The digest of the panel's model.
@@ -28,7 +28,7 @@ pub struct Frozen {
 }
 
 /// Reads up to a snapshot, and can then go on to a newer one.
-pub struct Reader {
+pub struct ScanReader {
     snapshot: Snapshot,
     /// By the plan's digest: who signs its batches, and whose people are in them.
     plans: BTreeMap<Digest, (SiteSet, SiteSetId)>,
@@ -43,7 +43,7 @@ pub struct CheckedBatch {
     pub rows: Vec<Row>,
 }
 
-pub async fn snapshot(source: &mut impl Source, id: &ScanId) -> Result<Snapshot, Error> {
+pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<Snapshot, Error> {
     let snapshot = *ask!(source, Request::Snapshot(id.clone()), Snapshot);
     if snapshot.request.body.id() != *id {
         return Err(untrusted("it describes another scan"));
@@ -51,7 +51,7 @@ pub async fn snapshot(source: &mut impl Source, id: &ScanId) -> Result<Snapshot,
     Ok(snapshot)
 }
 
-pub async fn freeze(source: &mut impl Source, digest: Digest) -> Result<Freeze, Error> {
+pub async fn freeze(source: &mut impl CoordinatorApi, digest: Digest) -> Result<Freeze, Error> {
     let certified =
         Certified::<Freeze>::from_bytes(&document(source, keys::freeze(&digest)).await?)?;
     if certified.digest() != digest {
@@ -63,7 +63,10 @@ pub async fn freeze(source: &mut impl Source, digest: Digest) -> Result<Freeze, 
 /// Packed. A freeze request can name one piece any number of times.
 const MAX_LIST_BYTES: usize = 2 << 30;
 
-pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, Error> {
+pub async fn frozen(
+    source: &mut impl CoordinatorApi,
+    digest: Digest,
+) -> Result<FrozenVariants, Error> {
     let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
     for piece in &request.pieces {
@@ -76,19 +79,19 @@ pub async fn frozen(source: &mut impl Source, digest: Digest) -> Result<Frozen, 
     if list.digest() != request.list {
         return Err(untrusted("the variant list is not the freeze's"));
     }
-    Ok(Frozen { digest, list: Arc::new(list), model })
+    Ok(FrozenVariants { digest, list: Arc::new(list), model })
 }
 
-async fn document(source: &mut impl Source, key: String) -> Result<Vec<u8>, Error> {
+async fn document(source: &mut impl CoordinatorApi, key: String) -> Result<Vec<u8>, Error> {
     Ok(ask!(source, Request::Document(key), Document).into_vec())
 }
 
-impl Reader {
+impl ScanReader {
     /// Also gives the results that it is to fill, still without rows.
     pub async fn open(
-        source: &mut impl Source,
+        source: &mut impl CoordinatorApi,
         snapshot: Snapshot,
-        frozen: &Frozen,
+        frozen: &FrozenVariants,
     ) -> Result<(Self, Results), Error> {
         let request = &snapshot.request.body;
         if request.freeze != frozen.digest || !request.variants.is_within(frozen.list.len()) {
@@ -133,7 +136,7 @@ impl Reader {
     /// Call it only while the results are behind.
     pub async fn next_batches(
         &mut self,
-        source: &mut impl Source,
+        source: &mut impl CoordinatorApi,
     ) -> Result<Vec<CheckedBatch>, Error> {
         let (request, after, upto) = (&self.snapshot.request.body, self.after, self.snapshot.upto);
         let page = ask!(source, Request::Batches { scan: request.id(), after, upto }, Batches);
@@ -174,7 +177,7 @@ impl Reader {
 
     pub async fn read_plans(
         &mut self,
-        source: &mut impl Source,
+        source: &mut impl CoordinatorApi,
         results: &mut Results,
     ) -> Result<(), Error> {
         let request = &self.snapshot.request.body;

@@ -5,7 +5,7 @@ use cofit_genotypes::VariantList;
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 
-use crate::{Analyst, Error, Reader, frozen, snapshot};
+use crate::{Analyst, Error, ScanReader, frozen, snapshot};
 
 impl Analyst {
     pub async fn variant_list(&mut self, freeze: Digest) -> Result<VariantList, Error> {
@@ -25,7 +25,7 @@ impl Analyst {
     ) -> Result<Results, Error> {
         let snapshot = snapshot(self, id).await?;
         let frozen = frozen(self, snapshot.request.body.freeze).await?;
-        let (mut reader, mut results) = Reader::open(self, snapshot, &frozen).await?;
+        let (mut reader, mut results) = ScanReader::open(self, snapshot, &frozen).await?;
         while reader.is_behind(&results) {
             for batch in reader.next_batches(self).await? {
                 batch.add_to(&mut results)?;

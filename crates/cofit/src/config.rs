@@ -36,7 +36,8 @@ pub struct CoordinatorConfig {
     pub metrics: Option<String>,
     /// Sites not to wait for after the whole consortium has restarted. If only they remember the
     /// newest entries, an old ledger goes unnoticed.
-    pub absent_sites: Option<cofit_core::SiteSet>,
+    #[serde(alias = "absent_sites")]
+    pub skip_witnesses: Option<cofit_core::SiteSet>,
     /// Where to serve the analysts' web page, as `host:port`.
     pub web: Option<String>,
     /// The page's address as browsers know it, if that is not `web`.

@@ -106,7 +106,7 @@ fn long_version() -> &'static str {
 }
 
 pub fn main() -> ExitCode {
-    cofit_ledger::run_keeper_if_asked();
+    cofit_ledger::run_helper_if_asked();
     let cli = Cli::parse();
     let output = Output::new(cli.json);
     match run(cli.command, &Profile(cli.profile), &output) {

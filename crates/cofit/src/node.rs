@@ -59,7 +59,7 @@ pub fn coordinator(args: &Args) -> Result<()> {
         let exporter = Exporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
         let ledger = cofit_ledger::open(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
-        coordinator.do_without(config.settings.absent_sites.clone().unwrap_or_default());
+        coordinator.skip_witnesses(config.settings.skip_witnesses.clone().unwrap_or_default());
         coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());

@@ -22,7 +22,7 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
         }
         None => String::new(),
     };
-    let link = analyst.invitation().await?.context(
+    let link = analyst.web_login().await?.context(
         "no coordinator serves the web page; ask its operator for the `web` setting, \
          or run `cofit scan report`",
     )? + &scan;

@@ -1,14 +1,14 @@
 //! A coordinator schedules jobs, adds masked vectors, and publishes what the sites sign.
 //! It sees no total and knows no statistics. All that it must remember is in the ledger.
 
-mod book;
-mod desk;
+mod api;
+mod health;
 mod lease;
-mod notary;
+mod ledger_view;
 mod scan;
 mod sites;
 mod supervisor;
-mod vitals;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -22,10 +22,10 @@ use cofit_transport::{Link, MemoryBudget};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use book::Book;
-use notary::Notary;
-use scan::{Freezes, Passes};
-use sites::{Epochs, Switchboard};
+use ledger_view::LedgerView;
+use scan::{BatchSchedulers, FreezeCache};
+use sites::{Epochs, SiteConnections};
+use witness::WitnessTracker;
 
 /// Room for a piece of a variant list, or for a scan of six million scattered variants.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
@@ -38,12 +38,12 @@ pub struct Coordinator {
     name: String,
     charter: Arc<Charter>,
     identity: Identity,
-    book: Book,
-    notary: Notary,
-    switchboard: Arc<Switchboard>,
+    book: LedgerView,
+    notary: WitnessTracker,
+    switchboard: Arc<SiteConnections>,
     epochs: Epochs,
-    freezes: Freezes,
-    passes: Passes,
+    freezes: FreezeCache,
+    passes: BatchSchedulers,
     /// Sites admit one scan at a time, so scans queue here for their turn.
     admission: tokio::sync::Mutex<()>,
     /// Why, by member. A gateway tries again every second, and is logged only once.
@@ -69,17 +69,17 @@ impl Coordinator {
     ) -> Result<Arc<Self>, NotInCharter> {
         let key = identity.public();
         let name = charter.coordinator_with_key(&key).ok_or(NotInCharter(key))?.name.clone();
-        let switchboard = Arc::new(Switchboard::new(&charter.site_set()));
+        let switchboard = Arc::new(SiteConnections::new(&charter.site_set()));
         Ok(Arc::new(Self {
             name,
             identity,
-            book: Book::new(ledger, charter.clone()),
-            notary: Notary::default(),
+            book: LedgerView::new(ledger, charter.clone()),
+            notary: WitnessTracker::default(),
             epochs: Epochs::new(switchboard.clone(), charter.clone()),
             switchboard,
             charter,
-            freezes: Freezes::default(),
-            passes: Passes::default(),
+            freezes: FreezeCache::default(),
+            passes: BatchSchedulers::default(),
             admission: tokio::sync::Mutex::default(),
             turned_away: std::sync::Mutex::default(),
             invite: OnceLock::new(),
@@ -89,8 +89,8 @@ impl Coordinator {
     }
 
     /// Lets the coordinator start without hearing what these sites remember of the ledger.
-    pub fn do_without(&self, absent_sites: SiteSet) {
-        *lock(&self.notary.absent_sites) = absent_sites;
+    pub fn skip_witnesses(&self, skipped_sites: SiteSet) {
+        *lock(&self.notary.skipped_sites) = skipped_sites;
     }
 
     /// What one member's messages may take, and again one analyst's requests. Call it before `run`.
@@ -103,14 +103,14 @@ impl Coordinator {
     }
 
     /// Says that a web page is being served, and how to let an analyst in.
-    pub fn offer_page(&self, invite: Invite) {
+    pub fn set_web_login(&self, invite: Invite) {
         self.invite.get_or_init(|| invite);
     }
 
     /// Serves the links that sites and analysts open, until `arrivals` closes.
     pub async fn run(self: Arc<Self>, mut arrivals: mpsc::Receiver<Link>) {
         let mut tasks = JoinSet::new();
-        tasks.spawn(notary::run(self.clone()));
+        tasks.spawn(witness::run(self.clone()));
         tasks.spawn(supervisor::run(self.clone()));
         while let Some(link) = arrivals.recv().await {
             while tasks.try_join_next().is_some() {}
@@ -120,7 +120,7 @@ impl Coordinator {
 
     /// Answers for the analyst with this key, who must be in the charter.
     pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Answer {
-        desk::answer(self, analyst, request).await
+        api::answer(self, analyst, request).await
     }
 
     async fn welcome(self: Arc<Self>, mut link: Link) {

@@ -10,7 +10,7 @@ use cofit_protocol::{OnSiteLoss, ScanId};
 use cofit_transport::{Task, spawn};
 use tokio::time::{Instant, sleep};
 
-use crate::book::{Contents, Trust};
+use crate::ledger_view::{LedgerStatus, ScanRegistry};
 use crate::{Coordinator, lease, scan};
 
 /// Every running scan keeps a model in the memory of every gateway and worker.
@@ -34,7 +34,7 @@ pub async fn run(coordinator: Arc<Coordinator>) {
     };
     loop {
         let wanted = scans_to_run(&contents.borrow_and_update());
-        if *trust.borrow_and_update() != Trust::Sound {
+        if *trust.borrow_and_update() != LedgerStatus::Verified {
             supervisor.drivers.clear();
         } else if let Err(error) = supervisor.look_round(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");
@@ -50,7 +50,7 @@ pub async fn run(coordinator: Arc<Coordinator>) {
 
 /// Each analyst's first scan comes before anybody's second. Scans with other sites or another way
 /// with lost ones queue apart too, so that they do not wait behind scans that wait for a site.
-fn scans_to_run(contents: &Contents) -> Vec<ScanId> {
+fn scans_to_run(contents: &ScanRegistry) -> Vec<ScanId> {
     let mut open: Vec<_> = contents.scans.values().filter(|scan| scan.ending.is_none()).collect();
     open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
     let mut counts = BTreeMap::new();

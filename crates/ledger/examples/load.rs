@@ -14,7 +14,7 @@ fn body(batch: u32) -> Vec<u8> {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    cofit_ledger::run_keeper_if_asked();
+    cofit_ledger::run_helper_if_asked();
     let url = std::env::args().nth(1).ok_or("give a directory or a postgres:// URL")?;
     let number = |place, default| std::env::args().nth(place).map_or(Ok(default), |n| n.parse());
     tokio::runtime::Runtime::new()?.block_on(run(&url, number(2, 17_579)?, number(3, 1)?))

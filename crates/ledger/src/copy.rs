@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use crate::{Ledger, LedgerError, Position, Record, Result, Selection, SqliteLedger};
+use crate::{Ledger, LedgerError, LedgerRecord, Position, RecordFilter, Result, SqliteLedger};
 
 const PAGE_BYTES: usize = 16 << 20;
 
@@ -37,9 +37,10 @@ async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<Position> {
     }
     while reached.sequence < confirmed.head.sequence {
         let (after, upto) = (reached.sequence, confirmed.head.sequence);
-        let page = source.records(Selection::Everything, after, upto, PAGE_BYTES).await?;
+        let page = source.records(RecordFilter::Everything, after, upto, PAGE_BYTES).await?;
         let end = end_of_unbroken(reached, &page)?;
-        reached = target.append(None, page.into_iter().map(Record::into_entry).collect()).await?;
+        reached =
+            target.append(None, page.into_iter().map(LedgerRecord::into_entry).collect()).await?;
         if reached != end {
             return Err(LedgerError::Corrupt(
                 "something else wrote to the destination during the copy; stop its coordinators \
@@ -51,7 +52,7 @@ async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<Position> {
     Ok(target.confirm(confirmed.witnessed).await?.head)
 }
 
-fn end_of_unbroken(start: Position, page: &[Record]) -> Result<Position> {
+fn end_of_unbroken(start: Position, page: &[LedgerRecord]) -> Result<Position> {
     let mut end = start;
     for record in page {
         if record.previous != end.hash || record.position.sequence != end.sequence + 1 {

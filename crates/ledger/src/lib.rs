@@ -19,10 +19,10 @@ use serde::{Deserialize, Serialize};
 
 pub use copy::{backup, restore};
 pub use error::{LedgerError, Result};
-pub use memory::{MemoryLedger, Snapshot};
+pub use memory::{MemoryLedger, MemorySnapshot};
 pub use postgres::{PostgresLedger, check_url};
-pub use record::{Entry, Record, Selection};
-pub use sqlite::{SqliteLedger, run_keeper_if_asked};
+pub use record::{Entry, LedgerRecord, RecordFilter};
+pub use sqlite::{SqliteLedger, run_helper_if_asked};
 
 /// An entry's number, from 1, with a hash that covers it and all before it.
 /// The default is the empty ledger.
@@ -48,7 +48,7 @@ pub struct Confirmed {
 
 /// How many variants a scan has published, and the note of its newest batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct PublishedCount {
     pub published: u64,
     pub note: Vec<u8>,
 }
@@ -76,13 +76,13 @@ pub trait Ledger: Send + Sync {
     /// `max_bytes`; but at least one if there is any.
     async fn records(
         &self,
-        selection: Selection,
+        selection: RecordFilter,
         after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>>;
+    ) -> Result<Vec<LedgerRecord>>;
 
-    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress>;
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount>;
 
     /// Variant `v` is bit `v % 64` of word `v / 64`. Trailing zero words are left off.
     async fn published(&self, scan: &str) -> Result<Vec<u64>>;
@@ -98,11 +98,11 @@ pub trait Ledger: Send + Sync {
     async fn leases(&self) -> Result<Vec<(String, String)>>;
 
     async fn events(&self, after: u64, upto: u64) -> Result<Vec<(u64, Vec<u8>)>> {
-        Ok(bodies(self.records(Selection::Events, after, upto, usize::MAX).await?))
+        Ok(bodies(self.records(RecordFilter::Events, after, upto, usize::MAX).await?))
     }
 
     async fn document(&self, key: &str) -> Result<Option<Vec<u8>>> {
-        let records = self.records(Selection::Document(key.into()), 0, u64::MAX, 0).await?;
+        let records = self.records(RecordFilter::Document(key.into()), 0, u64::MAX, 0).await?;
         Ok(bodies(records).pop().map(|(_, body)| body))
     }
 
@@ -113,11 +113,11 @@ pub trait Ledger: Send + Sync {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        Ok(bodies(self.records(Selection::Batches(scan.into()), after, upto, max_bytes).await?))
+        Ok(bodies(self.records(RecordFilter::Batches(scan.into()), after, upto, max_bytes).await?))
     }
 }
 
-fn bodies(records: Vec<Record>) -> Vec<(u64, Vec<u8>)> {
+fn bodies(records: Vec<LedgerRecord>) -> Vec<(u64, Vec<u8>)> {
     records.into_iter().map(|record| (record.position.sequence, record.content.body)).collect()
 }
 

@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use crate::record::{BATCH, Content, bitmap, take_fitting};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, Position, Progress, Record, Result, Selection,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
+    RecordFilter, Result,
 };
 
 /// Clones share one ledger.
@@ -18,14 +19,14 @@ pub struct MemoryLedger(Arc<Mutex<Shared>>);
 
 #[derive(Default)]
 struct Shared {
-    disk: Snapshot,
+    disk: MemorySnapshot,
     full: bool,
 }
 
 /// A copy of a [`MemoryLedger`]'s disk. The default is an empty one.
 #[derive(Clone, Default)]
-pub struct Snapshot {
-    records: Vec<Arc<Record>>,
+pub struct MemorySnapshot {
+    records: Vec<Arc<LedgerRecord>>,
     keys: BTreeSet<(String, String)>,
     claims: BTreeMap<(String, u32), i64>,
     witnessed: u64,
@@ -43,12 +44,12 @@ impl MemoryLedger {
         Self::default()
     }
 
-    pub fn snapshot(&self) -> Snapshot {
+    pub fn snapshot(&self) -> MemorySnapshot {
         self.lock().disk.clone()
     }
 
     /// Goes back in time without a word, as a machine does that boots from an old disk.
-    pub fn restore(&self, snapshot: Snapshot) {
+    pub fn restore(&self, snapshot: MemorySnapshot) {
         self.lock().disk = snapshot;
     }
 
@@ -61,7 +62,7 @@ impl MemoryLedger {
         self.0.lock().expect("no panic under this lock")
     }
 
-    fn write<T>(&self, change: impl FnOnce(&mut Snapshot) -> Result<T>) -> Result<T> {
+    fn write<T>(&self, change: impl FnOnce(&mut MemorySnapshot) -> Result<T>) -> Result<T> {
         let mut shared = self.lock();
         if shared.full {
             return Err(LedgerError::DiskFull("simulated".into()));
@@ -70,7 +71,7 @@ impl MemoryLedger {
     }
 }
 
-impl Snapshot {
+impl MemorySnapshot {
     fn head(&self) -> Position {
         self.records.last().map(|record| record.position).unwrap_or_default()
     }
@@ -100,13 +101,13 @@ impl Snapshot {
 
     fn select<'a>(
         &'a self,
-        selection: &'a Selection,
+        selection: &'a RecordFilter,
         after: u64,
         upto: u64,
-    ) -> impl Iterator<Item = &'a Record> {
+    ) -> impl Iterator<Item = &'a LedgerRecord> {
         let (kind, name) = selection.filter();
         let range = self.records.iter().take(upto as usize).skip(after as usize);
-        range.map(Arc::as_ref).filter(move |Record { content, .. }| {
+        range.map(Arc::as_ref).filter(move |LedgerRecord { content, .. }| {
             kind.is_none_or(|kind| content.kind == kind)
                 && (name.is_none() || content.name.as_deref() == name)
         })
@@ -127,7 +128,11 @@ impl Ledger for MemoryLedger {
                 if key.is_none_or(|key| disk.keys.insert((content.kind.clone(), key))) {
                     let head = disk.head();
                     let position = head.followed_by(content.digest());
-                    disk.records.push(Arc::new(Record { position, previous: head.hash, content }));
+                    disk.records.push(Arc::new(LedgerRecord {
+                        position,
+                        previous: head.hash,
+                        content,
+                    }));
                 }
             }
             Ok(disk.head())
@@ -161,17 +166,17 @@ impl Ledger for MemoryLedger {
 
     async fn records(
         &self,
-        selection: Selection,
+        selection: RecordFilter,
         after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<LedgerRecord>> {
         take_fitting(self.lock().disk.select(&selection, after, upto).cloned().map(Ok), max_bytes)
     }
 
-    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
-        let mut progress = Progress::default();
-        for record in self.lock().disk.select(&Selection::Batches(scan.into()), 0, upto) {
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
+        let mut progress = PublishedCount::default();
+        for record in self.lock().disk.select(&RecordFilter::Batches(scan.into()), 0, upto) {
             progress.published += record.content.variant_count();
             progress.note.clone_from(&record.content.note);
         }

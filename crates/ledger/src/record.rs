@@ -21,14 +21,14 @@ pub enum Entry {
 
 /// Which records to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Selection {
+pub enum RecordFilter {
     Everything,
     Events,
     Document(String),
     Batches(String),
 }
 
-impl Selection {
+impl RecordFilter {
     /// The `kind` and `name` that a record must have, where it matters.
     pub(crate) fn filter(&self) -> (Option<&'static str>, Option<&str>) {
         match self {
@@ -112,14 +112,14 @@ impl Position {
 
 /// An entry in its place in the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
+pub struct LedgerRecord {
     pub position: Position,
     /// The hash of the position before.
     pub previous: Digest,
     pub(crate) content: Content,
 }
 
-impl Record {
+impl LedgerRecord {
     pub(crate) fn checked(self) -> Result<Self> {
         let sequence = self.position.sequence;
         let before = Position { sequence: sequence.saturating_sub(1), hash: self.previous };
@@ -148,9 +148,9 @@ impl Record {
 
 /// Takes records for as long as their bodies fit in `max_bytes`, and always the first.
 pub(crate) fn take_fitting(
-    records: impl Iterator<Item = Result<Record>>,
+    records: impl Iterator<Item = Result<LedgerRecord>>,
     max_bytes: usize,
-) -> Result<Vec<Record>> {
+) -> Result<Vec<LedgerRecord>> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for record in records {
         let record = record?;

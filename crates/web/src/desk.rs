@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use cofit_client::{Error, Source};
+use cofit_client::{CoordinatorApi, Error};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Overview, Reply, Request, RequestError, ScanStatus};
@@ -14,7 +14,7 @@ pub struct Desk {
     pub analyst: PublicKey,
 }
 
-impl Source for Desk {
+impl CoordinatorApi for Desk {
     fn charter(&self) -> &Charter {
         &self.charter
     }

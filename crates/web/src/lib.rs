@@ -64,7 +64,7 @@ pub async fn serve(
     // Links are given out only once the port is ours, so that none leads to another program.
     let socket = listener.bind().await;
     let (inviting, url) = (web.clone(), listener.url.clone());
-    web.coordinator.offer_page(Box::new(move |analyst| {
+    web.coordinator.set_web_login(Box::new(move |analyst| {
         // In the fragment, which browsers send to no server and no proxy's log.
         format!("{url}/#ticket={}", inviting.access.ticket(*analyst, Purpose::SignIn))
     }));

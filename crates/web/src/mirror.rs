@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use cofit_client::{Error, Reader, snapshot};
+use cofit_client::{Error, ScanReader, snapshot};
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 use cofit_report::summary::{GENOME_WIDE, Locus, StatusCounts, inflation, loci};
@@ -48,7 +48,7 @@ pub struct Summary {
 /// Holds a mirror's place in the ledger. It computes between its awaits, so it needs its own thread.
 struct Follower {
     desk: Desk,
-    reader: Reader,
+    reader: ScanReader,
     contents: Arc<RwLock<Contents>>,
     /// When the summary may next be made, and whether it is behind the rows.
     summary_due: Instant,
@@ -85,7 +85,7 @@ impl Mirror {
     async fn open(&self, shelf: &Shelf, mut desk: Desk) -> Result<Follower, Error> {
         let snapshot = snapshot(&mut desk, &self.id).await?;
         let room = shelf.make_room(&mut desk, &snapshot, &self.trouble).await?;
-        let (reader, results) = Reader::open(&mut desk, snapshot, room.frozen()).await?;
+        let (reader, results) = ScanReader::open(&mut desk, snapshot, room.frozen()).await?;
         let genome = lay_out(&results.list);
         let (sketch, summary) = (Sketch::new(&genome, &results), Summary::default());
         let contents = Contents { results, genome, sketch, summary, is_whole: false, _room: room };

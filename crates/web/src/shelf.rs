@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use cofit_client::{Error, Frozen, freeze, frozen};
+use cofit_client::{Error, FrozenVariants, freeze, frozen};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::Snapshot;
 use tokio::runtime::Handle;
@@ -37,7 +37,7 @@ pub struct Shelf {
 }
 
 struct List {
-    frozen: Frozen,
+    frozen: FrozenVariants,
     _room: OwnedSemaphorePermit,
 }
 
@@ -48,7 +48,7 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn frozen(&self) -> &Frozen {
+    pub fn frozen(&self) -> &FrozenVariants {
         &self.list.frozen
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
 use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment};
-use cofit_ledger::{Entry, Ledger, MemoryLedger, Record};
+use cofit_ledger::{Entry, Ledger, LedgerRecord, MemoryLedger};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
 use cofit_site::gateway::Gateway;
@@ -44,9 +44,14 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
         let (scan, ending) = (first.id(), consortium.scan(first).await);
         assert_eq!(ending, Some(ScanState::Complete));
         consortium.analyst.overview().await.expect("it answers");
-        let records =
-            consortium.ledger.records(cofit_ledger::Selection::Everything, 0, u64::MAX, usize::MAX);
-        let entries = records.await.expect("memory").into_iter().map(Record::into_entry).collect();
+        let records = consortium.ledger.records(
+            cofit_ledger::RecordFilter::Everything,
+            0,
+            u64::MAX,
+            usize::MAX,
+        );
+        let entries =
+            records.await.expect("memory").into_iter().map(LedgerRecord::into_entry).collect();
         let files = files_under(consortium.folder.path());
         Past { files, entries, wires: consortium.wires, freeze, scan }
     };

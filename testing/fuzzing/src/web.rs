@@ -36,7 +36,7 @@ async fn serve(address: SocketAddr, invite: mpsc::Sender<String>) {
     let page =
         tokio::spawn(cofit_web::serve(listener, coordinator, Arc::new(charter()), identity("hub")));
     loop {
-        if let Ok(Some(link)) = consortium.analyst.invitation().await {
+        if let Ok(Some(link)) = consortium.analyst.web_login().await {
             invite.send(link).expect("it is awaited");
             return drop(page.await);
         }

@@ -84,7 +84,7 @@ async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
             Some(ScanState::Complete) if was_calm => break,
             Some(ScanState::Incomplete) if was_calm || rng.u8(..4) == 0 => {
                 lock(&cluster.trace).count("scans resumed");
-                cluster.analyst().steer(id, ScanControl::Resume).await.ok();
+                cluster.analyst().control(id, ScanControl::Resume).await.ok();
             }
             Some(ScanState::Complete) => {
                 drop(cluster.is_calm.subscribe().wait_for(|&is_calm| is_calm).await)

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
 use cofit_core::Digest;
-use cofit_ledger::{MemoryLedger, Snapshot};
+use cofit_ledger::{MemoryLedger, MemorySnapshot};
 use cofit_protocol::Charter;
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
@@ -34,7 +34,7 @@ pub struct Cluster {
     pub nodes: Vec<String>,
     pub freeze: OnceCell<Digest>,
     /// The ledger as it was early on.
-    pub old_ledger: Mutex<Option<Snapshot>>,
+    pub old_ledger: Mutex<Option<MemorySnapshot>>,
     /// Set when the faults have ended.
     pub is_calm: watch::Sender<bool>,
     running: Mutex<BTreeMap<String, Task<()>>>,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use cofit_ledger::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, MemoryLedger, Position, Progress, Record, Result,
-    Selection,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, Position,
+    PublishedCount, RecordFilter, Result,
 };
 use cofit_protocol::ScanId;
 use fastrand::Rng;
@@ -91,15 +91,15 @@ impl Ledger for FlakyLedger {
 
     async fn records(
         &self,
-        selection: Selection,
+        selection: RecordFilter,
         after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<LedgerRecord>> {
         self.call(self.server.records(selection, after, upto, max_bytes)).await
     }
 
-    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
         self.call(self.server.progress(scan, upto)).await
     }
 

@@ -194,7 +194,7 @@ impl Cluster {
             ledger: args.ledger.clone().unwrap_or_else(embedded),
             threads: None,
             metrics: None,
-            absent_sites: None,
+            skip_witnesses: None,
             peer_memory_mb: None,
             web: Some(ports.address()?),
             web_url: None,

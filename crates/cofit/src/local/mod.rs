@@ -199,7 +199,7 @@ impl Cluster {
     async fn start_and_freeze(&self) -> Result<()> {
         self.start_all()?;
         let mut analyst = self.analyst()?;
-        analyst.patience = Duration::ZERO;
+        analyst.retry_timeout = Duration::ZERO;
         let overview = loop {
             match analyst.overview().await {
                 Ok(overview) if overview.sites.iter().all(|site| site.is_ready()) => {

@@ -19,7 +19,7 @@ pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
             bar.suspend(|| eprintln!("notice: {notice}"));
         }
     };
-    let patience = std::mem::replace(&mut analyst.patience, Duration::from_secs(5));
+    let patience = std::mem::replace(&mut analyst.retry_timeout, Duration::from_secs(5));
     let status = analyst.wait(id, |status| match status {
         Err(error @ cofit_client::Error::Unavailable(_)) => tell(format!("still trying: {error}")),
         Err(_) => {}
@@ -37,7 +37,7 @@ pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
         }
     });
     let status = status.await;
-    analyst.patience = patience;
+    analyst.retry_timeout = patience;
     bar.finish_and_clear();
     Ok(status?)
 }

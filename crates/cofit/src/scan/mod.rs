@@ -74,7 +74,7 @@ pub async fn run(command: Command, profile: &Profile, output: &Output) -> Result
     };
     let id = full_id(analyst, &scan.id).await?;
     if let Some(steer) = steer {
-        analyst.steer(&id, steer).await?;
+        analyst.control(&id, steer).await?;
     }
     let status = analyst.status(&id).await?;
     if matches!(steer, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {

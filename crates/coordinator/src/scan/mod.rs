@@ -1,11 +1,11 @@
 //! Drives one scan: chooses its site set, gets a plan for that, and sweeps the genome.
 
-mod absence;
-mod freezes;
-mod pace;
-mod pass;
+mod batch_runner;
+mod batch_scheduler;
+mod failure_detector;
+mod freeze_cache;
 mod plan;
-mod sweep;
+mod throughput;
 mod window;
 
 use std::sync::Arc;
@@ -17,15 +17,15 @@ use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::JobContext;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
 
-use absence::Absence;
-pub use freezes::Freezes;
-use freezes::KnownFreeze;
-pub use pace::Note;
-pub use pass::Passes;
+pub use batch_scheduler::BatchSchedulers;
+use failure_detector::FailureDetector;
+use freeze_cache::CachedFreeze;
+pub use freeze_cache::FreezeCache;
+pub use throughput::ProgressStats;
 
 use crate::Coordinator;
-use crate::book::{Ending, Event, Holdup, Scan};
-use crate::sites::{Failure, Meter, SharedJobContext};
+use crate::ledger_view::{Event, Scan, SiteDeclined, TerminalStatus};
+use crate::sites::{Failure, SharedJobContext, UploadedBytes};
 
 const LEDGER_PAUSE: Duration = Duration::from_millis(500);
 
@@ -33,9 +33,9 @@ struct Driver {
     coordinator: Arc<Coordinator>,
     scan: Scan,
     lease: Lease,
-    freeze: Arc<KnownFreeze>,
+    freeze: Arc<CachedFreeze>,
     brief: Arc<SharedJobContext>,
-    meter: Meter,
+    meter: UploadedBytes,
 }
 
 /// Why a scan stopped running on one site set.
@@ -86,7 +86,7 @@ async fn drive_from_ledger(
             let brief =
                 SharedJobContext::new(&coordinator.switchboard, brief, Some(freeze.brief.clone()));
             let note = book.ledger.progress(&id.0, u64::MAX).await?.note;
-            let meter = Meter::new(Note::read(&note).bytes_up);
+            let meter = UploadedBytes::new(ProgressStats::read(&note).bytes_up);
             let (coordinator, lease) = (coordinator.clone(), lease.clone());
             Arc::new(Driver { coordinator, scan, lease, freeze, brief, meter }).run().await?
         }
@@ -98,8 +98,8 @@ async fn drive_from_ledger(
     book.catch_up().await
 }
 
-fn ended(state: ScanState, reason: String) -> Ending {
-    Ending { state, reason: Some(reason) }
+fn ended(state: ScanState, reason: String) -> TerminalStatus {
+    TerminalStatus { state, reason: Some(reason) }
 }
 
 impl Driver {
@@ -107,8 +107,8 @@ impl Driver {
         &self.scan.request.body
     }
 
-    async fn run(self: Arc<Self>) -> Result<Ending, LedgerError> {
-        let mut absence = Absence::new(&self.request().sites, self.request().site_timeout);
+    async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
+        let mut absence = FailureDetector::new(&self.request().sites, self.request().site_timeout);
         let mut retry_pause = None;
         loop {
             let Some(sites) = self.site_set(&absence) else {
@@ -134,7 +134,7 @@ impl Driver {
             match outcome {
                 Ok(None) => return self.conclude(absence.describe()).await,
                 Ok(Some(ending)) if sites == self.request().sites => return Ok(ending),
-                Ok(Some(Ending { reason, .. })) => {
+                Ok(Some(TerminalStatus { reason, .. })) => {
                     let (lost, reason) = (absence.describe(), reason.unwrap_or_default());
                     return self
                         .conclude(format!("{lost}, and the others cannot go on alone: {reason}"))
@@ -143,7 +143,7 @@ impl Driver {
                 Err(Stop::Job(Failure::Declined(site, reason))) => {
                     let published = self.count_published().await?;
                     retry_pause = absence.decline(&site, reason.clone(), published);
-                    self.record(Holdup { site, reason, published }).await?;
+                    self.record(SiteDeclined { site, reason, published }).await?;
                 }
                 Err(Stop::Job(failure)) => return self.conclude(failure.to_string()).await,
                 Err(Stop::Ledger(error)) => return Err(error),
@@ -152,7 +152,7 @@ impl Driver {
     }
 
     /// The sites to run on now, if there are any.
-    fn site_set(&self, absence: &Absence) -> Option<SiteSet> {
+    fn site_set(&self, absence: &FailureDetector) -> Option<SiteSet> {
         let request = self.request();
         let left =
             self.coordinator.charter.whole_groups(&request.sites, |site| absence.is_lost(site));
@@ -161,7 +161,7 @@ impl Driver {
     }
 
     /// Publishes all that these sites may, unless their verdict ends the scan.
-    async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<Ending>, Stop> {
+    async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<TerminalStatus>, Stop> {
         let pass = self.coordinator.passes.over(sites);
         let place = (!self.request().dry_run).then(|| pass.reserve(&self.scan.analyst));
         let plan = self.plan(sites).await?;
@@ -169,7 +169,7 @@ impl Driver {
             (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),
             (Verdict::Failed(reason), _) => Ok(Some(ended(ScanState::Failed, reason))),
             (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
-                Ok(Some(Ending { state: ScanState::Complete, reason: None }))
+                Ok(Some(TerminalStatus { state: ScanState::Complete, reason: None }))
             }
             (Verdict::Admitted(admitted), Some(place)) => {
                 self.sweep(sites, plan.certified, admitted.admissions, place).await.map(|()| None)
@@ -182,7 +182,7 @@ impl Driver {
     }
 
     /// Through the ledger, so that every coordinator can tell the analyst.
-    async fn record(&self, holdup: Holdup) -> Result<(), LedgerError> {
+    async fn record(&self, holdup: SiteDeclined) -> Result<(), LedgerError> {
         let (book, id) = (&self.coordinator.book, &self.scan.id);
         if book.scan(id).is_some_and(|scan| scan.holdup.as_ref() != Some(&holdup)) {
             tracing::warn!(scan = %id, "{holdup}");
@@ -193,9 +193,9 @@ impl Driver {
     }
 
     /// Only the ledger says whether a scan is complete.
-    async fn conclude(&self, otherwise: String) -> Result<Ending, LedgerError> {
+    async fn conclude(&self, otherwise: String) -> Result<TerminalStatus, LedgerError> {
         if self.count_published().await? == self.request().variants.count() {
-            return Ok(Ending { state: ScanState::Complete, reason: None });
+            return Ok(TerminalStatus { state: ScanState::Complete, reason: None });
         }
         let (id, refused) = (&self.scan.id, self.name_unpublished().await?);
         let remedy = format!("run `cofit scan resume {id}` when that is mended");

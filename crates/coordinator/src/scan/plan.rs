@@ -6,7 +6,7 @@ use cofit_protocol::site::Job;
 use cofit_protocol::{Certified, Plan, Verdict, keys};
 
 use super::{Driver, Stop};
-use crate::book::Event;
+use crate::ledger_view::Event;
 use crate::sites::{Attempts, Failure, Finished};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(50);

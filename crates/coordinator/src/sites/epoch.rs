@@ -11,8 +11,8 @@ use cofit_masking::Masked;
 use cofit_protocol::site::{Job, Reply, ToSite, record_sender};
 use cofit_protocol::{Certified, Charter, Record};
 
-use super::conversation::{Conversation, Halt};
-use super::{SharedJobContext, Switchboard};
+use super::exchange::{Exchange, ExchangeError};
+use super::{SharedJobContext, SiteConnections};
 use crate::lock;
 
 /// A failed check can be bad luck with a link or a disk, but not this often for one job.
@@ -23,27 +23,27 @@ const MAX_IDLE_EPOCHS: usize = 32;
 type Slot = tokio::sync::Mutex<Option<Arc<Epoch>>>;
 
 pub struct Epochs {
-    switchboard: Arc<Switchboard>,
+    switchboard: Arc<SiteConnections>,
     charter: Arc<Charter>,
     current: Mutex<BTreeMap<SiteSet, Arc<Slot>>>,
 }
 
 struct Epoch {
-    handshake: Conversation,
+    handshake: Exchange,
     is_spoiled: AtomicBool,
     /// Sites take a job only if its ticket is higher than the last, so they must leave in order.
     starting: Mutex<()>,
 }
 
 /// Bytes that each site has sent for one scan.
-pub type Meter = Mutex<BTreeMap<SiteName, u64>>;
+pub type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 
 /// One job, across however many epochs it takes.
 pub struct Attempts<'a> {
     sites: &'a SiteSet,
     job: Job,
     brief: Option<&'a SharedJobContext>,
-    meter: &'a Meter,
+    meter: &'a UploadedBytes,
     /// In site order, the rounds that a site has ever got through. Repeating them is no progress.
     furthest: Vec<u32>,
     breaks: u32,
@@ -68,14 +68,14 @@ impl<'a> Attempts<'a> {
         sites: &'a SiteSet,
         job: Job,
         brief: Option<&'a SharedJobContext>,
-        meter: &'a Meter,
+        meter: &'a UploadedBytes,
     ) -> Self {
         Self { sites, job, brief, meter, furthest: vec![0; sites.len()], breaks: 0 }
     }
 }
 
 impl Epochs {
-    pub fn new(switchboard: Arc<Switchboard>, charter: Arc<Charter>) -> Self {
+    pub fn new(switchboard: Arc<SiteConnections>, charter: Arc<Charter>) -> Self {
         Self { switchboard, charter, current: Mutex::default() }
     }
 
@@ -90,16 +90,18 @@ impl Epochs {
             Ok(epoch) => match self.run(&epoch, attempts).await {
                 Ok(finished) => return Ok(Some(finished)),
                 Err(halt) => {
-                    epoch.is_spoiled.fetch_or(matches!(halt, Halt::Broken(_)), Relaxed);
+                    epoch.is_spoiled.fetch_or(matches!(halt, ExchangeError::Broken(_)), Relaxed);
                     halt
                 }
             },
         };
         match halt {
-            Halt::LineClosed => Ok(None),
-            Halt::Declined(site, reason) => Err(Failure::Declined(site, reason)),
-            Halt::Broken(reason) if attempts.breaks == MAX_BREAKS => Err(Failure::Broken(reason)),
-            Halt::Broken(reason) => {
+            ExchangeError::LineClosed => Ok(None),
+            ExchangeError::Declined(site, reason) => Err(Failure::Declined(site, reason)),
+            ExchangeError::Broken(reason) if attempts.breaks == MAX_BREAKS => {
+                Err(Failure::Broken(reason))
+            }
+            ExchangeError::Broken(reason) => {
                 tracing::warn!("a job failed a check, and runs again: {reason}");
                 attempts.breaks += 1;
                 tokio::time::sleep(BREAK_PAUSE * attempts.breaks).await;
@@ -108,7 +110,7 @@ impl Epochs {
         }
     }
 
-    async fn epoch(&self, sites: &SiteSet) -> Result<Arc<Epoch>, Halt> {
+    async fn epoch(&self, sites: &SiteSet) -> Result<Arc<Epoch>, ExchangeError> {
         let slot = {
             let mut current = lock(&self.current);
             if current.len() > MAX_IDLE_EPOCHS {
@@ -126,9 +128,9 @@ impl Epochs {
         Ok(slot.insert(Arc::new(self.shake_hands(sites).await?)).clone())
     }
 
-    async fn shake_hands(&self, sites: &SiteSet) -> Result<Epoch, Halt> {
+    async fn shake_hands(&self, sites: &SiteSet) -> Result<Epoch, ExchangeError> {
         let lines = self.switchboard.ready_lines(sites).await;
-        let mut handshake = Conversation::open(&self.switchboard, lines.into());
+        let mut handshake = Exchange::open(&self.switchboard, lines.into());
         let ticket = handshake.ticket;
 
         handshake.tell_all(&ToSite::Propose(ticket, sites.clone()));
@@ -162,7 +164,7 @@ impl Epochs {
         &self,
         epoch: &Epoch,
         attempts: &mut Attempts<'_>,
-    ) -> Result<Finished<R>, Halt> {
+    ) -> Result<Finished<R>, ExchangeError> {
         let mut talk = self.start(epoch, attempts);
         let (ticket, site_count) = (talk.ticket, talk.lines.len());
         let mut round = 0;
@@ -175,26 +177,33 @@ impl Epochs {
                 }
                 (None, Some(record)) if signatures.len() == site_count => {
                     let certified = Certified::<R>::new(record, signatures.into_values().collect());
-                    let record =
-                        certified.open(&self.charter).map_err(|e| Halt::Broken(e.to_string()))?;
+                    let record = certified
+                        .open(&self.charter)
+                        .map_err(|e| ExchangeError::Broken(e.to_string()))?;
                     if record.sites() != attempts.sites {
-                        return Err(Halt::Broken("the sites signed for another site set".into()));
+                        return Err(ExchangeError::Broken(
+                            "the sites signed for another site set".into(),
+                        ));
                     }
                     return Ok(Finished { certified, record });
                 }
-                _ => return Err(Halt::Broken(format!("the masks of round {round} do not cancel"))),
+                _ => {
+                    return Err(ExchangeError::Broken(format!(
+                        "the masks of round {round} do not cancel"
+                    )));
+                }
             }
             round += 1;
         }
     }
 
-    fn start(&self, epoch: &Epoch, attempts: &Attempts) -> Conversation {
+    fn start(&self, epoch: &Epoch, attempts: &Attempts) -> Exchange {
         let lines = &epoch.handshake.lines;
         if let Some(brief) = attempts.brief {
             lines.iter().for_each(|line| brief.send_down(line));
         }
         let _in_order = lock(&epoch.starting);
-        let talk = Conversation::open(&self.switchboard, lines.clone());
+        let talk = Exchange::open(&self.switchboard, lines.clone());
         let (ticket, job) = (talk.ticket, attempts.job.clone());
         talk.tell_all(&ToSite::Start { ticket, epoch: epoch.handshake.ticket, job });
         talk
@@ -211,17 +220,17 @@ struct Round {
 
 impl Round {
     async fn collect(
-        talk: &mut Conversation,
+        talk: &mut Exchange,
         number: u32,
         attempts: &mut Attempts<'_>,
-    ) -> Result<Self, Halt> {
+    ) -> Result<Self, ExchangeError> {
         let mut round = Self::default();
         let (lines, record_sender) =
             (talk.lines.clone(), record_sender(talk.ticket, talk.lines.len()));
         let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {
-                    total.add(&masked).map_err(|e| Halt::Broken(e.to_string()))?;
+                    total.add(&masked).map_err(|e| ExchangeError::Broken(e.to_string()))?;
                 }
                 (Reply::Upload { round, masked }, total) if round == number => {
                     *total = Some(masked)

@@ -1,10 +1,10 @@
 //! Talking to the sites: links, epochs, and the rounds of a job.
 
-mod brief;
-mod conversation;
+mod connections;
 mod epoch;
-mod switchboard;
+mod exchange;
+mod job_context;
 
-pub use brief::SharedJobContext;
-pub use epoch::{Attempts, Epochs, Failure, Finished, Meter};
-pub use switchboard::Switchboard;
+pub use connections::SiteConnections;
+pub use epoch::{Attempts, Epochs, Failure, Finished, UploadedBytes};
+pub use job_context::SharedJobContext;

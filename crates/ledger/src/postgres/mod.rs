@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::record::{Acknowledged, Content};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, Position, Progress, Record, Result, Selection,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
+    RecordFilter, Result,
 };
 use queries::Queries;
 use session::Session;
@@ -144,15 +145,15 @@ impl Ledger for PostgresLedger {
 
     async fn records(
         &self,
-        selection: Selection,
+        selection: RecordFilter,
         after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<LedgerRecord>> {
         on_lane!(self.reads, records(&selection, after, upto, max_bytes))
     }
 
-    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
         on_lane!(self.reads, progress(scan, upto))
     }
 

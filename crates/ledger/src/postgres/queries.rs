@@ -9,7 +9,9 @@ use tokio_postgres::types::{FromSql, Type};
 
 use super::session::{Parameter, Session};
 use crate::record::{Acknowledged, Content, bitmap, signed};
-use crate::{Confirmed, Lease, LedgerError, Position, Progress, Record, Result, Selection};
+use crate::{
+    Confirmed, Lease, LedgerError, LedgerRecord, Position, PublishedCount, RecordFilter, Result,
+};
 
 const SCHEMA_VERSION: i64 = 1;
 const RECORD: &str = "sequence, hash, previous, kind, name, variants, note, body";
@@ -145,11 +147,11 @@ impl Queries<'_> {
 
     pub async fn records(
         self,
-        selection: &Selection,
+        selection: &RecordFilter,
         mut after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<LedgerRecord>> {
         let upto = upto.min(self.durable(upto).await?.sequence);
         let (mut records, mut taken_bytes) = (Vec::new(), 0);
         loop {
@@ -179,7 +181,7 @@ impl Queries<'_> {
     async fn page(
         self,
         columns: &str,
-        selection: &Selection,
+        selection: &RecordFilter,
         after: u64,
         upto: u64,
         bytes: usize,
@@ -199,7 +201,7 @@ impl Queries<'_> {
         self.session.rows(&sql, &given, bytes).await
     }
 
-    pub async fn progress(self, scan: &str, upto: u64) -> Result<Progress> {
+    pub async fn progress(self, scan: &str, upto: u64) -> Result<PublishedCount> {
         let upto = signed(upto.min(self.durable(upto).await?.sequence));
         let sql = format!(
             "SELECT {RECORD}, published FROM cofit.entries
@@ -207,9 +209,9 @@ impl Queries<'_> {
         );
         match self.session.rows(&sql, &[(&scan, Type::TEXT), (&upto, Type::INT8)], 0).await?.pop() {
             Some(row) => {
-                Ok(Progress { published: count(&row, 8)?, note: record(&row)?.content.note })
+                Ok(PublishedCount { published: count(&row, 8)?, note: record(&row)?.content.note })
             }
-            None => Ok(Progress::default()),
+            None => Ok(PublishedCount::default()),
         }
     }
 
@@ -247,7 +249,7 @@ fn position(row: &Row) -> Result<Position> {
     Ok(Position { sequence: count(row, 0)?, hash: digest(row, 1)? })
 }
 
-fn record(row: &Row) -> Result<Record> {
+fn record(row: &Row) -> Result<LedgerRecord> {
     let content = Content {
         kind: column(row, 3)?,
         name: column(row, 4)?,
@@ -255,5 +257,5 @@ fn record(row: &Row) -> Result<Record> {
         note: column(row, 6)?,
         body: column(row, 7)?,
     };
-    Record { position: position(row)?, previous: digest(row, 2)?, content }.checked()
+    LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content }.checked()
 }

@@ -10,7 +10,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
-use super::keeper::encode;
+use super::helper::encode;
 use super::{Request, queries};
 use crate::{LedgerError, Position, Result};
 
@@ -164,7 +164,7 @@ fn run(db: &Connection, request: Request) -> Result<Vec<u8>> {
         Request::Records { selection, after, upto, max_bytes } => {
             done(queries::records(db, &selection, after, upto, max_bytes)?)
         }
-        Request::Progress { scan, upto } => done(queries::progress(db, &scan, upto)?),
+        Request::PublishedCount { scan, upto } => done(queries::progress(db, &scan, upto)?),
         Request::Published { scan } => done(queries::published(db, &scan)?),
         Request::Leases => done(queries::leases(db)?),
     })

@@ -3,7 +3,7 @@
 //! CallStats become [`Request`]s, which go down one of two lanes so that reads never wait for a sync.
 
 mod database;
-mod keeper;
+mod helper;
 mod queries;
 
 use std::path::{Path, PathBuf};
@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{Acknowledged, Content};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, Position, Progress, Record, Result, Selection,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
+    RecordFilter, Result,
 };
-use keeper::Lane;
-pub use keeper::run_keeper_if_asked;
+use helper::Lane;
+pub use helper::run_helper_if_asked;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -30,8 +31,8 @@ enum Request {
     Head,
     Witnessed,
     Contains(Position),
-    Records { selection: Selection, after: u64, upto: u64, max_bytes: usize },
-    Progress { scan: String, upto: u64 },
+    Records { selection: RecordFilter, after: u64, upto: u64, max_bytes: usize },
+    PublishedCount { scan: String, upto: u64 },
     Published { scan: String },
     Leases,
 }
@@ -78,7 +79,7 @@ impl SqliteLedger {
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let lane = if request.writes() { &self.writes } else { &self.reads };
         let answer = lane.call(self.acknowledged.get(), request).await?;
-        keeper::decode::<Result<T>>(&answer)?
+        helper::decode::<Result<T>>(&answer)?
     }
 }
 
@@ -111,16 +112,16 @@ impl Ledger for SqliteLedger {
 
     async fn records(
         &self,
-        selection: Selection,
+        selection: RecordFilter,
         after: u64,
         upto: u64,
         max_bytes: usize,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<LedgerRecord>> {
         self.call(Request::Records { selection, after, upto, max_bytes }).await
     }
 
-    async fn progress(&self, scan: &str, upto: u64) -> Result<Progress> {
-        self.call(Request::Progress { scan: scan.into(), upto }).await
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
+        self.call(Request::PublishedCount { scan: scan.into(), upto }).await
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {

@@ -6,7 +6,9 @@ use cofit_core::Digest;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use crate::record::{BATCH, Content, bitmap, signed, take_fitting};
-use crate::{Confirmed, Lease, LedgerError, Position, Progress, Record, Result, Selection};
+use crate::{
+    Confirmed, Lease, LedgerError, LedgerRecord, Position, PublishedCount, RecordFilter, Result,
+};
 
 pub fn append(db: &Connection, fence: Option<Lease>, contents: Vec<Content>) -> Result<Position> {
     if let Some(Lease { name, token }) = fence {
@@ -62,11 +64,11 @@ pub fn contains(db: &Connection, position: Position) -> Result<bool> {
 
 pub fn records(
     db: &Connection,
-    selection: &Selection,
+    selection: &RecordFilter,
     after: u64,
     upto: u64,
     max_bytes: usize,
-) -> Result<Vec<Record>> {
+) -> Result<Vec<LedgerRecord>> {
     let (kind, name) = selection.filter();
     let mut select = db.prepare_cached(&format!(
         "SELECT sequence, hash, previous, kind, name, variants, note, body FROM entries
@@ -78,14 +80,16 @@ pub fn records(
     take_fitting(rows.map(|row| Ok(row?)), max_bytes)
 }
 
-pub fn progress(db: &Connection, scan: &str, upto: u64) -> Result<Progress> {
+pub fn progress(db: &Connection, scan: &str, upto: u64) -> Result<PublishedCount> {
     let mut select = db.prepare_cached(
         "SELECT sequence, hash, previous, kind, name, variants, note, body, published FROM entries
          WHERE kind = ?1 AND name = ?2 AND sequence <= ?3 ORDER BY sequence DESC LIMIT 1",
     )?;
     let newest = select.query_row((BATCH, scan, signed(upto)), |r| Ok((record(r)?, r.get(8)?)));
-    let Some((record, published)) = newest.optional()? else { return Ok(Progress::default()) };
-    Ok(Progress { published, note: record.checked()?.content.note })
+    let Some((record, published)) = newest.optional()? else {
+        return Ok(PublishedCount::default());
+    };
+    Ok(PublishedCount { published, note: record.checked()?.content.note })
 }
 
 pub fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
@@ -132,7 +136,7 @@ fn position(row: &Row) -> rusqlite::Result<Position> {
     Ok(Position { sequence: row.get(0)?, hash: Digest(row.get(1)?) })
 }
 
-fn record(row: &Row) -> rusqlite::Result<Record> {
+fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {
     let content = Content {
         kind: row.get(3)?,
         name: row.get(4)?,
@@ -140,5 +144,5 @@ fn record(row: &Row) -> rusqlite::Result<Record> {
         note: row.get(6)?,
         body: row.get(7)?,
     };
-    Ok(Record { position: position(row)?, previous: Digest(row.get(2)?), content })
+    Ok(LedgerRecord { position: position(row)?, previous: Digest(row.get(2)?), content })
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, Position, Progress};
+use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, Position, PublishedCount};
 
 macro_rules! conformance {
     ($fresh:ident) => {
@@ -62,7 +62,7 @@ pub async fn starts_empty([ledger, _]: Handles) {
     assert_eq!(ledger.witnessed().await, Ok(0));
     assert_eq!(ledger.events(0, ALL).await, Ok(vec![]));
     assert_eq!(ledger.document("d").await, Ok(None));
-    assert_eq!(ledger.progress("a", ALL).await, Ok(Progress::default()));
+    assert_eq!(ledger.progress("a", ALL).await, Ok(PublishedCount::default()));
     assert_eq!(ledger.published("a").await, Ok(vec![]));
     assert_eq!(ledger.leases().await, Ok(vec![]));
 }
@@ -79,8 +79,14 @@ pub async fn reads_back_ranges([writer, ledger]: Handles) {
     assert_eq!(ledger.document("d").await, Ok(Some("d1".into())));
     assert_eq!(ledger.document("k").await, Ok(None));
     assert_eq!(ledger.batches("a", 2, 6, usize::MAX).await, Ok(numbered(&[(6, "a2")])));
-    assert_eq!(ledger.progress("a", 5).await, Ok(Progress { published: 3, note: "a1".into() }));
-    assert_eq!(ledger.progress("a", ALL).await, Ok(Progress { published: 5, note: "a3".into() }));
+    assert_eq!(
+        ledger.progress("a", 5).await,
+        Ok(PublishedCount { published: 3, note: "a1".into() })
+    );
+    assert_eq!(
+        ledger.progress("a", ALL).await,
+        Ok(PublishedCount { published: 5, note: "a3".into() })
+    );
     assert_eq!(ledger.published("a").await, Ok(vec![1 << 63 | 3, 1, 0, 1 << 8]));
 }
 

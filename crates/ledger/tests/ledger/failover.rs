@@ -140,7 +140,7 @@ fn nothing_acknowledged_is_lost_with_any_one_disk() {
 /// A planted loss, for the check to catch.
 async fn without_the_end(ledger: &dyn Ledger) -> MemoryLedger {
     let upto = ledger.head().await.unwrap().sequence / 2;
-    let records = ledger.records(cofit_ledger::Selection::Everything, 0, upto, usize::MAX).await;
+    let records = ledger.records(cofit_ledger::RecordFilter::Everything, 0, upto, usize::MAX).await;
     let copy = MemoryLedger::new();
     copy.append(None, records.unwrap().into_iter().map(|r| r.into_entry()).collect())
         .await

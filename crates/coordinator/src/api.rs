@@ -13,16 +13,16 @@ use cofit_protocol::site::Job;
 use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, keys};
 
 use crate::Coordinator;
-use crate::book::{Event, Holdup, Scan, Trust};
-use crate::scan::Note;
-use crate::sites::{Attempts, Finished, Meter};
+use crate::ledger_view::{Event, LedgerStatus, Scan, SiteDeclined};
+use crate::scan::ProgressStats;
+use crate::sites::{Attempts, Finished, UploadedBytes};
 
 const PAGE_BYTES: usize = 8 << 20;
 
 pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Answer {
     let analyst =
         coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
-    let desk = Desk { coordinator, analyst: &analyst.name, key: &analyst.key };
+    let desk = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
         desk.check_trust()?;
         coordinator.book.even_if_full(coordinator.book.catch_up().await).await?;
@@ -33,7 +33,7 @@ pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Req
     desk.check_trust().and(answer)
 }
 
-struct Desk<'a> {
+struct RequestHandler<'a> {
     coordinator: &'a Coordinator,
     analyst: &'a str,
     key: &'a PublicKey,
@@ -43,14 +43,14 @@ fn rejected(reason: impl ToString) -> RequestError {
     RequestError::Rejected(reason.to_string())
 }
 
-impl Desk<'_> {
+impl RequestHandler<'_> {
     fn check_trust(&self) -> Result<(), RequestError> {
         match &*self.coordinator.book.trust.borrow() {
-            Trust::Sound => Ok(()),
-            Trust::Lost(reason) => Err(rejected(reason)),
-            Trust::Unchecked => Err(RequestError::Unavailable(format!(
+            LedgerStatus::Verified => Ok(()),
+            LedgerStatus::Invalid(reason) => Err(rejected(reason)),
+            LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
                 "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}. \
-                 If one is gone for good, name it in the coordinator's `absent_sites`",
+                 If one is gone for good, name it in the coordinator's `skip_witnesses`",
                 self.not_ready(&self.coordinator.charter.site_set())
             ))),
         }
@@ -136,7 +136,7 @@ impl Desk<'_> {
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
             return Err(RequestError::Unavailable(reason));
         }
-        let (once, meter) = (format!("frozen/{}", request.body.digest()), Meter::default());
+        let (once, meter) = (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let mut attempts = Attempts::new(&sites, Job::Freeze(Box::new(request)), None, &meter);
         let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
         let Finished::<Freeze> { certified, record } = finished
@@ -232,7 +232,7 @@ impl Desk<'_> {
         };
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
-        let mut note = Note::read(&progress.note);
+        let mut note = ProgressStats::read(&progress.note);
         bytes_up.append(&mut note.bytes_up);
         let holdup = scan.holdup.filter(|holdup| progress.published <= holdup.published);
         let is_moving = state == ScanState::Running
@@ -240,7 +240,8 @@ impl Desk<'_> {
             && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
         let pace = note.variants_per_second.filter(|_| is_moving);
         let left = variants.saturating_sub(progress.published) as f64;
-        let trouble = || self.trouble(&request.sites).or(holdup.as_ref().map(Holdup::to_string));
+        let trouble =
+            || self.trouble(&request.sites).or(holdup.as_ref().map(SiteDeclined::to_string));
         let reason = scan.ending.map_or_else(trouble, |ending| ending.reason);
         let waiting_for = holdup.map(|holdup| holdup.site).or(self.slowest(&request.sites));
         Ok(ScanStatus {

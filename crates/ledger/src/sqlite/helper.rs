@@ -28,7 +28,7 @@ static PROGRAM_CAN_KEEP: AtomicBool = AtomicBool::new(false);
 
 /// Call this first in `main`. In a keeper it never returns. Anywhere else it lets the embedded
 /// ledger start keepers from this program; without it, the calling process holds the locks itself.
-pub fn run_keeper_if_asked() {
+pub fn run_helper_if_asked() {
     let mut arguments = std::env::args_os().skip(1);
     if let (Some(first), Some(directory)) = (arguments.next(), arguments.next())
         && first == KEEPER_ARGUMENT
@@ -62,14 +62,14 @@ impl Lane {
     pub fn start(directory: PathBuf) -> io::Result<Self> {
         let (sender, mut calls) = mpsc::channel::<Call>(QUEUED_CALLS);
         let mut database = Database::new(directory.clone());
-        let mut keeper = None;
+        let mut helper = None;
         std::thread::Builder::new().name("ledger".into()).spawn(move || {
             while let Some(Call { acknowledged, request, reply }) = calls.blocking_recv() {
                 if reply.is_closed() {
                     continue;
                 }
                 let _ = reply.send(if PROGRAM_CAN_KEEP.load(Ordering::Relaxed) {
-                    forward(&mut keeper, &directory, &encode(&(acknowledged, request)))
+                    forward(&mut helper, &directory, &encode(&(acknowledged, request)))
                 } else {
                     database.answer(acknowledged, request)
                 });
@@ -91,21 +91,22 @@ impl Lane {
 }
 
 /// A keeper that fails is dropped, and the next call starts another.
-fn forward(slot: &mut Option<Keeper>, directory: &Path, request: &[u8]) -> Vec<u8> {
-    let answer = slot.take().map_or_else(|| Keeper::start(directory), Ok).and_then(|mut keeper| {
-        let answer = keeper.ask(request)?;
-        *slot = Some(keeper);
-        Ok(answer)
-    });
+fn forward(slot: &mut Option<HelperProcess>, directory: &Path, request: &[u8]) -> Vec<u8> {
+    let answer =
+        slot.take().map_or_else(|| HelperProcess::start(directory), Ok).and_then(|mut helper| {
+            let answer = helper.ask(request)?;
+            *slot = Some(helper);
+            Ok(answer)
+        });
     answer.unwrap_or_else(|error| {
         let reason = format!("the process that keeps {} failed: {error}", directory.display());
         encode(&Err::<(), _>(LedgerError::Unavailable(reason)))
     })
 }
 
-struct Keeper(Child);
+struct HelperProcess(Child);
 
-impl Keeper {
+impl HelperProcess {
     fn start(directory: &Path) -> io::Result<Self> {
         // This link leads to the running program even after an upgrade has replaced its file.
         let running = PathBuf::from("/proc/self/exe");
@@ -127,7 +128,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for HelperProcess {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();

@@ -6,26 +6,26 @@ use cofit_protocol::site::{Reply, Ticket, ToSite};
 use cofit_transport::{Frame, Held};
 use tokio::sync::mpsc;
 
-use super::switchboard::{Line, Mail, Switchboard};
+use super::connections::{RoutedReply, SiteConnection, SiteConnections};
 
 /// Everything said under one ticket with one set of lines. Dropping it ends the ticket.
-pub struct Conversation {
+pub struct Exchange {
     pub ticket: Ticket,
-    pub lines: Arc<[Arc<Line>]>,
-    switchboard: Arc<Switchboard>,
-    mail: mpsc::UnboundedReceiver<Mail>,
+    pub lines: Arc<[Arc<SiteConnection>]>,
+    switchboard: Arc<SiteConnections>,
+    mail: mpsc::UnboundedReceiver<RoutedReply>,
     /// In site order.
     awaited: Vec<bool>,
 }
 
-pub enum Halt {
+pub enum ExchangeError {
     LineClosed,
     Declined(SiteName, String),
     Broken(String),
 }
 
-impl Conversation {
-    pub fn open(switchboard: &Arc<Switchboard>, lines: Arc<[Arc<Line>]>) -> Self {
+impl Exchange {
+    pub fn open(switchboard: &Arc<SiteConnections>, lines: Arc<[Arc<SiteConnection>]>) -> Self {
         let ticket = switchboard.next_ticket();
         let (mail, awaited) = (switchboard.open_mailbox(ticket), vec![false; lines.len()]);
         Self { ticket, lines, switchboard: switchboard.clone(), mail, awaited }
@@ -41,15 +41,16 @@ impl Conversation {
     pub async fn collect(
         &mut self,
         site_count: usize,
-        mut accept: impl FnMut(usize, Reply, usize) -> Result<bool, Halt>,
-    ) -> Result<(), Halt> {
+        mut accept: impl FnMut(usize, Reply, usize) -> Result<bool, ExchangeError>,
+    ) -> Result<(), ExchangeError> {
         self.check_lines()?;
         (0..site_count).for_each(|site_index| self.set_awaited(site_index, true));
         let mut missing = site_count;
         // What `accept` keeps is as large as one reply: a running total, or a record.
         let mut largest: Option<Held> = None;
         while missing > 0 {
-            let Some(Mail::Reply { line, reply, bytes, held }) = self.mail.recv().await else {
+            let Some(RoutedReply::Reply { line, reply, bytes, held }) = self.mail.recv().await
+            else {
                 self.check_lines()?;
                 continue;
             };
@@ -58,9 +59,11 @@ impl Conversation {
             };
             let site = &self.lines[site_index].site;
             match reply {
-                Reply::Declined(reason) => return Err(Halt::Declined(site.clone(), clip(reason))),
+                Reply::Declined(reason) => {
+                    return Err(ExchangeError::Declined(site.clone(), clip(reason)));
+                }
                 Reply::Broken(reason) => {
-                    return Err(Halt::Broken(format!("site {site}: {}", clip(reason))));
+                    return Err(ExchangeError::Broken(format!("site {site}: {}", clip(reason))));
                 }
                 reply => {
                     if self.awaited[site_index] && accept(site_index, reply, bytes)? {
@@ -80,8 +83,12 @@ impl Conversation {
         self.switchboard.close_mailbox(self.ticket);
     }
 
-    pub fn check_lines(&self) -> Result<(), Halt> {
-        if self.lines.iter().all(|line| line.is_open()) { Ok(()) } else { Err(Halt::LineClosed) }
+    pub fn check_lines(&self) -> Result<(), ExchangeError> {
+        if self.lines.iter().all(|line| line.is_open()) {
+            Ok(())
+        } else {
+            Err(ExchangeError::LineClosed)
+        }
     }
 
     fn set_awaited(&mut self, site_index: usize, awaited: bool) {
@@ -94,7 +101,7 @@ impl Conversation {
     }
 }
 
-impl Drop for Conversation {
+impl Drop for Exchange {
     fn drop(&mut self) {
         (0..self.lines.len()).for_each(|site_index| self.set_awaited(site_index, false));
         self.stop_listening();

@@ -11,8 +11,8 @@ use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selecti
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::pace::{Note, Pace};
-use super::pass::{Place, Turn};
+use super::batch_scheduler::{BatchPermit, Registration};
+use super::throughput::{ProgressStats, ThroughputMeter};
 use super::{Driver, Stop};
 use crate::lock;
 use crate::sites::{Attempts, Failure, Finished, SharedJobContext};
@@ -20,7 +20,7 @@ use crate::sites::{Attempts, Failure, Finished, SharedJobContext};
 const MAX_HARD_JOBS: usize = 32;
 const ADJUSTMENT: Duration = Duration::from_millis(500);
 
-struct Sweep {
+struct BatchRunner {
     driver: Arc<Driver>,
     sites: SiteSet,
     plan: Arc<SharedJobContext>,
@@ -37,7 +37,7 @@ struct Fitted {
     done: Vec<VariantIndex>,
     hard: Vec<VariantIndex>,
     /// Held until the rows are in the ledger, so that a slow ledger slows the scan.
-    turn: Turn,
+    turn: BatchPermit,
 }
 
 impl Published {
@@ -52,15 +52,21 @@ impl Driver {
         sites: &SiteSet,
         plan: Certified<Plan>,
         admissions: Admissions,
-        place: Place,
+        place: Registration,
     ) -> Result<(), Stop> {
         let brief = JobContext::Plan { scan: self.brief.ticket, plan };
         let plan =
             SharedJobContext::new(&self.coordinator.switchboard, brief, Some(self.brief.clone()));
         let published = self.published().await?;
-        Arc::new(Sweep { driver: self.clone(), sites: sites.clone(), plan, admissions, published })
-            .run(place)
-            .await
+        Arc::new(BatchRunner {
+            driver: self.clone(),
+            sites: sites.clone(),
+            plan,
+            admissions,
+            published,
+        })
+        .run(place)
+        .await
     }
 
     async fn published(&self) -> Result<Published, LedgerError> {
@@ -80,8 +86,8 @@ impl Driver {
     }
 }
 
-impl Sweep {
-    async fn run(self: Arc<Self>, place: Place) -> Result<(), Stop> {
+impl BatchRunner {
+    async fn run(self: Arc<Self>, place: Registration) -> Result<(), Stop> {
         let variants = self.driver.freeze.record.census.variants();
         let has_work = |&batch: &u32| self.variants_to_fit(batch).next().is_some();
         let batches: BTreeSet<u32> =
@@ -92,7 +98,7 @@ impl Sweep {
         adjustment.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
         let (mut jobs, mut hard, mut hard_jobs) = (JoinSet::new(), BTreeSet::new(), 0);
-        let mut pace = Pace::start();
+        let mut pace = ThroughputMeter::start();
         while batches_left > 0 || hard_jobs > 0 {
             let first = tokio::select! {
                 biased;
@@ -142,7 +148,7 @@ impl Sweep {
             })
     }
 
-    fn adjust(&self, place: &Place) {
+    fn adjust(&self, place: &Registration) {
         let coordinator = &self.driver.coordinator;
         let priority = coordinator.book.scan(&self.driver.scan.id).map_or(0, |scan| scan.priority);
         let threads =
@@ -154,7 +160,7 @@ impl Sweep {
     async fn fit(
         self: Arc<Self>,
         variants: Vec<VariantIndex>,
-        turn: Turn,
+        turn: BatchPermit,
     ) -> Result<Fitted, Failure> {
         let patience = if turn.batch.is_some() {
             IterationBudget::FirstPass
@@ -180,11 +186,15 @@ impl Sweep {
         Ok(Fitted { certified, done, hard, turn })
     }
 
-    async fn publish(&self, finished: &[Fitted], pace: &mut Pace) -> Result<(), LedgerError> {
+    async fn publish(
+        &self,
+        finished: &[Fitted],
+        pace: &mut ThroughputMeter,
+    ) -> Result<(), LedgerError> {
         let Driver { coordinator, scan, lease, meter, .. } = &*self.driver;
         let variants = finished.iter().map(|fitted| fitted.done.len()).sum();
         let variants_per_second = pace.count(variants);
-        let note = Note { bytes_up: lock(meter).clone(), variants_per_second }.to_bytes();
+        let note = ProgressStats { bytes_up: lock(meter).clone(), variants_per_second }.to_bytes();
         let entry = |fitted: &Fitted| Entry::Batch {
             scan: scan.id.0.clone(),
             variants: fitted.done.clone(),

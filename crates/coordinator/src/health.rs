@@ -8,7 +8,7 @@ use cofit_protocol::analyst::ScanState;
 use metrics::{counter, gauge};
 
 use crate::Coordinator;
-use crate::book::Trust;
+use crate::ledger_view::LedgerStatus;
 
 const STATES: [ScanState; 7] = {
     use ScanState::*;
@@ -31,9 +31,11 @@ impl Coordinator {
 
     fn ledger_trouble(&self) -> Option<String> {
         match &*self.book.trust.borrow() {
-            Trust::Sound => self.book.trouble(),
-            Trust::Unchecked => Some("it waits for the sites to vouch for its ledger".into()),
-            Trust::Lost(reason) => Some(reason.clone()),
+            LedgerStatus::Verified => self.book.trouble(),
+            LedgerStatus::Unverified => {
+                Some("it waits for the sites to vouch for its ledger".into())
+            }
+            LedgerStatus::Invalid(reason) => Some(reason.clone()),
         }
     }
 
@@ -43,7 +45,7 @@ impl Coordinator {
             let labels = [("site", site.name.to_string())];
             gauge!("cofit_site_ready", &labels).set(u8::from(site.is_ready()));
             gauge!("cofit_site_worker_threads", &labels).set(site.worker_threads);
-            gauge!("cofit_site_owed_rounds", &labels).set(site.owed_rounds);
+            gauge!("cofit_site_pending_rounds", &labels).set(site.owed_rounds);
             counter!("cofit_site_received_bytes_total", &labels).absolute(site.bytes_up);
         }
         for state in STATES {

@@ -15,20 +15,20 @@ const KEPT: usize = 2;
 
 /// Freezes are megabytes, so all scans share one copy, and each site is sent it once.
 #[derive(Default)]
-pub struct Freezes(Mutex<VecDeque<Arc<KnownFreeze>>>);
+pub struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
 
-pub struct KnownFreeze {
+pub struct CachedFreeze {
     digest: Digest,
     pub record: Freeze,
     pub brief: Arc<SharedJobContext>,
 }
 
-impl Freezes {
+impl FreezeCache {
     pub async fn get(
         &self,
         coordinator: &Coordinator,
         digest: Digest,
-    ) -> Result<Result<Arc<KnownFreeze>, VerificationError>, LedgerError> {
+    ) -> Result<Result<Arc<CachedFreeze>, VerificationError>, LedgerError> {
         let mut kept = self.0.lock().await;
         if let Some(known) = kept.iter().find(|known| known.digest == digest) {
             return Ok(Ok(known.clone()));
@@ -41,7 +41,7 @@ impl Freezes {
                 JobContext::Freeze(certified),
                 None,
             );
-            kept.push_front(Arc::new(KnownFreeze { digest, record, brief }));
+            kept.push_front(Arc::new(CachedFreeze { digest, record, brief }));
             kept.truncate(KEPT);
             Ok(kept[0].clone())
         }))

@@ -22,21 +22,21 @@ pub enum Event {
     Frozen(FreezeSummary),
     Submitted(Box<Signed<ScanRequest>>),
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String> },
-    Ended(ScanId, Ending),
+    Ended(ScanId, TerminalStatus),
     Steered(ScanId, ScanControl),
-    HeldUp(ScanId, Holdup),
+    HeldUp(ScanId, SiteDeclined),
 }
 
 /// A site stays out of a scan, and is asked again until the scan's timeout.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Holdup {
+pub struct SiteDeclined {
     pub site: SiteName,
     pub reason: String,
     /// The scan's published variants. Once there are more, this is over.
     pub published: u64,
 }
 
-impl std::fmt::Display for Holdup {
+impl std::fmt::Display for SiteDeclined {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { site, reason, .. } = self;
         write!(f, "site {site} stays out: {reason}. The scan waits for it until its site timeout")
@@ -44,7 +44,7 @@ impl std::fmt::Display for Holdup {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Ending {
+pub struct TerminalStatus {
     pub state: ScanState,
     pub reason: Option<String>,
 }
@@ -66,31 +66,31 @@ pub struct Scan {
     pub priority: i32,
     pub site_sets: Vec<SiteSet>,
     pub notices: Vec<String>,
-    pub ending: Option<Ending>,
-    pub holdup: Option<Holdup>,
+    pub ending: Option<TerminalStatus>,
+    pub holdup: Option<SiteDeclined>,
     pub has_had_refusals: bool,
 }
 
 #[derive(Default)]
-pub struct Contents {
+pub struct ScanRegistry {
     pub freeze: Option<FreezeSummary>,
     pub scans: BTreeMap<ScanId, Scan>,
 }
 
 /// Whether this ledger is the consortium's newest.
 #[derive(Clone, Default, PartialEq)]
-pub enum Trust {
+pub enum LedgerStatus {
     /// Too few sites have said what they remember.
     #[default]
-    Unchecked,
-    Sound,
-    Lost(String),
+    Unverified,
+    Verified,
+    Invalid(String),
 }
 
-pub struct Book {
+pub struct LedgerView {
     pub ledger: Arc<dyn Ledger>,
-    pub contents: watch::Sender<Contents>,
-    pub trust: watch::Sender<Trust>,
+    pub contents: watch::Sender<ScanRegistry>,
+    pub trust: watch::Sender<LedgerStatus>,
     /// The newest position that is known to be durable. `contents` is read up to here.
     pub head: watch::Sender<Position>,
     /// Rows are served only up to here: enough sites would notice if these were lost.
@@ -101,7 +101,7 @@ pub struct Book {
     trouble: Mutex<Option<String>>,
 }
 
-impl Book {
+impl LedgerView {
     pub fn new(ledger: Arc<dyn Ledger>, charter: Arc<Charter>) -> Self {
         Self {
             ledger,
@@ -128,7 +128,7 @@ impl Book {
         fence: Option<&Lease>,
         entries: Vec<Entry>,
     ) -> Result<Position, LedgerError> {
-        if *self.trust.borrow() != Trust::Sound {
+        if *self.trust.borrow() != LedgerStatus::Verified {
             return Err(LedgerError::Unavailable("the sites have not vouched for it".into()));
         }
         self.note_trouble(self.ledger.append(fence, entries).await)
@@ -210,14 +210,14 @@ impl Book {
 
     fn distrust_if_corrupt(&self, error: LedgerError) -> LedgerError {
         if matches!(error, LedgerError::Corrupt(_))
-            && !matches!(*self.trust.borrow(), Trust::Lost(_))
+            && !matches!(*self.trust.borrow(), LedgerStatus::Invalid(_))
         {
             let reason = format!(
                 "{error}. Nothing is served from it: put back the newest copy of the ledger, \
                  and restart the coordinator"
             );
             tracing::error!("{reason}");
-            self.trust.send_replace(Trust::Lost(reason));
+            self.trust.send_replace(LedgerStatus::Invalid(reason));
         }
         error
     }
@@ -238,7 +238,7 @@ impl Book {
     }
 }
 
-impl Contents {
+impl ScanRegistry {
     fn apply(&mut self, sequence: u64, event: Event, charter: &Charter) {
         match event {
             Event::Frozen(freeze) => self.freeze = Some(freeze),
@@ -283,7 +283,7 @@ impl Scan {
         }
     }
 
-    fn end(&mut self, ending: Ending) {
+    fn end(&mut self, ending: TerminalStatus) {
         self.has_had_refusals |= self.ending.get_or_insert(ending).state == ScanState::Incomplete;
     }
 
@@ -295,7 +295,7 @@ impl Scan {
             }
             (ScanControl::Resume, _) => {}
             (ScanControl::Cancel, _) => {
-                self.end(Ending { state: ScanState::Cancelled, reason: None })
+                self.end(TerminalStatus { state: ScanState::Cancelled, reason: None })
             }
         }
     }

@@ -3,7 +3,7 @@ use std::sync::{Arc, Mutex};
 use cofit_protocol::site::{JobContext, Ticket, ToSite};
 use cofit_transport::Frame;
 
-use super::switchboard::{Line, Switchboard};
+use super::connections::{SiteConnection, SiteConnections};
 use crate::lock;
 
 /// A brief that goes down each line once, before the first job that needs it, and is withdrawn
@@ -12,12 +12,12 @@ pub struct SharedJobContext {
     pub ticket: Ticket,
     frame: Frame,
     builds_on: Option<Arc<SharedJobContext>>,
-    sent_to: Mutex<Vec<Arc<Line>>>,
+    sent_to: Mutex<Vec<Arc<SiteConnection>>>,
 }
 
 impl SharedJobContext {
     pub fn new(
-        switchboard: &Switchboard,
+        switchboard: &SiteConnections,
         brief: JobContext,
         builds_on: Option<Arc<Self>>,
     ) -> Arc<Self> {
@@ -26,7 +26,7 @@ impl SharedJobContext {
         Arc::new(Self { ticket, frame, builds_on, sent_to: Mutex::default() })
     }
 
-    pub(super) fn send_down(&self, line: &Arc<Line>) {
+    pub(super) fn send_down(&self, line: &Arc<SiteConnection>) {
         let mut sent_to = lock(&self.sent_to);
         if sent_to.iter().all(|sent| sent.id != line.id) {
             self.builds_on.iter().for_each(|earlier| earlier.send_down(line));

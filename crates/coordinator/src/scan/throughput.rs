@@ -12,12 +12,12 @@ const SAMPLE_GAP: Duration = Duration::from_secs(1);
 
 /// Kept in the ledger with each batch. Only the newest is read, and nobody signs it.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Note {
+pub struct ProgressStats {
     pub bytes_up: BTreeMap<SiteName, u64>,
     pub variants_per_second: Option<f64>,
 }
 
-impl Note {
+impl ProgressStats {
     pub fn read(bytes: &[u8]) -> Self {
         postcard::from_bytes(bytes).unwrap_or_default()
     }
@@ -27,13 +27,13 @@ impl Note {
     }
 }
 
-pub struct Pace {
+pub struct ThroughputMeter {
     variants: usize,
     /// `variants` as it was at earlier times, the oldest first. Never empty.
     samples: VecDeque<(Instant, usize)>,
 }
 
-impl Pace {
+impl ThroughputMeter {
     pub fn start() -> Self {
         Self { variants: 0, samples: [(Instant::now(), 0)].into() }
     }
@@ -59,7 +59,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_pace_forgets_what_is_older_than_its_window() {
-        let mut pace = Pace::start();
+        let mut pace = ThroughputMeter::start();
         assert_eq!(pace.count(0), None);
         for each_second in [1000, 50] {
             let mut told = None;

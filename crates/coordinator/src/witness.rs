@@ -17,7 +17,7 @@ use cofit_transport::Sender;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::book::Trust;
+use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
 
 /// How often to look for what other coordinators wrote.
@@ -28,15 +28,15 @@ const PAUSE: Duration = Duration::from_millis(20);
 const ANNOUNCEMENTS: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Notary {
+pub struct WitnessTracker {
     announced: Mutex<Option<Signed<Position>>>,
     unchecked: Mutex<BTreeMap<SiteName, Memory>>,
     /// The operator's word that these need not be heard.
-    pub absent_sites: Mutex<SiteSet>,
+    pub skipped_sites: Mutex<SiteSet>,
     news: Notify,
 }
 
-impl Notary {
+impl WitnessTracker {
     pub fn hear(&self, site: &SiteName, memory: Memory) {
         lock(&self.unchecked).insert(site.clone(), memory);
         self.news.notify_one();
@@ -51,13 +51,13 @@ impl Notary {
 
 pub async fn run(coordinator: Arc<Coordinator>) {
     let mut head = coordinator.book.head.subscribe();
-    let mut roll = Roll {
+    let mut roll = WitnessQuorum {
         coordinator: &coordinator,
         remembered: BTreeMap::new(),
         next_announcement: Instant::now(),
     };
     let mut last_error = String::new();
-    while !matches!(*coordinator.book.trust.borrow(), Trust::Lost(_)) {
+    while !matches!(*coordinator.book.trust.borrow(), LedgerStatus::Invalid(_)) {
         let error = roll.call().await.err().map_or_else(String::new, |error| error.to_string());
         if !error.is_empty() && error != last_error {
             tracing::warn!("{error}");
@@ -73,14 +73,14 @@ pub async fn run(coordinator: Arc<Coordinator>) {
     }
 }
 
-struct Roll<'a> {
+struct WitnessQuorum<'a> {
     coordinator: &'a Coordinator,
     /// Of each site that has spoken: how far it remembers this ledger, and if it has caught up.
     remembered: BTreeMap<SiteName, (u64, bool)>,
     next_announcement: Instant,
 }
 
-impl Roll<'_> {
+impl WitnessQuorum<'_> {
     async fn call(&mut self) -> Result<(), LedgerError> {
         let Coordinator { book, charter, .. } = self.coordinator;
         self.check_memories().await?;
@@ -137,17 +137,17 @@ impl Roll<'_> {
         let Coordinator { book, charter, notary, .. } = self.coordinator;
         let caught_up = self.remembered.values().filter(|&&(_, has_caught_up)| has_caught_up);
         let is_accounted_for =
-            |site| self.remembered.contains_key(site) || lock(&notary.absent_sites).contains(site);
+            |site| self.remembered.contains_key(site) || lock(&notary.skipped_sites).contains(site);
         let sites = charter.site_set();
         let is_enough = 2 * caught_up.count() > sites.len() || sites.iter().all(is_accounted_for);
         book.trust.send_if_modified(|trust| {
-            let is_news = is_enough && *trust == Trust::Unchecked;
+            let is_news = is_enough && *trust == LedgerStatus::Unverified;
             if is_news {
-                *trust = Trust::Sound;
+                *trust = LedgerStatus::Verified;
             }
             is_news
         });
-        *book.trust.borrow() == Trust::Sound
+        *book.trust.borrow() == LedgerStatus::Verified
     }
 
     fn announce(&mut self) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::analyst::SiteHealth;
 
-use crate::sites::Switchboard;
+use crate::sites::SiteConnections;
 
 /// Time is counted in ticks, so a coordinator that was itself paused blames nobody for it.
 const TICK: Duration = Duration::from_millis(100);
@@ -14,13 +14,13 @@ const FIRST_PROBATION: Duration = Duration::from_millis(500);
 /// Asking a site that stays out again makes every site build its model again.
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(30);
 
-pub struct Absence {
+pub struct FailureDetector {
     timeout: Duration,
-    sites: BTreeMap<SiteName, Standing>,
+    sites: BTreeMap<SiteName, SiteLiveness>,
 }
 
 #[derive(Default)]
-struct Standing {
+struct SiteLiveness {
     /// How long the site has kept others waiting since its last useful upload. Coming back does
     /// not reset it, so a site that keeps crashing runs out its timeout.
     waited: Duration,
@@ -42,15 +42,15 @@ struct Declined {
     is_final: bool,
 }
 
-impl Absence {
+impl FailureDetector {
     pub fn new(sites: &SiteSet, timeout: Duration) -> Self {
         Self {
             timeout,
-            sites: sites.iter().map(|site| (site.clone(), Standing::default())).collect(),
+            sites: sites.iter().map(|site| (site.clone(), SiteLiveness::default())).collect(),
         }
     }
 
-    pub async fn watch(&mut self, switchboard: &Switchboard) {
+    pub async fn watch(&mut self, switchboard: &SiteConnections) {
         tokio::time::sleep(TICK).await;
         for (site, standing) in &mut self.sites {
             standing.tick(&switchboard.health(site), self.timeout);
@@ -74,7 +74,7 @@ impl Absence {
 
     pub fn describe(&self) -> String {
         let lost = self.sites.iter().filter(|(site, _)| self.is_lost(site));
-        let describe = |(site, standing): (&SiteName, &Standing)| match standing.refusal() {
+        let describe = |(site, standing): (&SiteName, &SiteLiveness)| match standing.refusal() {
             Some(reason) => format!("site {site} stays out: {reason}"),
             None => format!("site {site} was away for over {:?}", self.timeout),
         };
@@ -82,7 +82,7 @@ impl Absence {
     }
 }
 
-impl Standing {
+impl SiteLiveness {
     fn refusal(&self) -> Option<&str> {
         self.declined.as_ref().filter(|declined| declined.is_final).map(|d| d.reason.as_str())
     }
@@ -121,7 +121,7 @@ mod tests {
     const TIMEOUT: Duration = Duration::from_secs(5);
 
     fn pass(
-        standing: &mut Standing,
+        standing: &mut SiteLiveness,
         seconds: u32,
         reachable: bool,
         owed_rounds: u32,
@@ -142,7 +142,7 @@ mod tests {
 
     #[test]
     fn a_crash_loop_runs_out_the_timeout() {
-        let mut site = Standing::default();
+        let mut site = SiteLiveness::default();
         for _ in 0..3 {
             pass(&mut site, 1, true, 0, 0);
             assert_eq!(site.losses, 0);
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn a_site_that_stays_out_is_lost_only_if_nothing_is_published_for_the_timeout() {
         let site = SiteName::from("a");
-        let mut absence = Absence::new(&[site.clone()].into_iter().collect(), TIMEOUT);
+        let mut absence = FailureDetector::new(&[site.clone()].into_iter().collect(), TIMEOUT);
         for (published, is_lost) in [(0, false), (0, false), (9, false), (9, false), (9, true)] {
             let pause = absence.decline(&site, "its file changed".into(), published);
             assert_eq!((pause.is_none(), absence.is_lost(&site)), (is_lost, is_lost));
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_slow_site_and_a_waiting_site_are_never_lost() {
-        let (mut slow, mut waiting) = (Standing::default(), Standing::default());
+        let (mut slow, mut waiting) = (SiteLiveness::default(), SiteLiveness::default());
         for uploads in 1..20 {
             pass(&mut slow, 4, true, 9, uploads);
             pass(&mut waiting, 4, true, 0, 0);

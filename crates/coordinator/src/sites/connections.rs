@@ -12,25 +12,25 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::lock;
-use crate::notary::Notary;
+use crate::witness::WitnessTracker;
 
 /// Links beat once a second, so a site that is silent for longer is paused or cut off.
 const QUIET: Duration = Duration::from_millis(2500);
 
 /// Holds each site's current link, and routes its replies by ticket.
-pub struct Switchboard {
-    tallies: BTreeMap<SiteName, Arc<Tally>>,
-    lines: watch::Sender<BTreeMap<SiteName, Arc<Line>>>,
-    mailboxes: Mutex<BTreeMap<Ticket, mpsc::UnboundedSender<Mail>>>,
+pub struct SiteConnections {
+    tallies: BTreeMap<SiteName, Arc<SiteCounters>>,
+    lines: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
+    mailboxes: Mutex<BTreeMap<Ticket, mpsc::UnboundedSender<RoutedReply>>>,
     tickets: AtomicU64,
 }
 
 /// One link to one site. A site that dials again gets a new line.
-pub struct Line {
+pub struct SiteConnection {
     pub id: u64,
     pub site: SiteName,
     pub sender: Sender,
-    pub tally: Arc<Tally>,
+    pub tally: Arc<SiteCounters>,
     pub owed_rounds: AtomicU32,
     worker_threads: AtomicU32,
     is_open: AtomicBool,
@@ -38,24 +38,24 @@ pub struct Line {
 
 /// What outlasts a site's links.
 #[derive(Default)]
-pub struct Tally {
+pub struct SiteCounters {
     pub useful_uploads: AtomicU64,
     bytes_up: AtomicU64,
     disk_trouble: Mutex<Option<Instant>>,
 }
 
-pub enum Mail {
+pub enum RoutedReply {
     Reply { line: u64, reply: Reply, bytes: usize, held: Held },
     SomeLineClosed,
 }
 
-impl Line {
+impl SiteConnection {
     pub fn is_open(&self) -> bool {
         self.is_open.load(Relaxed)
     }
 }
 
-impl Switchboard {
+impl SiteConnections {
     pub fn new(sites: &SiteSet) -> Self {
         Self {
             tallies: sites.iter().map(|site| (site.clone(), Arc::default())).collect(),
@@ -70,9 +70,9 @@ impl Switchboard {
     }
 
     /// Reads a site's link until it closes.
-    pub async fn attend(&self, site: SiteName, link: Link, notary: &Notary) {
+    pub async fn attend(&self, site: SiteName, link: Link, notary: &WitnessTracker) {
         let Link { sender, mut receiver, .. } = link;
-        let line = Arc::new(Line {
+        let line = Arc::new(SiteConnection {
             id: self.next_ticket(),
             tally: self.tallies[&site].clone(),
             site,
@@ -103,7 +103,12 @@ impl Switchboard {
                 FromSite::Reply(ticket, reply) => {
                     if let Some(mailbox) = lock(&self.mailboxes).get(&ticket) {
                         let held = receiver.keep_last();
-                        drop(mailbox.send(Mail::Reply { line: line.id, reply, bytes, held }));
+                        drop(mailbox.send(RoutedReply::Reply {
+                            line: line.id,
+                            reply,
+                            bytes,
+                            held,
+                        }));
                     }
                 }
             }
@@ -112,17 +117,17 @@ impl Switchboard {
         self.close(&line);
     }
 
-    fn close(&self, line: &Line) {
+    fn close(&self, line: &SiteConnection) {
         line.sender.close();
         if line.is_open.swap(false, Relaxed) {
             self.lines.send_modify(|lines| lines.retain(|_, current| current.id != line.id));
             lock(&self.mailboxes)
                 .values()
-                .for_each(|mailbox| drop(mailbox.send(Mail::SomeLineClosed)));
+                .for_each(|mailbox| drop(mailbox.send(RoutedReply::SomeLineClosed)));
         }
     }
 
-    pub fn open_mailbox(&self, ticket: Ticket) -> mpsc::UnboundedReceiver<Mail> {
+    pub fn open_mailbox(&self, ticket: Ticket) -> mpsc::UnboundedReceiver<RoutedReply> {
         let (mailbox, mail) = mpsc::unbounded_channel();
         lock(&self.mailboxes).insert(ticket, mailbox);
         mail
@@ -133,7 +138,7 @@ impl Switchboard {
     }
 
     /// Waits until each of these sites is connected and has workers, and gives their lines in site order.
-    pub async fn ready_lines(&self, sites: &SiteSet) -> Vec<Arc<Line>> {
+    pub async fn ready_lines(&self, sites: &SiteSet) -> Vec<Arc<SiteConnection>> {
         let mut lines = self.lines.subscribe();
         loop {
             let ready: Option<Vec<_>> = {

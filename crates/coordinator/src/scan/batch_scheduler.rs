@@ -16,10 +16,10 @@ const MAX_JOBS: usize = 1024;
 
 /// One pass for each site set, so that one that waits for a site holds up no other.
 #[derive(Default)]
-pub struct Passes(Mutex<BTreeMap<SiteSet, Weak<Pass>>>);
+pub struct BatchSchedulers(Mutex<BTreeMap<SiteSet, Weak<BatchScheduler>>>);
 
 #[derive(Default)]
-pub struct Pass {
+pub struct BatchScheduler {
     state: Mutex<State>,
     /// The newest position that is within the window.
     frontier: watch::Sender<u64>,
@@ -27,7 +27,7 @@ pub struct Pass {
 
 #[derive(Default)]
 struct State {
-    lanes: BTreeMap<String, Lane>,
+    lanes: BTreeMap<String, AnalystQueue>,
     serial: u64,
     positions: BTreeSet<u64>,
     window: Window,
@@ -35,7 +35,7 @@ struct State {
 
 /// One analyst's scans.
 #[derive(Default)]
-struct Lane {
+struct AnalystQueue {
     /// `None` while the scan is being admitted.
     members: BTreeMap<u64, Option<Member>>,
     cursor: u32,
@@ -46,32 +46,32 @@ struct Lane {
 struct Member {
     priority: i32,
     batches: BTreeSet<u32>,
-    turns: mpsc::UnboundedSender<Turn>,
+    turns: mpsc::UnboundedSender<BatchPermit>,
 }
 
 /// A scan's place in a pass.
-pub struct Place {
-    pass: Arc<Pass>,
+pub struct Registration {
+    pass: Arc<BatchScheduler>,
     analyst: String,
     id: u64,
 }
 
 /// Leave to run one batch. Its room in the window is free when every scan has dropped its turn.
-pub struct Turn {
+pub struct BatchPermit {
     /// `None` for a batch of hard variants.
     pub batch: Option<u32>,
-    position: Arc<Position>,
+    position: Arc<WindowSlot>,
 }
 
-struct Position {
-    pass: Arc<Pass>,
+struct WindowSlot {
+    pass: Arc<BatchScheduler>,
     analyst: String,
     serial: u64,
     jobs: usize,
 }
 
-impl Passes {
-    pub fn over(&self, sites: &SiteSet) -> Arc<Pass> {
+impl BatchSchedulers {
+    pub fn over(&self, sites: &SiteSet) -> Arc<BatchScheduler> {
         let mut passes = lock(&self.0);
         passes.retain(|_, pass| pass.strong_count() > 0);
         let pass = passes.get(sites).and_then(Weak::upgrade).unwrap_or_default();
@@ -80,15 +80,15 @@ impl Passes {
     }
 }
 
-impl Pass {
+impl BatchScheduler {
     /// An analyst's pass does not set out while a place in it is only reserved, so that scans that
     /// were submitted together stay together.
-    pub fn reserve(self: &Arc<Self>, analyst: &str) -> Place {
+    pub fn reserve(self: &Arc<Self>, analyst: &str) -> Registration {
         let mut state = lock(&self.state);
         state.serial += 1;
         let id = state.serial;
         state.lanes.entry(analyst.to_owned()).or_default().members.insert(id, None);
-        Place { pass: self.clone(), analyst: analyst.to_owned(), id }
+        Registration { pass: self.clone(), analyst: analyst.to_owned(), id }
     }
 
     /// Changes an analyst's lane, and then hands out the turns that there is room for.
@@ -108,7 +108,7 @@ impl Pass {
         }
         // Outside the lock, since a turn that cannot be delivered is dropped, and comes back here.
         for (position, batch, takers) in grants {
-            let turn = || Turn { batch: Some(batch), position: position.clone() };
+            let turn = || BatchPermit { batch: Some(batch), position: position.clone() };
             takers.iter().for_each(|taker| drop(taker.send(turn())));
         }
     }
@@ -118,17 +118,17 @@ impl Pass {
         state: &mut State,
         analyst: String,
         jobs: usize,
-    ) -> Arc<Position> {
+    ) -> Arc<WindowSlot> {
         state.serial += 1;
         state.positions.insert(state.serial);
         let lane = state.lane(&analyst);
         lane.positions += 1;
         lane.jobs += jobs;
-        Arc::new(Position { pass: self.clone(), analyst, serial: state.serial, jobs })
+        Arc::new(WindowSlot { pass: self.clone(), analyst, serial: state.serial, jobs })
     }
 }
 
-impl Turn {
+impl BatchPermit {
     /// Waits until the turn is within the window, so that after a break the oldest go first.
     pub async fn come_up(&self) {
         let mut frontier = self.position.pass.frontier.subscribe();
@@ -141,11 +141,11 @@ impl Turn {
 }
 
 impl State {
-    fn lane(&mut self, analyst: &str) -> &mut Lane {
+    fn lane(&mut self, analyst: &str) -> &mut AnalystQueue {
         self.lanes.get_mut(analyst).expect("lanes are never removed")
     }
 
-    fn next_position(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<Turn>>)> {
+    fn next_position(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<BatchPermit>>)> {
         if self.lanes.values().map(|lane| lane.jobs).sum::<usize>() >= MAX_JOBS {
             return None;
         }
@@ -156,7 +156,7 @@ impl State {
     }
 }
 
-impl Lane {
+impl AnalystQueue {
     fn wants_a_turn(&self, window: &Window) -> bool {
         let is_gathering = self.positions == 0 && self.members.values().any(Option::is_none);
         let scans = self.next_to_go().count();
@@ -170,7 +170,7 @@ impl Lane {
         left.filter(move |member| Some(member.priority) == priority)
     }
 
-    fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<Turn>>)> {
+    fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<BatchPermit>>)> {
         let priority = self.next_to_go().next()?.priority;
         let next_from = |from: u32| {
             self.next_to_go().filter_map(|m| m.batches.range(from..).next()).min().copied()
@@ -185,9 +185,13 @@ impl Lane {
     }
 }
 
-impl Place {
+impl Registration {
     /// Each of `batches` comes up once.
-    pub fn join(&self, batches: BTreeSet<u32>, priority: i32) -> mpsc::UnboundedReceiver<Turn> {
+    pub fn join(
+        &self,
+        batches: BTreeSet<u32>,
+        priority: i32,
+    ) -> mpsc::UnboundedReceiver<BatchPermit> {
         let (turns, receiver) = mpsc::unbounded_channel();
         self.pass.update(&self.analyst, |state, analyst| {
             state.lane(analyst).members.insert(self.id, Some(Member { priority, batches, turns }));
@@ -196,12 +200,12 @@ impl Place {
     }
 
     /// A turn outside the pass's order, behind those already given.
-    pub fn extra_turn(&self) -> Turn {
+    pub fn extra_turn(&self) -> BatchPermit {
         let mut position = None;
         self.pass.update(&self.analyst, |state, analyst| {
             position = Some(self.pass.position(state, analyst.to_owned(), 1));
         });
-        Turn { batch: None, position: position.expect("it was just made") }
+        BatchPermit { batch: None, position: position.expect("it was just made") }
     }
 
     pub fn adjust(&self, priority: i32, worker_threads: u32) {
@@ -214,7 +218,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for Registration {
     fn drop(&mut self) {
         let mut member = None;
         self.pass.update(&self.analyst, |state, analyst| {
@@ -223,7 +227,7 @@ impl Drop for Place {
     }
 }
 
-impl Drop for Position {
+impl Drop for WindowSlot {
     fn drop(&mut self) {
         self.pass.update(&self.analyst, |state, analyst| {
             state.window.count_finished();
@@ -239,17 +243,17 @@ impl Drop for Position {
 mod tests {
     use super::*;
 
-    fn take(turns: &mut mpsc::UnboundedReceiver<Turn>) -> Vec<Turn> {
+    fn take(turns: &mut mpsc::UnboundedReceiver<BatchPermit>) -> Vec<BatchPermit> {
         std::iter::from_fn(|| turns.try_recv().ok()).collect()
     }
 
-    fn batches(turns: &[Turn]) -> Vec<u32> {
+    fn batches(turns: &[BatchPermit]) -> Vec<u32> {
         turns.iter().filter_map(|turn| turn.batch).collect()
     }
 
     #[tokio::test]
     async fn a_late_scan_joins_the_pass_and_wraps_round() {
-        let pass = Arc::new(Pass::default());
+        let pass = Arc::new(BatchScheduler::default());
         let (early, all) = (pass.reserve("ana"), (0..20).collect::<BTreeSet<u32>>());
         let mut early_turns = early.join(all.clone(), 0);
         let under_way = take(&mut early_turns);
@@ -262,7 +266,7 @@ mod tests {
 
     #[tokio::test]
     async fn scans_that_go_together_have_few_batches_under_way() {
-        let pass = Arc::new(Pass::default());
+        let pass = Arc::new(BatchScheduler::default());
         let places: Vec<_> = (0..10).map(|_| pass.reserve("ana")).collect();
         let mut turns: Vec<_> =
             places.iter().map(|place| place.join((0..99).collect(), 0)).collect();
@@ -271,7 +275,7 @@ mod tests {
 
     #[tokio::test]
     async fn many_scans_of_one_analyst_do_not_starve_anothers() {
-        let pass = Arc::new(Pass::default());
+        let pass = Arc::new(BatchScheduler::default());
         let crowd: Vec<_> = (0..16).map(|_| pass.reserve("ana")).collect();
         let mut crowd_turns: Vec<_> =
             crowd.iter().map(|place| place.join((0..999).collect(), 0)).collect();
