@@ -52,3 +52,40 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [baseline](baseline.md) | What did the first complete version cost? |
 | [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |
 | [synthetic-cohorts](synthetic-cohorts.md) | How are realistic cohorts drawn at full size? |
+
+## Old words
+
+Entries written up to release 0.1.0 use names that the code has since replaced.
+
+| old | new |
+|---|---|
+| crates `study`, `cohort`, `analyst` | `core`, `phenotypes`, `client` |
+| crew, foreman, hand | worker pool, scheduler, worker |
+| errand, lot, order | task, task group, request to a worker |
+| company | coalescer, which sends several scans' tasks on a chunk together |
+| sitting, reel | fused run of several scans over one chunk, shared decoder |
+| shelf | chunk cache (in a worker), scan cache (in the web server) |
+| keeper | store importer (at a site), SQLite's helper process (in the ledger) |
+| mend | repair |
+| outlet, brief | audited sender, job context |
+| book, desk | ledger view, request handler |
+| notary, vouch, gone back in time | witness tracker, confirm, rolled back |
+| switchboard, conversation | site connections, exchange |
+| pass, sweep, hard variants | batch scheduler, batch runner, deferred variants |
+| stays out, away | declines, does not respond |
+| seat, scribe | site index, record sender |
+| ticket | the id of a context, an epoch or a job |
+| open (a total), pad, lasting secret | unmask, group mask, long-term secret |
+| light rounds, approach, probe | profile-likelihood rounds, profile fit, derivatives at a point |
+| full rounds, climb, `--plain` | Newton-Raphson rounds, Newton-Raphson fit, `--full-newton` |
+| survey, series, direction | statistics at the null fit, Taylor expansion at the null fit, residualised genotype |
+| shape: pull, tilt, bend, tail | derivatives: covariate score, cross information, its slope, Taylor remainder |
+| stages rough, exact, plain | approximate, bounded, exact |
+| gate | minimum-carrier filter |
+| layer, peel, grid | bitmap, pack, quantisation |
+| census, seal | variant eligibility, genotype fingerprint |
+| rule 1, rule 2, rule 3 | sample-difference rule, dominance rule, multi-scan rule |
+| veil, fragile, bare | cover group, unsafe alone, reveal by differencing |
+| twin, repeat, gaps | same-sample scan, rerun on fewer groups, missing calls |
+| blur; wave, companions | multiplicative noise; exclusion round, cover exclusions |
+| `archive`, `absent_sites`, `custody`, `[arrays]` | the settings `history_dir`, `skip_witnesses`, `release_log`, `[imputation]` |

@@ -86,7 +86,7 @@ fn main() -> Fallible<()> {
         let mut results = Results::new(list, Provenance::default());
         let analysing = sites.iter().filter(|site| site.people > 0).map(|site| site.name.clone());
         let people = sites.iter().map(|site| site.people as u32).sum();
-        let cohort = results.add_site_set(analysing.collect(), people);
+        let cohort = results.add_cohort(analysing.collect(), people);
         rows.into_iter().try_for_each(|row| results.insert(cohort, row))?;
         cofit_report::write_tsv(&results, out)?;
     }
