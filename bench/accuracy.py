@@ -1,4 +1,4 @@
-"""Holds the fast path against the pooled fit on 120,000 variants chosen to hurt it.
+"""Compares the fast path with the pooled fit on 120,000 variants chosen to stress it.
 
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/accuracy.py

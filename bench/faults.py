@@ -4,7 +4,7 @@
     .venv/bin/python bench/faults.py
 
 Six sites with one single-threaded worker each, two coordinators and the replicated ledger. The
-largest site sets the pace, so the faults strike it, a third of the way through. Needs 12 quiet
+largest site limits the throughput, so faults go there, a third of the way through. Needs 12 quiet
 cores and 6 GB of disk. Exits 1 if an answer is wrong; a missed target is only reported.
 """
 
@@ -32,7 +32,7 @@ SITE, GATEWAY, WORKER = "site01", "site01-gateway", "site01-worker-1"
 OUTAGE_S = 20
 
 
-class Bench:
+class FaultCases:
     """Each case returns the scan's time, and the most that its target allows."""
 
     CASES = (
@@ -80,7 +80,7 @@ class Bench:
     def slow_site(self):
         """Its own computing time is its worker's CPU time, at a third of the speed."""
         before = self.cpu_s(WORKER)
-        with self.rig.crawling(GATEWAY, WORKER, share=1 / 3, period_s=0.06):
+        with self.rig.throttled(GATEWAY, WORKER, share=1 / 3, period_s=0.06):
             self.begin()
             seconds = self.end()
         return seconds, 1.15 * 3 * (self.cpu_s(WORKER) - before)
@@ -116,7 +116,7 @@ class Bench:
         return self.failover(self.rig.primary_lost)
 
 
-def judge(seconds, allowed):
+def verdict(seconds, allowed):
     if allowed is None:
         return ""
     return f"{'within' if seconds <= allowed else 'MISSED'} the target of {allowed:.1f} s"
@@ -143,7 +143,7 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("cases", nargs="*", metavar="CASE", help=f"default: {' '.join(Bench.CASES)}")
+    add("cases", nargs="*", metavar="CASE", help=f"default: {' '.join(FaultCases.CASES)}")
     add("--data", type=Path, help="keep the data here, and reuse them if they are there already")
     add("--people", type=int, default=200_000)
     add("--variants", type=int, default=30_000)
@@ -157,12 +157,12 @@ def main():
             size = {"people": options.people, "variants": options.variants}
             synth(data, sites=6, seed=options.seed, **size)
         with Rig(data, scratch, postgres, coordinators=2, old_disks=False) as rig:
-            bench = Bench(rig)
+            bench = FaultCases(rig)
             # The first scan warms the caches, and the last shows any drift.
-            for case in ["no_fault", "no_fault", *(options.cases or Bench.CASES), "no_fault"]:
+            for case in ["no_fault", "no_fault", *(options.cases or FaultCases.CASES), "no_fault"]:
                 time.sleep(2)
                 seconds, allowed = getattr(bench, case)()
-                print(f"{case:26}{seconds:6.1f} s  {judge(seconds, allowed)}", flush=True)
+                print(f"{case:26}{seconds:6.1f} s  {verdict(seconds, allowed)}", flush=True)
             check_answers(rig, bench.scans, options.check)
 
 

@@ -1,4 +1,4 @@
-"""The yardstick: plink2 on one thread, with every site's people in one file."""
+"""The reference for speed: plink2 on one thread, with every site's people in one file."""
 
 import os
 import subprocess
@@ -10,10 +10,10 @@ import pandas as pd
 import pgenlib
 from oracle import Design, Variant
 
-# The sample is dealt into so many parts, each timed by itself, to show how firm the figure is.
+# The sample is split into this many parts, each timed by itself, to show how firm the figure is.
 PARTS = 4
 # In standard errors. plink2 works in float32, and dosages in the wrong order are off by about 1.
-MOST_GAP = 0.05
+MAX_GAP_SE = 0.05
 
 
 class Timing(NamedTuple):
@@ -30,7 +30,7 @@ class Timing(NamedTuple):
         """Unless the two agree, plink2 was not timed on cofit's data and model."""
         if len(self.gaps) < 0.9 * self.variants:
             return [f"plink2 fitted only {len(self.gaps)} of {self.variants} as cofit did"]
-        far = self.gaps[~(self.gaps <= MOST_GAP)]
+        far = self.gaps[~(self.gaps <= MAX_GAP_SE)]
         return [f"{id_}: plink2's BETA is {gap:.2g} SE from cofit's" for id_, gap in far.items()]
 
 

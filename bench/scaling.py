@@ -10,20 +10,20 @@ from meter import Meter, cpu_seconds
 from threadpoolctl import threadpool_limits
 
 
-class Pace(NamedTuple):
+class Throughput(NamedTuple):
     seconds: float
     # The worker's, for the whole scan.
     cpu: float
-    # From 15% to 85% of that CPU: after the null fit, and before the last hard variants.
+    # From 15% to 85% of that CPU: after the null fit, and before the last deferred variants.
     busy_threads: float
 
     @property
     def scans_a_second(self):
-        """In mid-scan. Bytes or rows a second would depend on when the hard variants are fitted."""
+        """In mid-scan. Bytes or rows a second would depend on when deferred variants run."""
         return self.busy_threads / self.cpu
 
 
-def pace_of(cluster, scan):
+def throughput_of(cluster, scan):
     worker, samples = cluster.node(role="worker")["pid"], []
     with Meter(cluster.nodes()) as meter, ThreadPoolExecutor() as pool:
         waiting = pool.submit(lambda: cluster.wait(cluster.submit(*scan.arguments())))
@@ -34,7 +34,7 @@ def pace_of(cluster, scan):
     cpu, before = meter.cpu["worker"], samples[0][1]
     middle = [(at, used) for at, used in samples if 0.15 < (used - before) / cpu < 0.85]
     seconds, used = np.subtract(middle[-1], middle[0])
-    return Pace(meter.wall, cpu, used / seconds)
+    return Throughput(meter.wall, cpu, used / seconds)
 
 
 def _products_in(seconds):

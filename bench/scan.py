@@ -132,9 +132,12 @@ def show(figures):
 def main():
     options, figures = parse_options(), machine()
     rules = dict(rule.split("=", 1) for rule in options.rule)
-    gate = int(rules.get("min_carriers", 20))
+    min_carriers = int(rules.get("min_carriers", 20))
     scan = Scan(
-        options.pheno, COVARIATES, site_intercepts=options.site_intercepts, min_carriers=gate
+        options.pheno,
+        COVARIATES,
+        site_intercepts=options.site_intercepts,
+        min_carriers=min_carriers,
     )
     figures["scan"] = " ".join(scan.arguments())
     with tempfile.TemporaryDirectory(prefix="cofit-bench-", dir=options.scratch) as scratch:

@@ -30,7 +30,7 @@ from e2e.cohorts import COVARIATES, plink2  # noqa: E402
 from meter import Meter, cpu_seconds  # noqa: E402
 from oracle import Data, Scan, compare, read_results  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
-from scaling import machine_scaling, pace_of  # noqa: E402
+from scaling import machine_scaling, throughput_of  # noqa: E402
 from scan import machine, note  # noqa: E402
 from threadpoolctl import threadpool_limits  # noqa: E402
 
@@ -43,7 +43,7 @@ TRAITS = {
 # In the proportions of a week's scans.
 TEN = [*(f"common0{n}" for n in range(1, 7)), "rare01", "rare02", "quant01", "quant02"]
 # A worker's is for each thread.
-MOST_MEGABYTES = {"coordinator": 2000, "gateway": 2000, "worker": 1000}
+MAX_MEGABYTES = {"coordinator": 2000, "gateway": 2000, "worker": 1000}
 GENOME_VARIANTS = 9_000_000
 
 
@@ -115,7 +115,7 @@ def _refit(folder, scan, results, rows):
         return compare(Data(folder), scan, results, sample=rows, jobs=1)
 
 
-class Bench:
+class Benchmarks:
     def __init__(self, options, scratch):
         self.options, self.scratch = options, scratch
         self.folder = options.data or scratch / "data"
@@ -231,7 +231,7 @@ class Bench:
         show("    times that they read the store", f"{reads:.2f}", "about once", reads < 1.5)
         for role in ("coordinator", "gateway"):
             peak = together.meter.peak[role] / 1e6
-            at_most(f"    peak memory of a {role}", peak, MOST_MEGABYTES[role], "{:.0f} MB")
+            at_most(f"    peak memory of a {role}", peak, MAX_MEGABYTES[role], "{:.0f} MB")
         for scan, results in zip(scans, together.results):
             self.check(scan, results)
 
@@ -279,7 +279,7 @@ class Bench:
             self.peaks(self.draw(self.scratch / f"{n}", people=people, sites=5, variants=n))
             for n in (few, many)
         )
-        for role, limit in MOST_MEGABYTES.items():
+        for role, limit in MAX_MEGABYTES.items():
             name = f"peak memory of a {role}" + ", on one thread" * (role == "worker")
             at_most(name, full[role], limit, "{:.0f} MB")
             name = f"    with {people} people, at {few} and {many} variants"
@@ -308,7 +308,7 @@ class Bench:
         rules, paces = {**NO_ADMISSION, "min_carriers": 0}, {}
         for threads in (1, 4, 8, 16):
             with self.cluster(folder, rules=rules, threads=threads) as cluster:
-                pace = paces[threads] = pace_of(cluster, Scan("disease", COVARIATES))
+                pace = paces[threads] = throughput_of(cluster, Scan("disease", COVARIATES))
             if threads == 1:
                 continue
             share = pace.scans_a_second / paces[1].scans_a_second / threads
@@ -349,7 +349,7 @@ def main():
         sep="\n",
     )
     with tempfile.TemporaryDirectory(prefix="cofit-bench-", dir=options.scratch) as scratch:
-        bench = Bench(options, Path(scratch))
+        bench = Benchmarks(options, Path(scratch))
         for part in [*(options.parts or parts), "refit"]:
             start = time.monotonic()
             getattr(bench, part)()

@@ -18,7 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from e2e.browser import Browser, fetch, invitation, sign_in
+from e2e.browser import Browser, fetch, login_link, sign_in
 from e2e.cluster import Cluster, until
 from meter import cpu_seconds, status_bytes
 
@@ -98,7 +98,7 @@ def main(state):
     page.say("before any look")
     time_views(page, first, page.load(first)["genome"][-1]["to"])
     with tempfile.TemporaryDirectory() as folder, Browser(Path(folder)) as browser:
-        browser.driver.get(invitation(cluster, first))
+        browser.driver.get(login_link(cluster, first))
         browser.wait_for_plot()
         for x in (0.2, 0.5, 0.8):
             print(f"frames while zooming: {spread(browser.driver.execute_async_script(ZOOM, x))}")

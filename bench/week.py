@@ -34,7 +34,7 @@ CHECKED = ["disease", "rare01", "quant01"]
 def run(rig):
     """Returns the meter, and the results of the scans to check."""
     rig.network.round_trip_s = 0.08
-    with Meter(rig.cluster.nodes()) as meter, rig.crawling(*SLOW, share=1 / 3, period_s=0.06):
+    with Meter(rig.cluster.nodes()) as meter, rig.throttled(*SLOW, share=1 / 3, period_s=0.06):
         scans = [submit(rig, *options) for options in week()]
         time.sleep(AWAY_FROM_S)
         with rig.cut(["site04"]):

@@ -14,10 +14,10 @@ from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-SEATS = range(3)
+SITE_INDICES = range(3)
 CONTEXT, SUBJECT, GROUP_KEY, TICKET = b"\xc0" * 32, b"\x5b" * 32, b"\x6b" * 32, 300
-IDENTITIES = [Ed25519PrivateKey.from_private_bytes(bytes([0x10 + s]) * 32) for s in SEATS]
-SECRETS = [bytes([0x20 + s]) * 32 for s in SEATS]
+IDENTITIES = [Ed25519PrivateKey.from_private_bytes(bytes([0x10 + s]) * 32) for s in SITE_INDICES]
+SECRETS = [bytes([0x20 + s]) * 32 for s in SITE_INDICES]
 MASK, PAD, COEFFICIENTS = range(3)
 WORD_BYTES = {"words": 8, "reals": 64}
 ROUNDS = [
@@ -48,13 +48,13 @@ def public(key):
     return key.public_key().public_bytes_raw()
 
 
-def offer(seat, key, signer=None, context=CONTEXT):
-    statement = digest("offer", context, public(IDENTITIES[seat]), key)
-    return key + varint(64) + (signer or IDENTITIES[seat]).sign(statement)
+def offer(site_index, key, signer=None, context=CONTEXT):
+    statement = digest("offer", context, public(IDENTITIES[site_index]), key)
+    return key + varint(64) + (signer or IDENTITIES[site_index]).sign(statement)
 
 
 FRESH = [X25519PrivateKey.from_private_bytes(secret) for secret in SECRETS]
-OFFERS = [offer(s, public(FRESH[s])) for s in SEATS]
+OFFERS = [offer(s, public(FRESH[s])) for s in SITE_INDICES]
 EPOCH = digest(
     "epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *map(public, FRESH)
 )
@@ -65,8 +65,10 @@ def shared_key(purpose, a, b):
     return HKDF(SHA256(), 32, EPOCH, info).derive(FRESH[a].exchange(FRESH[b].public_key()))
 
 
-def sealed_group_key(seat):
-    return ChaCha20Poly1305(shared_key("sealing", 0, seat)).encrypt(bytes(12), GROUP_KEY, EPOCH)
+def sealed_group_key(site_index):
+    return ChaCha20Poly1305(shared_key("sealing", 0, site_index)).encrypt(
+        bytes(12), GROUP_KEY, EPOCH
+    )
 
 
 def stream(secret, purpose, header, size, first_block=0):
@@ -86,14 +88,14 @@ def add(*vectors):
     return [sum(column) for column in zip(*vectors, strict=True)]
 
 
-def upload(seat, header, words, size):
+def upload(site_index, header, words, size):
     coefficients = integers(stream(GROUP_KEY, COEFFICIENTS, header, 8 * len(words)), 8)
     vector = words + [sum(c * word for c, word in zip(coefficients, words)), 0]
-    if seat == 0:
+    if site_index == 0:
         vector = add(vector, noise(GROUP_KEY, PAD, header, len(words), size)[:-1] + [0])
-    for peer in set(SEATS) - {seat}:
-        mask = noise(shared_key("pair", seat, peer), MASK, header, len(words), size)
-        vector = add(vector, [word if seat < peer else -word for word in mask])
+    for peer in set(SITE_INDICES) - {site_index}:
+        mask = noise(shared_key("pair", site_index, peer), MASK, header, len(words), size)
+        vector = add(vector, [word if site_index < peer else -word for word in mask])
     return vector
 
 
@@ -122,7 +124,7 @@ def run():
         plain = [encode(kind, values) for values in contributions]
         shape = varint(kind == "reals") + varint(len(plain[0]))
         header = digest("header", transcript, varint(number), shape)
-        uploads = [upload(s, header, plain[s], WORD_BYTES[kind]) for s in SEATS]
+        uploads = [upload(s, header, plain[s], WORD_BYTES[kind]) for s in SITE_INDICES]
         transcript = digest("transcript", header, digest("total", limbs(kind, add(*uploads))))
         all_uploads.append(uploads)
         rounds.append(
@@ -139,10 +141,10 @@ def run():
 
 
 def corrupt(uploads):
-    """What seat 0 must refuse."""
+    """What the site at index 0 must refuse."""
 
-    def offers(what, error, seat, replacement):
-        tampered = [(replacement if s == seat else OFFERS[s]).hex() for s in SEATS]
+    def offers(what, error, site_index, replacement):
+        tampered = [(replacement if s == site_index else OFFERS[s]).hex() for s in SITE_INDICES]
         return {"what": what, "offers": tampered, "error": error}
 
     def total(what, error, number, *vectors):
@@ -150,13 +152,16 @@ def corrupt(uploads):
         return {"what": what, "round": number, "total": vector, "error": error}
 
     key, first = public(FRESH[2]), uploads[0]
-    misdealt = {"what": "another seat's group key", "sealed_group_key": sealed_group_key(1).hex()}
+    wrong_group_key = {
+        "what": "another seat's group key",
+        "sealed_group_key": sealed_group_key(1).hex(),
+    }
     return [
         offers("another signer", "ForgedOffer", 2, offer(2, key, signer=IDENTITIES[1])),
         offers("another context", "ForgedOffer", 2, offer(2, key, context=SUBJECT)),
         offers("a key of low order", "WeakOffer", 2, offer(2, bytes(32))),
         offers("our own offer from another epoch", "OwnOfferMissing", 0, offer(0, key)),
-        misdealt | {"error": "ForgedGroupKey"},
+        wrong_group_key | {"error": "ForgedGroupKey"},
         total("an upload missing", "MasksRemain", 0, *first[:2]),
         total("an upload twice", "MasksRemain", 0, *first, first[1]),
         total("every upload twice", "Tag", 0, *first, *first),
@@ -178,7 +183,7 @@ def vectors():
             "offer": OFFERS[s].hex(),
             "sealed_group_key": sealed_group_key(s).hex(),
         }
-        for s in SEATS
+        for s in SITE_INDICES
     ]
     return {
         "context": CONTEXT.hex(),

@@ -55,5 +55,5 @@ def check(bundle, rows, oracle_options):
         Path(scratch, "ids").write_text("\n".join(ids))
         bundle.synth("--only", f"{scratch}/ids", "--out", f"{scratch}/data")
         oracle = [sys.executable, REPOSITORY / "tests/oracle", f"{scratch}/data", rows]
-        gate = ["--min-carriers", str(rules["min_carriers"])]
-        sys.exit(subprocess.run([*oracle, *gate, *oracle_options]).returncode)
+        carrier_filter = ["--min-carriers", str(rules["min_carriers"])]
+        sys.exit(subprocess.run([*oracle, *carrier_filter, *oracle_options]).returncode)

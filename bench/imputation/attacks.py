@@ -71,7 +71,7 @@ def reconstruct(folder, method, sites, frequency):
     return (answer > 0.5).astype(np.uint8)
 
 
-def judge(guesses, panel, positions):
+def score_guesses(guesses, panel, positions):
     """For each guess: the share of alleles that differ from the nearest haplotype, its longest exact match,
     and how many people have a haplotype that is the same throughout."""
     errors, longest, owners = [], [], []
@@ -109,7 +109,7 @@ def membership(folder, method, sites, panel, data):
 def attack(folder, method):
     data, rows = dict(np.load(folder / "truth.npz")), read_haplotypes(folder / "panel.vcf.gz")
     sites, panel = list(rows), np.array(list(rows.values()))
-    errors, longest, owners = judge(
+    errors, longest, owners = score_guesses(
         reconstruct(folder, method, sites, data["frequency"]), panel, data["positions"]
     )
     auc, found = membership(folder, method, sites, panel, data)

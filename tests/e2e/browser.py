@@ -27,7 +27,7 @@ return found;
 """
 
 
-def invitation(cluster, *scan_id):
+def login_link(cluster, *scan_id):
     return json.loads(cluster.run("web", *scan_id, "--json").stdout)["url"]
 
 
@@ -45,8 +45,8 @@ def fetch(url, secret=None, method="GET", context=None):
 
 
 def sign_in(cluster, context=None):
-    """The page's address and a pass, as the page's script would get them."""
-    address, ticket = invitation(cluster).split("/#ticket=")
+    """The page's address and a session token, as the page's script would get them."""
+    address, ticket = login_link(cluster).split("/#ticket=")
     status, body = fetch(f"{address}/api/pass", ticket, "POST", context)
     assert status == 200, body
     return address, body.decode()

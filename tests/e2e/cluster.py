@@ -16,11 +16,11 @@ from pathlib import Path
 
 COFIT = Path(os.environ.get("COFIT_BIN", Path(__file__).parents[2] / "target/release/cofit"))
 
-# For scans that the sites would rightly refuse, as in tiny cohorts. The carrier gate stays.
+# For scans that the sites would rightly refuse, as in tiny cohorts. The carrier filter stays.
 NO_ADMISSION = {"min_difference": 0, "max_site_share": 1, "max_leverage": 1}
 
 # Only there to end a hang: far longer than anything takes on two busy cores.
-PATIENCE_S = 300
+HANG_TIMEOUT_S = 300
 
 
 class Failed(AssertionError):
@@ -31,7 +31,7 @@ class Failed(AssertionError):
         self.stderr = done.stderr
 
 
-def cofit(*words, check=True, program=None, timeout=PATIENCE_S, **options):
+def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, **options):
     command = [str(word) for word in (program or COFIT, *words)]
     done = subprocess.run(
         command,
@@ -58,7 +58,7 @@ def synth(out, program=None, **options):
     return Path(out)
 
 
-def until(condition, what, timeout=PATIENCE_S):
+def until(condition, what, timeout=HANG_TIMEOUT_S):
     """Polls `condition` until it gives something true, and returns that."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
@@ -81,7 +81,7 @@ def processes_under(folder):
 class Cluster:
     """`options` go to `local up`: workers, threads, coordinators, ledger."""
 
-    def __init__(self, data, state, rules=None, program=None, timeout=PATIENCE_S, **options):
+    def __init__(self, data, state, rules=None, program=None, timeout=HANG_TIMEOUT_S, **options):
         self.data, self.state = Path(data).resolve(), Path(state).resolve()
         self.profile = self.state / "analyst.toml"
         self.rules, self.program, self.timeout = rules or {}, program, timeout

@@ -1,5 +1,5 @@
-"""Consortia made to hurt the shortcuts: effects on both sides of where each error bound gives way,
-rare and private alleles, blurred and missing dosages, outliers, tiny sites and rare traits."""
+"""Consortia made to stress the approximations: effects on both sides of each error bound,
+rare and private alleles, noisy and missing dosages, outliers, tiny sites and rare traits."""
 
 from pathlib import Path
 from typing import NamedTuple, Optional

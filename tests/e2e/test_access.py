@@ -1,4 +1,4 @@
-"""A key that is good for one role opens no other door. Every listener here is the real one."""
+"""A key that is valid for one role is refused in every other. Every listener here is real."""
 
 import shutil
 import subprocess

@@ -10,7 +10,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 
-from .cluster import COFIT, NO_ADMISSION, PATIENCE_S, Cluster, synth
+from .cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, synth
 
 GUIDE = Path(__file__).parents[2] / "docs/analysing.md"
 
@@ -25,7 +25,7 @@ def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
-            timeout=2 * PATIENCE_S,
+            timeout=2 * HANG_TIMEOUT_S,
         )
     finally:
         Cluster(tmp_path / "data", tmp_path / "trial").close()

@@ -1,4 +1,4 @@
-"""Variants made by hand to lie on either side of each rule of the pooled fit and the gate."""
+"""Variants made by hand on either side of each rule of the pooled fit and the carrier filter."""
 
 import numpy as np
 import pandas as pd

@@ -153,7 +153,7 @@ def test_a_backup_brings_back_a_ledger_whose_disk_was_lost(scan, tmp_path):
     assert cluster.results(scan.id, tmp_path / "again.tsv").read_bytes() == scan.tsv.read_bytes()
 
 
-def test_a_backup_that_lacks_results_is_served_only_once_every_site_lets_go(tmp_path):
+def test_a_backup_that_lacks_results_is_served_only_once_every_site_forgets_them(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=900, variants=600)
     with Cluster(data, tmp_path / "state", rules=NO_ADMISSION) as cluster:
         ledger, coordinator = cluster.state / "ledger", cluster.node(role="coordinator")["name"]

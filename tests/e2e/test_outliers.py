@@ -1,4 +1,4 @@
-"""Firth's climb where it is hard to steer: among the several maxima that a covariate's stray 9999
+"""Firth's fit where it is hard to converge: among the several maxima that a covariate's stray 9999
 makes, and from a null fit at which a variant's carriers have next to no weight."""
 
 import numpy as np
@@ -46,7 +46,7 @@ def test_firth_converges_for_carriers_whose_outcome_is_all_but_certain(cluster, 
     assert report.kinds["FIRTH"] > 0
 
 
-def test_firth_does_not_stride_over_a_maximum(tmp_path):
+def test_firth_does_not_step_over_a_maximum(tmp_path):
     """Of 200 variants that all but decide the trait, one on which long steps end 0.12 too low."""
     random = np.random.default_rng(37)
     size, rate = random.choice([150, 400, 900]), random.choice([0.05, 0.15, 0.4])

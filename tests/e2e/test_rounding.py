@@ -1,4 +1,4 @@
-"""Least squares at the end of float64's digits, held against a fit in extended precision."""
+"""Least squares at the end of float64's digits, compared with a fit in extended precision."""
 
 import numpy as np
 import pandas as pd
@@ -41,7 +41,7 @@ def cluster(tmp_path_factory, cohort):
 
 
 def extended_fit(trait, columns):
-    """The last column's BETA and SE, by Gram and Schmidt."""
+    """The last column's BETA and SE, by Gram-Schmidt orthogonalisation."""
     basis = np.zeros((0, len(trait)), np.longdouble)
 
     def residual(column):

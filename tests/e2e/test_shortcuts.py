@@ -1,5 +1,5 @@
-"""The fast path against the pooled fit, on variants chosen to hurt it. `bench/accuracy.py` does the
-same on 120,000."""
+"""The fast path against the pooled fit, on variants chosen to stress it. `bench/accuracy.py` does
+the same on 120,000."""
 
 import numpy as np
 import pandas as pd
@@ -32,9 +32,9 @@ def test_shortcuts_cost_no_accuracy_and_save_bytes(setting, variants, tmp_path):
             assert sent[0] < sent[1]
 
 
-def test_rounding_does_not_lean_one_way_at_large_sites_without_covariates(tmp_path):
+def test_rounding_is_unbiased_at_large_sites_without_covariates(tmp_path):
     """Nearly all of a score's terms are then equal. Cases and controls carry each variant equally
-    often, so that a series ends its fit."""
+    often, so that the Taylor expansion at the null fit gives the estimate."""
     rng, people, variants = np.random.default_rng(1), 66_000, 100
     shares = rng.uniform(0.041, 0.061, variants)
     listed = "".join(f"1\t{number + 1}\tv{number}\tA\tG\n" for number in range(variants))

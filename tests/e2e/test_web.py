@@ -13,7 +13,7 @@ import tomllib
 import pandas as pd
 import pytest
 
-from .browser import Browser, fetch, invitation, sign_in
+from .browser import Browser, fetch, login_link, sign_in
 from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
 
 VARIANTS = 30_000
@@ -54,7 +54,7 @@ def visit(browser, url):
 
 @pytest.fixture
 def page(browser, cluster, finished):
-    visit(browser, invitation(cluster, finished))
+    visit(browser, login_link(cluster, finished))
     browser.wait_for_plot()
     yield browser
     assert browser.complaints() == []
@@ -127,7 +127,7 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
     try:
         scan_id = cluster.submit("--pheno", "disease")
         cluster.hold_midway(scan_id, "site02-gateway", burst_s=0.003)
-        visit(browser, invitation(cluster, scan_id))
+        visit(browser, login_link(cluster, scan_id))
         browser.wait_for("#figures", "site02, unreachable")
         browser.wait_for("#legend", "Not in yet")
         assert browser.text("#site-note") == "2 of 3 ready"
@@ -148,8 +148,8 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
 def test_a_running_scan_tells_its_time_left(cluster):
     worker = cluster.node(role="worker", site="site02")["pid"]
 
-    def blink():
-        """Slows the scan, so that it lasts long enough to have a pace."""
+    def pause_briefly():
+        """Slows the scan, so that it lasts long enough to report a throughput."""
         os.kill(worker, signal.SIGSTOP)
         status = cluster.scan_status(scan_id)
         time.sleep(0.3)
@@ -158,7 +158,7 @@ def test_a_running_scan_tells_its_time_left(cluster):
         return status["seconds_left"] and status
 
     scan_id = cluster.submit("--pheno", "disease", "--plain")
-    status = until(blink, "a time left")
+    status = until(pause_briefly, "a time left")
     left = (VARIANTS - status["published"]) / status["variants_per_second"]
     assert status["seconds_left"] == math.ceil(left)
     cluster.run("scan", "cancel", scan_id)
@@ -179,7 +179,7 @@ def test_refused_rows_show_until_the_scan_is_resumed(browser, cluster):
     try:
         scan_id = cluster.submit("--pheno", "height", "--site-timeout", "2s")
         assert cluster.wait(scan_id, check=False).returncode != 0
-        visit(browser, invitation(cluster, scan_id))
+        visit(browser, login_link(cluster, scan_id))
         browser.wait_for("#legend", "Refused")
         address, secret = sign_in(cluster)
         assert download(address, secret, scan_id) == cluster.results(scan_id).read_bytes()
@@ -193,7 +193,7 @@ def test_refused_rows_show_until_the_scan_is_resumed(browser, cluster):
 
 
 def test_a_used_link_lets_no_other_browser_in(browser, cluster, finished):
-    link = invitation(cluster, finished)
+    link = login_link(cluster, finished)
     visit(browser, link)
     browser.wait_for("#phenotype", "height")
     browser.find("#sign-out").click()
@@ -203,10 +203,10 @@ def test_a_used_link_lets_no_other_browser_in(browser, cluster, finished):
     assert browser.find("#scans").get_attribute("textContent") == ""
 
 
-def test_nothing_is_served_without_a_pass(cluster, finished):
+def test_nothing_is_served_without_a_session_token(cluster, finished):
     address, secret = sign_in(cluster)
     altered = secret[:-1] + ("0" if secret[-1] != "0" else "1")
-    unused_ticket = invitation(cluster).partition("=")[2]
+    unused_ticket = login_link(cluster).partition("=")[2]
     scan = f"api/scans/{finished}"
     download(address, secret, finished)
     for path, method in [
@@ -232,7 +232,7 @@ def small(tmp_path):
         yield cluster
 
 
-def test_a_revoked_key_loses_its_pass(small):
+def test_a_revoked_key_loses_its_session_token(small):
     address, secret = sign_in(small)
     small.down()
     charter, new_key = small.state / "charter.toml", small.state / "new.key"

@@ -64,7 +64,7 @@ def test_an_analyst_with_another_charter(cluster):
     "name, wrong, phrase",
     [("key", new_key, "no site's key"), ("charter", laxer_charter, "cofit charter check")],
 )
-def test_a_gateway_stays_out_until_it_is_mended(cluster, name, wrong, phrase):
+def test_a_gateway_cannot_join_until_its_settings_are_fixed(cluster, name, wrong, phrase):
     gateway = cluster.node(role="gateway", site="site02")
     config = cluster.config(gateway["name"])
     log, right = Path(gateway["state_dir"], "node.log"), setting(config, name)

@@ -1,4 +1,4 @@
-"""Holds the gateways' audit logs against the clients' record.
+"""Checks the gateways' audit logs against the clients' record.
 
     cd tests && python -m faults.audit DATA RECORD
 

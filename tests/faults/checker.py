@@ -1,4 +1,4 @@
-"""Holds a record against the promises. It reads the record and the input data, and nothing else.
+"""Checks a record against the promises. It reads the record and the input data, and nothing else.
 
     cd tests && python -m faults.checker DATA RECORD
 
@@ -49,7 +49,7 @@ def accepted_scans_are_kept_once(history, data):
 
 
 def exports_are_signed(history, data):
-    """`verify` needs a coordinator, so only its last word on each export counts."""
+    """`verify` needs a coordinator, so only its last result for each export counts."""
     for scan in history.scans:
         verdicts = {call.export: call for call in scan.calls if call.verb == "verify"}
         for name in {call.export for call, _ in scan.exports}:
@@ -102,10 +102,10 @@ def _shut_out(history, data, row):
 
 
 # Promise 3, as far as it shows outside: no difference of results isolates a site, and nothing that
-# is kept outside the sites names a person. The pooled fit above includes the carrier gate.
+# is kept outside the sites names a person. The pooled fit above includes the carrier filter.
 
 
-def only_whole_groups_are_opened(history, data):
+def only_whole_groups_are_revealed(history, data):
     for scan in history.scans:
         for sites in set().union(*(export.site_sets for _, export in scan.exports)):
             named = set(sites.split(","))
@@ -226,7 +226,7 @@ CHECKS = [
     accepted_scans_are_kept_once,
     exports_are_signed,
     rows_match_the_pooled_fit,
-    only_whole_groups_are_opened,
+    only_whole_groups_are_revealed,
     nobody_is_named_outside_their_site,
     progress_never_goes_back,
     each_variant_has_one_row,

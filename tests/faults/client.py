@@ -17,7 +17,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from e2e.cluster import COFIT, PATIENCE_S
+from e2e.cluster import COFIT, HANG_TIMEOUT_S
 
 from .record import Call, Record
 
@@ -34,12 +34,12 @@ UNDER_WAY = ("queued", "running")
 class Client:
     """Single commands. None of them raises if it fails: failures are part of the record."""
 
-    def __init__(self, profile, record, program=COFIT, patience_s=PATIENCE_S):
+    def __init__(self, profile, record, program=COFIT, timeout_s=HANG_TIMEOUT_S):
         self.profile, self.record = profile, record
-        self.program, self.patience_s = program, patience_s
+        self.program, self.timeout_s = program, timeout_s
         self._running, self._closed = set(), False
 
-    def _call(self, words, patience_s=None):
+    def _call(self, words, timeout_s=None):
         words, start = [*map(str, words), "--json"], time.time()
         process = subprocess.Popen(
             [self.program, *words],
@@ -51,7 +51,7 @@ class Client:
         )
         self._running.add(process)
         try:
-            output = process.communicate(timeout=patience_s or self.patience_s)
+            output = process.communicate(timeout=timeout_s or self.timeout_s)
             code = process.returncode
         except subprocess.TimeoutExpired:
             process.kill()
@@ -59,8 +59,8 @@ class Client:
         self._running.discard(process)
         return Call(words, start, time.time(), None if self._closed else code, *output)
 
-    def run(self, *words, patience_s=None):
-        call = self._call(words, patience_s)
+    def run(self, *words, timeout_s=None):
+        call = self._call(words, timeout_s)
         self.record.add(call)
         return call
 
@@ -74,21 +74,21 @@ class Client:
         call = self.run("scan", "submit", *arguments)
         return call.answer["id"] if call.ok else None
 
-    def status(self, scan, patience_s=None):
-        call = self.run("scan", "status", scan, patience_s=patience_s)
+    def status(self, scan, timeout_s=None):
+        call = self.run("scan", "status", scan, timeout_s=timeout_s)
         return call.answer if call.ok else None
 
-    def wait(self, scan, patience_s=None):
-        return self.run("scan", "wait", scan, patience_s=patience_s).ok
+    def wait(self, scan, timeout_s=None):
+        return self.run("scan", "wait", scan, timeout_s=timeout_s).ok
 
     def resume(self, scan):
         return self.run("scan", "resume", scan).ok
 
-    def export(self, scan, patience_s=None):
+    def export(self, scan, timeout_s=None):
         """Exports and verifies what is published. Returns the export's name in the record."""
         with tempfile.TemporaryDirectory() as folder:
             out = Path(folder) / "results.tsv"
-            call = self._call(["scan", "results", scan, "--out", out], patience_s)
+            call = self._call(["scan", "results", scan, "--out", out], timeout_s)
             call.export = self.record.add_export(out.read_bytes()) if call.ok else None
         self.record.add(call)
         if call.ok:
@@ -104,7 +104,7 @@ class Client:
         return call.ok
 
     def finish(self):
-        """Once all is mended: sees every scan to its end, and asks for everything once more."""
+        """Once every fault has ended: finishes every scan, and asks for everything once more."""
         calls = self.record.calls()
         for scan in (scan for call in calls for scan in call.accepted):
             if not self.wait(scan) and self.resume(scan):

@@ -39,20 +39,27 @@ class Nemesis:
         self._locks = {name: threading.Lock() for name in [*rig.nodes, "ledger"]}
 
     def schedule(self, count):
-        """Deals from a shuffled deck, so that even a short schedule has every kind of fault."""
-        deck = [
+        """Draws without replacement, so that even a short schedule has every kind of fault."""
+        kinds = [
             partial(self.kill, role, disk)
             for role in ("coordinator", "gateway", "worker")
             for disk in DISKS
         ]
-        deck += [partial(self.pause, role) for role in ("coordinator", "gateway", "worker")]
-        deck += [self.lose_site, self.crash_loop, self.crawl, self.join, self.corrupt, self.reset]
-        deck += [self.cut_site, self.cut_coordinator, self.cut_one_link, self.back_up]
-        deck += [self.fill_disk] if self.rig.small_disks else []
-        deck += [self.lose_primary] if self.rig.postgres else []
+        kinds += [partial(self.pause, role) for role in ("coordinator", "gateway", "worker")]
+        kinds += [
+            self.lose_site,
+            self.crash_loop,
+            self.throttle,
+            self.join,
+            self.corrupt,
+            self.reset,
+        ]
+        kinds += [self.cut_site, self.cut_coordinator, self.cut_one_link, self.back_up]
+        kinds += [self.fill_disk] if self.rig.small_disks else []
+        kinds += [self.lose_primary] if self.rig.postgres else []
         steps = []
         while len(steps) < count:
-            steps += [card() for card in self.draw.sample(deck, len(deck))]
+            steps += [kind() for kind in self.draw.sample(kinds, len(kinds))]
         return steps[:count]
 
     def run(self, count, at_once=2):
@@ -95,9 +102,9 @@ class Nemesis:
         life_s, disk = self.draw.uniform(0.05, 1), self.draw.choice(DISKS)
         return Step([name], partial(self.rig.crash_looping, name, life_s, disk), 2 + self._length())
 
-    def crawl(self):
+    def throttle(self):
         name = self._any("worker")
-        return Step([name], partial(self.rig.crawling, name), 2 + self._length())
+        return Step([name], partial(self.rig.throttled, name), 2 + self._length())
 
     def join(self):
         return Step([], partial(self.rig.extra_worker, self._site()), self.draw.uniform(0.5, 3))

@@ -20,7 +20,7 @@ PIECES_IN_FLIGHT = 64
 
 @dataclass
 class Link:
-    """A site's line to the coordinators. Limits and counts are of what the site sends."""
+    """A site's connection to the coordinators. Limits and counts are of what the site sends."""
 
     allowance_bytes: float = math.inf
     bytes_per_s: float = math.inf

@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from e2e.cluster import PATIENCE_S, until
+from e2e.cluster import HANG_TIMEOUT_S, until
 from e2e.ports import free_port
 
 SCRIPT = Path(__file__).parents[2] / "deploy/ledger.sh"
@@ -30,7 +30,7 @@ class Postgres:
 
     def run(self, *words, check=True):
         command = [str(word) for word in (SCRIPT, *words, "--dir", self.folder)]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=2 * HANG_TIMEOUT_S)
         assert done.returncode == 0 or not check, f"{' '.join(command)}: {done.stderr}"
         return done.stdout.strip()
 
@@ -40,6 +40,6 @@ class Postgres:
     def primary(self):
         return int(until(lambda: self.run("primary", check=False), "a primary"))
 
-    def settle(self):
+    def wait_until_redundant(self):
         """Waits until the ledger can afford to lose a member again."""
         until(lambda: self.run("status", check=False).count("streaming") == 2, "two replicas")

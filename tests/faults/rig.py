@@ -1,6 +1,6 @@
 """A local cluster with a recording client, and every way in which we can break it.
 
-Each fault is a context manager: it lasts as long as its block, is then mended, and goes on record.
+Each fault is a context manager: it lasts as long as its block, is then undone, and is recorded.
 
     with Rig(data, folder) as rig:
         scan = rig.client.submit("--pheno", "disease")
@@ -206,17 +206,17 @@ class Rig:
                 signal_all(pids, signal.SIGCONT)
 
     @contextmanager
-    def crawling(self, *names, share=0.05, period_s=0.1):
+    def throttled(self, *names, share=0.05, period_s=0.1):
         """Running for only this share of the time."""
         pids = [self.cluster.node(name=name)["pid"] for name in names]
 
-        def stutter():
+        def pause_and_resume():
             signal_all(pids, signal.SIGSTOP)
             time.sleep(period_s * (1 - share))
             signal_all(pids, signal.SIGCONT)
             time.sleep(period_s * share)
 
-        with self._node_fault("crawling", names), repeating(stutter):
+        with self._node_fault("throttled", names), repeating(pause_and_resume):
             yield
 
     @contextmanager
@@ -286,7 +286,7 @@ class Rig:
                 shutil.rmtree(self.postgres.disk(member))
             yield member
             self.postgres.run("start", member)
-            self.postgres.settle()
+            self.postgres.wait_until_redundant()
 
     # The network
 

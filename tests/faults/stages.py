@@ -54,7 +54,7 @@ def let_through(rig, scan, link, size_bytes):
 def half_done(rig, site, *arguments):
     """A scan with some rows published and exported, which is held up by this site's uploads."""
     with rig.metered(site) as link:
-        # The last uploads of several batches can pass in one drip. That scan is no use, then.
+        # The last uploads of several batches can pass in one step. That scan is no use, then.
         for _ in range(10):
             scan = submit(rig, *arguments)
             first_byte, now = link.sent_bytes, status(rig, scan)

@@ -31,7 +31,7 @@ def truth(tmp_path_factory):
     return rig, ordinary, reduced
 
 
-class Forgery:
+class TamperedRecord:
     """A copy of the record, to plant errors in."""
 
     def __init__(self, truth, folder):
@@ -117,10 +117,10 @@ PLANTS = {
         "a BETA off by 2e-6": lambda f: f.row(BETA=plus(2e-6)),
         "a person too many": lambda f: f.row(N=lambda text: int(text) + 1),
         "an estimate withheld": lambda f: f.row(**WITHHELD),
-        "a variant that a site lacks withheld": Forgery.withhold_one_that_a_site_lacks,
+        "a variant that a site lacks withheld": TamperedRecord.withhold_one_that_a_site_lacks,
         "a reduced fit declared full": lambda f: f.row(f.reduced, SITES=lambda _: EVERYONE),
     },
-    checker.only_whole_groups_are_opened: {
+    checker.only_whole_groups_are_revealed: {
         "one site left out": lambda f: f.row(SITES=lambda text: text.replace(",site05", "")),
     },
     checker.nobody_is_named_outside_their_site: {
@@ -168,10 +168,10 @@ def test_every_check_has_a_plant():
     ids=lambda value: getattr(value, "__name__", value),
 )
 def test_a_planted_error_is_caught(truth, tmp_path, check, error):
-    forgery = Forgery(truth, tmp_path / "record")
-    assert not Verdict(truth[0].data, forgery.save(), [check]).broken
-    PLANTS[check][error](forgery)
-    assert Verdict(truth[0].data, forgery.save(), [check]).broken
+    tampered = TamperedRecord(truth, tmp_path / "record")
+    assert not Verdict(truth[0].data, tampered.save(), [check]).broken
+    PLANTS[check][error](tampered)
+    assert Verdict(truth[0].data, tampered.save(), [check]).broken
 
 
 def test_traits_that_are_submitted_together_are_each_checked(truth, tmp_path):

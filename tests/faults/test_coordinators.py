@@ -28,8 +28,8 @@ def test_the_other_finishes_the_scan(rig, how):
     with ExitStack() as outage:
         with half_done(rig, "site05", *LOGISTIC) as scan:
             outage.enter_context(fail(rig, how, rig.holder(scan)))
-        assert rig.client.wait(scan, patience_s=120)
-        assert rig.client.wait(submit(rig, *LINEAR), patience_s=120)
+        assert rig.client.wait(scan, timeout_s=120)
+        assert rig.client.wait(submit(rig, *LINEAR), timeout_s=120)
         assert rig.client.export(scan)
     assert rig.client.wait(submit(rig, *LINEAR))
     rig.check()

@@ -36,7 +36,7 @@ def test_an_old_disk_does_not_win_while_the_replicas_are_slow(postgres):
     postgres.run("start", primary)
 
     assert postgres.primary() != primary
-    postgres.settle()
+    postgres.wait_until_redundant()
     assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
 
 
@@ -48,7 +48,7 @@ def test_a_patroni_that_has_died_is_started_again(postgres):
     signal_all([int(launched.split()[0])], signal.SIGKILL)
 
     until(lambda: file.read_text() != launched, "another Patroni")
-    postgres.settle()
+    postgres.wait_until_redundant()
     assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"
 
 
@@ -88,5 +88,5 @@ def test_after_a_power_cut_nobody_leads_without_the_one_that_remembers(postgres,
             start.result()
 
     assert postgres.primary() == mindful
-    postgres.settle()
+    postgres.wait_until_redundant()
     assert sql(postgres, "SELECT count(*) FROM acknowledged") == "1000"

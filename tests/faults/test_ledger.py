@@ -1,4 +1,4 @@
-"""The ledger loses its primary, goes back in time, or runs out of room."""
+"""The ledger loses its primary, is rolled back, or runs out of disk space."""
 
 import shutil
 import time
@@ -48,11 +48,11 @@ def assert_not_served(rig, scan):
             ["results", scan, "--out", rig.folder / "stale.tsv"],
             ["list"],
         ):
-            call = rig.client.run("scan", *verb, patience_s=5)
+            call = rig.client.run("scan", *verb, timeout_s=5)
             assert not call.ok, f"{verb[0]} answered from an old ledger: {call.stdout}"
 
 
-def goes_back_in_time(rig):
+def check_rollback_is_refused(rig):
     with half_done(rig, "site05", *LOGISTIC) as scan:
         save(rig, "earlier")
     assert rig.client.wait(scan) and export(rig, scan)
@@ -70,8 +70,8 @@ def goes_back_in_time(rig):
 
 
 class TestEmbedded:
-    def test_gone_back_in_time_it_is_not_served(self, rig):
-        goes_back_in_time(rig)
+    def test_a_rolled_back_ledger_is_not_served(self, rig):
+        check_rollback_is_refused(rig)
 
     def test_sites_that_remember_outweigh_those_that_forgot(self, rig):
         with half_done(rig, "site05", *LOGISTIC) as scan:
@@ -83,8 +83,8 @@ class TestEmbedded:
             assert_not_served(rig, scan)
 
     @pytest.mark.parametrize("disk", ["old", "empty"])
-    def test_sites_that_forgot_do_not_vouch_for_it(self, rig, disk):
-        """Four sites have lost their memory of the ledger, and the other two are asleep."""
+    def test_sites_that_forgot_do_not_confirm_it(self, rig, disk):
+        """Four sites have lost their memory of the ledger, and the other two are paused."""
         with half_done(rig, "site05", *LOGISTIC) as scan:
             save(rig, "earlier")
         assert rig.client.wait(scan) and export(rig, scan)
@@ -120,6 +120,6 @@ class TestDestroyedPrimary:
         rig.check()
 
 
-class TestPostgresBackInTime:
+class TestPostgresRolledBack:
     def test_it_is_not_served(self, postgres, new_rig):
-        goes_back_in_time(new_rig(postgres=postgres, coordinators=2))
+        check_rollback_is_refused(new_rig(postgres=postgres, coordinators=2))

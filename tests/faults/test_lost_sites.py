@@ -1,4 +1,4 @@
-"""A site away for longer than the scan's timeout."""
+"""A site that does not respond for longer than the scan's timeout."""
 
 import math
 import time
@@ -101,7 +101,7 @@ class TestReduce:
 
 class TestTimeout:
     @pytest.mark.parametrize("disk", ["current", "empty"])
-    def test_a_crash_loop_runs_it_out(self, rig, disk):
+    def test_a_crash_loop_exhausts_it(self, rig, disk):
         """The gateway comes back, joins an epoch and dies, and its worker never does any work."""
         with rig.dead("site05-worker-1"):
             scan = submit(rig, *LINEAR, *REFUSE)
@@ -110,7 +110,7 @@ class TestTimeout:
         assert stopped["state"] == "incomplete" and "site05" in stopped["reason"]
         rig.check()
 
-    def test_a_gateway_without_workers_runs_it_out(self, rig):
+    def test_a_gateway_without_workers_exhausts_it(self, rig):
         with lose(rig, "workers dead", "site03"):
             stopped = ended(rig, submit(rig, *LINEAR, *REFUSE))
         assert stopped["state"] == "incomplete" and "site03" in stopped["reason"]

@@ -108,7 +108,7 @@ class TestDisks:
 
 
 class TestChangedFile:
-    """A site stays out of a scan while its phenotypes are not those that were admitted."""
+    """A site declines a scan while its phenotypes are not those that were admitted."""
 
     @pytest.fixture
     def data(self, tmp_path):
@@ -154,7 +154,7 @@ class TestArchive:
 
     @pytest.mark.parametrize("disk", ["old", "empty"])
     @pytest.mark.parametrize("count", [1, 6])
-    def test_it_is_mended_and_the_scan_goes_on(self, rig, count, disk):
+    def test_it_is_repaired_and_the_scan_goes_on(self, rig, count, disk):
         for earlier in (LINEAR, [*LOGISTIC, "--sites", ",".join(rig.groups[0])]):
             assert rig.client.wait(submit(rig, *earlier))
         for site in rig.sites[:count]:

@@ -21,7 +21,7 @@ def started(rig):
     return scan
 
 
-def test_one_hangs_with_work_in_hand(rig):
+def test_one_hangs_with_requests_in_flight(rig):
     with rig.paused("site01-worker-1"):
         with rig.paused("site01-worker-2"):
             scan = started(rig)
@@ -30,7 +30,7 @@ def test_one_hangs_with_work_in_hand(rig):
     rig.check()
 
 
-def test_one_dies_with_work_in_hand(rig):
+def test_one_dies_with_requests_in_flight(rig):
     with ExitStack() as lasting:
         with rig.paused(*rig.named("worker", "site01")):
             scan = started(rig)
@@ -39,13 +39,13 @@ def test_one_dies_with_work_in_hand(rig):
     rig.check()
 
 
-def test_one_crawls(rig):
-    with rig.crawling("site01-worker-1", share=0.002, period_s=1):
+def test_one_is_very_slow(rig):
+    with rig.throttled("site01-worker-1", share=0.002, period_s=1):
         assert rig.client.wait(submit(rig, *LOGISTIC))
     rig.check()
 
 
-def test_a_newcomer_does_all_that_is_left(rig):
+def test_a_new_worker_does_all_that_is_left(rig):
     with rig.paused(*rig.named("worker", "site01")):
         scan = started(rig)
         with rig.extra_worker("site01"):

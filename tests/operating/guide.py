@@ -10,7 +10,7 @@ import signal
 import subprocess
 from contextlib import suppress
 
-from e2e.cluster import COFIT, PATIENCE_S, until
+from e2e.cluster import COFIT, HANG_TIMEOUT_S, until
 from e2e.ports import free_port
 from e2e.settings import settings_of
 
@@ -93,7 +93,7 @@ class Machines:
             )
         is_node = command.endswith("&\n")
         self.groups.append(shell.pid)
-        code = shell.wait(PATIENCE_S)
+        code = shell.wait(HANG_TIMEOUT_S)
         printed = (home / ".output").read_text()
         print(f"{machine}$ {command}{printed}", end="")
         if is_node:

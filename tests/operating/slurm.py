@@ -6,7 +6,7 @@ import signal
 import subprocess
 from contextlib import suppress
 
-from e2e.cluster import PATIENCE_S, until
+from e2e.cluster import HANG_TIMEOUT_S, until
 from e2e.ports import free_port
 
 # `config_overrides` lets the node claim cores and memory that a small machine lacks.
@@ -96,7 +96,7 @@ class Slurm:
 
     def run(self, *words, check=True):
         """The words that the command printed."""
-        options = {"env": self.env, "cwd": self.folder, "timeout": PATIENCE_S, "text": True}
+        options = {"env": self.env, "cwd": self.folder, "timeout": HANG_TIMEOUT_S, "text": True}
         done = subprocess.run([str(word) for word in words], capture_output=True, **options)
         assert done.returncode == 0 or not check, done.stderr
         return done.stdout.split()

@@ -38,17 +38,17 @@ def test_a_scan_outlives_its_slurm_jobs(tmp_path, slurm):
         slurm.wait_for(lambda: "worker threads: 4" in site(), "both jobs to join")
         assert keep(2) == []
 
-        # Another site's worker is the brake, so that each fault falls in the middle of the scan.
-        brake = "site02-worker-1"
-        cluster.signal(brake, signal.SIGSTOP)
+        # Another site's worker is paused, so that each fault falls in the middle of the scan.
+        paused_worker = "site02-worker-1"
+        cluster.signal(paused_worker, signal.SIGSTOP)
         scan_id = cluster.submit("--pheno", "disease", "--covar", "age,sex")
-        cluster.hold_midway(scan_id, brake)
+        cluster.hold_midway(scan_id, paused_worker)
         slurm.run("scancel", first)
         slurm.wait_for(lambda: "worker threads: 2" in site(), "the first job to leave")
 
-        # The last job is frozen while orders pile up on it, and is cancelled holding them.
+        # The last job is frozen while requests pile up on it, and is cancelled holding them.
         slurm.run("scancel", "--batch", "--signal=STOP", second)
-        cluster.signal(brake, signal.SIGCONT)
+        cluster.signal(paused_worker, signal.SIGCONT)
         until(lambda: cluster.scan_status(scan_id)["waiting_for"] == "site01", "the scan to stall")
         slurm.run("scancel", second)
         slurm.wait_for(lambda: "lacks workers" in site(), "the second job to leave")

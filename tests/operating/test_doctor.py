@@ -40,7 +40,7 @@ def says(finding, level, *phrases):
     return lines and all(phrase in finding for phrase in phrases)
 
 
-def test_a_sound_consortium_has_no_findings_and_keeps_its_links(cluster):
+def test_a_healthy_consortium_has_no_findings_and_keeps_its_links(cluster):
     for config in [
         cluster.profile,
         *(cluster.config(node["name"]) for node in cluster.nodes()),

@@ -1,4 +1,4 @@
-"""Rotated keys keep what they signed, and revoked ones open nothing."""
+"""Rotated keys keep what they signed, and revoked ones are rejected."""
 
 import json
 import shutil
@@ -101,7 +101,7 @@ def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
         assert status["state"] == "refused" and "min_difference" in status["reason"]
 
 
-def test_a_sites_old_key_opens_nothing(tmp_path):
+def test_a_sites_old_key_is_rejected_everywhere(tmp_path):
     with consortium(tmp_path) as cluster:
         before = cluster.scan("--pheno", "height")
         old_charter = shutil.copy(cluster.state / "charter.toml", tmp_path / "old.toml")
@@ -118,7 +118,7 @@ def test_a_sites_old_key_opens_nothing(tmp_path):
             finally:
                 process.kill()
 
-        # Struck out of `former_keys` too, it no longer vouches for anything.
+        # Once it is removed from `former_keys` too, its signatures no longer count.
         assert charter(cluster, "revoke", public_key(stale))["needs_freeze"]
         restart_all(cluster)
         assert "signature" in cluster.run("verify", before, check=False).stderr
@@ -131,7 +131,7 @@ def amended(stale, **settings):
     return stale
 
 
-def test_a_revoked_analyst_opens_nothing_and_their_scans_stop(tmp_path):
+def test_a_revoked_analyst_is_rejected_everywhere_and_their_scans_stop(tmp_path):
     with consortium(tmp_path) as cluster:
         before = cluster.scan("--pheno", "height")
         old_charter = shutil.copy(cluster.state / "charter.toml", tmp_path / "old.toml")

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, PATIENCE_S, Cluster, cofit, synth, until
+from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, cofit, synth, until
 from e2e.ports import free_port
 from e2e.settings import amend
 from prometheus_client.parser import text_string_to_metric_families
@@ -34,7 +34,7 @@ def plant(data):
 
 def scrape(port):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(f"http://127.0.0.1:{port}/metrics", timeout=PATIENCE_S) as response:
+    with direct.open(f"http://127.0.0.1:{port}/metrics", timeout=HANG_TIMEOUT_S) as response:
         return response.read().decode()
 
 
@@ -86,7 +86,10 @@ def test_the_metrics_count_the_work(run):
         0 < gateway["cofit_upload_bytes_total",] < hub["cofit_site_received_bytes_total", "site01"]
     )
     assert gateway["cofit_link_up", "coordinator-1"] == gateway["cofit_workers",] == 1
-    assert samples(run.ports["site01-worker-1"])["cofit_worker_requests_total", "done"] >= VARIANTS / 128
+    assert (
+        samples(run.ports["site01-worker-1"])["cofit_worker_requests_total", "done"]
+        >= VARIANTS / 128
+    )
 
     page = (ROOT / "docs/monitoring.md").read_text()
     assert not {

@@ -2,7 +2,7 @@
 
 `readers` and `data` read a consortium's folder with other people's libraries. `design` pools the
 people. `reference` fits with statsmodels and R's brglm2; `fast` does the same in numpy, for sizes
-that those cannot reach. `rows` adds the gate, and `comparison` holds a results file against it all.
+that those cannot reach. `rows` adds the carrier filter, and `comparison` checks a results file.
 `options` does the same for strata, conditioning, offsets and the other model options.
 
     from oracle import Data, Scan, compare

@@ -1,4 +1,4 @@
-"""Holds every column of a results file against the pooled fit."""
+"""Compares every column of a results file with the pooled fit."""
 
 import csv
 from collections import Counter, defaultdict

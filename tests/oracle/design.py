@@ -12,7 +12,7 @@ ML_BOUND = 5
 
 @dataclass(frozen=True)
 class Scan:
-    """The options of `cofit scan submit` that bear on the answer, and the charter's gate."""
+    """The options of `cofit scan submit` that bear on the answer, and the carrier filter."""
 
     pheno: str
     covar: Sequence[str] = ()

@@ -1,4 +1,4 @@
-"""The pooled fits in plain numpy. `test_oracle.py` holds them against statsmodels and brglm2.
+"""The pooled fits in plain numpy. `test_oracle.py` compares them with statsmodels and brglm2.
 
 Matrices have one row for each coefficient, the genotype's last. Taking any combination of the
 covariates from the genotype changes neither its estimate nor its standard error.
@@ -78,7 +78,7 @@ class _Point:
         self.decrement = self.gradient @ self.scoring_step
 
 
-def _climb(x, y, point, step, penalised, reach):
+def _line_search(x, y, point, step, penalised, reach):
     """Goes along `step` without going down, and moves nobody's log odds by more than `reach`,
     unless they are so far out already that a tenth more or less makes no difference."""
     allowed = np.maximum(reach, np.abs(point.coefficients @ x) / 10)
@@ -100,16 +100,16 @@ def _maximum_likelihood(x, y, start):
         # Under separation the decrement vanishes too, but someone's log odds keep moving.
         if point.decrement < CONVERGED and np.abs(point.scoring_step @ x).max() < 1e-6:
             return point
-        point = _climb(x, y, point, point.scoring_step, penalised=False, reach=8)
+        point = _line_search(x, y, point, point.scoring_step, penalised=False, reach=8)
         if point is None:
             break
     return None
 
 
 def _firth(x, y, start):
-    """Short steps, as the penalised likelihood can have several peaks and the nearest is meant.
+    """Short steps, as the penalised likelihood can have several maxima and the nearest is meant.
 
-    Fisher scoring alone crawls where the penalty's curvature matters, so BFGS corrects it.
+    Fisher scoring alone is slow where the penalty's curvature matters, so BFGS corrects it.
     """
     point, inverse = _Point(x, y, start, penalised=True), None
     for _ in range(1000):
@@ -117,7 +117,7 @@ def _firth(x, y, start):
             return point
         if inverse is None or point.decrement > 1e-2:
             inverse = cho_solve((point.root, True), np.eye(len(x)))
-        there = _climb(x, y, point, inverse @ point.gradient, penalised=True, reach=1)
+        there = _line_search(x, y, point, inverse @ point.gradient, penalised=True, reach=1)
         if there is None:
             break
         moved, change = there.coefficients - point.coefficients, point.gradient - there.gradient

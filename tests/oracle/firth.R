@@ -10,7 +10,7 @@ y <- take(sizes[1])
 offset <- take(sizes[1])
 x <- matrix(take(sizes[1] * sizes[2]), nrow = sizes[1])
 
-climb <- function(design, from, damping, rounds, epsilon) {
+damped_fit <- function(design, from, damping, rounds, epsilon) {
   control <- list(type = "MPL_Jeffreys", a = 0.5, epsilon = epsilon, maxit = rounds,
                   slowit = damping, max_step_factor = 1)
   suppressWarnings(brglmFit(design, y, start = from, family = binomial(), control = control,
@@ -23,9 +23,9 @@ firth <- function(g) {
   design <- cbind(x, g)
   colnames(design) <- paste0("x", seq_len(ncol(design)))
   near <- start
-  for (damping in c(0.01, 0.05, 0.25)) near <- coef(climb(design, near, damping, 5, 1e-2))
+  for (damping in c(0.01, 0.05, 0.25)) near <- coef(damped_fit(design, near, damping, 5, 1e-2))
   for (damping in c(0.7, 0.3, 0.1)) {
-    fit <- climb(design, near, damping, 300 / damping, 1e-10)
+    fit <- damped_fit(design, near, damping, 300 / damping, 1e-10)
     if (fit$converged) {
       weights <- fit$fitted.values * (1 - fit$fitted.values)
       last <- ncol(design)

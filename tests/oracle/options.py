@@ -13,7 +13,7 @@ from threadpoolctl import threadpool_limits
 from . import reference, tails
 from .comparison import Report, _agrees, _check_row, _list_problems, _name, _variant, read_results
 from .design import Design, Scan
-from .rows import Expected, passes_gate
+from .rows import Expected, passes_carrier_filter
 
 # X between its pseudoautosomal regions, in GRCh38.
 HEMIZYGOUS = range(2_781_480, 155_701_383)
@@ -117,7 +117,7 @@ class _PooledFit:
                 design.y = design.y - offset * spread / np.sqrt(len(design.y) - len(design.x))
         return design
 
-    def _passes_gate(self, variant):
+    def _passes_carrier_filter(self, variant):
         analysed, dosages = self.design.analysed, self.data.dosages(variant)
         parts = [analysed]
         for sex in (0, 1) if self._halves(variant) else ():
@@ -126,13 +126,13 @@ class _PooledFit:
             }
             parts.append({site: analysed[site] & is_sex[site] for site in analysed})
         parts = [part for part in parts if any(chosen.any() for chosen in part.values())]
-        return all(passes_gate(dosages, part, self.model.min_carriers) for part in parts)
+        return all(passes_carrier_filter(dosages, part, self.model.min_carriers) for part in parts)
 
     def rows(self, design, variants):
         """Each variant's `Expected` and INFO."""
         rows, infos, genotypes = [], [], {}
         for variant in variants:
-            if not self._passes_gate(variant):
+            if not self._passes_carrier_filter(variant):
                 rows.append(Expected("WITHHELD"))
                 infos.append("NA")
                 continue

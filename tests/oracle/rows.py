@@ -1,4 +1,4 @@
-"""The row that a scan should publish for a variant: the gate, the mean fill, then the fit."""
+"""The row that a scan should publish for a variant: carrier filter, mean imputation, then fit."""
 
 import multiprocessing
 import os
@@ -25,7 +25,7 @@ class Expected(NamedTuple):
 
 
 def expected_rows(data, design, variants, min_carriers, engine="fast", jobs=None, groups=()):
-    """An `Expected` for each variant. It is CLOSED if only the full site set may open it."""
+    """An `Expected` for each variant. It is CLOSED if only the full site set may reveal it."""
     if not variants:
         return []
     jobs = jobs or len(os.sched_getaffinity(0))
@@ -55,7 +55,7 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
         if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups, min_carriers):
             rows.append(Expected("CLOSED"))
             continue
-        if not passes_gate(dosages, design.analysed, min_carriers):
+        if not passes_carrier_filter(dosages, design.analysed, min_carriers):
             rows.append(Expected("WITHHELD"))
             continue
         pooled = np.concatenate([dosages[site][chosen] for site, chosen in design.analysed.items()])
@@ -71,7 +71,7 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
     return rows
 
 
-def passes_gate(dosages, analysed, min_carriers):
+def passes_carrier_filter(dosages, analysed, min_carriers):
     """`dosages` has every site of the consortium, since the freeze counts over them all."""
     if min_carriers == 0:
         return not all(np.isnan(d).all() for d in dosages.values())
@@ -84,7 +84,7 @@ def passes_gate(dosages, analysed, min_carriers):
 def _exposes_a_group(dosages, groups, min_carriers):
     counts = {site: _carriers(d).sum() for site, d in dosages.items()}
     if sum(count > 0 for count in counts.values()) < 3:
-        return False  # The gate withholds it from every site set.
+        return False  # The carrier filter withholds it from every site set.
     most = max(min_carriers // 2, 1)
     return any(sum(min(counts[site], most) for site in group) < min_carriers for group in groups)
 

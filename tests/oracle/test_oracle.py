@@ -13,7 +13,7 @@ from scipy import integrate, special
 
 from oracle import Data, Design, Scan, Variant, compare, expected_rows, tails
 from oracle.comparison import COLUMNS
-from oracle.rows import passes_gate
+from oracle.rows import passes_carrier_filter
 
 SCAN = Scan("common", ["age", "income"], min_carriers=21)
 
@@ -145,10 +145,12 @@ def test_the_command_line(data, right_rows, tmp_path):
     assert subprocess.run([*command, "--min-carriers", "3"]).returncode == 1
 
 
-def test_the_gate_counts_a_third_at_each_site():
+def test_the_carrier_filter_counts_a_third_at_each_site():
     def passes(counts, min_carriers, base=0):
         dosages = {s: abs(base - (np.arange(50) < n) * 0.5) for s, n in enumerate(counts)}
-        return passes_gate(dosages, dict.fromkeys(dosages, np.ones(50, bool)), min_carriers)
+        return passes_carrier_filter(
+            dosages, dict.fromkeys(dosages, np.ones(50, bool)), min_carriers
+        )
 
     assert passes([7, 7, 6], 20) and passes([7, 7, 6], 20, base=2)
     assert not passes([40, 40, 5], 20)
