@@ -146,10 +146,12 @@ impl ChunkTask<'_> {
     fn check(&self) -> Result<(), KernelError> {
         let PreparedDesign { family, people, columns, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
-            Work::Count | Work::Multiply(_) => true,
+            Work::Count | Work::CrossProducts(_) => true,
             Work::CountMales => halves_males,
-            Work::Survey { .. } => !halves_males,
-            Work::Expand(_) | Work::Probe(_) | Work::Evaluate(_) => family == Family::Logistic,
+            Work::NullStats { .. } => !halves_males,
+            Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {
+                family == Family::Logistic
+            }
         };
         let store = self.chunk.sample_count() as usize;
         if !(suits && self.task.suits(columns)) {

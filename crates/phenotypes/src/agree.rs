@@ -10,7 +10,7 @@ use crate::headcount::Headcount;
 use crate::levels::{MAX_LEVELS, MIN_PEOPLE, agree_levels};
 use crate::offsets::is_plain_name;
 use crate::records::Records;
-use crate::{ResolvedModel, Table, TableError};
+use crate::{PhenotypeTable, ResolvedModel, TableError};
 
 /// More than any analysis has, which bounds what a request can make a site allocate.
 const MAX_COLUMNS: usize = 500;
@@ -19,7 +19,7 @@ const MAX_SEGMENTS: usize = 32;
 pub(crate) const MAX_STATEMENT_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum Problem {
+pub enum ModelError {
     #[error("at site {site}, {error}")]
     Table { site: SiteName, error: String },
     #[error("unknown column {name}: no site's phenotype file has it. {}", suggest(.near))]
@@ -74,15 +74,15 @@ struct Signable {
 }
 
 /// Returns the same at every site. `people` are the IIDs in the store's order.
-pub async fn agree(
-    table: Result<&Table, &TableError>,
+pub async fn resolve_model(
+    table: Result<&PhenotypeTable, &TableError>,
     site: &SiteName,
     people: &[String],
     analysis: &Analysis,
     rules: &DisclosureThresholds,
     sum: &mut impl SecureSum,
-) -> Result<ResolvedModel, Problem> {
-    check(analysis).map_err(Problem::Unsupported)?;
+) -> Result<ResolvedModel, ModelError> {
+    check(analysis).map_err(ModelError::Unsupported)?;
     let names: Vec<&str> = analysis.columns().map(String::as_str).collect();
     let read = |table| Ok((table, Records::read(table, people, analysis)?));
     let read = table.map_err(Clone::clone).and_then(read);
@@ -102,8 +102,8 @@ pub async fn agree(
     let mut lacking = Vec::new();
     for bytes in sum.all_gather(mine.expect("our own types serialise")).await {
         let Signable { site, lacking: columns } =
-            decode_within(&bytes, MAX_STATEMENT_BYTES).ok_or(Problem::Garbled)?;
-        let columns = columns.map_err(|error| Problem::Table { site: site.clone(), error })?;
+            decode_within(&bytes, MAX_STATEMENT_BYTES).ok_or(ModelError::Garbled)?;
+        let columns = columns.map_err(|error| ModelError::Table { site: site.clone(), error })?;
         lacking.extend(columns.into_iter().map(|(name, near)| (site.clone(), name, near)));
     }
 
@@ -112,7 +112,7 @@ pub async fn agree(
         let lackers: Vec<_> = lacking.iter().filter(|(_, lacked, _)| lacked == name).collect();
         if lackers.len() >= sum.site_count() {
             let near = lackers.into_iter().flat_map(|(.., near)| near.clone()).collect();
-            return Err(Problem::UnknownColumn { name: name.to_owned(), near });
+            return Err(ModelError::UnknownColumn { name: name.to_owned(), near });
         }
         for (site, ..) in lackers {
             notices.push(format!("site {site} has no column {name}, so it analyses nobody"));
@@ -120,16 +120,16 @@ pub async fn agree(
     }
     let family = headcount.family(analysis)?;
     if headcount.has_few_males {
-        return Err(Problem::FewMales);
+        return Err(ModelError::FewMales);
     } else if headcount.is_too_small {
-        return Err(Problem::FewPeople);
+        return Err(ModelError::FewPeople);
     }
     if family == Family::Linear && analysis.firth != Firth::Fallback {
-        return Err(Problem::Unsupported("--firth is for binary traits: leave it out"));
+        return Err(ModelError::Unsupported("--firth is for binary traits: leave it out"));
     }
     let levels = agree_levels(&analysis.categorical, &records, sum).await?;
     if levels.iter().map(Vec::len).sum::<usize>() > MAX_COLUMNS {
-        return Err(Problem::Unsupported(TOO_LARGE));
+        return Err(ModelError::Unsupported(TOO_LARGE));
     }
     Ok(ResolvedModel { analysis: analysis.clone(), family, levels, notices })
 }
@@ -150,7 +150,7 @@ fn check(analysis: &Analysis) -> Result<(), &'static str> {
     Ok(())
 }
 
-fn lacking(table: &Table, names: &[&str]) -> Vec<(String, Vec<String>)> {
+fn lacking(table: &PhenotypeTable, names: &[&str]) -> Vec<(String, Vec<String>)> {
     let near = |name: &str| {
         let is_near = |known: &&String| {
             strsim::damerau_levenshtein(&known.to_lowercase(), &name.to_lowercase())

@@ -7,7 +7,7 @@
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, DisclosureThresholds, Family, SecureSum};
 
-use crate::Problem;
+use crate::ModelError;
 use crate::levels::MIN_PEOPLE;
 use crate::records::Records;
 
@@ -48,13 +48,13 @@ impl Headcount {
         }
     }
 
-    pub fn family(&self, analysis: &Analysis) -> Result<Family, Problem> {
+    pub fn family(&self, analysis: &Analysis) -> Result<Family, ModelError> {
         match (analysis.family, self.codings) {
             (Some(Family::Linear), _) => Ok(Family::Linear),
             (_, [true, _]) => Ok(Family::Logistic),
-            (_, [_, true]) => Err(Problem::PlinkCoding(analysis.phenotype.clone())),
+            (_, [_, true]) => Err(ModelError::PlinkCoding(analysis.phenotype.clone())),
             (None, _) => Ok(Family::Linear),
-            _ => Err(Problem::NotBinary(analysis.phenotype.clone())),
+            _ => Err(ModelError::NotBinary(analysis.phenotype.clone())),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::SecureSum;
 use cofit_core::decode::decode_within;
 
-use crate::Problem;
+use crate::ModelError;
 use crate::agree::MAX_STATEMENT_BYTES;
 use crate::records::Records;
 
@@ -20,7 +20,7 @@ pub(crate) async fn agree_levels(
     names: &[String],
     records: &Records,
     sum: &mut impl SecureSum,
-) -> Result<Vec<Vec<String>>, Problem> {
+) -> Result<Vec<Vec<String>>, ModelError> {
     let mut all = Vec::new();
     for (name, labels) in names.iter().zip(&records.categorical) {
         let mut counts = BTreeMap::<&String, usize>::new();
@@ -35,14 +35,14 @@ pub(crate) async fn agree_levels(
         for bytes in sum.all_gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
             levels.extend(
                 decode_within::<Vec<String>>(&bytes, MAX_STATEMENT_BYTES)
-                    .ok_or(Problem::Garbled)?,
+                    .ok_or(ModelError::Garbled)?,
             );
         }
         let has_unnamed = counts.keys().any(|&label| !levels.contains(label));
         match sum.sum_i64(vec![(counts.len() > MAX_LEVELS).into(), has_unnamed.into()]).await[..] {
             [0, 0] if levels.len() <= MAX_LEVELS => all.push(levels.into_iter().collect()),
-            [0, (1..)] => return Err(Problem::RareLevel(name.clone())),
-            _ => return Err(Problem::ManyLevels(name.clone())),
+            [0, (1..)] => return Err(ModelError::RareLevel(name.clone())),
+            _ => return Err(ModelError::ManyLevels(name.clone())),
         }
     }
     Ok(all)

@@ -10,6 +10,6 @@ mod recipe;
 mod records;
 mod table;
 
-pub use agree::{Problem, agree};
+pub use agree::{ModelError, resolve_model};
 pub use recipe::{ResolvedModel, columns};
-pub use table::{PhenotypeCache, Table, TableError};
+pub use table::{PhenotypeCache, PhenotypeTable, TableError};

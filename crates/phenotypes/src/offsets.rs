@@ -13,12 +13,12 @@ use cofit_core::lines_within;
 use flate2::read::MultiGzDecoder;
 
 use crate::table::{Fault, number};
-use crate::{Table, TableError};
+use crate::{PhenotypeTable, TableError};
 
 /// The offsets of each chromosome that the analysis has a segment on, in the order of `people`.
 /// Unless they are `needed`, a site may go without the files.
 pub(crate) fn read(
-    table: &Table,
+    table: &PhenotypeTable,
     people: &[String],
     analysis: &Analysis,
     needed: bool,

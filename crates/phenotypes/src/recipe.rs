@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::records::Records;
 use crate::table::Fault;
-use crate::{Table, TableError};
+use crate::{PhenotypeTable, TableError};
 
 /// The same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ impl ResolvedModel {
 
 /// `people` are the IIDs in the store's order.
 pub fn columns(
-    table: &Table,
+    table: &PhenotypeTable,
     people: &[String],
     recipe: &ResolvedModel,
 ) -> Result<Columns, TableError> {

@@ -7,7 +7,7 @@ use cofit_core::{Analysis, ColumnValue};
 
 use crate::levels::MAX_LEVELS;
 use crate::table::{Fault, label_of};
-use crate::{Table, TableError, offsets};
+use crate::{PhenotypeTable, TableError, offsets};
 
 /// Each vector has one entry per person in the store's order. NaN and `None` are missing values.
 #[derive(Default)]
@@ -25,7 +25,11 @@ pub(crate) struct Records {
 
 impl Records {
     /// Without the offsets.
-    pub fn read(table: &Table, people: &[String], analysis: &Analysis) -> Result<Self, TableError> {
+    pub fn read(
+        table: &PhenotypeTable,
+        people: &[String],
+        analysis: &Analysis,
+    ) -> Result<Self, TableError> {
         let numeric = [&analysis.phenotype].into_iter().chain(&analysis.covariates);
         let mut covariates =
             table.numbers(&numeric.map(String::as_str).collect::<Vec<_>>(), people)?;
@@ -65,7 +69,7 @@ impl Records {
 
     pub fn with_offsets(
         mut self,
-        table: &Table,
+        table: &PhenotypeTable,
         people: &[String],
         analysis: &Analysis,
     ) -> Result<Self, TableError> {

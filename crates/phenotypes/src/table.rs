@@ -11,7 +11,7 @@ use memchr::memchr_iter;
 /// Larger values would take a sum beyond its range, and are not measurements anyway.
 const LARGEST_VALUE: f64 = 1e60;
 
-pub struct Table {
+pub struct PhenotypeTable {
     file: String,
     bytes: Vec<u8>,
     names: Vec<String>,
@@ -31,18 +31,18 @@ struct Roster {
 
 /// The last table that was read. A scan reads its file several times, and so does the next.
 #[derive(Default)]
-pub struct PhenotypeCache(Mutex<Option<Arc<Table>>>);
+pub struct PhenotypeCache(Mutex<Option<Arc<PhenotypeTable>>>);
 
 impl PhenotypeCache {
     /// A larger file is not worth its memory between scans.
     const MOST_BYTES: usize = 128 << 20;
 
     /// Always reads the file, and spares the parsing only if every byte is as it was.
-    pub fn read(&self, path: &Path) -> Result<Arc<Table>, TableError> {
+    pub fn read(&self, path: &Path) -> Result<Arc<PhenotypeTable>, TableError> {
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let table = match last.take().filter(|table| table.is_in(path).unwrap_or(false)) {
             Some(table) => table,
-            None => Arc::new(Table::read(path)?),
+            None => Arc::new(PhenotypeTable::read(path)?),
         };
         *last = Some(table.clone()).filter(|table| table.bytes.len() <= Self::MOST_BYTES);
         Ok(table)
@@ -106,7 +106,7 @@ impl TableError {
     }
 }
 
-impl Table {
+impl PhenotypeTable {
     pub fn read(path: &Path) -> Result<Self, TableError> {
         let file = path.display().to_string();
         match std::fs::read(path) {
@@ -169,11 +169,11 @@ impl Table {
     }
 
     /// How many people the file has a line for.
-    pub fn people(&self) -> usize {
+    pub fn sample_count(&self) -> usize {
         self.lines.len()
     }
 
-    pub fn has_person(&self, id: &str) -> bool {
+    pub fn has_sample(&self, id: &str) -> bool {
         self.places.contains_key(id.as_bytes())
     }
 
@@ -330,7 +330,7 @@ mod tests {
 
     fn ages(text: &str) -> Result<String, String> {
         let people = ["b", "absent", "a"].map(String::from);
-        let table = Table::parse("p.tsv", text.as_bytes());
+        let table = PhenotypeTable::parse("p.tsv", text.as_bytes());
         let numbers = table.and_then(|table| table.numbers(&["age"], &people));
         numbers.map(|numbers| format!("{:?}", numbers[0])).map_err(|error| error.to_string())
     }
@@ -379,7 +379,7 @@ mod tests {
 
     #[test]
     fn one_table_answers_for_different_people_in_turn() {
-        let table = Table::parse("p.tsv", b"IID\tage\na\t1\nb\t2").unwrap();
+        let table = PhenotypeTable::parse("p.tsv", b"IID\tage\na\t1\nb\t2").unwrap();
         let ages = |people: [&str; 2]| table.numbers(&["age"], &people.map(String::from)).unwrap();
         assert_eq!(ages(["a", "b"]), [[1.0, 2.0]]);
         assert_eq!(ages(["b", "a"]), [[2.0, 1.0]]);

@@ -1,6 +1,6 @@
 use cofit_core::sum::local_sums;
 use cofit_core::{Analysis, DisclosureThresholds, Family};
-use cofit_phenotypes::{Problem, ResolvedModel, Table, agree, columns};
+use cofit_phenotypes::{ModelError, PhenotypeTable, ResolvedModel, columns, resolve_model};
 use futures::executor::block_on;
 use futures::future::join_all;
 
@@ -14,11 +14,11 @@ fn analysis(covariates: &[&str]) -> Analysis {
 }
 
 /// Sites `s0`, `s1`, ... with these files, written with spaces for tabs and `;` for line ends.
-fn agreed(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, Problem> {
+fn agreed(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, ModelError> {
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
     let mut all = block_on(join_all(sites.map(|(site_index, (mut sum, file))| async move {
         let site = format!("s{site_index}").as_str().into();
-        agree(
+        resolve_model(
             table(file).as_ref(),
             &site,
             &people(),
@@ -32,8 +32,8 @@ fn agreed(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, Problem>
     all.remove(0)
 }
 
-fn table(file: &str) -> Result<Table, cofit_phenotypes::TableError> {
-    Table::parse("p.tsv", file.replace(' ', "\t").replace(';', "\n").as_bytes())
+fn table(file: &str) -> Result<PhenotypeTable, cofit_phenotypes::TableError> {
+    PhenotypeTable::parse("p.tsv", file.replace(' ', "\t").replace(';', "\n").as_bytes())
 }
 
 fn analysed(file: &str, recipe: &ResolvedModel) -> Vec<bool> {
@@ -48,9 +48,9 @@ fn the_values_at_all_sites_decide_the_family() {
     };
     assert_eq!(family("IID y;p 0;ungenotyped 7", None), Ok(Family::Logistic));
     assert_eq!(family("IID y;p 0.5", None), Ok(Family::Linear));
-    assert_eq!(family("IID y;p 2;q -9", None), Err(Problem::PlinkCoding("y".into())));
+    assert_eq!(family("IID y;p 2;q -9", None), Err(ModelError::PlinkCoding("y".into())));
     assert_eq!(family("IID y;p 2", Some(Family::Linear)), Ok(Family::Linear));
-    assert_eq!(family("IID y;p 3", Some(Family::Logistic)), Err(Problem::NotBinary("y".into())));
+    assert_eq!(family("IID y;p 3", Some(Family::Logistic)), Err(ModelError::NotBinary("y".into())));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_site_needs_cases_and_controls_for_its_own_intercept() {
 }
 
 /// Twelve people a site, with `column` holding these labels in turn.
-fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem> {
+fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, ModelError> {
     let people: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
     let analysis = Analysis { categorical: vec![column.into()], ..analysis(&[]) };
     let (people, analysis) = (&people, &analysis);
@@ -90,7 +90,7 @@ fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, Problem
         let line = |(id, label)| format!(";{id} 1 {label}");
         let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
         let table = table(&format!("IID y batch{lines}")).unwrap();
-        let recipe = agree(
+        let recipe = resolve_model(
             Ok(&table),
             &"s".into(),
             people,
@@ -116,12 +116,12 @@ fn levels_are_pooled_but_a_rare_one_is_never_named() {
     let dummies = categorical([&["1.0", "b"], &["1", "c", "c", "c", "b", "NA"]], "batch");
     assert_eq!(dummies.unwrap(), ["batch=b", "batch=c"]);
     let rare = categorical([&["a", "b"], &["a", "a", "secret"]], "batch");
-    assert_eq!(rare, Err(Problem::RareLevel("batch".into())));
-    assert!(matches!(categorical([&["a"], &["a"]], "IID"), Err(Problem::Unsupported(_))));
+    assert_eq!(rare, Err(ModelError::RareLevel("batch".into())));
+    assert!(matches!(categorical([&["a"], &["a"]], "IID"), Err(ModelError::Unsupported(_))));
 }
 
 #[test]
 fn offsets_cannot_name_a_path() {
     let analysis = Analysis { offsets: Some("../other".into()), ..analysis(&[]) };
-    assert!(matches!(agreed(&["IID y;p 1"], &analysis), Err(Problem::Unsupported(_))));
+    assert!(matches!(agreed(&["IID y;p 1"], &analysis), Err(ModelError::Unsupported(_))));
 }

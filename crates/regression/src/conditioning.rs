@@ -2,13 +2,13 @@
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
-use crate::Counts;
+use crate::DosageCounts;
 use crate::null::add;
 
 /// The pooled mean of the analysed people's `dosages`, unless the gate withholds the variant.
 /// `dosages` has everybody's, with NaN where one is missing. If the males' will be `halved`, each
 /// sex that is analysed at all must pass the gate.
-pub async fn gated_mean(
+pub async fn mean_if_enough_carriers(
     dosages: &[f64],
     halved: bool,
     columns: &Columns,
@@ -25,13 +25,13 @@ pub async fn gated_mean(
         parts.extend([0.0, 1.0].map(of_sex));
     }
     for mut part in parts {
-        let carriers = Counts::of(&mut part).counted_carriers(rules);
+        let carriers = DosageCounts::of(&mut part).counted_carriers(rules);
         let totals = add(sum, vec![carriers.into(), part.len() as f64]).await;
         if totals[0] < f64::from(rules.min_carriers) && totals[1] > 0.0 {
             return None;
         }
     }
-    let counts = Counts::of(&mut dosages);
+    let counts = DosageCounts::of(&mut dosages);
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
     Some(totals[0] / totals[1].max(1.0))
 }

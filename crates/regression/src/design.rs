@@ -4,9 +4,9 @@ use cofit_core::{Columns, Family};
 use serde::{Deserialize, Serialize};
 
 use crate::linalg::{add_scaled, dot, total};
-use crate::logistic::Terms;
+use crate::logistic::LogisticTerms;
 use crate::null::{Sample, centre};
-use crate::{NullModel, Products};
+use crate::{CrossProducts, NullModel};
 
 /// What a worker needs to know of a scan. These are participant records.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,8 +53,8 @@ impl Design {
             && vectors.all(|vector| vector.len() == people)
     }
 
-    pub fn outline(&self) -> Outline {
-        Outline {
+    pub fn shape(&self) -> DesignShape {
+        DesignShape {
             people: self.outcome.len(),
             columns: self.columns.len(),
             constant: self.constant(),
@@ -74,10 +74,10 @@ impl Design {
         }
     }
 
-    fn products_of_ones(&self) -> Products {
+    fn products_of_ones(&self) -> CrossProducts {
         let terms = |(&predictor, &outcome): (&f64, &f64)| match self.family {
             Family::Logistic => {
-                let terms = Terms::at(predictor, outcome);
+                let terms = LogisticTerms::at(predictor, outcome);
                 (terms.weight, terms.residual)
             }
             Family::Linear => (1.0, outcome),
@@ -85,13 +85,17 @@ impl Design {
         let (weights, residuals): (Vec<f64>, Vec<f64>) =
             self.predictor.iter().zip(&self.outcome).map(terms).unzip();
         let with_columns = self.columns.iter().map(|column| dot(column, &weights)).collect();
-        Products { with_columns, with_outcome: total(&residuals), with_itself: total(&weights) }
+        CrossProducts {
+            with_columns,
+            with_outcome: total(&residuals),
+            with_itself: total(&weights),
+        }
     }
 
     /// All ones for a linear trait.
     pub fn null_weights(&self) -> Vec<f64> {
         let weight = |(&predictor, &outcome): (&f64, &f64)| match self.family {
-            Family::Logistic => Terms::at(predictor, outcome).weight,
+            Family::Logistic => LogisticTerms::at(predictor, outcome).weight,
             Family::Linear => 1.0,
         };
         self.predictor.iter().zip(&self.outcome).map(weight).collect()
@@ -100,7 +104,7 @@ impl Design {
 
 /// All that a gateway needs of a design once its workers can be sent it.
 #[derive(Clone, Copy)]
-pub struct Outline {
+pub struct DesignShape {
     /// Those who are analysed.
     pub people: usize,
     pub columns: usize,
@@ -112,11 +116,11 @@ pub struct Outline {
 pub struct SiteModel {
     pub(crate) null: NullModel,
     design: Design,
-    outline: Outline,
+    outline: DesignShape,
     /// The unweighted means of the design's columns at this site.
     pub(crate) column_means: Vec<f64>,
     /// The products of a column of ones, weighted as a survey's are.
-    pub(crate) everyone: Products,
+    pub(crate) everyone: CrossProducts,
 }
 
 impl SiteModel {
@@ -130,7 +134,8 @@ impl SiteModel {
                 let predictor = sample.logistic_predictor(&shared, &null.coefficients, &mut 0.0);
                 if null.site_intercepts {
                     let terms = predictor.iter().zip(&sample.outcome);
-                    let weights: Vec<f64> = terms.map(|(&p, &y)| Terms::at(p, y).weight).collect();
+                    let weights: Vec<f64> =
+                        terms.map(|(&p, &y)| LogisticTerms::at(p, y).weight).collect();
                     for column in &mut shared {
                         let mean = dot(column, &weights) / total(&weights);
                         column.iter_mut().for_each(|value| *value -= mean);
@@ -168,7 +173,7 @@ impl SiteModel {
             columns: shared,
             males,
         };
-        let (outline, everyone) = (design.outline(), design.products_of_ones());
+        let (outline, everyone) = (design.shape(), design.products_of_ones());
         Self { null: null.clone(), design, outline, column_means, everyone }
     }
 
@@ -182,12 +187,12 @@ impl SiteModel {
         &self.design
     }
 
-    pub fn outline(&self) -> Outline {
+    pub fn shape(&self) -> DesignShape {
         self.outline
     }
 
     /// Frees the design's numbers, which fitting a batch does not read.
-    pub fn shed_numbers(&mut self) {
+    pub fn drop_design_values(&mut self) {
         let Design { outcome, predictor, columns, .. } = &mut self.design;
         (*outcome, *predictor, *columns) = Default::default();
     }

@@ -15,12 +15,12 @@ pub mod tails;
 mod task;
 
 pub use batch::{IterationBudget, fit_batch};
-pub use conditioning::gated_mean;
-pub use design::{Design, Males, Outline, SiteModel};
+pub use conditioning::mean_if_enough_carriers;
+pub use design::{Design, DesignShape, Males, SiteModel};
 pub use null::{NullFitError, NullModel, fit_null};
 pub use task::{
-    Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
-    Workers,
+    CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
+    Partials, ProfilePoint, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear when 1 - R² on the columns before it is below this.

@@ -35,12 +35,12 @@ pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
 /// A lower triangle, packed by rows: either a triangular matrix or half of a symmetric one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<f64>", into = "Vec<f64>")]
-pub struct Lower {
+pub struct PackedTriangle {
     order: usize,
     packed: Vec<f64>,
 }
 
-impl Lower {
+impl PackedTriangle {
     pub fn zeros(order: usize) -> Self {
         Self { order, packed: vec![0.0; order * (order + 1) / 2] }
     }
@@ -75,7 +75,7 @@ impl Lower {
         gram
     }
 
-    pub fn order(&self) -> usize {
+    pub fn dimension(&self) -> usize {
         self.order
     }
 
@@ -154,7 +154,7 @@ impl Lower {
     }
 }
 
-impl Index<(usize, usize)> for Lower {
+impl Index<(usize, usize)> for PackedTriangle {
     type Output = f64;
 
     fn index(&self, (i, j): (usize, usize)) -> &f64 {
@@ -162,13 +162,13 @@ impl Index<(usize, usize)> for Lower {
     }
 }
 
-impl IndexMut<(usize, usize)> for Lower {
+impl IndexMut<(usize, usize)> for PackedTriangle {
     fn index_mut(&mut self, (i, j): (usize, usize)) -> &mut f64 {
         &mut self.packed[i * (i + 1) / 2..][..=i][j]
     }
 }
 
-impl TryFrom<Vec<f64>> for Lower {
+impl TryFrom<Vec<f64>> for PackedTriangle {
     type Error = &'static str;
 
     fn try_from(packed: Vec<f64>) -> Result<Self, Self::Error> {
@@ -178,8 +178,8 @@ impl TryFrom<Vec<f64>> for Lower {
     }
 }
 
-impl From<Lower> for Vec<f64> {
-    fn from(lower: Lower) -> Self {
+impl From<PackedTriangle> for Vec<f64> {
+    fn from(lower: PackedTriangle) -> Self {
         lower.packed
     }
 }
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn the_inverse_factor_solves_the_system() {
-        let matrix = Lower::try_from(vec![4.0, 2.0, 10.0, -2.0, 2.0, 6.0]).unwrap();
+        let matrix = PackedTriangle::try_from(vec![4.0, 2.0, 10.0, -2.0, 2.0, 6.0]).unwrap();
         let root = matrix.cholesky().unwrap().inverse();
         let solution = root.squared_times(&[2.0, 28.0, 20.0]);
         assert!(solution.iter().zip([1.0, 2.0, 3.0]).all(|(x, right)| (x - right).abs() < 1e-14));
@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_singular_matrix_has_no_factor() {
-        assert_eq!(Lower::try_from(vec![1.0, 2.0, 4.0]).unwrap().cholesky(), None);
-        assert!(Lower::try_from(vec![1.0, 2.0]).is_err());
+        assert_eq!(PackedTriangle::try_from(vec![1.0, 2.0, 4.0]).unwrap().cholesky(), None);
+        assert!(PackedTriangle::try_from(vec![1.0, 2.0]).is_err());
     }
 }

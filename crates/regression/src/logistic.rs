@@ -1,7 +1,7 @@
 //! One person's terms of the logistic likelihood, accurate far into both tails.
 
 #[derive(Clone, Copy)]
-pub struct Terms {
+pub struct LogisticTerms {
     /// y - p.
     pub residual: f64,
     /// p(1 - p).
@@ -12,7 +12,7 @@ pub struct Terms {
     margin: f64,
 }
 
-impl Terms {
+impl LogisticTerms {
     #[inline]
     pub fn at(predictor: f64, outcome: f64) -> Self {
         let sign = 2.0 * outcome - 1.0;
@@ -37,7 +37,7 @@ pub(crate) fn solve_intercept(predictors: &[f64], outcomes: &[f64], start: f64) 
     for _ in 0..200 {
         let (mut score, mut information) = (0.0, f64::MIN_POSITIVE);
         for (predictor, &outcome) in predictors.iter().zip(outcomes) {
-            let terms = Terms::at(predictor + shift, outcome);
+            let terms = LogisticTerms::at(predictor + shift, outcome);
             score += terms.residual;
             information += terms.weight;
         }

@@ -3,8 +3,8 @@
 use cofit_core::sum::local_sums;
 use cofit_core::{Columns, DisclosureThresholds, Family, SecureSum};
 use cofit_regression::{
-    Counts, IterationBudget, Partials, Products, SiteModel, Survey, Task, Work, Workers, fit_batch,
-    fit_null,
+    CrossProducts, DosageCounts, IterationBudget, NullStats, Partials, SiteModel, Task, Work,
+    Workers, fit_batch, fit_null,
 };
 use futures::FutureExt;
 
@@ -66,16 +66,22 @@ fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words:
 }
 
 fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
-    let counts = Counts { called: 4, dosage: 4.0, away_from_zero: 3, away_from_two: 3 };
-    let products = Products { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
+    let counts = DosageCounts { called: 4, dosage: 4.0, away_from_zero: 3, away_from_two: 3 };
+    let products =
+        CrossProducts { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
         Work::Count => Partials::Counts(vec![counts]),
-        Work::Survey { .. } => {
-            let survey =
-                Survey { counts, origin: 1.0, departure: products, cubes: 0.0, missing: None };
-            Partials::Surveys(vec![survey])
+        Work::NullStats { .. } => {
+            let survey = NullStats {
+                counts,
+                major_homozygote: 1.0,
+                centred: products,
+                third_moment: 0.0,
+                missing: None,
+            };
+            Partials::NullStats(vec![survey])
         }
-        _ => Partials::Products(vec![products]),
+        _ => Partials::CrossProducts(vec![products]),
     }]
 }
 

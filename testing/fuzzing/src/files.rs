@@ -7,7 +7,7 @@ use cofit_core::{
     Analysis, CallStats, ColumnValue, Columns, Estimate, Method, Outcome, Row, Segment,
 };
 use cofit_genotypes::{GenotypeFile, GenotypeFormat, HaplotypeFile, InputError, VariantList};
-use cofit_phenotypes::{Table, TableError};
+use cofit_phenotypes::{PhenotypeTable, TableError};
 use cofit_report::{Provenance, Results};
 use futures::executor::block_on;
 use tempfile::NamedTempFile;
@@ -72,7 +72,7 @@ pub fn tables(input: &[u8]) {
     let stratum = Some(ColumnValue { column: "age".into(), label: "0".into() });
     let labelled = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
     for analysis in [numeric, labelled] {
-        make_columns(Table::parse("phenotypes.tsv", input), &analysis);
+        make_columns(PhenotypeTable::parse("phenotypes.tsv", input), &analysis);
     }
 
     let file = file_of(input, ".tsv");
@@ -125,12 +125,12 @@ pub fn offsets(input: &[u8]) {
         segments: vec![Segment { variants: 0..1, chromosome: 23, hemizygous: true }],
         ..Analysis::default()
     };
-    make_columns(Table::read(&folder.path().join("phenotypes.tsv")), &analysis);
+    make_columns(PhenotypeTable::read(&folder.path().join("phenotypes.tsv")), &analysis);
 }
 
-fn make_columns(table: Result<Table, TableError>, analysis: &Analysis) -> Option<Columns> {
+fn make_columns(table: Result<PhenotypeTable, TableError>, analysis: &Analysis) -> Option<Columns> {
     let (site, people, sum) = ("a".into(), fixture::people(), &mut local_sums(1)[0]);
-    let recipe = block_on(cofit_phenotypes::agree(
+    let recipe = block_on(cofit_phenotypes::resolve_model(
         table.as_ref(),
         &site,
         &people,

@@ -8,7 +8,7 @@ use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet, VariantIndex};
 use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter, Variant, VariantList};
 use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_masking::Identity;
-use cofit_phenotypes::Table;
+use cofit_phenotypes::PhenotypeTable;
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_regression::{Partials, Task, Workers};
 use tempfile::TempDir;
@@ -19,7 +19,7 @@ pub const VARIANTS: [VariantIndex; 6] = [0, 1, 2, 3, 4, 5];
 
 pub struct Site {
     pub name: SiteName,
-    pub table: Table,
+    pub table: PhenotypeTable,
     pub chunk: Chunk,
 }
 
@@ -88,8 +88,9 @@ pub fn predictions(site: &str) -> String {
     format!("FID_IID{ids}{}{}\n", line(1), line(23))
 }
 
-fn table(site: &str) -> Table {
-    Table::parse("phenotypes.tsv", phenotypes(site).as_bytes()).expect("the table is sound")
+fn table(site: &str) -> PhenotypeTable {
+    PhenotypeTable::parse("phenotypes.tsv", phenotypes(site).as_bytes())
+        .expect("the table is sound")
 }
 
 pub fn identity(name: &str) -> Identity {

@@ -142,7 +142,7 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
         site_intercepts: chosen(1),
         ..Analysis::default()
     };
-    let recipe = cofit_phenotypes::agree(
+    let recipe = cofit_phenotypes::resolve_model(
         Ok(&site.table),
         &site.name,
         &people,

@@ -32,9 +32,8 @@ pub fn orders(input: &[u8]) {
             let prepared = PreparedDesign::new(design.clone());
             let sound = cofit_kernels::run(chunk, &[(&prepared, task)], &mut Scratch::default());
             let partials = edited(&sound.expect("the task is sound")[0], edits);
-            partials.map(|partials| {
-                _ = (partials.size_bytes(), partials.answers(task, design.outline()))
-            })
+            partials
+                .map(|partials| _ = (partials.size_bytes(), partials.answers(task, design.shape())))
         }
     };
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
-use cofit_phenotypes::Table;
+use cofit_phenotypes::PhenotypeTable;
 use cofit_site::StoreImporter;
 
 use super::{Findings, files, links};
@@ -175,11 +175,13 @@ fn phenotypes(
     people: Option<&BTreeSet<String>>,
     findings: &mut Findings,
 ) {
-    let table = Table::read(&config.path(&config.settings.phenotypes));
+    let table = PhenotypeTable::read(&config.path(&config.settings.phenotypes));
     let remedy = "it must be tab-separated, with an IID column and one line for each person";
     let Some(table) = findings.require("phenotypes", table, remedy) else { return };
-    findings
-        .ok("phenotypes", format!("{} people, {} columns", table.people(), table.names().len()));
+    findings.ok(
+        "phenotypes",
+        format!("{} people, {} columns", table.sample_count(), table.names().len()),
+    );
     let allowed = config.settings.allowed_columns.iter().flatten();
     let lacking: Vec<_> = allowed.filter(|name| !table.has(name)).map(String::as_str).collect();
     if !lacking.is_empty() {
@@ -191,12 +193,12 @@ fn phenotypes(
         );
     }
     let Some(people) = people else { return };
-    let matched = people.iter().filter(|id| table.has_person(id)).count();
+    let matched = people.iter().filter(|id| table.has_sample(id)).count();
     let finding = format!("{matched} of {} genotyped people have a phenotype line", people.len());
     let remedy = "IIDs must match exactly: look for prefixes, lost leading zeros, or FID_IID";
     match matched {
         0 => findings.fail("people", finding, remedy),
-        _ if 10 * matched < 9 * people.len().min(table.people()) => {
+        _ if 10 * matched < 9 * people.len().min(table.sample_count()) => {
             findings.warn("people", finding, remedy)
         }
         _ => findings.ok("people", finding),

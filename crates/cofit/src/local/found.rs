@@ -9,7 +9,7 @@ use cofit_core::{DisclosureThresholds, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
-use cofit_phenotypes::Table;
+use cofit_phenotypes::PhenotypeTable;
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
@@ -106,7 +106,7 @@ fn find_sites(data: &Path) -> Result<Vec<Site>> {
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let phenotypes = folder.join("phenotypes.tsv");
-        Table::read(&phenotypes)?;
+        PhenotypeTable::read(&phenotypes)?;
         let (genotypes, array) =
             match (find_genotype_files(&folder), find_haplotypes(&folder, "array")) {
                 (Err(_), Some(array)) => (Vec::new(), Some(array)),

@@ -2,8 +2,10 @@
 
 use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot, total};
-use cofit_regression::logistic::Terms;
-use cofit_regression::{Counts, Design, Genotype, Probe, Products, Shape, Survey};
+use cofit_regression::logistic::LogisticTerms;
+use cofit_regression::{
+    CrossProducts, Derivatives, Design, DosageCounts, GenotypeCoding, NullStats, ProfilePoint,
+};
 
 use super::sums::into_column;
 
@@ -17,7 +19,7 @@ impl Fit {
     fn at(design: &Design, predictors: &[f64]) -> Self {
         let mut fit = Self { residuals: Vec::new(), weights: Default::default() };
         for (&predictor, &outcome) in predictors.iter().zip(&design.outcome) {
-            let Terms { residual, weight: w, .. } = Terms::at(predictor, outcome);
+            let LogisticTerms { residual, weight: w, .. } = LogisticTerms::at(predictor, outcome);
             let slope = w * (1.0 - 2.0 * (outcome - residual));
             let (residual, weights) = match design.family {
                 Family::Logistic => {
@@ -36,20 +38,20 @@ impl Fit {
         self.weights[derivative].iter().zip(column).map(|(w, h)| w * h.powi(power)).collect()
     }
 
-    fn products(&self, design: &Design, column: &[f64]) -> Products {
-        Products {
+    fn products(&self, design: &Design, column: &[f64]) -> CrossProducts {
+        CrossProducts {
             with_columns: with_columns(design, &self.weighted(0, column, 1)),
             with_outcome: dot(&self.residuals, column),
             with_itself: total(&self.weighted(0, column, 2)),
         }
     }
 
-    fn shape(&self, design: &Design, column: &[f64]) -> Shape {
-        Shape {
+    fn shape(&self, design: &Design, column: &[f64]) -> Derivatives {
+        Derivatives {
             score: dot(&self.residuals, column),
             information: [0, 1, 2, 3].map(|n| total(&self.weighted(n, column, n as i32 + 2))),
-            bend: with_columns(design, &self.weighted(1, column, 2)),
-            ..Shape::default()
+            cross_information_slope: with_columns(design, &self.weighted(1, column, 2)),
+            ..Derivatives::default()
         }
     }
 }
@@ -58,26 +60,40 @@ fn with_columns(design: &Design, column: &[f64]) -> Vec<f64> {
     design.columns.iter().map(|other| dot(other, column)).collect()
 }
 
-pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> Survey {
+pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> NullStats {
     let fit = Fit::at(design, &design.predictor);
     let marks: Vec<f64> = dosages.iter().map(|dosage| f64::from(dosage.is_nan())).collect();
-    let counts = Counts::of(&mut dosages.to_vec());
-    let column = into_column(design, &Genotype { mean: origin, explained: Vec::new() }, dosages);
+    let counts = DosageCounts::of(&mut dosages.to_vec());
+    let column = into_column(
+        design,
+        &GenotypeCoding { mean: origin, projection_coefficients: Vec::new() },
+        dosages,
+    );
     let (departure, missing) = (fit.products(design, column), Some(fit.products(design, &marks)));
-    Survey { counts, origin, departure, cubes: total(&fit.weighted(1, column, 3)), missing }
+    NullStats {
+        counts,
+        major_homozygote: origin,
+        centred: departure,
+        third_moment: total(&fit.weighted(1, column, 3)),
+        missing,
+    }
 }
 
-pub fn expand(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Shape {
+pub fn expand(design: &Design, genotype: &GenotypeCoding, dosages: &mut [f64]) -> Derivatives {
     let (fit, column) =
         (Fit::at(design, &design.predictor), into_column(design, genotype, dosages));
-    Shape { tail: total(&fit.weighted(0, column, 6)), ..fit.shape(design, column) }
+    Derivatives { remainder_bound: total(&fit.weighted(0, column, 6)), ..fit.shape(design, column) }
 }
 
-pub fn probe(design: &Design, probe: &Probe, dosages: &mut [f64]) -> Shape {
+pub fn probe(design: &Design, probe: &ProfilePoint, dosages: &mut [f64]) -> Derivatives {
     let column = into_column(design, &probe.genotype, dosages);
     let mut predictors = design.predictor.clone();
     add_scaled(&mut predictors, probe.beta, column);
-    probe.others.iter().zip(&design.columns).for_each(|(&b, x)| add_scaled(&mut predictors, b, x));
+    probe
+        .covariate_change
+        .iter()
+        .zip(&design.columns)
+        .for_each(|(&b, x)| add_scaled(&mut predictors, b, x));
     let (fit, null_weights) = (Fit::at(design, &predictors), design.null_weights());
 
     let mut leverages = vec![design.constant_leverage(total(&null_weights)); column.len()];
@@ -86,12 +102,12 @@ pub fn probe(design: &Design, probe: &Probe, dosages: &mut [f64]) -> Shape {
     }
     let sizes: Vec<f64> = column.iter().map(|h| h.abs()).collect();
     let changes = fit.weights[0].iter().zip(null_weights).map(|(now, null)| (now - null).abs());
-    let mut shape = Shape {
-        pull: with_columns(design, &fit.residuals),
-        tilt: with_columns(design, &fit.weighted(0, column, 1)),
-        tail: total(&fit.weighted(0, &sizes, 5)),
-        spread: dot(&fit.weighted(0, &sizes, 1), &leverages),
-        drift: dot(&changes.collect::<Vec<f64>>(), &leverages),
+    let mut shape = Derivatives {
+        covariate_score: with_columns(design, &fit.residuals),
+        cross_information: with_columns(design, &fit.weighted(0, column, 1)),
+        remainder_bound: total(&fit.weighted(0, &sizes, 5)),
+        information_slope_bound: dot(&fit.weighted(0, &sizes, 1), &leverages),
+        information_change_bound: dot(&changes.collect::<Vec<f64>>(), &leverages),
         ..fit.shape(design, column)
     };
     shape.information[3] = 0.0;

@@ -4,26 +4,26 @@ mod light;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
-use cofit_regression::{Counts, Design, Partials, Task, Work};
+use cofit_regression::{Design, DosageCounts, Partials, Task, Work};
 
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
     let variants = Variants { chunk, design, task };
     let origin = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
     Ok(match task.work() {
-        Work::Count => Partials::Counts(variants.map(|_, dosages| Counts::of(dosages))?),
+        Work::Count => Partials::Counts(variants.map(|_, dosages| DosageCounts::of(dosages))?),
         Work::CountMales => {
             Partials::Counts(variants.map(|_, dosages| sums::count_males(design, dosages))?)
         }
-        Work::Survey { .. } => Partials::Surveys(
+        Work::NullStats { .. } => Partials::NullStats(
             variants.map(|at, dosages| light::survey(design, origin(at), dosages))?,
         ),
-        Work::Multiply(genotypes) => Partials::Products(
+        Work::CrossProducts(genotypes) => Partials::CrossProducts(
             variants.map(|at, dosages| sums::multiply(design, &genotypes[at], dosages))?,
         ),
-        Work::Expand(genotypes) => Partials::Shapes(
+        Work::DerivativesAtNull(genotypes) => Partials::Derivatives(
             variants.map(|at, dosages| light::expand(design, &genotypes[at], dosages))?,
         ),
-        Work::Probe(probes) => Partials::Shapes(
+        Work::DerivativesAt(probes) => Partials::Derivatives(
             variants.map(|at, dosages| light::probe(design, &probes[at], dosages))?,
         ),
         Work::Evaluate(points) => Partials::Evaluations(

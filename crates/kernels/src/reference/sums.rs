@@ -1,29 +1,34 @@
 //! The sums of full rounds. Dosages are the analysed people's, NaN where missing.
 
-use cofit_regression::linalg::{BLOCK, Lower, add_scaled, dot};
-use cofit_regression::logistic::Terms;
-use cofit_regression::{Counts, Design, Evaluation, Genotype, Point, Products};
+use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
+use cofit_regression::logistic::LogisticTerms;
+use cofit_regression::{
+    CrossProducts, Design, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint,
+};
 
-pub fn count_males(design: &Design, dosages: &mut [f64]) -> Counts {
+pub fn count_males(design: &Design, dosages: &mut [f64]) -> DosageCounts {
     let indicator = design.males.iter().flat_map(|males| &males.indicator);
     let males = dosages.iter().zip(indicator).filter(|(_, male)| **male == 1.0);
-    Counts::of(&mut males.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
+    DosageCounts::of(&mut males.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
 }
 
-pub fn multiply(design: &Design, genotype: &Genotype, dosages: &mut [f64]) -> Products {
+pub fn multiply(design: &Design, genotype: &GenotypeCoding, dosages: &mut [f64]) -> CrossProducts {
     let column = into_column(design, genotype, dosages);
-    Products {
+    CrossProducts {
         with_columns: design.columns.iter().map(|other| dot(other, column)).collect(),
         with_outcome: dot(&design.outcome, column),
         with_itself: dot(column, column),
     }
 }
 
-pub fn evaluate(design: &Design, point: &Point, dosages: &mut [f64]) -> Evaluation {
+pub fn evaluate(design: &Design, point: &NewtonPoint, dosages: &mut [f64]) -> Evaluation {
     let genotype = into_column(design, &point.genotype, dosages);
     let order = point.coefficients.len();
-    let mut sums =
-        Evaluation { loss: 0.0, score: vec![0.0; order], information: Lower::zeros(order) };
+    let mut sums = Evaluation {
+        loss: 0.0,
+        score: vec![0.0; order],
+        information: PackedTriangle::zeros(order),
+    };
     let mut columns = Vec::with_capacity(order);
     for start in (0..genotype.len()).step_by(BLOCK) {
         let people = start..genotype.len().min(start + BLOCK);
@@ -43,7 +48,7 @@ pub fn evaluate(design: &Design, point: &Point, dosages: &mut [f64]) -> Evaluati
 
 fn add_block(
     sums: &mut Evaluation,
-    point: &Point,
+    point: &NewtonPoint,
     columns: &[&[f64]],
     null: &[f64],
     outcomes: &[f64],
@@ -52,7 +57,7 @@ fn add_block(
     add_scaled(&mut predictors, 1.0, null);
     let (mut residuals, mut weights, mut loss) = ([0.0; BLOCK], [0.0; BLOCK], 0.0);
     for (person, &outcome) in outcomes.iter().enumerate() {
-        let terms = Terms::at(predictors[person], outcome);
+        let terms = LogisticTerms::at(predictors[person], outcome);
         (residuals[person], weights[person]) = (terms.residual, terms.weight);
         loss += terms.loss();
     }
@@ -60,7 +65,7 @@ fn add_block(
 
     if let Some(root) = &point.hat_root {
         let mut squares = [0.0; BLOCK];
-        for row in 0..root.order() {
+        for row in 0..root.dimension() {
             let whitened = combine(root.row(row), columns);
             squares.iter_mut().zip(whitened).for_each(|(square, part)| *square += part * part);
         }
@@ -88,7 +93,11 @@ fn combine(coefficients: &[f64], columns: &[&[f64]]) -> [f64; BLOCK] {
     combined
 }
 
-pub fn into_column<'a>(design: &Design, genotype: &Genotype, dosages: &'a mut [f64]) -> &'a [f64] {
+pub fn into_column<'a>(
+    design: &Design,
+    genotype: &GenotypeCoding,
+    dosages: &'a mut [f64],
+) -> &'a [f64] {
     for dosage in dosages.iter_mut() {
         *dosage = if dosage.is_nan() { 0.0 } else { *dosage - genotype.mean };
     }
@@ -98,7 +107,7 @@ pub fn into_column<'a>(design: &Design, genotype: &Genotype, dosages: &'a mut [f
             *centred -= 0.5 * (male * *centred + (male - males.share) * genotype.mean);
         }
     }
-    for (coefficient, column) in genotype.explained.iter().zip(&design.columns) {
+    for (coefficient, column) in genotype.projection_coefficients.iter().zip(&design.columns) {
         add_scaled(dosages, -coefficient, column);
     }
     dosages

@@ -5,8 +5,8 @@
 //! coefficients are the design's moments up to the fourth. Those are computed once per scan, and
 //! never leave the worker.
 
-use cofit_regression::linalg::{Lower, add_scaled, dot};
-use cofit_regression::{Evaluation, Genotype, Point, Probe, Shape};
+use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
+use cofit_regression::{Derivatives, Evaluation, GenotypeCoding, NewtonPoint, ProfilePoint};
 
 use super::products::{Column, Gram, STEPS, add_products, multiply};
 use super::reel::Feed;
@@ -83,10 +83,10 @@ impl Background {
     }
 
     /// The genotype column of people with the dosage `base`, as a combination of the design's.
-    fn combination(&self, base: f64, genotype: &Genotype) -> Vec<f64> {
+    fn combination(&self, base: f64, genotype: &GenotypeCoding) -> Vec<f64> {
         let mut combination = vec![0.0; self.score.len()];
         combination[0] = (base - genotype.mean) / self.constant;
-        add_scaled(&mut combination, -1.0, &genotype.explained);
+        add_scaled(&mut combination, -1.0, &genotype.projection_coefficients);
         combination
     }
 
@@ -97,10 +97,10 @@ impl Background {
     }
 
     /// `None` if the series would leave out more than the probe's slack.
-    pub fn probe<V: Lanes>(&self, base: f64, probe: &Probe) -> Option<Shape> {
+    pub fn probe<V: Lanes>(&self, base: f64, probe: &ProfilePoint) -> Option<Derivatives> {
         let along = self.combination(base, &probe.genotype);
         let mut departure: Vec<f64> = along.iter().map(|part| part * probe.beta).collect();
-        add_scaled(&mut departure, 1.0, &probe.others);
+        add_scaled(&mut departure, 1.0, &probe.covariate_change);
         let squares = |vector: &[f64]| dot(vector, &times(&self.second, vector)).max(0.0);
         let (reach, along_squares) = (self.largest(&departure), squares(&along));
         let growth = reach.exp();
@@ -108,13 +108,13 @@ impl Background {
             return None;
         }
         let fourth_along = contract::<V>(&self.fourth, &outer(&along));
-        let by_reach = growth * reach.powi(3) / 6.0 * along_squares <= probe.slack;
+        let by_reach = growth * reach.powi(3) / 6.0 * along_squares <= probe.series_tolerance;
         // Few people come near the reach. If weights are small, the fourth moments bound Σ w δ² h².
         let by_moments = || {
             let both = dot(&departure, &times(&fourth_along, &departure)).abs() / self.flatness;
             let in_score = reach * reach / 24.0 * (both * squares(&departure)).sqrt();
-            growth * reach / 6.0 * both <= probe.slack
-                && growth * in_score <= probe.slack * probe.beta.abs()
+            growth * reach / 6.0 * both <= probe.series_tolerance
+                && growth * in_score <= probe.series_tolerance * probe.beta.abs()
         };
         if !(by_reach || (self.flatness > 0.01 && by_moments())) {
             return None;
@@ -125,23 +125,23 @@ impl Background {
         let mut bend = times(&contract::<V>(&self.third, &along), &along);
         add_scaled(&mut bend, 1.0, &times(&fourth_along, &departure));
         let fourth = dot(&along, &times(&fourth_along, &along));
-        Some(Shape {
+        Some(Derivatives {
             score: dot(&along, &pull),
             information: [dot(&along, &tilt), dot(&along, &bend), fourth, 0.0],
             // By Cauchy and Schwarz.
-            tail: growth * self.largest(&along).powi(3) * along_squares,
-            spread: growth * (along_squares * self.kurtosis).sqrt(),
-            drift: growth * (squares(&departure) * self.kurtosis).sqrt(),
-            pull,
-            tilt,
-            bend,
+            remainder_bound: growth * self.largest(&along).powi(3) * along_squares,
+            information_slope_bound: growth * (along_squares * self.kurtosis).sqrt(),
+            information_change_bound: growth * (squares(&departure) * self.kurtosis).sqrt(),
+            covariate_score: pull,
+            cross_information: tilt,
+            cross_information_slope: bend,
         })
     }
 
     /// `None` if somebody is beyond the point's reach.
     ///
     /// The hat values of non-carriers are left out of the information, where they only steer.
-    pub fn evaluate<V: Lanes>(&self, base: f64, point: &Point) -> Option<Evaluation> {
+    pub fn evaluate<V: Lanes>(&self, base: f64, point: &NewtonPoint) -> Option<Evaluation> {
         let columns = self.score.len();
         let genotype = self.combination(base, &point.genotype);
         let without_genotype = |coefficients: &[f64]| {
@@ -152,7 +152,7 @@ impl Background {
             folded
         };
         let departure = without_genotype(&point.coefficients);
-        if self.largest(&departure) > point.reach {
+        if self.largest(&departure) > point.series_radius {
             return None;
         }
         let series = self.series::<V>(&departure);
@@ -163,7 +163,7 @@ impl Background {
         if let Some(root) = &point.hat_root {
             // Σ h (1/2 - p) x is half of Σ w' |Ax|² x.
             let mut form = vec![0.0; self.second.len()];
-            for row in 0..root.order() {
+            for row in 0..root.dimension() {
                 add_scaled(&mut form, 0.5, &outer(&without_genotype(root.row(row))));
             }
             let at_null = self.third.chunks(form.len()).map(|moments| dot(moments, &form));
@@ -175,7 +175,7 @@ impl Background {
         let with_genotype = times(&packed, &genotype);
         packed.extend(&with_genotype);
         packed.push(dot(&genotype, &with_genotype));
-        Some(Evaluation { loss, score, information: Lower::try_from(packed).ok()? })
+        Some(Evaluation { loss, score, information: PackedTriangle::try_from(packed).ok()? })
     }
 
     fn series<V: Lanes>(&self, departure: &[f64]) -> Series {
@@ -210,7 +210,7 @@ impl Series {
 /// The factors that turn a sum over pairs into the square of a combination.
 fn outer(vector: &[f64]) -> Vec<f64> {
     let factor = |i: usize, j: usize| if i == j { 1.0 } else { 2.0 } * vector[i] * vector[j];
-    Lower::from_fn(vector.len(), factor).into()
+    PackedTriangle::from_fn(vector.len(), factor).into()
 }
 
 /// A symmetric matrix, by pair, times a vector.

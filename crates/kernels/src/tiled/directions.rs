@@ -1,6 +1,6 @@
-//! Genotype columns, as a [`Genotype`] defines them and in a kernel's precision.
+//! GenotypeCoding columns, as a [`GenotypeCoding`] defines them and in a kernel's precision.
 
-use cofit_regression::Genotype;
+use cofit_regression::GenotypeCoding;
 
 use super::Request;
 use super::products::{Column, combine};
@@ -33,9 +33,9 @@ pub(super) fn side_by_side<'a, R: Real, const G: usize>(
 }
 
 impl<V: Lanes, const G: usize> Directions<V, G> {
-    pub fn new<T>(requests: &[Request<T>], genotype: impl Fn(&T) -> &Genotype) -> Self {
+    pub fn new<T>(requests: &[Request<T>], genotype: impl Fn(&T) -> &GenotypeCoding) -> Self {
         let variant = |one: &Request<T>| (one.id, one.slot, Centre::at(genotype(one.asked).mean));
-        let explained = requests.iter().map(|one| &genotype(one.asked).explained[..]);
+        let explained = requests.iter().map(|one| &genotype(one.asked).projection_coefficients[..]);
         Self {
             variants: requests.iter().map(variant).collect(),
             less_explained: side_by_side(explained, -1.0),

@@ -2,8 +2,8 @@
 
 use std::f64::consts::LN_2;
 
-use cofit_regression::linalg::Lower;
-use cofit_regression::{Evaluation, Point};
+use cofit_regression::linalg::PackedTriangle;
+use cofit_regression::{Evaluation, NewtonPoint};
 
 use super::background::Background;
 use super::directions::Directions;
@@ -24,7 +24,7 @@ const SCORE: usize = 1;
 
 pub(super) fn plan<'a, V: Doubles>(
     table: &'a Table,
-    requests: Vec<Request<'a, Point>>,
+    requests: Vec<Request<'a, NewtonPoint>>,
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
     let mut walker = Walker::new(table, Evaluator::<V> { table, columns: spare(), pair: spare() });
@@ -48,9 +48,9 @@ fn rare<'a, V: Doubles>(
     walker: &mut Walker<'a, V, Evaluator<'a, V>>,
     table: &Table,
     carriers: &Carriers,
-    request: &Request<'a, Point>,
+    request: &Request<'a, NewtonPoint>,
 ) -> Option<Evaluation> {
-    let point = Some(request.asked).filter(|point| point.reach > 0.0)?;
+    let point = Some(request.asked).filter(|point| point.series_radius > 0.0)?;
     let mut all = Background::of::<V>(table)?.evaluate::<V>(carriers.base, point)?;
     let base = Variant { is_background: true, ..Variant::of(request.about(Carriers::BASE)) };
     let mut both = [Variant::of(request.about(Carriers::OWN)), base];
@@ -63,20 +63,20 @@ fn rare<'a, V: Doubles>(
 
 fn evaluation(order: usize, sums: &[f64]) -> Evaluation {
     let (score, gram) = sums[SCORE..].split_at(order);
-    let information = Lower::from_fn(order, |i, j| gram[Gram::place(i, j)]);
+    let information = PackedTriangle::from_fn(order, |i, j| gram[Gram::place(i, j)]);
     Evaluation { loss: sums[LOSS], score: score.to_vec(), information }
 }
 
 struct Variant<'a, V: Doubles> {
     id: usize,
-    point: &'a Point,
+    point: &'a NewtonPoint,
     direction: Directions<V, 1>,
     /// These sums take carriers out of the background, so hat values must enter as they do there.
     is_background: bool,
 }
 
 impl<'a, V: Doubles> Variant<'a, V> {
-    fn of(request: Request<'a, Point>) -> Self {
+    fn of(request: Request<'a, NewtonPoint>) -> Self {
         let (id, point) = (request.id, request.asked);
         let direction = Directions::new(&[request], |point| &point.genotype);
         Self { id, point, direction, is_background: false }
@@ -91,7 +91,7 @@ struct Evaluator<'a, V> {
 }
 
 impl<V: Doubles> Evaluator<'_, V> {
-    fn order(&self) -> usize {
+    fn dimension(&self) -> usize {
         self.table.columns + 1
     }
 
@@ -119,11 +119,11 @@ impl<V: Doubles> Evaluator<'_, V> {
     }
 
     #[inline(always)]
-    fn penalise(&mut self, tile: &Tile<V>, root: &Lower, is_background: bool) {
+    fn penalise(&mut self, tile: &Tile<V>, root: &PackedTriangle, is_background: bool) {
         let [residuals, weights, squares, whitened] = &mut *self.columns;
         let steps = tile.steps.min(STEPS);
         squares[..steps].fill(V::zeroed());
-        for row in 0..root.order() {
+        for row in 0..root.dimension() {
             write_combination(whitened, root.row(row), tile.with_genotype(), steps);
             for step in 0..steps {
                 squares[step] = whitened[step].mul_add(whitened[step], squares[step]);
@@ -153,7 +153,7 @@ impl<V: Doubles> Evaluator<'_, V> {
                 || self.penalise(tile, root, variant.is_background),
             );
         }
-        let (score, gram) = sums[SCORE..].split_at_mut(self.order());
+        let (score, gram) = sums[SCORE..].split_at_mut(self.dimension());
         let [residuals, weights, ..] = &*self.columns;
         add_products(score, [residuals], columns, steps);
         Gram::add(gram, columns, weights, &mut self.pair, steps);
@@ -164,7 +164,7 @@ impl<'a, V: Doubles> Kernel<V> for Evaluator<'a, V> {
     type Item = Variant<'a, V>;
 
     fn sums(&self) -> usize {
-        SCORE + self.order() + Gram { order: self.order() }.sums()
+        SCORE + self.dimension() + Gram { order: self.dimension() }.sums()
     }
 
     #[inline(always)]

@@ -29,7 +29,8 @@ use std::iter::repeat;
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{
-    Counts, Evaluation, Genotype, Partials, Point, Probe, Products, Shape, Survey, Task, Work,
+    CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
+    Partials, ProfilePoint, Task, Work,
 };
 
 pub(crate) use self::reel::Slab;
@@ -61,10 +62,10 @@ pub(crate) fn answer(
 }
 
 enum Answer {
-    Counts(Counts),
-    Survey(Survey),
-    Products(Products),
-    Shape(Shape),
+    DosageCounts(DosageCounts),
+    NullStats(NullStats),
+    CrossProducts(CrossProducts),
+    Derivatives(Derivatives),
     Evaluation(Evaluation),
 }
 
@@ -81,10 +82,12 @@ fn pack(task: &Task, answers: impl Iterator<Item = Answer>) -> Partials {
         };
     }
     match task.work() {
-        Work::Count | Work::CountMales => Partials::Counts(all!(Counts)),
-        Work::Survey { .. } => Partials::Surveys(all!(Survey)),
-        Work::Multiply(_) => Partials::Products(all!(Products)),
-        Work::Expand(_) | Work::Probe(_) => Partials::Shapes(all!(Shape)),
+        Work::Count | Work::CountMales => Partials::Counts(all!(DosageCounts)),
+        Work::NullStats { .. } => Partials::NullStats(all!(NullStats)),
+        Work::CrossProducts(_) => Partials::CrossProducts(all!(CrossProducts)),
+        Work::DerivativesAtNull(_) | Work::DerivativesAt(_) => {
+            Partials::Derivatives(all!(Derivatives))
+        }
         Work::Evaluate(_) => Partials::Evaluations(all!(Evaluation)),
     }
 }
@@ -109,11 +112,11 @@ struct Agenda<'a> {
     counts: Vec<Request<'a, ()>>,
     male_counts: Vec<Request<'a, ()>>,
     surveys: Vec<Request<'a, u32>>,
-    products: Vec<Request<'a, Genotype>>,
-    series: Vec<Request<'a, Genotype>>,
+    products: Vec<Request<'a, GenotypeCoding>>,
+    series: Vec<Request<'a, GenotypeCoding>>,
     /// In float32, and in float64.
-    probes: [Vec<Request<'a, Probe>>; 2],
-    points: Vec<Request<'a, Point>>,
+    probes: [Vec<Request<'a, ProfilePoint>>; 2],
+    points: Vec<Request<'a, NewtonPoint>>,
 }
 
 impl<'a> Agenda<'a> {
@@ -122,10 +125,14 @@ impl<'a> Agenda<'a> {
         match work {
             Work::Count => self.counts.push(Request { id, slot, asked: &() }),
             Work::CountMales => self.male_counts.push(Request { id, slot, asked: &() }),
-            Work::Survey { enough } => self.surveys.push(Request { id, slot, asked: enough }),
-            Work::Multiply(all) => self.products.push(Request { id, slot, asked: &all[place] }),
-            Work::Expand(all) => self.series.push(Request { id, slot, asked: &all[place] }),
-            Work::Probe(all) => {
+            Work::NullStats { enough } => self.surveys.push(Request { id, slot, asked: enough }),
+            Work::CrossProducts(all) => {
+                self.products.push(Request { id, slot, asked: &all[place] })
+            }
+            Work::DerivativesAtNull(all) => {
+                self.series.push(Request { id, slot, asked: &all[place] })
+            }
+            Work::DerivativesAt(all) => {
                 let asked = &all[place];
                 self.probes[usize::from(asked.precise)].push(Request { id, slot, asked });
             }

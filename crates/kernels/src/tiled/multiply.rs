@@ -1,7 +1,7 @@
 //! A genotype column's unweighted products, for the few variants that a survey leaves in doubt.
 
 use cofit_core::Family;
-use cofit_regression::{Genotype, Products};
+use cofit_regression::{CrossProducts, GenotypeCoding};
 
 use super::directions::Directions;
 use super::products::{Column, add_products, multiply};
@@ -14,7 +14,7 @@ use crate::simd::{Doubles, reals_mut};
 
 pub(super) fn plan<'a, V: Doubles>(
     table: &'a Table,
-    requests: Vec<Request<'a, Genotype>>,
+    requests: Vec<Request<'a, GenotypeCoding>>,
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
     let variants = requests.chunks(1).map(|one| Directions::new(one, |it| it)).collect();
@@ -27,7 +27,8 @@ fn answer<V: Doubles>(variant: &Directions<V, 1>, sums: &[f64], answers: &mut An
     let (with_columns, last) = sums.split_at(sums.len() - 2);
     for id in variant.ids() {
         let (with_columns, with_itself, with_outcome) = (with_columns.to_vec(), last[0], last[1]);
-        answers[id] = Some(Answer::Products(Products { with_columns, with_itself, with_outcome }));
+        answers[id] =
+            Some(Answer::CrossProducts(CrossProducts { with_columns, with_itself, with_outcome }));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cofit_regression::linalg::add_scaled;
-use cofit_regression::{Probe, Shape};
+use cofit_regression::{Derivatives, ProfilePoint};
 
 use super::background::Background;
 use super::directions::{Directions, side_by_side};
@@ -36,7 +36,7 @@ const SCALARS: usize = 9;
 
 pub(super) fn plan<'a, V: Lanes>(
     table: &'a Table,
-    requests: Vec<Request<'a, Probe>>,
+    requests: Vec<Request<'a, ProfilePoint>>,
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
     let (genotypes, departures, columns, residuals) = (spare(), spare(), spare(), spare());
@@ -46,13 +46,13 @@ pub(super) fn plan<'a, V: Lanes>(
     for request in requests {
         let carriers = sitting.reel.rare(request.slot, RARITY);
         match carriers.and_then(|carriers| rare(&mut walker, table, carriers, &request)) {
-            Some(found) => sitting.answers[request.id] = Some(Answer::Shape(found)),
+            Some(found) => sitting.answers[request.id] = Some(Answer::Derivatives(found)),
             None => common.push(request),
         }
     }
     let answer = |pair: &Pair<V>, sums: &[f64], answers: &mut Answers| {
         for (id, sums) in pair.directions.ids().zip(sums.chunks(sums.len() / PAIR)) {
-            answers[id] = Some(Answer::Shape(shape(sums)));
+            answers[id] = Some(Answer::Derivatives(shape(sums)));
         }
     };
     sitting.tours.extend(walker.tour(common.chunks(PAIR).map(Pair::of).collect(), answer));
@@ -64,8 +64,8 @@ fn rare<'a, V: Lanes>(
     walker: &mut Walker<'a, V, Prober<'a, V>>,
     table: &Table,
     carriers: &Carriers,
-    request: &Request<Probe>,
-) -> Option<Shape> {
+    request: &Request<ProfilePoint>,
+) -> Option<Derivatives> {
     let mut shape = Background::of::<V>(table)?.probe::<V>(carriers.base, request.asked)?;
     let pair = Pair::of(&[Carriers::OWN, Carriers::BASE].map(|slot| request.about(slot)));
     let mut sums = walker.carriers(carriers, &mut [pair])?.to_vec();
@@ -76,17 +76,17 @@ fn rare<'a, V: Lanes>(
     Some(shape)
 }
 
-fn shape(sums: &[f64]) -> Shape {
+fn shape(sums: &[f64]) -> Derivatives {
     let vector = |which: usize| sums[SCALARS + which..].iter().step_by(3).copied().collect();
-    Shape {
+    Derivatives {
         score: sums[SCORE..INFORMATION].iter().sum(),
         information: [sums[INFORMATION], sums[INFORMATION + 1], sums[INFORMATION + 2], 0.0],
-        tail: sums[TAIL],
-        spread: sums[SPREAD],
-        drift: sums[DRIFT],
-        pull: vector(0),
-        tilt: vector(1),
-        bend: vector(2),
+        remainder_bound: sums[TAIL],
+        information_slope_bound: sums[SPREAD],
+        information_change_bound: sums[DRIFT],
+        covariate_score: vector(0),
+        cross_information: vector(1),
+        cross_information_slope: vector(2),
     }
 }
 
@@ -97,11 +97,11 @@ struct Pair<V: Lanes> {
 }
 
 impl<V: Lanes> Pair<V> {
-    fn of(requests: &[Request<Probe>]) -> Self {
+    fn of(requests: &[Request<ProfilePoint>]) -> Self {
         Self {
             directions: Directions::new(requests, |probe| &probe.genotype),
             betas: requests.iter().map(|one| one.asked.beta).collect(),
-            others: side_by_side(requests.iter().map(|one| &one.asked.others[..]), 1.0),
+            others: side_by_side(requests.iter().map(|one| &one.asked.covariate_change[..]), 1.0),
         }
     }
 }

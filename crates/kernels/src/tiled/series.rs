@@ -1,6 +1,6 @@
 //! The likelihood's derivatives along a genotype at the null fit, where no exponential is needed.
 
-use cofit_regression::{Genotype, Shape};
+use cofit_regression::{Derivatives, GenotypeCoding};
 
 use super::directions::Directions;
 use super::products::{Column, GROUP, STEPS, add_each, add_products};
@@ -20,11 +20,12 @@ const SCALARS: usize = 7;
 
 pub(super) fn plan<'a, V: Lanes>(
     table: &'a Table,
-    mut requests: Vec<Request<'a, Genotype>>,
+    mut requests: Vec<Request<'a, GenotypeCoding>>,
     sitting: &mut Sitting<'a, '_>,
 ) -> Option<()> {
     // A group goes through as many columns as any of its directions has.
-    requests.sort_by_key(|one| one.asked.explained.iter().rposition(|&part| part != 0.0));
+    requests
+        .sort_by_key(|one| one.asked.projection_coefficients.iter().rposition(|&part| part != 0.0));
     let groups = requests.chunks(GROUP).map(|all| Directions::new(all, |one| one)).collect();
     let kernel = Expander::<V> { table, factors: spare(), genotypes: spare() };
     sitting.tours.extend(Walker::new(table, kernel).tour(groups, answer));
@@ -34,12 +35,12 @@ pub(super) fn plan<'a, V: Lanes>(
 fn answer<V: Lanes>(group: &Directions<V, GROUP>, totals: &[f64], answers: &mut Answers) {
     let (scalars, bends) = totals.split_at(GROUP * SCALARS);
     for (place, (id, sums)) in group.ids().zip(scalars.chunks(SCALARS)).enumerate() {
-        answers[id] = Some(Answer::Shape(Shape {
+        answers[id] = Some(Answer::Derivatives(Derivatives {
             score: sums[0] + sums[1],
             information: [sums[2], sums[3], sums[4], sums[5]],
-            tail: sums[6],
-            bend: bends[place..].iter().step_by(GROUP).copied().collect(),
-            ..Shape::default()
+            remainder_bound: sums[6],
+            cross_information_slope: bends[place..].iter().step_by(GROUP).copied().collect(),
+            ..Derivatives::default()
         }));
     }
 }

@@ -1,6 +1,6 @@
 //! The first pass: a variant's counts and its products with the null fit, all at once.
 
-use cofit_regression::{Counts, Products, Survey};
+use cofit_regression::{CrossProducts, DosageCounts, NullStats};
 
 use super::products::{Column, GROUP, STEPS, add_each, add_products};
 use super::reel::{Carriers, Feed, Slot};
@@ -31,9 +31,9 @@ pub(super) fn plan<'a, V: Lanes>(
     let mut groups: Vec<Vec<Variant<V>>> = Vec::new();
     for Request { id, slot, asked: &enough } in requests {
         if sitting.reel.is_absent(slot) {
-            sitting.answers[id] = Some(Answer::Survey(absent(table)));
+            sitting.answers[id] = Some(Answer::NullStats(absent(table)));
         } else if let Some(carriers) = sitting.reel.rare(slot, RARITY) {
-            sitting.answers[id] = Some(Answer::Survey(rare(&mut walker, table, carriers)?));
+            sitting.answers[id] = Some(Answer::NullStats(rare(&mut walker, table, carriers)?));
         } else {
             let (origin, tally) = (Centre::at(sitting.reel.origin(slot)), Tally::new(enough));
             let variant = Variant { id, slot, origin, tally };
@@ -46,23 +46,29 @@ pub(super) fn plan<'a, V: Lanes>(
     let answer = |group: &Vec<Variant<V>>, sums: &[f64], answers: &mut Answers| {
         for (place, Variant { id, origin, tally, .. }) in group.iter().enumerate() {
             let survey = survey::<GROUP>(table, origin.dosage, tally.finish(), sums, place);
-            answers[*id] = Some(Answer::Survey(survey));
+            answers[*id] = Some(Answer::NullStats(survey));
         }
     };
     sitting.tours.extend(Walker::new(table, Surveyor::<V, GROUP>::new(table)).tour(groups, answer));
     Some(())
 }
 
-fn absent(table: &Table) -> Survey {
-    let departure = Products::zeros(table.columns);
-    Survey { counts: Counts::default(), origin: 0.0, departure, cubes: 0.0, missing: None }
+fn absent(table: &Table) -> NullStats {
+    let departure = CrossProducts::zeros(table.columns);
+    NullStats {
+        counts: DosageCounts::default(),
+        major_homozygote: 0.0,
+        centred: departure,
+        third_moment: 0.0,
+        missing: None,
+    }
 }
 
 fn rare<'a, V: Lanes>(
     walker: &mut Walker<'a, V, Surveyor<'a, V, 1>>,
     table: &Table,
     carriers: &Carriers,
-) -> Option<Survey> {
+) -> Option<NullStats> {
     let (origin, tally) = (carriers.base, Tally::new(u32::MAX));
     let mut group =
         [vec![Variant { id: 0, slot: Carriers::OWN, origin: Centre::at(origin), tally }]];
@@ -81,22 +87,22 @@ fn rare<'a, V: Lanes>(
 fn survey<const G: usize>(
     table: &Table,
     origin: f64,
-    counts: Counts,
+    counts: DosageCounts,
     sums: &[f64],
     place: usize,
-) -> Survey {
-    let products = |scalars: &[f64], with_columns: &[f64], every: usize| Products {
+) -> NullStats {
+    let products = |scalars: &[f64], with_columns: &[f64], every: usize| CrossProducts {
         with_columns: with_columns.iter().step_by(every).take(table.columns).copied().collect(),
         with_outcome: scalars[WITH_RESIDUAL],
         with_itself: scalars[SQUARES],
     };
     let (scalars, marks) =
         (&sums[place * SCALARS..], &sums[(G + place) * (SCALARS + table.columns)..]);
-    Survey {
+    NullStats {
         counts,
-        origin,
-        departure: products(scalars, &sums[G * SCALARS + place..], G),
-        cubes: scalars[CUBES],
+        major_homozygote: origin,
+        centred: products(scalars, &sums[G * SCALARS + place..], G),
+        third_moment: scalars[CUBES],
         missing: (1..table.analysed)
             .contains(&counts.called)
             .then(|| products(marks, &marks[SCALARS..], 1)),

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use cofit_core::Family;
 use cofit_regression::Design;
 use cofit_regression::linalg::total;
-use cofit_regression::logistic::Terms;
+use cofit_regression::logistic::LogisticTerms;
 
 use super::background::Background;
 use super::rows::Rows;
@@ -54,7 +54,7 @@ impl Table {
         for (place, person) in (0..people).filter(|&person| design.analysed[person]).enumerate() {
             (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[place], 1.0);
             if logistic {
-                let terms = Terms::at(design.predictor[place], design.outcome[place]);
+                let terms = LogisticTerms::at(design.predictor[place], design.outcome[place]);
                 row[RESIDUAL] = terms.residual.abs().max(LEAST).copysign(terms.residual);
                 row[PREDICTOR] = design.predictor[place];
                 losses.push(terms.loss());

@@ -1,7 +1,7 @@
 //! A variant's counts, as they are taken tile by tile.
 
 use cofit_genotypes::MISSING;
-use cofit_regression::Counts;
+use cofit_regression::DosageCounts;
 
 use super::reel::{Feed, Slot};
 use super::span::{Span, Values};
@@ -11,7 +11,7 @@ use super::walk::{Kernel, Walker};
 use super::{Answer, Answers, Request, Sitting};
 use crate::simd::{Lanes, Real, reals};
 
-/// Counts alone, of everyone who is analysed or of the `MALES` among them.
+/// DosageCounts alone, of everyone who is analysed or of the `MALES` among them.
 pub(super) fn plan<'a, V: Lanes, const MALES: bool>(
     table: &'a Table,
     requests: Vec<Request<'a, ()>>,
@@ -19,7 +19,7 @@ pub(super) fn plan<'a, V: Lanes, const MALES: bool>(
 ) -> Option<()> {
     let variants = requests.iter().map(|one| (one.id, one.slot, Tally::new(u32::MAX))).collect();
     let answer = |(id, _, tally): &(usize, Slot, Tally), _: &[f64], answers: &mut Answers| {
-        answers[*id] = Some(Answer::Counts(tally.finish()));
+        answers[*id] = Some(Answer::DosageCounts(tally.finish()));
     };
     let kernel = Counter::<MALES>(Box::new(Roll::new()));
     sitting.tours.extend(Walker::<V, _>::new(table, kernel).tour(variants, answer));
@@ -92,7 +92,7 @@ pub(super) struct Tally {
     enough: u32,
     /// The analysed people so far, with a dosage or without.
     pub visited: u32,
-    counts: Counts,
+    counts: DosageCounts,
     /// Codes are added as integers, and divided once.
     codes: u64,
     denominator: u16,
@@ -103,9 +103,9 @@ impl Tally {
         Self { enough, ..Self::default() }
     }
 
-    pub fn finish(&self) -> Counts {
+    pub fn finish(&self) -> DosageCounts {
         let on_grid = self.codes as f64 / f64::from(self.denominator.max(1));
-        Counts { dosage: self.counts.dosage + on_grid, ..self.counts }
+        DosageCounts { dosage: self.counts.dosage + on_grid, ..self.counts }
     }
 
     #[inline(always)]

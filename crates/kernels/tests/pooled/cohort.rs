@@ -20,7 +20,7 @@ pub struct Cohort {
 }
 
 #[derive(Clone, Copy)]
-pub struct Shape {
+pub struct Derivatives {
     pub sizes: &'static [usize],
     pub covariates: usize,
     /// `None` for a quantitative trait.
@@ -34,7 +34,7 @@ pub fn normal(rng: &mut Rng) -> f64 {
 
 impl Cohort {
     /// Without variants. Covariates are correlated, differ between sites, and bear on the trait.
-    pub fn new(shape: Shape, rng: &mut Rng) -> Self {
+    pub fn new(shape: Derivatives, rng: &mut Rng) -> Self {
         let sizes = shape.sizes.iter().enumerate();
         let site: Vec<usize> = sizes.flat_map(|(site, &size)| vec![site; size]).collect();
         let shifts: Vec<f64> = shape.sizes.iter().map(|_| 0.5 * normal(rng)).collect();

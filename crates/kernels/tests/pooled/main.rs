@@ -14,14 +14,14 @@ use cofit_regression::NullFitError;
 use fastrand::Rng;
 use rayon::prelude::*;
 
-use crate::cohort::{Cohort, Shape, normal};
+use crate::cohort::{Cohort, Derivatives, normal};
 use crate::oracle::{Expected, Oracle};
 use crate::sites::{Path, Scan, scan, scan_by};
 
 const TOLERANCE: f64 = 1e-7;
 const UNEVEN: &[usize] = &[500, 250, 120, 20, 6, 1];
-const ORDINARY: Shape =
-    Shape { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
+const ORDINARY: Derivatives =
+    Derivatives { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
 
 /// `COFIT_SEED` tries other cohorts.
 fn rng() -> Rng {
@@ -90,13 +90,13 @@ fn count(scan: &Scan, method: Method) -> usize {
 
 /// With and without site intercepts, after `distort` has had its way with the cohort.
 fn check_hostile(
-    shape: Shape,
+    shape: Derivatives,
     variants: usize,
     distort: impl Fn(&mut Cohort, &mut Rng),
 ) -> [Scan; 2] {
     let rng = &mut rng();
     [false, true].map(|site_intercepts| {
-        let mut cohort = Cohort::new(Shape { site_intercepts, ..shape }, rng);
+        let mut cohort = Cohort::new(Derivatives { site_intercepts, ..shape }, rng);
         cohort.add_hostile_variants(variants, rng);
         distort(&mut cohort, rng);
         check(&cohort, 0)
@@ -116,7 +116,8 @@ fn every_instruction_set_and_the_plain_path() {
     let tiled = [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512].map(Engine::Tiled);
     let rng = &mut rng();
     for (case_rate, site_intercepts) in [(Some(0.2), false), (Some(0.2), true), (None, true)] {
-        let shape = Shape { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };
+        let shape =
+            Derivatives { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };
         let mut cohort = Cohort::new(shape, rng);
         cohort.add_hostile_variants(54, rng);
         for engine in tiled.into_iter().chain([Engine::Reference]) {
@@ -130,7 +131,7 @@ fn every_instruction_set_and_the_plain_path() {
 #[test]
 fn halved_males_with_and_without_sex_as_a_covariate() {
     for case_rate in [Some(0.2), None] {
-        let shape = Shape { sizes: &[2300, 900, 64], case_rate, ..ORDINARY };
+        let shape = Derivatives { sizes: &[2300, 900, 64], case_rate, ..ORDINARY };
         check_hostile(shape, 90, |cohort, _| cohort.male = Some(cohort.covariates[1].clone()));
         check_hostile(shape, 90, |cohort, rng| {
             cohort.male = Some(cohort.site.iter().map(|_| f64::from(rng.u8(..3) == 0)).collect());
@@ -141,7 +142,7 @@ fn halved_males_with_and_without_sex_as_a_covariate() {
 #[test]
 fn dosages_on_no_grid() {
     for case_rate in [Some(0.2), None] {
-        let shape = Shape { sizes: &[2300, 1100, 64], case_rate, ..ORDINARY };
+        let shape = Derivatives { sizes: &[2300, 1100, 64], case_rate, ..ORDINARY };
         check_hostile(shape, 180, |cohort, rng| {
             let carriers = cohort.variants.iter_mut().flatten().filter(|d| 0.0 < **d && **d < 2.0);
             carriers.for_each(|d| *d *= 1.0 - 0.1 * rng.f64() * f64::from(rng.bool()));
@@ -151,28 +152,29 @@ fn dosages_on_no_grid() {
 
 #[test]
 fn one_case_in_five_hundred() {
-    let shape = Shape { sizes: &[5000, 2500, 1200, 300], case_rate: Some(0.002), ..ORDINARY };
-    check_hostile(Shape { covariates: 3, ..shape }, 90, |_, _| ());
+    let shape = Derivatives { sizes: &[5000, 2500, 1200, 300], case_rate: Some(0.002), ..ORDINARY };
+    check_hostile(Derivatives { covariates: 3, ..shape }, 90, |_, _| ());
 }
 
 #[test]
 fn tiny_sites() {
-    let shape = Shape { sizes: &[12, 9, 9, 7, 5, 4, 4, 3, 2, 1], case_rate: Some(0.5), ..ORDINARY };
-    check_hostile(Shape { covariates: 1, ..shape }, 400, |_, _| ());
+    let shape =
+        Derivatives { sizes: &[12, 9, 9, 7, 5, 4, 4, 3, 2, 1], case_rate: Some(0.5), ..ORDINARY };
+    check_hostile(Derivatives { covariates: 1, ..shape }, 400, |_, _| ());
 }
 
 #[test]
 fn from_no_covariates_to_forty() {
     for case_rate in [Some(0.3), None] {
-        check_hostile(Shape { covariates: 0, case_rate, ..ORDINARY }, 200, |_, _| ());
-        check_hostile(Shape { covariates: 40, case_rate, ..ORDINARY }, 27, |_, _| ());
+        check_hostile(Derivatives { covariates: 0, case_rate, ..ORDINARY }, 200, |_, _| ());
+        check_hostile(Derivatives { covariates: 40, case_rate, ..ORDINARY }, 27, |_, _| ());
     }
 }
 
 #[test]
 fn covariates_on_raw_scales_and_with_outliers() {
     for case_rate in [Some(0.2), None] {
-        check_hostile(Shape { covariates: 6, case_rate, ..ORDINARY }, 90, |cohort, _| {
+        check_hostile(Derivatives { covariates: 6, case_rate, ..ORDINARY }, 90, |cohort, _| {
             cohort.covariates[3].iter_mut().for_each(|x| *x += 1e9);
             cohort.covariates[4].iter_mut().for_each(|x| *x *= 1e-25);
             cohort.covariates[5].iter_mut().for_each(|x| *x *= 1e25);
@@ -186,7 +188,7 @@ fn covariates_on_raw_scales_and_with_outliers() {
 #[test]
 fn a_quantitative_trait_in_any_units() {
     for (unit, origin) in [(1.0, 0.0), (1e-9, 0.0), (1e5, 1e9)] {
-        check_hostile(Shape { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
+        check_hostile(Derivatives { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
             cohort.outcome.iter_mut().for_each(|y| *y = origin + unit * *y);
         });
     }
@@ -195,7 +197,7 @@ fn a_quantitative_trait_in_any_units() {
 #[test]
 fn variants_on_both_sides_of_collinear() {
     for case_rate in [Some(0.3), None] {
-        let scans = check_hostile(Shape { case_rate, ..ORDINARY }, 0, |cohort, rng| {
+        let scans = check_hostile(Derivatives { case_rate, ..ORDINARY }, 0, |cohort, rng| {
             for noise in [0.0, 1e-7, 4e-6, 6e-6, 2e-5, 1e-4, 1e-3, 0.01, 0.03] {
                 let near = |x: &f64| 0.5 + x + noise * normal(rng);
                 cohort.variants.push(cohort.covariates[1].iter().map(near).collect());
@@ -211,7 +213,7 @@ fn variants_on_both_sides_of_collinear() {
 #[test]
 fn separation_that_only_the_faintest_dosages_resist() {
     let shape =
-        Shape { sizes: &[3000, 2000, 1000], case_rate: Some(0.4), covariates: 2, ..ORDINARY };
+        Derivatives { sizes: &[3000, 2000, 1000], case_rate: Some(0.4), covariates: 2, ..ORDINARY };
     let scans = check_hostile(shape, 0, |cohort, rng| {
         for halvings in [12.0, 14.0, 15.0] {
             let mut carried = || (32768.0 * f64::exp2(-halvings * rng.f64())).floor() / 16384.0;
@@ -226,7 +228,7 @@ fn separation_that_only_the_faintest_dosages_resist() {
 #[test]
 fn collinear_covariates_are_dropped_in_order() {
     for case_rate in [Some(0.3), None] {
-        let scans = check_hostile(Shape { case_rate, ..ORDINARY }, 45, |cohort, rng| {
+        let scans = check_hostile(Derivatives { case_rate, ..ORDINARY }, 45, |cohort, rng| {
             let x = cohort.covariates.clone();
             let people = 0..cohort.site.len();
             let noise: Vec<f64> = people.clone().map(|_| normal(rng)).collect();
@@ -257,7 +259,7 @@ fn collinear_covariates_are_dropped_in_order() {
 #[test]
 fn the_gate_needs_analysed_carriers_at_three_sites() {
     let rng = &mut rng();
-    let mut cohort = Cohort::new(Shape { case_rate: None, ..ORDINARY }, rng);
+    let mut cohort = Cohort::new(Derivatives { case_rate: None, ..ORDINARY }, rng);
     cohort.analysed = cohort.site.iter().map(|&site| site != 3).collect();
     for carriers in [[7, 7, 6, 0], [99, 99, 5, 0], [7, 7, 5, 9]] {
         let mut dosages = vec![0.49; cohort.site.len()];
@@ -277,7 +279,7 @@ fn the_gate_needs_analysed_carriers_at_three_sites() {
 #[test]
 fn a_model_without_a_fit_is_explained() {
     for site_intercepts in [false, true] {
-        let cohort = Cohort::new(Shape { site_intercepts, ..ORDINARY }, &mut rng());
+        let cohort = Cohort::new(Derivatives { site_intercepts, ..ORDINARY }, &mut rng());
         let failure = |spoil: &dyn Fn(&mut Cohort)| {
             let mut cohort = cohort.clone();
             spoil(&mut cohort);

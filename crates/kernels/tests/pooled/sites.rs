@@ -7,7 +7,7 @@ use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, DisclosureThreshold
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Engine, PreparedDesign, Scratch};
 use cofit_regression::{
-    Design, IterationBudget, NullFitError, NullModel, Partials, Point, SiteModel, Task, Work,
+    Design, IterationBudget, NewtonPoint, NullFitError, NullModel, Partials, SiteModel, Task, Work,
     Workers, fit_batch, fit_null,
 };
 use futures::executor::block_on;
@@ -98,7 +98,7 @@ async fn scan_at(
             .await,
     );
     rows.sort_by_key(|row| row.variant);
-    let summit = |(variant, point): (u32, Point)| {
+    let summit = |(variant, point): (u32, NewtonPoint)| {
         let analysed = people.iter().filter(|&&i| cohort.analysed[i]);
         let dosages = analysed.map(|&i| cohort.variants[variant as usize][i]);
         (variant, predictor_at(model.design(), &point, dosages))
@@ -106,7 +106,11 @@ async fn scan_at(
     Ok((Scan { null, rows, hard: variants.len() }, worker.points.into_iter().map(summit).collect()))
 }
 
-fn predictor_at(design: &Design, point: &Point, dosages: impl Iterator<Item = f64>) -> Vec<f64> {
+fn predictor_at(
+    design: &Design,
+    point: &NewtonPoint,
+    dosages: impl Iterator<Item = f64>,
+) -> Vec<f64> {
     let person = |(i, dosage): (usize, f64)| {
         let along = |weights: &[f64]| {
             design.columns.iter().zip(weights).map(|(x, b)| x[i] * b).sum::<f64>()
@@ -119,7 +123,7 @@ fn predictor_at(design: &Design, point: &Point, dosages: impl Iterator<Item = f6
         let beta = point.coefficients[design.columns.len()];
         design.predictor[i]
             + along(&point.coefficients)
-            + beta * (centred - along(&point.genotype.explained))
+            + beta * (centred - along(&point.genotype.projection_coefficients))
     };
     dosages.enumerate().map(person).collect()
 }
@@ -176,7 +180,7 @@ struct Worker {
     prepared: PreparedDesign,
     scratch: Scratch,
     /// The last point asked about, by variant.
-    points: BTreeMap<u32, Point>,
+    points: BTreeMap<u32, NewtonPoint>,
 }
 
 impl Workers for Worker {

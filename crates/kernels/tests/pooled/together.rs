@@ -10,7 +10,7 @@ use cofit_regression::{
 };
 use futures::executor::block_on;
 
-use crate::cohort::{Cohort, Shape, normal};
+use crate::cohort::{Cohort, Derivatives, normal};
 use crate::sites::{columns_of, store_of, wire};
 use crate::{ORDINARY, rng};
 
@@ -48,12 +48,12 @@ async fn record(cohort: &Cohort, store: &Store) -> (Design, Vec<Task>) {
 #[test]
 fn scans_and_chunks_together_give_the_bits_that_they_give_alone() {
     let rng = &mut rng();
-    let mut first = Cohort::new(Shape { sizes: &[2500], ..ORDINARY }, rng);
+    let mut first = Cohort::new(Derivatives { sizes: &[2500], ..ORDINARY }, rng);
     first.add_hostile_variants(150, rng);
     for dosages in first.variants.iter_mut().step_by(5) {
         dosages.iter_mut().filter(|d| d.fract() > 0.0).for_each(|d| *d *= 1.0 - 1e-9 * rng.f64());
     }
-    let mut second = Cohort::new(Shape { sizes: &[2500], covariates: 2, ..ORDINARY }, rng);
+    let mut second = Cohort::new(Derivatives { sizes: &[2500], covariates: 2, ..ORDINARY }, rng);
     second.variants = first.variants.clone();
     let outcome = first.outcome.iter().map(|_| normal(rng)).collect();
     let third = Cohort { family: Family::Linear, outcome, ..first.clone() };

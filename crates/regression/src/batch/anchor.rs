@@ -8,7 +8,7 @@ use cofit_core::{SecureSum, VariantIndex};
 use super::fidelity::{Fidelity, ROUGH_REACH};
 use super::rounds::Rounds;
 use crate::linalg::{add_scaled, dot};
-use crate::{Evaluation, Partials, Point, SiteModel, Work, Workers};
+use crate::{Evaluation, NewtonPoint, Partials, SiteModel, Work, Workers};
 
 /// The exact sums less the series, without and with Firth's terms, and where they were taken.
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(super) struct Anchors([Option<(Vec<f64>, Evaluation)>; 2]);
 
 pub(super) struct Request<'a> {
     pub variant: VariantIndex,
-    pub point: Point,
+    pub point: NewtonPoint,
     pub fidelity: Fidelity,
     pub anchors: &'a mut Anchors,
 }
@@ -37,11 +37,15 @@ pub(super) async fn evaluate(
     let mut points = Vec::with_capacity(requests.len());
     for (Request { variant, point, .. }, way) in requests.iter().zip(&ways) {
         let reaches: &[f64] = match way {
-            Way::AsAsked => &[point.reach],
-            Way::Measure => &[point.reach, ROUGH_REACH],
+            Way::AsAsked => &[point.series_radius],
+            Way::Measure => &[point.series_radius, ROUGH_REACH],
             Way::Correct => &[ROUGH_REACH],
         };
-        points.extend(reaches.iter().map(|&reach| (*variant, Point { reach, ..point.clone() })));
+        points.extend(
+            reaches
+                .iter()
+                .map(|&series_radius| (*variant, NewtonPoint { series_radius, ..point.clone() })),
+        );
     }
     let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
     let mut answers = rounds.ask(points, Work::Evaluate, unpack).await.into_iter();
@@ -67,12 +71,13 @@ impl Request<'_> {
         // A bound on the size of a combination of the design's columns, for anybody.
         let largest = |coefficients: &[f64]| {
             let covariates = &coefficients[1..coefficients.len() - 1];
-            (coefficients[0] * model.outline().constant).abs()
+            (coefficients[0] * model.shape().constant).abs()
                 + dot(covariates, covariates).sqrt() * model.null.leverage.longest
         };
         let departure = largest(&self.point.coefficients);
         // Well within the reach, a worker that used the series at the anchor still does.
-        if !self.fidelity.is_exact() || !(self.point.reach..0.9 * ROUGH_REACH).contains(&departure)
+        if !self.fidelity.is_exact()
+            || !(self.point.series_radius..0.9 * ROUGH_REACH).contains(&departure)
         {
             return Way::AsAsked;
         }

@@ -10,9 +10,9 @@ use super::fidelity::{Fidelity, Stage};
 use super::secant::Secants;
 use super::system::{self, System};
 use crate::fixed::{Format, Width};
-use crate::linalg::{Lower, add_scaled, dot};
+use crate::linalg::{PackedTriangle, add_scaled, dot};
 use crate::tails::normal_log10p;
-use crate::{Evaluation, NullModel, Point, SiteModel};
+use crate::{Evaluation, NewtonPoint, NullModel, SiteModel};
 
 /// Maximum likelihood is the method while |BETA| and SE are at most this.
 const ML_LIMIT: f64 = 5.0;
@@ -59,7 +59,7 @@ pub(crate) struct Climb {
     step: Vec<f64>,
     secants: Secants,
     /// While Firth's climb is Fisher scoring, this site's information in the last round.
-    scoring: Option<Lower>,
+    scoring: Option<PackedTriangle>,
     /// The shortest of Firth's steps so far, and its round.
     least_decrement: f64,
     last_progress: u32,
@@ -94,7 +94,7 @@ impl Climb {
             height: f64::NEG_INFINITY,
             step: start,
             secants: Secants::default(),
-            scoring: Some(Lower::default()),
+            scoring: Some(PackedTriangle::default()),
             least_decrement: f64::INFINITY,
             last_progress: 0,
             column_se: None,
@@ -121,7 +121,12 @@ impl Climb {
             _ => None,
         };
         let (genotype, fidelity) = (self.column.genotype.clone(), self.fidelity);
-        let point = Point { genotype, coefficients, hat_root, reach: fidelity.reach() };
+        let point = NewtonPoint {
+            genotype,
+            coefficients,
+            hat_root,
+            series_radius: fidelity.series_radius(),
+        };
         Request { variant: self.column.variant, point, fidelity, anchors: &mut self.anchors }
     }
 
@@ -196,13 +201,13 @@ impl Climb {
         if self.fidelity.stage != Stage::Plain || fisher.se() < SE_GROWTH * before.max(1.0) {
             return false;
         }
-        let (more, beta) = (fisher.explained(), last(&self.base));
-        let explained = &mut self.column.genotype.explained;
-        explained.resize(more.len(), 0.0);
-        add_scaled(explained, 1.0, &more);
+        let (more, beta) = (fisher.projection_coefficients(), last(&self.base));
+        let projection_coefficients = &mut self.column.genotype.projection_coefficients;
+        projection_coefficients.resize(more.len(), 0.0);
+        add_scaled(projection_coefficients, 1.0, &more);
         add_scaled(&mut self.base, beta, &more);
         // A site's own part is a mean of what the shared parts leave, so no more than its largest.
-        let shared = explained[null.own_columns()..].iter().zip(&null.lengths);
+        let shared = projection_coefficients[null.own_columns()..].iter().zip(&null.lengths);
         let from_shared: f64 = shared.map(|(part, length)| part.abs() * length).sum();
         self.column.length = (4.0 + 2.0 * from_shared) * f64::from(null.people()).sqrt();
         (self.width, self.height, self.secants) =
@@ -272,7 +277,7 @@ impl Climb {
         } else {
             step = self.secants.step(shared, penalised);
         }
-        self.scoring = is_scoring.then(Lower::default);
+        self.scoring = is_scoring.then(PackedTriangle::default);
         let decrement = penalised.length_of(&step) + penalised.own_decrement;
         self.is_far &= decrement > FAR;
         if decrement < self.least_decrement {

@@ -37,13 +37,15 @@ impl Fidelity {
     /// Their sums then stay out of the genotype's information, where they would only cancel.
     pub fn at_first(model: &SiteModel, column: &mut Column, start: &mut [f64]) -> Self {
         let (null, minor) = (&model.null, column.minor_mean());
-        if !(null.leans_on_homozygotes() && minor < RARE && column.genotype.explained.is_empty()) {
+        if !(null.leans_on_homozygotes()
+            && minor < RARE
+            && column.genotype.projection_coefficients.is_empty())
+        {
             return Self { stage: Stage::Plain, kurtosis: 0.0 };
         }
-        let shift =
-            (column.genotype.mean.round() - column.genotype.mean) / model.outline().constant;
-        column.genotype.explained = vec![0.0; start.len() - 1];
-        column.genotype.explained[0] = shift;
+        let shift = (column.genotype.mean.round() - column.genotype.mean) / model.shape().constant;
+        column.genotype.projection_coefficients = vec![0.0; start.len() - 1];
+        column.genotype.projection_coefficients[0] = shift;
         column.length += minor * f64::from(null.people()).sqrt();
         start[0] += shift * start[start.len() - 1];
         Self { stage: Stage::Rough, kurtosis: null.leverage.kurtosis }
@@ -78,7 +80,7 @@ impl Fidelity {
     ///
     /// At a departure δ the series is short of δ⁴/24 in a fitted predictor, of δ³/6 of the
     /// information, and of δ²/2 of the penalty's pull, which is at most kurtosis/2 in a predictor.
-    pub fn reach(self) -> f64 {
+    pub fn series_radius(self) -> f64 {
         match self.stage {
             Stage::Rough => ROUGH_REACH,
             Stage::Exact { se } => {

@@ -21,7 +21,7 @@ use self::calls::Column;
 use self::climb::Climb;
 use self::light::Unfinished;
 use self::rounds::Rounds;
-use self::surveys::Surveys;
+use self::surveys::BatchNullStats;
 use crate::{SiteModel, Workers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -44,7 +44,7 @@ pub async fn fit_batch(
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
     let surveys = if null.leans_on_homozygotes() {
-        Some(Surveys::take(&mut rounds, rules, variants).await)
+        Some(BatchNullStats::take(&mut rounds, rules, variants).await)
     } else {
         None
     };
@@ -76,7 +76,7 @@ pub async fn fit_batch(
 async fn fit_linear(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) {
     for one in projection::project(rounds, columns, surveys, rows).await {
@@ -90,7 +90,7 @@ async fn fit_linear(
 async fn fit_logistic(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
     patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
@@ -98,7 +98,7 @@ async fn fit_logistic(
         true => light::run(rounds, columns, surveys, patience, rows).await,
         false => Unfinished { doubtful: columns, climbs: Vec::new() },
     };
-    let (model, order) = (rounds.model, rounds.model.outline().columns + 1);
+    let (model, order) = (rounds.model, rounds.model.shape().columns + 1);
     let projected = projection::project(rounds, doubtful, None, rows).await;
     climbs.extend(projected.into_iter().map(|one| Climb::new(model, one.column, vec![0.0; order])));
     climbs.sort_by_key(|climb| climb.column.variant);

@@ -7,15 +7,15 @@ use super::climb::Climb;
 use super::rounds::Rounds;
 use super::{IterationBudget, full_rounds, projection};
 use crate::fixed::{Format, Width};
-use crate::{Counts, Partials, Work, Workers};
+use crate::{DosageCounts, Partials, Work, Workers};
 
 /// The two codings of X differ by the males' sums, so with males halved each sex passes the gate.
 pub(super) async fn gate_each_sex(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     rules: &DisclosureThresholds,
-    mut passed: Vec<(VariantIndex, Counts)>,
+    mut passed: Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
-) -> Vec<(VariantIndex, Counts)> {
+) -> Vec<(VariantIndex, DosageCounts)> {
     if !rounds.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0) {
         return passed;
     }
@@ -40,8 +40,8 @@ pub(super) async fn add_info(
     columns: &mut [Column],
 ) {
     let requests = columns.iter().map(|c| (c.variant, c.genotype.clone())).collect();
-    let unpack = |reply| if let Partials::Products(all) = reply { Some(all) } else { None };
-    let products = rounds.ask(requests, Work::Multiply, unpack).await;
+    let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
+    let products = rounds.ask(requests, Work::CrossProducts, unpack).await;
     let format = |column: &Column| Format::new([column.length * column.length], Width::Narrow);
     let formats: Vec<Format> = columns.iter().map(format).collect();
     let squares =
@@ -72,7 +72,7 @@ pub(super) async fn fit_by_firth(
     patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
-    let (model, order) = (rounds.model, rounds.model.outline().columns + 1);
+    let (model, order) = (rounds.model, rounds.model.shape().columns + 1);
     let projected = projection::project(rounds, columns, None, rows).await;
     let climb = |one: projection::Projected| {
         let mut climb = Climb::new(model, one.column, vec![0.0; order]);

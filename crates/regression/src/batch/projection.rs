@@ -5,11 +5,11 @@ use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
 use super::calls::Column;
 use super::rounds::Rounds;
-use super::surveys::Surveys;
+use super::surveys::BatchNullStats;
 use crate::fixed::{Format, Width};
 use crate::linalg::dot;
 use crate::tails::student_log10p;
-use crate::{COLLINEAR_BELOW, NullModel, Partials, Products, SiteModel, Work, Workers};
+use crate::{COLLINEAR_BELOW, CrossProducts, NullModel, Partials, SiteModel, Work, Workers};
 
 /// Below this 1 - R², a variant is replaced by its residual, since sums over it would cancel.
 const NEARLY_COLLINEAR: f64 = 1e-3;
@@ -33,7 +33,7 @@ pub(crate) struct Projected {
     unexplained: f64,
     with_outcome: f64,
     /// This site's coefficients for the design's columns.
-    explained: Vec<f64>,
+    projection_coefficients: Vec<f64>,
     /// The errors in `unexplained` and `with_outcome`.
     errors: [f64; 2],
     /// The length of the terms that cancel to leave the column's residual.
@@ -44,7 +44,7 @@ pub(crate) struct Projected {
 pub(crate) async fn project(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) -> Vec<Projected> {
     let null = &rounds.model.null;
@@ -58,7 +58,7 @@ pub(crate) async fn project(
         } else if one.is_exact_enough(null) {
             clear.push(one);
         } else {
-            one.column.genotype.explained = one.explained;
+            one.column.genotype.projection_coefficients = one.projection_coefficients;
             // A residual is no longer than its column. Wide words can spare the margin.
             one.column.length *= 1024.0;
             doubtful.push(one.column);
@@ -82,22 +82,22 @@ pub(crate) async fn project(
 async fn products(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: &[Column],
-    surveys: Option<&Surveys<'_>>,
-) -> Vec<Products> {
+    surveys: Option<&BatchNullStats<'_>>,
+) -> Vec<CrossProducts> {
     let model = rounds.model;
     let surveyed = |c: &Column| surveys?.of(c.variant).centred_exactly(c.genotype.mean, model);
-    let known: Vec<Option<Products>> = columns.iter().map(surveyed).collect();
+    let known: Vec<Option<CrossProducts>> = columns.iter().map(surveyed).collect();
     let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
     let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();
-    let unpack = |reply| if let Partials::Products(all) = reply { Some(all) } else { None };
-    let mut asked = rounds.ask(requests, Work::Multiply, unpack).await.into_iter();
+    let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
+    let mut asked = rounds.ask(requests, Work::CrossProducts, unpack).await.into_iter();
     known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect()
 }
 
 async fn round(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
     width: Width,
 ) -> Vec<Projected> {
     let (model, site_count) = (rounds.model, rounds.sum.site_count());
@@ -119,18 +119,19 @@ async fn round(
         columns.into_iter().zip(products).zip(formats).zip(totals)
     {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
-        let mut explained = model.null.to_orthonormal.transposed_times(&orthonormal);
+        let mut projection_coefficients = model.null.to_orthonormal.transposed_times(&orthonormal);
         let error = |index| format.error(index, site_count);
-        let from_columns: f64 = explained
+        let from_columns: f64 = projection_coefficients
             .iter()
             .enumerate()
             .map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j))
             .sum();
-        let terms =
-            model.null.basis.terms_along(&explained) * f64::from(model.null.people()).sqrt();
+        let terms = model.null.basis.terms_along(&projection_coefficients)
+            * f64::from(model.null.people()).sqrt();
         if model.null.site_intercepts {
             let mean = mine.with_columns[0] / model.people().max(1) as f64;
-            explained.insert(0, mean - dot(&explained, &model.column_means[1..]));
+            projection_coefficients
+                .insert(0, mean - dot(&projection_coefficients, &model.column_means[1..]));
         }
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
@@ -140,7 +141,7 @@ async fn round(
             squares,
             unexplained: totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal),
             with_outcome: totals[WITH_OUTCOME],
-            explained,
+            projection_coefficients,
             errors: [
                 error(SQUARES_WITHIN_SITES) + from_columns + from_basis + SUM_ERROR * squares,
                 error(WITH_OUTCOME),
@@ -152,7 +153,7 @@ async fn round(
     projected
 }
 
-fn contribution(model: &SiteModel, products: &Products) -> Vec<f64> {
+fn contribution(model: &SiteModel, products: &CrossProducts) -> Vec<f64> {
     let own = model.null.own_columns();
     let total = if model.null.site_intercepts { products.with_columns[0] } else { 0.0 };
     let between = total * total / model.people().max(1) as f64;

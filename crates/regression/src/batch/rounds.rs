@@ -49,7 +49,7 @@ impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
             return Vec::new();
         }
         let replies = self.workers.run(tasks.clone()).await;
-        let design = self.model.outline();
+        let design = self.model.shape();
         let sound = |(reply, task): (&Partials, &Task)| reply.answers(task, design);
         if replies.len() != tasks.len() || !replies.iter().zip(&tasks).all(sound) {
             return stall("a worker's reply does not answer its task").await;

@@ -4,7 +4,7 @@
 //! recovers its step afterwards. The shared coordinates are the other columns, the genotype last.
 
 use crate::fixed::{Format, Width};
-use crate::linalg::{Lower, dot};
+use crate::linalg::{PackedTriangle, dot};
 use crate::{Evaluation, NullModel, SiteModel};
 
 // The numbers that a site sends. The score and then the information follow.
@@ -36,7 +36,7 @@ pub(crate) fn format(
     // Elimination subtracts the residuals' sum times a mean, which is at most the column's length.
     let residuals = 1.5 * (people.sqrt() + if null.site_intercepts { people } else { 0.0 });
     let head = [site_count * hopeless_loss(null), site_count * 750.0, site_count];
-    let information = Lower::from_fn(lengths.len(), |i, j| 0.5 * lengths[i] * lengths[j]);
+    let information = PackedTriangle::from_fn(lengths.len(), |i, j| 0.5 * lengths[i] * lengths[j]);
     let bounds = head[..score_start(null)].iter().copied();
     let bounds = bounds.chain(lengths.iter().map(|length| residuals * length));
     Format::new(bounds.chain(Vec::from(information)), width)
@@ -91,7 +91,7 @@ impl Own {
         numbers.extend(score[1..].iter().zip(&means).map(|(part, mean)| part - score[0] * mean));
         let within =
             |i: usize, j: usize| information[(i + 1, j + 1)] - weight * means[i] * means[j];
-        numbers.extend(Lower::from_fn(shared, within).packed());
+        numbers.extend(PackedTriangle::from_fn(shared, within).packed());
         (Self::Intercept { score: score[0], information: weight, weighted_means: means }, numbers)
     }
 }
@@ -107,8 +107,8 @@ pub(crate) struct System {
     pub own_decrement: f64,
     pub score: Vec<f64>,
     /// The Cholesky factor of the information, and its inverse.
-    pub factor: Lower,
-    pub root: Lower,
+    pub factor: PackedTriangle,
+    pub root: PackedTriangle,
     /// What fixed point may have added to the decrement, or to the SE relative to itself.
     pub rounding: f64,
 }
@@ -123,7 +123,7 @@ impl System {
         site_count: usize,
     ) -> Option<Self> {
         let (start, shared) = (score_start(null), null.lengths.len() + 1);
-        let factor = Lower::try_from(totals.split_off(start + shared)).ok()?.cholesky()?;
+        let factor = PackedTriangle::try_from(totals.split_off(start + shared)).ok()?.cholesky()?;
         let score = totals.split_off(start);
         let root = factor.inverse();
         let pivots: f64 = (0..shared).map(|j| libm::log(factor[(j, j)])).sum();
@@ -170,7 +170,7 @@ impl System {
     }
 
     /// The genotype's weighted regression on the design's columns, for this site's coefficients.
-    pub fn explained(&self) -> Vec<f64> {
+    pub fn projection_coefficients(&self) -> Vec<f64> {
         let last = self.score.len() - 1;
         let residual: Vec<f64> = self.root.row(last).iter().map(|part| part / self.se()).collect();
         let own = match &self.own {
@@ -195,14 +195,14 @@ impl System {
     }
 
     /// The matrix A with |Ax|² = x' I⁻¹ x for this site's people, I being the whole information.
-    pub fn hat_root(&self) -> Lower {
-        let order = self.root.order() + 1;
+    pub fn hat_root(&self) -> PackedTriangle {
+        let order = self.root.dimension() + 1;
         match &self.own {
             Own::Nothing => self.root.clone(),
-            Own::Idle => Lower::zeros(order),
+            Own::Idle => PackedTriangle::zeros(order),
             Own::Intercept { information, weighted_means, .. } => {
                 let shifts = self.root.times(weighted_means);
-                Lower::from_fn(order, |i, j| match (i, j) {
+                PackedTriangle::from_fn(order, |i, j| match (i, j) {
                     (0, _) => 1.0 / information.sqrt(),
                     (_, 0) => -shifts[i - 1],
                     _ => self.root[(i - 1, j - 1)],

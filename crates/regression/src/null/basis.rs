@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Sample, add, add_matrices, centre};
 use crate::COLLINEAR_BELOW;
-use crate::linalg::{BLOCK, Lower, add_scaled, dot, total};
+use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, total};
 
 /// A pivot below this share of its diagonal has lost too many digits to be judged.
 const TRUSTED_PIVOT: f64 = 1e-4;
@@ -50,7 +50,7 @@ impl Scale {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Basis {
     sources: Vec<Source>,
-    mix: Lower,
+    mix: PackedTriangle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ impl Basis {
             varying.filter_map(|(place, s)| Some(Source::Covariate { place, scale: (*s)? }));
         let intercept = (!sample.site_intercepts).then_some(Source::Intercept);
         let sources: Vec<Source> = intercept.into_iter().chain(covariates).collect();
-        let mut basis = Self { mix: Lower::identity(sources.len()), sources };
+        let mut basis = Self { mix: PackedTriangle::identity(sources.len()), sources };
 
         // R² is measured against the variation about the pooled mean, site intercepts or not.
         let mut columns = basis.standardised(sample);
@@ -98,7 +98,7 @@ impl Basis {
         let mut settled = usize::from(!sample.site_intercepts);
         let mut polished = false;
         loop {
-            let gram = add_matrices(sum, Lower::gram(&columns, &ones)).await;
+            let gram = add_matrices(sum, PackedTriangle::gram(&columns, &ones)).await;
             let floor =
                 |j: usize| COLLINEAR_BELOW * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)];
             let (factor, sweep) = sweep(&gram, |j| if j < settled { 0.0 } else { floor(j) });
@@ -128,7 +128,7 @@ impl Basis {
     }
 
     /// Makes `whitener` times the old columns the new ones.
-    pub fn remix(&mut self, whitener: &Lower) {
+    pub fn remix(&mut self, whitener: &PackedTriangle) {
         self.mix = whitener.compose(&self.mix);
     }
 
@@ -177,9 +177,9 @@ impl Source {
 
 /// Factors `gram` up to the first column that is in doubt or below its `floor`. The factor's rows
 /// from there on are the identity's, but for a doubtful column's projection.
-fn sweep(gram: &Lower, floor: impl Fn(usize) -> f64) -> (Lower, Sweep) {
-    let mut factor = Lower::identity(gram.order());
-    for j in 0..gram.order() {
+fn sweep(gram: &PackedTriangle, floor: impl Fn(usize) -> f64) -> (PackedTriangle, Sweep) {
+    let mut factor = PackedTriangle::identity(gram.dimension());
+    for j in 0..gram.dimension() {
         let pivot = factor.eliminate_row(gram, j);
         if gram[(j, j)] > floor(j) && pivot < TRUSTED_PIVOT * gram[(j, j)] {
             return (factor, Sweep::Doubtful(j));
@@ -192,13 +192,13 @@ fn sweep(gram: &Lower, floor: impl Fn(usize) -> f64) -> (Lower, Sweep) {
     (factor, Sweep::Whole)
 }
 
-pub(super) fn is_well_conditioned(gram: &Lower, factor: &Lower) -> bool {
-    (0..gram.order()).all(|j| factor[(j, j)] * factor[(j, j)] > 0.01 * gram[(j, j)])
+pub(super) fn is_well_conditioned(gram: &PackedTriangle, factor: &PackedTriangle) -> bool {
+    (0..gram.dimension()).all(|j| factor[(j, j)] * factor[(j, j)] > 0.01 * gram[(j, j)])
 }
 
 /// Mixes by the inverse of `factor`. Each column is reduced by the earlier ones as they were rounded,
 /// so the span stays that of the covariates even when some are nearly collinear.
-fn substitute_columns(factor: &Lower, columns: &mut [Vec<f64>]) {
+fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64>]) {
     let people = columns.first().map_or(0, Vec::len);
     for start in (0..people).step_by(BLOCK) {
         let block = start..people.min(start + BLOCK);
@@ -214,7 +214,7 @@ fn substitute_columns(factor: &Lower, columns: &mut [Vec<f64>]) {
     }
 }
 
-fn mix_columns(mix: &Lower, columns: &mut [Vec<f64>]) {
+fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
     let people = columns.first().map_or(0, Vec::len);
     for start in (0..people).step_by(BLOCK) {
         let block = start..people.min(start + BLOCK);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use self::basis::{Basis, Scale};
 use self::leverage::Leverage;
 use self::segments::Offset;
-use crate::linalg::{Lower, add_scaled, dot, total};
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 use crate::logistic::solve_intercept;
 use crate::{SiteModel, stall};
 
@@ -27,7 +27,7 @@ pub struct NullModel {
     dropped: Vec<String>,
     pub(crate) basis: Basis,
     /// Turns the shared columns into ones that are orthonormal without weights.
-    pub(crate) to_orthonormal: Lower,
+    pub(crate) to_orthonormal: PackedTriangle,
     /// Of the shared columns. Sites' own intercepts are never pooled.
     pub(crate) coefficients: Vec<f64>,
     /// Standardises a linear trait.
@@ -82,7 +82,7 @@ impl NullModel {
         Self { shortcuts: false, ..self }
     }
 
-    /// Surveys, and series for those who carry nothing, work from each site's commoner homozygote.
+    /// NullStats, and series for those who carry nothing, work from each site's commoner homozygote.
     /// Halved males do not share it.
     pub(crate) fn leans_on_homozygotes(&self) -> bool {
         self.shortcuts && self.male_share.is_none()
@@ -170,7 +170,7 @@ async fn fit_with(
         intercepts: if columns.site_intercepts { counts[1] as u32 } else { 1 },
         dropped: dropped.map(|(_, name)| name).collect(),
         basis,
-        to_orthonormal: Lower::identity(shared.len()),
+        to_orthonormal: PackedTriangle::identity(shared.len()),
         coefficients: vec![0.0; shared.len()],
         outcome_scale,
         loss: 0.0,
@@ -291,6 +291,7 @@ pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     if totals.len() == length { totals } else { stall("a total has the wrong length").await }
 }
 
-async fn add_matrices(sum: &mut impl SecureSum, mine: Lower) -> Lower {
-    Lower::try_from(add(sum, mine.into()).await).expect("the length is that of our own triangle")
+async fn add_matrices(sum: &mut impl SecureSum, mine: PackedTriangle) -> PackedTriangle {
+    PackedTriangle::try_from(add(sum, mine.into()).await)
+        .expect("the length is that of our own triangle")
 }

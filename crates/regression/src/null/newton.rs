@@ -4,8 +4,8 @@ use cofit_core::SecureSum;
 
 use super::basis::is_well_conditioned;
 use super::{NullModel, Sample, add};
-use crate::linalg::{Lower, add_scaled, dot, total};
-use crate::logistic::Terms;
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::logistic::LogisticTerms;
 
 const MAX_ROUNDS: usize = 200;
 /// The squared Newton decrement at which the fit has converged.
@@ -36,7 +36,8 @@ pub(super) async fn fit_logistic(
         add_scaled(&mut trial, 1.0, &step);
         let predictor = sample.logistic_predictor(&shared, &trial, &mut own_intercept);
         let mut totals = add(sum, contribution(sample, &shared, &predictor)).await;
-        let information = Lower::try_from(totals.split_off(1 + shared.len())).unwrap_or_default();
+        let information =
+            PackedTriangle::try_from(totals.split_off(1 + shared.len())).unwrap_or_default();
         let (loss, score) = (totals[0], &totals[1..]);
         let improved = loss <= null.loss * (1.0 + 1e-11) + 1e-9;
         let Some(factor) = information.cholesky().filter(|_| improved) else {
@@ -67,17 +68,18 @@ pub(super) async fn fit_logistic(
 
 /// The loss, the score and the information, with a site's own intercept eliminated.
 fn contribution(sample: &Sample, shared: &[Vec<f64>], predictor: &[f64]) -> Vec<f64> {
-    let terms = predictor.iter().zip(&sample.outcome).map(|(&p, &y)| Terms::at(p, y));
+    let terms = predictor.iter().zip(&sample.outcome).map(|(&p, &y)| LogisticTerms::at(p, y));
     let (losses, (residuals, weights)): (Vec<f64>, (Vec<f64>, Vec<f64>)) =
         terms.map(|terms| (terms.loss(), (terms.residual, terms.weight))).unzip();
     let mut score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
-    let mut information = Lower::gram(shared, &weights);
+    let mut information = PackedTriangle::gram(shared, &weights);
     let weight = total(&weights);
     if sample.site_intercepts && weight > 0.0 {
         let means: Vec<f64> = shared.iter().map(|column| dot(column, &weights) / weight).collect();
         add_scaled(&mut score, -total(&residuals), &means);
-        information =
-            Lower::from_fn(shared.len(), |i, j| information[(i, j)] - weight * means[i] * means[j]);
+        information = PackedTriangle::from_fn(shared.len(), |i, j| {
+            information[(i, j)] - weight * means[i] * means[j]
+        });
     }
     // A wild trial step is turned down whatever its loss, which only has to stay in range.
     [&[total(&losses).min(1e30)], &score[..], information.packed()].concat()

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
-use cofit_phenotypes::{PhenotypeCache, Table, TableError};
+use cofit_phenotypes::{PhenotypeCache, PhenotypeTable, TableError};
 use cofit_protocol::Charter;
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
@@ -138,7 +138,7 @@ impl Site {
         &self.settings.charter
     }
 
-    fn phenotypes(&self) -> Result<Arc<Table>, TableError> {
+    fn phenotypes(&self) -> Result<Arc<PhenotypeTable>, TableError> {
         self.last_table.read(&self.settings.phenotypes)
     }
 

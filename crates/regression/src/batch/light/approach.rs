@@ -9,7 +9,7 @@ use super::shape::{Pooled, Round};
 use crate::batch::calls::Column;
 use crate::batch::climb::{Climb, wald};
 use crate::linalg::add_scaled;
-use crate::{Genotype, NullModel, Probe, SiteModel};
+use crate::{GenotypeCoding, NullModel, ProfilePoint, SiteModel};
 
 /// A fit ends when the bound on its error is below this. True errors are several times smaller.
 const TOLERANCE: f64 = 4e-7;
@@ -42,7 +42,7 @@ const FAR_CHANGE: f64 = 2.0;
 
 /// What the first round found.
 pub(super) struct Start {
-    pub explained: Vec<f64>,
+    pub projection_coefficients: Vec<f64>,
     /// A bound on the direction's size, for anybody.
     pub largest: f64,
     /// The length of `explained`, in whitened columns.
@@ -50,21 +50,21 @@ pub(super) struct Start {
     pub score: f64,
     pub information: f64,
     /// The information's derivative, if the variant is rare.
-    pub cubes: f64,
+    pub third_moment: f64,
     /// The raw sums of squares over the information.
     pub cancellation: f64,
 }
 
 pub(super) struct Approach {
     pub column: Column,
-    pub direction: Genotype,
+    pub direction: GenotypeCoding,
     /// The direction's tilt at the null fit, in the units of a pooled shape, if it was trimmed.
-    pub tilt: Vec<f64>,
+    pub cross_information: Vec<f64>,
     /// The information at the null fit. Sums travel as multiples of it.
     pub scale: f64,
     /// The point to probe: `beta` times the direction, and `others` times the design's columns.
     beta: f64,
-    others: Vec<f64>,
+    covariate_change: Vec<f64>,
     /// The last guess at SE.
     se: f64,
     largest_direction: f64,
@@ -86,7 +86,7 @@ impl Approach {
     pub fn new(null: &NullModel, column: Column, start: Start) -> Self {
         let is_rare = column.minor_mean() < COMMON;
         let growth = match is_rare {
-            true => start.cubes / start.information,
+            true => start.third_moment / start.information,
             // In equilibrium, a genotype's third moment is its variance times 1 - mean.
             false => null.weight_growth() * (1.0 - column.genotype.mean),
         };
@@ -95,12 +95,15 @@ impl Approach {
         // The guess for a common variant is too rough to call it separated.
         let beta = if is_rare || beta.is_finite() { beta } else { newton };
         Self {
-            direction: Genotype { mean: column.genotype.mean, explained: start.explained },
+            direction: GenotypeCoding {
+                mean: column.genotype.mean,
+                projection_coefficients: start.projection_coefficients,
+            },
             column,
-            tilt: Vec::new(),
+            cross_information: Vec::new(),
             scale: start.information,
             beta,
-            others: Vec::new(),
+            covariate_change: Vec::new(),
             se: 1.0 / start.information.sqrt(),
             largest_direction: start.largest,
             largest_departure: beta.abs() * start.largest,
@@ -119,22 +122,26 @@ impl Approach {
     /// Whether a series is likely to end the fit. Its errors grow with the bend, and with BETA.
     pub fn suits_series(&self, null: &NullModel) -> bool {
         let variance = self.scale / null.leverage.weight;
-        let (step, bend) = (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
-        let error = step * step * step * (self.se + 0.25 * step) * (bend + 0.2);
+        let (step, cross_information_slope) =
+            (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
+        let error = step * step * step * (self.se + 0.25 * step) * (cross_information_slope + 0.2);
         self.column.minor_mean() >= COMMON && error < SERIES_REACH
     }
 
     /// Takes the last columns out of the direction, as far as they explain next to nothing. That
     /// spares a series their products. What they would have explained is its tilt, known already.
     pub fn trim(&mut self) {
-        let (explained, mut room) = (&mut self.direction.explained, MOST_TILT * self.scale);
-        self.tilt = vec![0.0; explained.len()];
-        for (part, tilt) in explained.iter_mut().zip(&mut self.tilt).skip(1).rev() {
+        let (projection_coefficients, mut room) =
+            (&mut self.direction.projection_coefficients, MOST_TILT * self.scale);
+        self.cross_information = vec![0.0; projection_coefficients.len()];
+        for (part, cross_information) in
+            projection_coefficients.iter_mut().zip(&mut self.cross_information).skip(1).rev()
+        {
             room -= *part * *part;
             if room < 0.0 {
                 break;
             }
-            *tilt = std::mem::take(part) / self.scale.sqrt();
+            *cross_information = std::mem::take(part) / self.scale.sqrt();
         }
     }
 
@@ -156,11 +163,13 @@ impl Approach {
             }
         };
         let constant = null.weight_growth() * self.scale / null.leverage.weight;
-        let mut bend: Vec<f64> = self.direction.explained.iter().map(|a| self.growth * a).collect();
-        bend[0] += constant / model.outline().constant;
+        let mut cross_information_slope: Vec<f64> =
+            self.direction.projection_coefficients.iter().map(|a| self.growth * a).collect();
+        cross_information_slope[0] += constant / model.shape().constant;
         let largest = self.growth.abs() * self.largest_explained + constant.abs();
-        add_scaled(&mut self.direction.explained, lean, &bend);
-        self.others = bend.iter().map(|part| (follow + beta * lean) * part).collect();
+        add_scaled(&mut self.direction.projection_coefficients, lean, &cross_information_slope);
+        self.covariate_change =
+            cross_information_slope.iter().map(|part| (follow + beta * lean) * part).collect();
         self.largest_departure += follow.abs() * largest;
         self.largest_direction += lean.abs() * largest;
         self.se *= libm::exp(-0.5 * change);
@@ -174,14 +183,14 @@ impl Approach {
         self.single_error() * (self.beta.abs() + self.se + FLOOR) > SINGLE_ERROR * SINGLE_LIMIT
     }
 
-    pub fn probe(&self, site_count: usize) -> Probe {
+    pub fn probe(&self, site_count: usize) -> ProfilePoint {
         let per_information = EXPANSION_ERROR / (self.beta.abs() + self.se) / site_count as f64;
-        Probe {
+        ProfilePoint {
             genotype: self.direction.clone(),
             beta: self.beta,
-            others: self.others.clone(),
+            covariate_change: self.covariate_change.clone(),
             precise: self.is_precise(),
-            slack: per_information / (self.se * self.se),
+            series_tolerance: per_information / (self.se * self.se),
         }
     }
 
@@ -232,11 +241,11 @@ impl Approach {
         let errors = bound::errors(&model.null, shape, self.scale, extent, t);
         let times = match shape.round {
             _ if se >= FEW_PEOPLE => 4.0,
-            Round::Probe => AFTER_A_GUESS,
+            Round::AtPoint => AFTER_A_GUESS,
             Round::Series => 1.0,
         };
         let [in_slope, in_information] = errors.map(|error| times * error);
-        let expansion = if shape.round == Round::Probe {
+        let expansion = if shape.round == Round::AtPoint {
             EXPANSION_ERROR * (se * se) / (self.se * self.se)
         } else {
             0.0
@@ -253,12 +262,12 @@ impl Approach {
     fn step(&mut self, model: &SiteModel, shape: &Pooled, t: f64) {
         let (follow, lean, unit) = (Pooled::follow(t), Pooled::lean(t), self.scale.sqrt());
         self.beta += t;
-        self.others.resize(self.direction.explained.len(), 0.0);
+        self.covariate_change.resize(self.direction.projection_coefficients.len(), 0.0);
         for ((vector, follow), lean) in shape.vectors.iter().zip(follow).zip(lean) {
             let mut vector = vector.clone();
             vector[..model.null.own_columns()].iter_mut().for_each(|own| *own *= model.own_scale());
-            add_scaled(&mut self.direction.explained, unit * lean, &vector);
-            add_scaled(&mut self.others, unit * (follow + self.beta * lean), &vector);
+            add_scaled(&mut self.direction.projection_coefficients, unit * lean, &vector);
+            add_scaled(&mut self.covariate_change, unit * (follow + self.beta * lean), &vector);
         }
         let longest = unit * model.null.leverage.longest_row();
         self.largest_departure += t.abs() * self.largest_direction + shape.length(follow) * longest;
@@ -267,11 +276,11 @@ impl Approach {
 
     /// Full rounds start here if the way looked right, and otherwise at the null fit.
     pub fn into_climb(self, model: &SiteModel) -> Climb {
-        let mut start = vec![0.0; self.direction.explained.len()];
+        let mut start = vec![0.0; self.direction.projection_coefficients.len()];
         let is_warm = self.is_hopeful() && self.largest_departure < 10.0;
         if is_warm {
-            add_scaled(&mut start, 1.0, &self.others);
-            add_scaled(&mut start, -self.beta, &self.direction.explained);
+            add_scaled(&mut start, 1.0, &self.covariate_change);
+            add_scaled(&mut start, -self.beta, &self.direction.projection_coefficients);
         }
         start.push(if is_warm { self.beta } else { 0.0 });
         Climb::new(model, self.column, start)

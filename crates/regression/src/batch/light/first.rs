@@ -8,10 +8,10 @@ use cofit_core::SecureSum;
 use super::approach::{Approach, Start};
 use crate::batch::calls::Column;
 use crate::batch::rounds::Rounds;
-use crate::batch::surveys::Surveys;
+use crate::batch::surveys::BatchNullStats;
 use crate::fixed::{Format, Width};
 use crate::linalg::dot;
-use crate::{Partials, Probe, Products, Shape, SiteModel, Work, Workers};
+use crate::{CrossProducts, Derivatives, Partials, ProfilePoint, SiteModel, Work, Workers};
 
 /// A variant whose information is a smaller share of its raw squares needs exact sums.
 const WORST_CANCELLATION: f64 = 400.0;
@@ -29,7 +29,7 @@ const WITH_COLUMNS: usize = 4;
 pub(super) async fn round(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
 ) -> (Vec<Approach>, Vec<Column>) {
     let model = rounds.model;
     let (own, people) = (model.null.own_columns(), f64::from(model.null.people()));
@@ -42,10 +42,10 @@ pub(super) async fn round(
     };
     let formats: Vec<Format> = columns.iter().map(format).collect();
     let (mut site_means, mut mine) = (Vec::new(), Vec::new());
-    for (products, cubes) in sums(rounds, &columns, surveys).await {
-        let Products { with_columns, with_outcome, with_itself } = products;
+    for (products, third_moment) in sums(rounds, &columns, surveys).await {
+        let CrossProducts { with_columns, with_outcome, with_itself } = products;
         let mean = with_columns[0] * model.own_scale() * model.own_scale();
-        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, cubes];
+        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, third_moment];
         mine.push([&head, &with_columns[own..]].concat());
         site_means.push(mean);
     }
@@ -65,23 +65,41 @@ pub(super) async fn round(
 async fn sums(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: &[Column],
-    surveys: Option<&Surveys<'_>>,
-) -> Vec<(Products, f64)> {
+    surveys: Option<&BatchNullStats<'_>>,
+) -> Vec<(CrossProducts, f64)> {
     if let Some(surveys) = surveys {
         let surveyed = |column: &Column| {
             let survey = surveys.of(column.variant);
-            (survey.centred(column.genotype.mean, rounds.model), survey.cubes)
+            (survey.centred(column.genotype.mean, rounds.model), survey.third_moment)
         };
         return columns.iter().map(surveyed).collect();
     }
     let request = |Column { variant, genotype, .. }: &Column| {
         let genotype = genotype.clone();
-        (*variant, Probe { genotype, beta: 0.0, others: Vec::new(), precise: false, slack: 0.0 })
+        (
+            *variant,
+            ProfilePoint {
+                genotype,
+                beta: 0.0,
+                covariate_change: Vec::new(),
+                precise: false,
+                series_tolerance: 0.0,
+            },
+        )
     };
-    let unpack = |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None };
-    let shapes = rounds.ask(columns.iter().map(request).collect(), Work::Probe, unpack).await;
-    let sums = |Shape { score, information: [with_itself, cubes, ..], tilt, .. }| {
-        (Products { with_columns: tilt, with_outcome: score, with_itself }, cubes)
+    let unpack = |reply| if let Partials::Derivatives(all) = reply { Some(all) } else { None };
+    let shapes =
+        rounds.ask(columns.iter().map(request).collect(), Work::DerivativesAt, unpack).await;
+    let sums = |Derivatives {
+                    score,
+                    information: [with_itself, third_moment, ..],
+                    cross_information,
+                    ..
+                }| {
+        (
+            CrossProducts { with_columns: cross_information, with_outcome: score, with_itself },
+            third_moment,
+        )
     };
     shapes.into_iter().map(sums).collect()
 }
@@ -95,13 +113,13 @@ fn start(model: &SiteModel, column: &Column, totals: &[f64], site_mean: f64) -> 
         && information > LEAST_INFORMATION * column.length * column.length;
     let covariates = &shared[1 - null.own_columns()..];
     is_clear.then(|| Start {
-        explained: [&[site_mean][..null.own_columns()], shared].concat(),
+        projection_coefficients: [&[site_mean][..null.own_columns()], shared].concat(),
         // A dosage is within 2 of any mean of dosages.
         largest: 2.0 + dot(covariates, covariates).sqrt() * null.leverage.longest,
         explained_length: (totals[SQUARES] - information).max(0.0).sqrt(),
         score: totals[SCORE],
         information,
-        cubes: totals[CUBES],
+        third_moment: totals[CUBES],
         cancellation: raw_squares / information,
     })
 }

@@ -21,8 +21,8 @@ use super::IterationBudget;
 use super::calls::Column;
 use super::climb::Climb;
 use super::rounds::{Rounds, tasks};
-use super::surveys::Surveys;
-use crate::{Partials, Shape, Work, Workers};
+use super::surveys::BatchNullStats;
+use crate::{Derivatives, Partials, Work, Workers};
 
 /// Who has not arrived after so many probes is better served by full rounds.
 const MOST_PROBES: usize = 5;
@@ -37,7 +37,7 @@ pub(crate) struct Unfinished {
 pub(crate) async fn run(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     columns: Vec<Column>,
-    surveys: Option<&Surveys<'_>>,
+    surveys: Option<&BatchNullStats<'_>>,
     patience: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Unfinished {
@@ -73,14 +73,14 @@ async fn round(
     let (model, site_count) = (rounds.model, rounds.sum.site_count());
     let shapes = ask(rounds, &expanded, &probed).await;
     let [series, probe] =
-        [Round::Series, Round::Probe].map(|kind| Layout::new(model, kind, grain, site_count));
+        [Round::Series, Round::AtPoint].map(|kind| Layout::new(model, kind, grain, site_count));
     let all: Vec<_> = zip(repeat(&series), expanded).chain(zip(repeat(&probe), probed)).collect();
     let formats: Vec<_> = all.iter().map(|(layout, _)| &layout.format).collect();
     let mine = zip(&all, &shapes).map(|((layout, one), shape)| layout.numbers(shape, one.scale));
     let totals = rounds.add(&formats, mine.collect()).await;
     let mut going = Vec::new();
     for (((layout, mut approach), shape), totals) in zip(all, shapes).zip(totals) {
-        let pooled = layout.open(&totals, &shape, approach.scale, &approach.tilt);
+        let pooled = layout.open(&totals, &shape, approach.scale, &approach.cross_information);
         match pooled.map_or(Progress::Astray, |pooled| approach.advance(model, &pooled)) {
             Progress::Arrived(estimate) => {
                 let Column { variant, calls, .. } = approach.column;
@@ -98,10 +98,12 @@ async fn ask(
     rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
     expanded: &[Approach],
     probed: &[Approach],
-) -> Vec<Shape> {
+) -> Vec<Derivatives> {
     let directions = expanded.iter().map(|one| (one.column.variant, one.direction.clone()));
-    let mut all = tasks(directions.collect(), Work::Expand);
+    let mut all = tasks(directions.collect(), Work::DerivativesAtNull);
     let probes = probed.iter().map(|one| (one.column.variant, one.probe(rounds.sum.site_count())));
-    all.extend(tasks(probes.collect(), Work::Probe));
-    rounds.run(all, |reply| if let Partials::Shapes(all) = reply { Some(all) } else { None }).await
+    all.extend(tasks(probes.collect(), Work::DerivativesAt));
+    rounds
+        .run(all, |reply| if let Partials::Derivatives(all) = reply { Some(all) } else { None })
+        .await
 }

@@ -1,17 +1,17 @@
-//! How a [`Shape`] is pooled, and the step that the pooled shape calls for.
+//! How a [`Derivatives`] is pooled, and the step that the pooled shape calls for.
 //!
 //! A site's own intercept is one more whitened column, which only that site has. The step needs
 //! only inner products of the vectors, so each site sends its intercept's share of those.
 
 use crate::fixed::{Format, Width};
 use crate::linalg::dot;
-use crate::{Shape, SiteModel};
+use crate::{Derivatives, SiteModel};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Round {
     /// At the null fit, where there is no pull, the tilt is known, and derivatives are cheap.
     Series,
-    Probe,
+    AtPoint,
 }
 
 /// Whether the numbers that only correct the step take half words or whole ones.
@@ -48,9 +48,9 @@ pub(super) struct Pooled {
     pub round: Round,
     pub score: f64,
     pub information: [f64; 4],
-    pub tail: f64,
-    pub spread: f64,
-    pub drift: f64,
+    pub remainder_bound: f64,
+    pub information_slope_bound: f64,
+    pub information_change_bound: f64,
     pub noise: f64,
     /// In this site's whitened columns. Only `products` is the same at all sites.
     pub vectors: [Vec<f64>; 3],
@@ -76,26 +76,31 @@ impl<'a> Layout<'a> {
     }
 
     /// The three vectors' entries for this site's own intercept.
-    fn own(&self, shape: &Shape, scale: f64) -> [f64; 3] {
+    fn own(&self, shape: &Derivatives, scale: f64) -> [f64; 3] {
         let factor = self.model.own_scale() / scale.sqrt();
-        [&shape.pull, &shape.tilt, &shape.bend]
+        [&shape.covariate_score, &shape.cross_information, &shape.cross_information_slope]
             .map(|vector| factor * vector.first().unwrap_or(&0.0))
     }
 
-    pub fn numbers(&self, shape: &Shape, scale: f64) -> Vec<f64> {
+    pub fn numbers(&self, shape: &Derivatives, scale: f64) -> Vec<f64> {
         let (own, rank) = (self.own(shape, scale), f64::from(self.model.null.rank()));
         let [information, second, third, fourth] = shape.information.map(|sum| sum / scale);
         let mut numbers = Vec::with_capacity(self.format.numbers());
         numbers.extend([shape.score / scale, information]);
         numbers.extend(self.own_pairs.iter().map(|&(a, b)| own[a] * own[b]));
         let tail_at = numbers.len();
-        numbers.extend([shape.tail / scale, second, third]);
+        numbers.extend([shape.remainder_bound / scale, second, third]);
         numbers.extend(match self.round {
             Round::Series => [fourth, 0.0],
-            Round::Probe => [shape.spread / rank, shape.drift / rank],
+            Round::AtPoint => {
+                [shape.information_slope_bound / rank, shape.information_change_bound / rank]
+            }
         });
         let factor = 1.0 / scale.sqrt();
-        for vector in &[&shape.pull, &shape.tilt, &shape.bend][self.sent()] {
+        for vector in
+            &[&shape.covariate_score, &shape.cross_information, &shape.cross_information_slope]
+                [self.sent()]
+        {
             numbers
                 .extend(vector[self.model.null.own_columns()..].iter().map(|part| factor * part));
         }
@@ -108,9 +113,15 @@ impl<'a> Layout<'a> {
 
     /// `mine` is this site's shape. A series is not asked for its tilt, which is `known`.
     /// `None` if some site's shape was out of range.
-    pub fn open(&self, totals: &[f64], mine: &Shape, scale: f64, known: &[f64]) -> Option<Pooled> {
+    pub fn open(
+        &self,
+        totals: &[f64],
+        mine: &Derivatives,
+        scale: f64,
+        known: &[f64],
+    ) -> Option<Pooled> {
         let (wholes, halves) = totals.split_at(2 + self.own_pairs.len());
-        let (&[tail, second, third, a, b], shared) = halves.split_first_chunk()?;
+        let (&[remainder_bound, second, third, a, b], shared) = halves.split_first_chunk()?;
         let (null, own) = (&self.model.null, self.own(mine, scale));
         let (length, first) = (null.lengths.len(), null.own_columns());
         let mut vectors = own.map(|own| {
@@ -132,17 +143,17 @@ impl<'a> Layout<'a> {
         }
         let rounded_up = |sum: f64| f64::from(null.rank()) * (sum + self.noise);
         let is_series = self.round == Round::Series;
-        (tail < 0.99 * MOST).then(|| Pooled {
+        (remainder_bound < 0.99 * MOST).then(|| Pooled {
             round: self.round,
             score: wholes[0],
             information: [wholes[1], second, third, if is_series { a } else { 0.0 }],
-            tail: tail + self.noise,
-            spread: if is_series {
+            remainder_bound: remainder_bound + self.noise,
+            information_slope_bound: if is_series {
                 (scale * wholes[1] * null.leverage.kurtosis).sqrt()
             } else {
                 rounded_up(a)
             },
-            drift: if is_series { 0.0 } else { rounded_up(b) },
+            information_change_bound: if is_series { 0.0 } else { rounded_up(b) },
             noise: self.noise,
             vectors,
             products,

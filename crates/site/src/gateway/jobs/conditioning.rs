@@ -1,7 +1,7 @@
 //! Variants that a scan takes as covariates.
 
 use cofit_core::{Analysis, Columns, Covariate, NamedVariant, SecureSum};
-use cofit_regression::gated_mean;
+use cofit_regression::mean_if_enough_carriers;
 
 use super::Site;
 use crate::gateway::worker_pool::Catalog;
@@ -19,7 +19,9 @@ pub async fn pool_means<'a>(
     for named in &analysis.conditioning {
         let dosages = site.crew.dosages(catalog, named.variant).await;
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
-        means.push(gated_mean(&dosages, halved, columns, rules, sum).await.ok_or(named)?);
+        means.push(
+            mean_if_enough_carriers(&dosages, halved, columns, rules, sum).await.ok_or(named)?,
+        );
     }
     Ok(means)
 }

@@ -41,7 +41,7 @@ async fn judge(
     }
 
     let table = site.phenotypes();
-    let agreed = cofit_phenotypes::agree(
+    let agreed = cofit_phenotypes::resolve_model(
         table.as_deref(),
         &site.name,
         &catalog.people,

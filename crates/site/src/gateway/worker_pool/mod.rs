@@ -83,7 +83,7 @@ impl Crew {
     ) -> Arc<SharedModel> {
         let id = self.next_serial();
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
-        model.shed_numbers();
+        model.drop_design_values();
         let _counted = Arc::downgrade(&self.models);
         Arc::new(SharedModel { model, catalog, plan, id, frame, _counted })
     }

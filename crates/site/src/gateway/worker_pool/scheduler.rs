@@ -270,7 +270,7 @@ impl Foreman {
                         .is_some_and(|c| c.people.len() == dosages.len())
             }
             (Some(Work::Fit { model, task, .. }), Output::Partials(partials)) => {
-                partials.answers(task, model.model.outline())
+                partials.answers(task, model.model.shape())
             }
             _ => false,
         };
