@@ -1,10 +1,11 @@
-//! The options of `cofit synth`.
+//! Defines the options of `cofit synth`.
 
 use std::path::PathBuf;
 
 use clap::ValueEnum;
 use cofit_genotypes::Shard;
 
+/// The options of `cofit synth`, which say what to generate and where to write it.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct SynthArgs {
     /// The folder to write: new or empty
@@ -48,6 +49,7 @@ pub struct SynthArgs {
     pub shard: Option<Shard>,
 }
 
+/// A named set of dimensions and traits, used by the benchmarks.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Preset {
     /// 14 sites, 620,000 people, and the 30 traits of a week's scans
@@ -56,25 +58,32 @@ pub enum Preset {
     Growth,
 }
 
+/// The file format in which the sites' genotypes are written.
 #[derive(ValueEnum, Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OutputFormat {
+    /// PLINK 2 files with dosages
     #[default]
     Pgen,
+    /// PLINK 1 files with hard calls only
     Bed,
+    /// BGEN 1.2 or 1.3, alternating by site
     Bgen,
+    /// Compressed VCF with GT and DS fields
     Vcf,
+    /// BCF with GT and DS fields
     Bcf,
-    /// The sites take turns: pgen, vcf, bgen, bed, bcf
+    /// A different format at each site, in the order pgen, vcf, bgen, bed, bcf
     Mixed,
 }
 
 impl SynthArgs {
-    /// The defaults: a consortium small enough for a demonstration.
+    /// Returns the default options, which write a consortium small enough for a demonstration to
+    /// `out`.
     pub fn new(out: impl Into<PathBuf>) -> Self {
         Self { out: Some(out.into()), ..Self::default() }
     }
 
-    /// Sites, people and variants.
+    /// Returns the numbers of sites, samples and variants, taking those not given from the preset.
     pub(crate) fn dimensions(&self) -> (u32, u32, u32) {
         let (sites, people, variants) = match self.preset {
             None => (14, 20_000, 5_000),

@@ -1,110 +1,123 @@
-//! A whole synthetic consortium, as a function of its seed and its dimensions.
+//! Joins the genome, the samples and the traits into a consortium, as a function of its seed and
+//! its dimensions.
 
 use rayon::prelude::*;
 
-use crate::dosages::{self, Draw, ONE};
-use crate::genome::{Carriers, Genome, Variant};
-use crate::people::{self, Column, People};
-use crate::random::{Purpose, Random};
-use crate::traits::{self, Trait};
+use crate::dosages::{self, DosageSampler, ONE};
+use crate::genome::{CarrierPattern, Genome, SyntheticVariant};
+use crate::random::{RandomStream, StreamPurpose};
+use crate::samples::{self, OutputColumn, SiteSamples};
+use crate::traits::{self, TraitModel};
 
-pub struct Consortium {
+/// The parameters that all sites share. It holds no sample's data, so it is cheap to build.
+pub(crate) struct SyntheticConsortium {
     pub seed: u64,
     pub genome: Genome,
+    /// The number of samples at each site.
     pub sizes: Vec<u32>,
-    pub traits: Vec<Trait>,
+    pub traits: Vec<TraitModel>,
 }
 
-/// One site's cohort.
-pub struct Site<'a> {
-    pub consortium: &'a Consortium,
+/// One site's cohort, from which its dosages and phenotypes are drawn on demand.
+pub(crate) struct SyntheticSite<'a> {
+    pub consortium: &'a SyntheticConsortium,
+    /// The site's index, counting from zero.
     pub number: u32,
     pub name: String,
-    pub people: People,
-    /// Who is a case of the first trait.
+    pub samples: SiteSamples,
+    /// Whether each sample is a case of the first trait.
     cases: Vec<bool>,
 }
 
-/// How a site's files hold a variant.
+/// How a site's files list one of the consortium's variants.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Listing {
+pub(crate) enum VariantListing {
+    /// The files lack the variant.
     Absent,
-    Straight,
-    /// REF and ALT the other way round.
+    /// The files have the consortium's REF and ALT.
+    Unchanged,
+    /// The files have REF and ALT the other way round.
     Swapped,
 }
 
-impl Consortium {
-    pub fn new(
+impl SyntheticConsortium {
+    pub(crate) fn new(
         seed: u64,
         sites: u32,
-        people: u32,
+        samples: u32,
         variants: u32,
         preset: Option<crate::Preset>,
     ) -> Self {
-        let (mut genome, sizes) = (Genome::new(seed, variants), people::site_sizes(sites, people));
+        let (mut genome, sizes) =
+            (Genome::new(seed, variants), samples::site_sizes(sites, samples));
         genome.is_mostly_rare = matches!(preset, Some(crate::Preset::Growth));
         let traits = traits::choose(seed, &genome, &sizes, preset.is_some());
         Self { seed, genome, sizes, traits }
     }
 
-    pub fn site_names(&self) -> Vec<String> {
+    /// Returns `site01`, `site02` and so on, padded so that they sort in order.
+    pub(crate) fn site_names(&self) -> Vec<String> {
         let width = self.sizes.len().to_string().len().max(2);
         (1..=self.sizes.len()).map(|rank| format!("site{rank:0width$}")).collect()
     }
 
-    pub fn site(&self, number: u32) -> Site<'_> {
-        let people = People::draw(self.seed, number, self.sizes[number as usize]);
-        let disease = self.traits[0].values(self.seed, &self.genome, number, &people);
+    /// Draws the samples of the site with index `number`.
+    pub(crate) fn site(&self, number: u32) -> SyntheticSite<'_> {
+        let samples = SiteSamples::draw(self.seed, number, self.sizes[number as usize]);
+        let disease = self.traits[0].values(self.seed, &self.genome, number, &samples);
         let cases = disease.iter().map(|&value| value == 1.0).collect();
         let name = self.site_names().swap_remove(number as usize);
-        Site { consortium: self, number, name, people, cases }
+        SyntheticSite { consortium: self, number, name, samples, cases }
     }
 }
 
-impl Site<'_> {
-    /// The people's ids, in the order of the genotypes.
-    pub fn ids(&self) -> Vec<String> {
-        (1..=self.people.count()).map(|rank| format!("s{}p{rank}", self.number + 1)).collect()
+impl SyntheticSite<'_> {
+    /// Returns the sample ids, in the order of the genotypes.
+    pub(crate) fn ids(&self) -> Vec<String> {
+        (1..=self.samples.count()).map(|rank| format!("s{}p{rank}", self.number + 1)).collect()
     }
 
-    pub fn trait_columns(&self) -> Vec<Column> {
-        let Consortium { seed, genome, traits, .. } = self.consortium;
-        let values = |t: &Trait| t.values(*seed, genome, self.number, &self.people);
+    /// Returns every trait's column of the phenotype file, with its missing values.
+    pub(crate) fn trait_columns(&self) -> Vec<OutputColumn> {
+        let SyntheticConsortium { seed, genome, traits, .. } = self.consortium;
+        let values = |t: &TraitModel| t.values(*seed, genome, self.number, &self.samples);
         traits.par_iter().map(|t| t.column(*seed, self.number, values(t))).collect()
     }
 
-    pub fn listing(&self, index: u32) -> Listing {
+    /// Returns how this site's files list the variant at `index`.
+    pub(crate) fn listing(&self, index: u32) -> VariantListing {
         let address = [self.number, index];
-        let mut random = Random::new(self.consortium.seed, Purpose::VariantAtSite, &address);
-        // The first site lists everything; every third used a smaller panel. A site keeps the
-        // first variant whatever happens, since an empty genotype file is not valid.
+        let mut random =
+            RandomStream::new(self.consortium.seed, StreamPurpose::VariantAtSite, &address);
+        // One site in three lists every variant, and the others lack 0.1% or 1%. The first variant
+        // is always listed, since an empty genotype file is not valid.
         let absent = [0.0, 0.001, 0.01][self.number as usize % 3];
         if random.chance(absent) && index > 0 {
-            Listing::Absent
+            VariantListing::Absent
         } else if self.number % 3 == 1 && random.chance(0.3) {
-            Listing::Swapped
+            VariantListing::Swapped
         } else {
-            Listing::Straight
+            VariantListing::Unchanged
         }
     }
 
-    /// Each person's dosage of the consortium's ALT allele.
-    pub fn dosages(&self, variant: &Variant, codes: &mut Vec<u16>) {
-        let draw = Draw::new(self.consortium.seed, self.number, variant);
-        // Errors of imputation know nothing of the trait, so they would undo a separation.
-        let separated = matches!(variant.carriers, Carriers::Cases | Carriers::Controls);
-        if separated { draw.without_errors() } else { draw }.fill(&self.people, codes);
+    /// Replaces `codes` with each sample's dosage of the consortium's ALT allele.
+    pub(crate) fn dosages(&self, variant: &SyntheticVariant, codes: &mut Vec<u16>) {
+        let draw = DosageSampler::new(self.consortium.seed, self.number, variant);
+        // Imputation errors are independent of the trait, so they would undo a planted separation.
+        let separated =
+            matches!(variant.carriers, CarrierPattern::Cases | CarrierPattern::Controls);
+        if separated { draw.without_errors() } else { draw }.fill(&self.samples, codes);
         match variant.carriers {
-            Carriers::Anyone | Carriers::Nobody => {}
-            Carriers::Singleton => {
+            CarrierPattern::Anyone | CarrierPattern::Nobody => {}
+            CarrierPattern::Singleton => {
                 if variant.index as usize % self.consortium.sizes.len() == self.number as usize {
-                    codes[usize::from(variant.arc_start) % self.people.count()] = ONE;
+                    codes[usize::from(variant.arc_start) % self.samples.count()] = ONE;
                 }
             }
-            Carriers::Cases | Carriers::Controls => {
+            CarrierPattern::Cases | CarrierPattern::Controls => {
                 for (code, &case) in codes.iter_mut().zip(&self.cases) {
-                    if case != (variant.carriers == Carriers::Cases) {
+                    if case != (variant.carriers == CarrierPattern::Cases) {
                         *code = 0;
                     }
                 }
@@ -120,7 +133,7 @@ impl Site<'_> {
 mod tests {
     use super::*;
 
-    fn dosages(site: &Site, index: u32) -> Vec<u16> {
+    fn dosages(site: &SyntheticSite, index: u32) -> Vec<u16> {
         let mut codes = vec![];
         site.dosages(&site.consortium.genome.variant(index), &mut codes);
         codes
@@ -137,8 +150,9 @@ mod tests {
     }
 
     #[test]
-    fn borealis_has_uneven_sites_and_a_week_of_traits() {
-        let borealis = Consortium::new(0, 14, 620_000, 9_000_000, Some(crate::Preset::Borealis));
+    fn borealis_has_uneven_sites_and_thirty_traits() {
+        let borealis =
+            SyntheticConsortium::new(0, 14, 620_000, 9_000_000, Some(crate::Preset::Borealis));
         assert_eq!(borealis.sizes.iter().sum::<u32>(), 620_000);
         assert!((200_000..220_000).contains(&borealis.sizes[0]) && borealis.sizes[13] < 6_200);
         assert_eq!(borealis.traits.len(), 30);
@@ -147,7 +161,7 @@ mod tests {
 
     #[test]
     fn neighbours_are_linked_without_being_repeats() {
-        let consortium = Consortium::new(5, 1, 5_000, 100_000, None);
+        let consortium = SyntheticConsortium::new(5, 1, 5_000, 100_000, None);
         let site = consortium.site(0);
         let variants: Vec<_> = (0..480).map(|index| dosages(&site, index)).collect();
         let above = |lag: usize, bound: f64| {
@@ -162,7 +176,7 @@ mod tests {
     /// Shards that were drawn on different machines, or by different builds, must fit together.
     #[test]
     fn every_machine_draws_the_same_dosages() {
-        let consortium = Consortium::new(7, 3, 2_000, 1_000, None);
+        let consortium = SyntheticConsortium::new(7, 3, 2_000, 1_000, None);
         let site = consortium.site(1);
         let codes = (0..1_000).flat_map(|index| dosages(&site, index));
         let bytes: Vec<u8> = codes.flat_map(u16::to_le_bytes).collect();

@@ -1,69 +1,79 @@
-//! The variants: where they lie, and how common they are in each ancestry.
+//! Places the variants on the autosomes, and gives each an allele frequency in every ancestry.
 
-use crate::random::{Purpose, Random};
+use crate::random::{RandomStream, StreamPurpose};
 
-pub const ANCESTRIES: usize = 4;
+/// The number of ancestral populations.
+pub(crate) const ANCESTRIES: usize = 4;
 
-/// Variants are in linkage only with others of their block.
+/// The number of variants in a linkage block. There is no linkage disequilibrium between blocks.
 const BLOCK_VARIANTS: u32 = 24;
 
 /// The standard deviation of each ancestry's log odds of an allele, around the shared value.
-const DRIFT: [f64; ANCESTRIES] = [0.15, 0.9, 0.7, 0.45];
+const DRIFT_SD: [f64; ANCESTRIES] = [0.15, 0.9, 0.7, 0.45];
 
 const AUTOSOME_MEGABASES: [u32; 22] = [
     248, 242, 198, 190, 181, 170, 159, 145, 138, 133, 135, 133, 114, 107, 101, 90, 83, 80, 58, 64,
     46, 50,
 ];
 
-/// Who may carry the minor allele.
+/// Which samples may carry a variant's minor allele. All but `Anyone` plant an edge case.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub enum Carriers {
+pub(crate) enum CarrierPattern {
+    /// Any sample may, according to its ancestry.
     Anyone,
+    /// The variant is monomorphic.
     Nobody,
-    /// One person in the whole consortium.
+    /// One sample in the whole consortium does.
     Singleton,
-    /// Only cases of the first trait, so that maximum likelihood is separated.
+    /// Only cases of the first trait may, which causes separation in a logistic fit.
     Cases,
-    /// Only its controls.
+    /// Only controls of the first trait may.
     Controls,
 }
 
-/// Where a variant lies, and its alleles.
-pub struct Locus {
+/// A variant's position and alleles.
+pub(crate) struct VariantLocus {
     pub chromosome: u8,
     pub position: u32,
     pub reference: &'static str,
     pub alternate: &'static str,
 }
 
-pub struct Variant {
+/// The parameters of one variant, which are the same at every site.
+pub(crate) struct SyntheticVariant {
     pub index: u32,
+    /// The index of the first variant of its linkage block.
     pub block: u32,
-    pub locus: Locus,
-    pub carriers: Carriers,
+    pub locus: VariantLocus,
+    pub carriers: CarrierPattern,
     /// The minor allele's frequency in each ancestry.
     pub frequency: [f64; ANCESTRIES],
     pub alternate_is_major: bool,
-    /// A haplotype is a point on its block's circle; the minor allele is on an arc from here.
+    /// The start of the minor allele's arc. A haplotype is a random point on a circle, one circle
+    /// for each block, and carries the allele if it lies on an arc as long as the allele's
+    /// frequency. Variants whose arcs overlap are in linkage disequilibrium.
     pub arc_start: u16,
-    /// The share of haplotypes that are drawn afresh, which is what weakens linkage.
+    /// The share of haplotypes that are drawn independently of the block, which weakens linkage.
     pub recombined: f64,
-    /// On the array: whole calls, some missing. The others are imputed.
+    /// Whether the variant is on the array, and so has hard calls with some missing. Other variants
+    /// are imputed.
     pub typed: bool,
     /// The share of heterozygotes whose imputed dosage is fractional, at an average site.
     pub uncertainty: f64,
 }
 
-pub struct Genome {
+/// The layout of the variants, from which any one can be drawn by its index.
+pub(crate) struct Genome {
     seed: u64,
-    /// Each autosome's first variant, then the number of variants.
+    /// The index of each autosome's first variant, followed by the number of variants.
     starts: [u32; 23],
-    /// As in sequenced cohorts. In imputed ones most variants are common.
+    /// Whether most variants are rare, as in sequenced cohorts. In imputed cohorts most are common.
     pub is_mostly_rare: bool,
 }
 
 impl Genome {
-    pub fn new(seed: u64, variants: u32) -> Self {
+    /// Spreads the variants over the autosomes in proportion to their lengths.
+    pub(crate) fn new(seed: u64, variants: u32) -> Self {
         let total: u32 = AUTOSOME_MEGABASES.iter().sum();
         let mut starts = [0; 23];
         let mut so_far = 0;
@@ -74,12 +84,13 @@ impl Genome {
         Self { seed, starts, is_mostly_rare: false }
     }
 
-    pub fn variants(&self) -> u32 {
+    pub(crate) fn variants(&self) -> u32 {
         self.starts[22]
     }
 
-    pub fn variant(&self, index: u32) -> Variant {
-        let mut random = Random::new(self.seed, Purpose::Variant, &[index]);
+    /// Draws the variant at `index`, which must be below the number of variants.
+    pub(crate) fn variant(&self, index: u32) -> SyntheticVariant {
+        let mut random = RandomStream::new(self.seed, StreamPurpose::Variant, &[index]);
         let autosome = self.starts.partition_point(|&start| start <= index) - 1;
         let offset = index - self.starts[autosome];
         let count = self.starts[autosome + 1] - self.starts[autosome];
@@ -89,29 +100,30 @@ impl Genome {
 
         // A block has three clades, and half of its variants nearly tag one of them.
         let block = index - offset % BLOCK_VARIANTS;
-        let mut clade = Random::new(self.seed, Purpose::Block, &[block, random.below(3)]);
+        let mut clade =
+            RandomStream::new(self.seed, StreamPurpose::Block, &[block, random.below(3)]);
         let source = if random.chance(0.5) { &mut clade } else { &mut random };
         let (frequency, arc_start) =
             (frequencies(source, self.is_mostly_rare), source.bits() as u16);
         let scale = random.between(0.9, 1.1);
 
         let carriers = match random.below(2000) {
-            0..6 => Carriers::Nobody,
-            6..12 => Carriers::Singleton,
-            12 => Carriers::Cases,
-            13 => Carriers::Controls,
-            _ => Carriers::Anyone,
+            0..6 => CarrierPattern::Nobody,
+            6..12 => CarrierPattern::Singleton,
+            12 => CarrierPattern::Cases,
+            13 => CarrierPattern::Controls,
+            _ => CarrierPattern::Anyone,
         };
         let frequency = match carriers {
-            Carriers::Anyone => frequency.map(|f| (f * scale).min(0.99)),
-            Carriers::Nobody | Carriers::Singleton => [0.0; ANCESTRIES],
-            Carriers::Cases => [random.log_between(0.01, 0.05); ANCESTRIES],
-            Carriers::Controls => [random.log_between(0.001, 0.01); ANCESTRIES],
+            CarrierPattern::Anyone => frequency.map(|f| (f * scale).min(0.99)),
+            CarrierPattern::Nobody | CarrierPattern::Singleton => [0.0; ANCESTRIES],
+            CarrierPattern::Cases => [random.log_between(0.01, 0.05); ANCESTRIES],
+            CarrierPattern::Controls => [random.log_between(0.001, 0.01); ANCESTRIES],
         };
-        Variant {
+        SyntheticVariant {
             index,
             block,
-            locus: Locus { chromosome: autosome as u8 + 1, position, reference, alternate },
+            locus: VariantLocus { chromosome: autosome as u8 + 1, position, reference, alternate },
             carriers,
             frequency,
             alternate_is_major: random.chance(0.15),
@@ -123,16 +135,19 @@ impl Genome {
     }
 }
 
-/// The consortium's name for a variant, from which it can be drawn again.
-pub fn variant_id(index: u32) -> String {
+/// Returns the consortium's id for a variant. It contains the index, so that the variant can be
+/// drawn again.
+pub(crate) fn variant_id(index: u32) -> String {
     format!("syn{index}")
 }
 
-pub fn index_of_id(id: &str) -> Option<u32> {
+/// Inverts [`variant_id`].
+pub(crate) fn index_of_id(id: &str) -> Option<u32> {
     id.strip_prefix("syn")?.parse().ok()
 }
 
-fn frequencies(random: &mut Random, is_mostly_rare: bool) -> [f64; ANCESTRIES] {
+/// Draws a variant's allele frequency in each ancestry. Some rare alleles are private to one.
+fn frequencies(random: &mut RandomStream, is_mostly_rare: bool) -> [f64; ANCESTRIES] {
     let (common, uncommon) = if is_mostly_rare { (15, 60) } else { (68, 94) };
     let shared = match random.below(100) {
         percent if percent < common => random.between(0.055, 0.5),
@@ -144,13 +159,13 @@ fn frequencies(random: &mut Random, is_mostly_rare: bool) -> [f64; ANCESTRIES] {
         private[random.below(ANCESTRIES as u32) as usize] = 3.0 * shared;
         return private;
     }
-    DRIFT.map(|drift| {
+    DRIFT_SD.map(|drift| {
         let odds = shared / (1.0 - shared) * libm::exp(drift * random.normal());
         odds / (1.0 + odds)
     })
 }
 
-fn alleles(random: &mut Random) -> (&'static str, &'static str) {
+fn alleles(random: &mut RandomStream) -> (&'static str, &'static str) {
     const BASES: [&str; 4] = ["A", "C", "G", "T"];
     const INDELS: [(&str, &str); 4] = [("A", "AT"), ("CAG", "C"), ("G", "GTTTA"), ("TC", "T")];
     let first = random.below(4) as usize;

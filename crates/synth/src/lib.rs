@@ -1,16 +1,35 @@
-//! Synthetic consortia, as awkward as real ones.
+//! Generates synthetic consortia for tests, benchmarks and demonstrations.
 //!
-//! Everything is a function of the seed and the dimensions, and any site's dosages at any variant
-//! can be drawn without the others. [`genome`] places the variants, [`people`] gives ancestry and
-//! covariates, [`dosages`] draws genotypes from the two, and [`traits`] adds outcomes.
-//! [`consortium`] joins them, and [`mod@write`] turns a site into files or a store.
+//! The data have the difficulties of real cohorts: uneven sites, population structure, missing
+//! calls, swapped alleles and several file formats. Everything is a function of the seed and the
+//! dimensions, so any site's dosages at any variant can be drawn without the others.
+//!
+//! The module `genome` places the variants, `samples` draws ancestry and covariates, `dosages`
+//! draws genotypes from those two, and `traits` adds outcomes. `consortium` joins them, and `write`
+//! turns a site into files or a store.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_synth::SynthArgs;
+//!
+//! let folder = tempfile::tempdir()?;
+//! let defaults = SynthArgs::new(folder.path());
+//! let args = SynthArgs { sites: Some(3), people: Some(300), variants: Some(50), ..defaults };
+//! let summary = cofit_synth::run(args)?;
+//! assert_eq!(summary.sites.len(), 3);
+//! assert!(folder.path().join("sites/site01/genotypes.pgen").exists());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod args;
 mod consortium;
 mod dosages;
 mod genome;
-mod people;
 mod random;
+mod samples;
 mod traits;
 mod write;
 
@@ -22,49 +41,94 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use cofit_genotypes::{Shard, StoreError};
-use consortium::Consortium;
+use consortium::SyntheticConsortium;
 use rayon::prelude::*;
 
-/// The usual model's covariates: twelve columns with the intercept.
+/// The covariates of the usual model on these data. With the intercept they make twelve columns.
 pub const COVARIATES: [&str; 11] =
     ["age", "sex", "PC1", "PC2", "PC3", "PC4", "PC5", "PC6", "PC7", "PC8", "PC9"];
 
+/// The reason why a consortium could not be written.
 #[derive(Debug, thiserror::Error)]
 pub enum SynthError {
+    /// There are fewer samples than sites, so some site would be empty.
     #[error("{people} people cannot fill {sites} sites: raise --people or lower --sites")]
-    TooFewPeople { people: u32, sites: u32 },
+    TooFewSamples {
+        /// The requested number of samples.
+        people: u32,
+        /// The requested number of sites.
+        sites: u32,
+    },
+    /// The output folder already holds files, which the generator never overwrites.
     #[error("{} is not empty: give --out a new or empty folder", .0.display())]
     NotEmpty(PathBuf),
+    /// `--site` names no site, or a store was requested without choosing one of several sites.
     #[error("--site must name one of {first} to {last}")]
-    UnknownSite { first: String, last: String },
+    UnknownSite {
+        /// The name of the first site.
+        first: String,
+        /// The name of the last site.
+        last: String,
+    },
+    /// The genotype store could not be written.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A file or folder could not be created or written.
     #[error("cannot write {}: {source}; check the path and the free space", path.display())]
-    Write { path: PathBuf, source: io::Error },
+    Write {
+        /// The path on which the operation failed.
+        path: PathBuf,
+        /// The operating system's error.
+        source: io::Error,
+    },
+    /// The file given to `--only` could not be read.
     #[error("cannot read {}: {source}", path.display())]
-    Read { path: PathBuf, source: io::Error },
+    Read {
+        /// The path on which the operation failed.
+        path: PathBuf,
+        /// The operating system's error.
+        source: io::Error,
+    },
     #[error(
         "{} line {line}: `{id}` is not a variant of this consortium: list ids from its \
          variants.tsv, and give the same --variants as when it was made", path.display()
     )]
-    UnknownVariant { path: PathBuf, line: usize, id: String },
+    /// The file given to `--only` lists an id that this consortium does not have.
+    UnknownVariant {
+        /// The file of variant ids.
+        path: PathBuf,
+        /// The line of the id, counting from 1.
+        line: usize,
+        /// The unknown id.
+        id: String,
+    },
 }
 
-/// What was written.
+/// A description of what [`run`] wrote, which `cofit synth` prints as text or JSON.
 #[derive(Debug, serde::Serialize)]
 pub struct SynthSummary {
+    /// The folder of the store if one was written, and otherwise the data folder.
     pub out: PathBuf,
+    /// The seed from which the data were drawn.
     pub seed: u64,
+    /// The number of samples, over the sites that were written.
     pub people: u32,
+    /// The number of variants that were written.
     pub variants: u32,
+    /// The sites that were written, largest first.
     pub sites: Vec<SiteSummary>,
+    /// The names of the traits in the phenotype files.
     pub traits: Vec<String>,
+    /// The names of the covariates that a scan of these data would usually include.
     pub covariates: Vec<String>,
 }
 
+/// One site in a [`SynthSummary`].
 #[derive(Debug, serde::Serialize)]
 pub struct SiteSummary {
+    /// The site's name, which is also the name of its folder.
     pub name: String,
+    /// The number of samples at the site.
     pub people: u32,
 }
 
@@ -79,12 +143,21 @@ impl fmt::Display for SynthSummary {
 }
 
 /// Writes a consortium's data as `cofit local up` reads them, or one worker's store, or both.
+///
+/// # Errors
+///
+/// Fails if the dimensions, the site or the variant ids are invalid, if the output folder is not
+/// empty, or if a file cannot be read or written.
+///
+/// # Panics
+///
+/// May panic if `args` is outside the ranges that the command line enforces, such as zero sites.
 pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     let (sites, people, variants) = args.dimensions();
     if people < sites {
-        return Err(SynthError::TooFewPeople { people, sites });
+        return Err(SynthError::TooFewSamples { people, sites });
     }
-    let consortium = Consortium::new(args.seed, sites, people, variants, args.preset);
+    let consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
     let names = consortium.site_names();
     if args.arrays {
         return write_arrays(&consortium, variants, args.out.unwrap_or_default());
@@ -96,7 +169,7 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
         return Err(SynthError::UnknownSite { first, last });
     }
     let chosen = match &args.only {
-        Some(path) => read_choice(path, variants)?,
+        Some(path) => read_variant_ids(path, variants)?,
         None => (0..variants).collect(),
     };
     if let Some(out) = &args.out {
@@ -120,8 +193,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     })
 }
 
+/// Writes array genotypes and a reference panel, for `--arrays`.
 fn write_arrays(
-    consortium: &Consortium,
+    consortium: &SyntheticConsortium,
     variants: u32,
     out: PathBuf,
 ) -> Result<SynthSummary, SynthError> {
@@ -150,8 +224,10 @@ fn check_empty(out: &Path) -> Result<(), SynthError> {
     }
 }
 
+/// Writes the data folder for the given sites and variants. A `format` of `None` leaves out the
+/// genotypes.
 fn write_folder(
-    consortium: &Consortium,
+    consortium: &SyntheticConsortium,
     sites: &[u32],
     variants: &[u32],
     format: Option<OutputFormat>,
@@ -173,8 +249,8 @@ fn make_dir(path: &Path) -> Result<(), SynthError> {
     fs::create_dir_all(path).map_err(|source| SynthError::Write { path: path.into(), source })
 }
 
-/// The variants that a file lists, in genome order.
-fn read_choice(path: &Path, variants: u32) -> Result<Vec<u32>, SynthError> {
+/// Reads a file of variant ids, and returns their indices in genome order without duplicates.
+fn read_variant_ids(path: &Path, variants: u32) -> Result<Vec<u32>, SynthError> {
     let text = fs::read_to_string(path)
         .map_err(|source| SynthError::Read { path: path.into(), source })?;
     let mut chosen = vec![];

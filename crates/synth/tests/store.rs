@@ -1,3 +1,5 @@
+//! Checks that writing a store directly gives the same result as importing the generated files.
+
 use cofit_genotypes::{Import, Shard, Store, VariantList, find_genotype_files};
 use cofit_synth::{SynthArgs, run};
 

@@ -1,8 +1,9 @@
-//! A consortium that has only array genotypes, and a reference panel to impute them from.
+//! Writes a consortium that has only array genotypes, and a reference panel to impute them from.
 //!
-//! Here variants are linked, unlike in the rest of this crate. Each ancestral haplotype copies stretches of those
-//! before it, as in Li and Stephens (2003), and everyone alive copies stretches of the ancestors. That suits a
-//! demonstration. It flatters imputation, whose accuracy is measured on coalescent simulations instead.
+//! Imputation needs shared haplotypes, so this module has its own model of linkage. Each ancestral
+//! haplotype copies segments of those before it, as in Li and Stephens (2003), and every sample
+//! copies segments of the ancestors. That suits a demonstration. It makes imputation look too
+//! accurate, so accuracy is measured on coalescent simulations instead.
 
 use std::fmt::Write as _;
 use std::io::Write;
@@ -12,47 +13,55 @@ use cofit_genotypes::bgzf;
 use rayon::prelude::*;
 
 use super::{GZIP_LEVEL, create};
-use crate::random::{Purpose, Random};
+use crate::random::{RandomStream, StreamPurpose};
 use crate::{DISEASE, SiteSummary, SynthError, make_dir};
 
+/// The names of the traits that `--arrays` writes: one binary and one quantitative.
 pub const ARRAY_TRAITS: [&str; 2] = [DISEASE, "height"];
+/// The names of the covariates that `--arrays` writes.
 pub const ARRAY_COVARIATES: [&str; 2] = ["age", "sex"];
 
 const ANCESTORS: u32 = 400;
-const PANEL_PEOPLE: u32 = 1000;
-/// Bases between variants, on two chromosomes at 1 cM per Mb.
-const SPACING: u32 = 500;
+const PANEL_SAMPLES: u32 = 1000;
+/// The distance between neighbouring variants. The genetic map has 1 cM per Mb.
+const SPACING_BASES: u32 = 500;
 const CHROMOSOMES: u32 = 2;
-/// The mean stretch that the living copy from one ancestor, in variants.
-const STRETCH: f64 = 600.0;
+/// The mean length of a segment that a sample copies from one ancestor.
+const MEAN_SEGMENT_VARIANTS: f64 = 600.0;
 /// The share of common variants that are on the array.
 const TYPED_SHARE: f64 = 0.25;
-/// Of each copy of the planted variant's ALT: a log odds ratio, and centimetres.
+/// The effect of each copy of the causal variant's ALT allele on the two traits: a log odds ratio,
+/// and centimetres.
 const EFFECTS: [f64; 2] = [0.4, 1.5];
 
 /// The ancestors' alleles at one variant.
-struct Ancestral {
+struct AncestralVariant {
     alleles: Vec<u8>,
     frequency: f64,
     is_typed: bool,
 }
 
-/// Whom one haplotype is copying.
-struct Copier {
-    random: Random,
+/// The state of one haplotype's copying process: which ancestor it copies, and up to which variant.
+struct HaplotypeCopier {
+    random: RandomStream,
     source: usize,
     until: u32,
 }
 
-impl Copier {
+impl HaplotypeCopier {
     fn new(seed: u64, address: &[u32]) -> Self {
-        Self { random: Random::new(seed, Purpose::Genotypes, address), source: 0, until: 0 }
+        Self {
+            random: RandomStream::new(seed, StreamPurpose::Genotypes, address),
+            source: 0,
+            until: 0,
+        }
     }
 
-    /// `variant` must not fall from one call to the next.
+    /// Returns which of the first `sources` ancestors is copied at `variant`. `variant` must not
+    /// decrease from one call to the next.
     fn source(&mut self, variant: u32, sources: u32) -> usize {
         if variant >= self.until {
-            let mean = STRETCH * f64::from(sources + 20) / f64::from(ANCESTORS);
+            let mean = MEAN_SEGMENT_VARIANTS * f64::from(sources + 20) / f64::from(ANCESTORS);
             self.source = self.random.below(sources) as usize;
             self.until = variant + 1 + (-mean * libm::log(self.random.unit())) as u32;
         }
@@ -60,11 +69,12 @@ impl Copier {
     }
 }
 
-fn ancestors(seed: u64, variants: u32) -> Vec<Ancestral> {
-    let mut copiers: Vec<Copier> =
-        (0..ANCESTORS).map(|ancestor| Copier::new(seed, &[ancestor])).collect();
+/// Draws the ancestral haplotypes. Each variant arises in one ancestor and spreads by copying.
+fn ancestors(seed: u64, variants: u32) -> Vec<AncestralVariant> {
+    let mut copiers: Vec<HaplotypeCopier> =
+        (0..ANCESTORS).map(|ancestor| HaplotypeCopier::new(seed, &[ancestor])).collect();
     let draw = |variant: u32| {
-        let mut random = Random::new(seed, Purpose::Variant, &[variant]);
+        let mut random = RandomStream::new(seed, StreamPurpose::Variant, &[variant]);
         let mutant = random.log_between(1.0, ANCESTORS.into()) as usize;
         let mut alleles = vec![0];
         for (ancestor, copier) in copiers.iter_mut().enumerate().skip(1) {
@@ -73,7 +83,7 @@ fn ancestors(seed: u64, variants: u32) -> Vec<Ancestral> {
         }
         let frequency =
             alleles.iter().map(|&allele| f64::from(allele)).sum::<f64>() / f64::from(ANCESTORS);
-        Ancestral {
+        AncestralVariant {
             alleles,
             frequency,
             is_typed: (0.05..0.95).contains(&frequency) && random.chance(TYPED_SHARE),
@@ -82,14 +92,16 @@ fn ancestors(seed: u64, variants: u32) -> Vec<Ancestral> {
     (0..variants).map(draw).collect()
 }
 
-struct Population {
+struct ArrayPopulation {
     seed: u64,
-    ancestral: Vec<Ancestral>,
-    /// Common, and on no array.
-    planted: usize,
+    ancestral: Vec<AncestralVariant>,
+    /// The index of the causal variant. It is common and not on the array, so only imputation
+    /// recovers it.
+    causal: usize,
 }
 
-pub fn write(
+/// Writes the panel, the genetic map, each site's files and the true loci into `out`.
+pub(crate) fn write(
     seed: u64,
     sites: &[SiteSummary],
     variants: u32,
@@ -99,12 +111,12 @@ pub fn write(
     let suits = |&index: &usize| {
         !ancestral[index].is_typed && (0.2..0.6).contains(&ancestral[index].frequency)
     };
-    let planted = (ancestral.len() / 4..ancestral.len()).find(suits).unwrap_or(0);
-    let population = Population { seed, ancestral, planted };
+    let causal = (ancestral.len() / 4..ancestral.len()).find(suits).unwrap_or(0);
+    let population = ArrayPopulation { seed, ancestral, causal };
 
     let panel = out.join("panel");
     make_dir(&panel)?;
-    population.write_vcf(0, PANEL_PEOPLE, |_| true, &panel.join("haplotypes.vcf.gz"))?;
+    population.write_vcf(0, PANEL_SAMPLES, |_| true, &panel.join("haplotypes.vcf.gz"))?;
     create(&panel.join("genetic.map"), |out| {
         writeln!(out, "pos\tchr\tcM")?;
         (1..=CHROMOSOMES).try_for_each(|chromosome| {
@@ -124,45 +136,48 @@ pub fn write(
         ARRAY_TRAITS
             .iter()
             .zip(EFFECTS)
-            .try_for_each(|(name, effect)| writeln!(out, "{name}\tsyn{planted}\t{effect}"))
+            .try_for_each(|(name, effect)| writeln!(out, "{name}\tsyn{causal}\t{effect}"))
     })
 }
 
-impl Population {
-    /// Cohort 0 is the panel. Returns each person's genotype at the planted variant.
+impl ArrayPopulation {
+    /// Writes one cohort's phased genotypes at the `listed` variants, and returns each sample's
+    /// genotype at the causal variant. Cohort 0 is the reference panel.
     fn write_vcf(
         &self,
         cohort: u32,
-        people: u32,
-        listed: fn(&Ancestral) -> bool,
+        samples: u32,
+        listed: fn(&AncestralVariant) -> bool,
         path: &Path,
     ) -> Result<Vec<u8>, SynthError> {
-        let mut copiers: Vec<Copier> =
-            (0..2 * people).map(|h| Copier::new(self.seed, &[cohort, h])).collect();
+        let mut copiers: Vec<HaplotypeCopier> =
+            (0..2 * samples).map(|h| HaplotypeCopier::new(self.seed, &[cohort, h])).collect();
         let mut text = "##fileformat=VCFv4.2\n".to_owned();
         (1..=CHROMOSOMES).for_each(|chromosome| text += &format!("##contig=<ID={chromosome}>\n"));
         text += "##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\">\n";
         text += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
-        (1..=people)
+        (1..=samples)
             .for_each(|rank| write!(text, "\ts{cohort}p{rank}").expect("a string takes any text"));
-        let (mut text, mut planted) = ((text + "\n").into_bytes(), Vec::new());
+        let (mut text, mut causal) = ((text + "\n").into_bytes(), Vec::new());
         let per_chromosome = (self.ancestral.len() as u32).div_ceil(CHROMOSOMES);
         create(path, |out| {
             for (index, variant) in (0..).zip(&self.ancestral) {
-                let is_planted = index as usize == self.planted;
-                if !listed(variant) && !is_planted {
+                let is_causal = index as usize == self.causal;
+                if !listed(variant) && !is_causal {
                     continue;
                 }
                 let alleles: Vec<u8> = copiers
                     .iter_mut()
                     .map(|c| variant.alleles[c.source(index, ANCESTORS)])
                     .collect();
-                if is_planted {
-                    planted = alleles.chunks(2).map(|pair| pair[0] + pair[1]).collect();
+                if is_causal {
+                    causal = alleles.chunks(2).map(|pair| pair[0] + pair[1]).collect();
                 }
                 if listed(variant) {
-                    let (chromosome, position) =
-                        (1 + index / per_chromosome, 1_000_000 + index % per_chromosome * SPACING);
+                    let (chromosome, position) = (
+                        1 + index / per_chromosome,
+                        1_000_000 + index % per_chromosome * SPACING_BASES,
+                    );
                     let names = ["A\tG", "C\tT", "G\tA", "T\tG"][index as usize % 4];
                     write!(text, "{chromosome}\t{position}\tsyn{index}\t{names}\t.\tPASS\t.\tGT")?;
                     text.extend(
@@ -179,7 +194,7 @@ impl Population {
             out.write_all(&bgzf::compress(&text, GZIP_LEVEL)?)?;
             out.write_all(bgzf::END)
         })?;
-        Ok(planted)
+        Ok(causal)
     }
 
     fn write_phenotypes(
@@ -188,7 +203,7 @@ impl Population {
         genotypes: &[u8],
         path: &Path,
     ) -> Result<(), SynthError> {
-        let mut random = Random::new(self.seed, Purpose::TraitAtSite, &[cohort]);
+        let mut random = RandomStream::new(self.seed, StreamPurpose::TraitAtSite, &[cohort]);
         let baseline = random.between(-2.4, -1.8);
         create(path, |out| {
             writeln!(out, "IID\t{}\t{}", ARRAY_TRAITS.join("\t"), ARRAY_COVARIATES.join("\t"))?;

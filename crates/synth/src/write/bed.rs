@@ -1,21 +1,21 @@
-//! PLINK 1: `.bed`, `.bim` and `.fam`, with whole calls only.
+//! Writes PLINK 1 files: `.bed`, `.bim` and `.fam`, with hard calls only.
 
 use std::io::Write;
 use std::path::Path;
 
-use super::{Source, create, pack_pairs};
+use super::{SiteVariants, create, pack_pairs};
 use crate::SynthError;
 use crate::dosages::{ONE, call};
 
 /// A dosage further than this from a whole number is left uncalled.
-const TOLERANCE: u16 = 2 * ONE / 5;
+const HARD_CALL_TOLERANCE: u16 = 2 * ONE / 5;
 
-pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
+pub(super) fn write(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.fam"), |out| {
         source.site.ids().iter().try_for_each(|id| writeln!(out, "{id}\t{id}\t0\t0\t0\t-9"))
     })?;
     create(&dir.join("genotypes.bim"), |out| {
-        source.labels().try_for_each(|super::Label { id, locus: l }| {
+        source.labels().try_for_each(|super::VariantLabel { id, locus: l }| {
             let (alternate, reference) = (l.alternate, l.reference);
             writeln!(out, "{}\t{id}\t0\t{}\t{alternate}\t{reference}", l.chromosome, l.position)
         })
@@ -33,6 +33,7 @@ pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
     })
 }
 
+/// Returns the two bits that `.bed` stores for a dosage.
 fn pair(code: u16) -> u8 {
-    call(code, TOLERANCE).map_or(0b01, |copies| [0b11, 0b10, 0b00][usize::from(copies)])
+    call(code, HARD_CALL_TOLERANCE).map_or(0b01, |copies| [0b11, 0b10, 0b00][usize::from(copies)])
 }

@@ -1,14 +1,14 @@
-//! A site's files, each format written from its specification.
+//! Writes a site's files. Each format's writer follows the format's specification.
 
-pub mod arrays;
+pub(crate) mod arrays;
 mod bed;
 mod bgen;
 mod pgen;
 mod store;
-pub mod tables;
+pub(crate) mod tables;
 mod vcf;
 
-pub use store::store;
+pub(crate) use store::store;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -16,38 +16,40 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
-use crate::consortium::{Listing, Site};
-use crate::genome::{self, Locus};
+use crate::consortium::{SyntheticSite, VariantListing};
+use crate::genome::{self, VariantLocus};
 use crate::{OutputFormat, SynthError, dosages};
 
-/// Digits gain little from more effort.
+/// The gzip level. Higher levels gain little on text that is mostly digits.
 const GZIP_LEVEL: u32 = 2;
 
-type Out = BufWriter<File>;
+type FileWriter = BufWriter<File>;
 
-/// About how many dosages one task encodes.
+/// The approximate number of dosages that one parallel task encodes.
 const TASK_DOSAGES: usize = 1 << 20;
 
 /// A site, and the variants that go into its files.
-struct Source<'a> {
-    site: &'a Site<'a>,
+struct SiteVariants<'a> {
+    site: &'a SyntheticSite<'a>,
     variants: Vec<u32>,
 }
 
 /// A variant as one site's files name it.
-struct Label {
+struct VariantLabel {
     id: String,
-    locus: Locus,
+    locus: VariantLocus,
 }
 
-pub fn genotypes(
-    site: &Site,
+/// Writes the site's genotypes into `dir`, at those of the `chosen` variants that the site lists.
+pub(crate) fn genotypes(
+    site: &SyntheticSite,
     chosen: &[u32],
     format: OutputFormat,
     dir: &Path,
 ) -> Result<(), SynthError> {
-    let variants = chosen.iter().copied().filter(|&v| site.listing(v) != Listing::Absent).collect();
-    let source = Source { site, variants };
+    let variants =
+        chosen.iter().copied().filter(|&v| site.listing(v) != VariantListing::Absent).collect();
+    let source = SiteVariants { site, variants };
     match format {
         OutputFormat::Pgen => pgen::write(&source, dir),
         OutputFormat::Bed => bed::write(&source, dir),
@@ -55,20 +57,23 @@ pub fn genotypes(
         OutputFormat::Vcf => vcf::write_text(&source, dir),
         OutputFormat::Bcf => vcf::write_binary(&source, dir),
         OutputFormat::Mixed => {
-            let turns = [
+            let formats = [
                 OutputFormat::Pgen,
                 OutputFormat::Vcf,
                 OutputFormat::Bgen,
                 OutputFormat::Bed,
                 OutputFormat::Bcf,
             ];
-            genotypes(site, chosen, turns[site.number as usize % turns.len()], dir)
+            genotypes(site, chosen, formats[site.number as usize % formats.len()], dir)
         }
     }
 }
 
-/// Creates a file, and names it in any error.
-fn create(path: &Path, fill: impl FnOnce(&mut Out) -> io::Result<()>) -> Result<(), SynthError> {
+/// Creates a file and lets `fill` write it. Any error names the file.
+fn create(
+    path: &Path,
+    fill: impl FnOnce(&mut FileWriter) -> io::Result<()>,
+) -> Result<(), SynthError> {
     let written = File::create(path).and_then(|file| {
         let mut out = BufWriter::with_capacity(1 << 20, file);
         fill(&mut out)?;
@@ -77,42 +82,42 @@ fn create(path: &Path, fill: impl FnOnce(&mut Out) -> io::Result<()>) -> Result<
     written.map_err(|source| SynthError::Write { path: path.into(), source })
 }
 
-impl Source<'_> {
-    fn people(&self) -> usize {
-        self.site.people.count()
+impl SiteVariants<'_> {
+    fn samples(&self) -> usize {
+        self.site.samples.count()
     }
 
-    fn labels(&self) -> impl Iterator<Item = Label> {
+    fn labels(&self) -> impl Iterator<Item = VariantLabel> {
         self.variants.iter().map(|&index| self.label(index))
     }
 
-    fn label(&self, index: u32) -> Label {
+    fn label(&self, index: u32) -> VariantLabel {
         let mut locus = self.site.consortium.genome.variant(index).locus;
-        if self.site.listing(index) == Listing::Swapped {
+        if self.site.listing(index) == VariantListing::Swapped {
             std::mem::swap(&mut locus.reference, &mut locus.alternate);
         }
-        // Sites do not agree on ids.
+        // Real sites use different variant ids, so half of ours use `chromosome:position`.
         let id = match self.site.number % 2 {
             0 => genome::variant_id(index),
             _ => format!("{}:{}", locus.chromosome, locus.position),
         };
-        Label { id, locus }
+        VariantLabel { id, locus }
     }
 
     /// Encodes runs of variants in parallel and hands them to `emit` in order, in bounded memory.
     /// `encode` adds one variant to a run, and `finish` completes the run.
     fn stream<Run: Default, Done: Send>(
         &self,
-        encode: impl Fn(&Label, &[u16], &mut Run) -> io::Result<()> + Sync,
+        encode: impl Fn(&VariantLabel, &[u16], &mut Run) -> io::Result<()> + Sync,
         finish: impl Fn(Run) -> io::Result<Done> + Sync,
         mut emit: impl FnMut(Done) -> io::Result<()>,
     ) -> io::Result<()> {
-        let per_task = (TASK_DOSAGES / self.people()).max(1);
+        let per_task = (TASK_DOSAGES / self.samples()).max(1);
         let task = |indices: &[u32]| {
             let (mut run, mut codes) = (Run::default(), vec![]);
             for &index in indices {
                 self.site.dosages(&self.site.consortium.genome.variant(index), &mut codes);
-                if self.site.listing(index) == Listing::Swapped {
+                if self.site.listing(index) == VariantListing::Swapped {
                     dosages::flip(&mut codes);
                 }
                 encode(&self.label(index), &codes, &mut run)?;
@@ -136,8 +141,8 @@ fn pack_pairs(values: &[u8], out: &mut Vec<u8>) {
     }
 }
 
-/// A dosage on another grid, of `steps` to one copy.
-fn regrid(code: u16, steps: u32) -> u32 {
+/// Requantises a dosage code to `steps` steps per allele copy, rounding to the nearest.
+fn requantise(code: u16, steps: u32) -> u32 {
     let one = u64::from(dosages::ONE);
     ((u64::from(code) * u64::from(steps) + one / 2) / one) as u32
 }

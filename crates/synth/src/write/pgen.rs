@@ -1,41 +1,42 @@
-//! PLINK 2: `.pgen` with variable-width records and dosages, `.pvar` and `.psam`.
+//! Writes PLINK 2 files: `.pgen` with variable-width records and dosages, `.pvar` and `.psam`.
 
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 
-use super::{Label, Source, create, pack_pairs};
+use super::{SiteVariants, VariantLabel, create, pack_pairs};
 use crate::SynthError;
 use crate::dosages::{MISSING, ONE, call};
 
 const BLOCK_VARIANTS: usize = 1 << 16;
-/// A byte of type and four of length for each record; every REF allele is trusted.
+/// The header's control byte: each record has a one-byte type and a four-byte length, and no REF
+/// allele is provisional.
 const HEADER_CONTROL: u8 = 0x47;
-/// PLINK's default: a dosage within 0.1 of a whole number also gets a call.
-const TOLERANCE: u16 = ONE / 10;
+/// A dosage within 0.1 of a whole number also gets a hard call, as by PLINK's default.
+const HARD_CALL_TOLERANCE: u16 = ONE / 10;
 const NO_CALL: u8 = 3;
 
-// The parts of a record's type.
+// These flags make up a record's type byte.
 const PLAIN_CALLS: u8 = 0;
-/// Plus the call that everyone else has.
+/// The calls are a difference list. The call of all unlisted samples is added to this flag.
 const LISTED_CALLS: u8 = 4;
 const LISTED_DOSAGES: u8 = 0x20;
 const FLAGGED_DOSAGES: u8 = 0x60;
 
 #[derive(Default)]
-struct Records {
+struct PgenRecords {
     types: Vec<u8>,
     lengths: Vec<u32>,
     bytes: Vec<u8>,
 }
 
-pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
+pub(super) fn write(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.psam"), |out| {
         writeln!(out, "#IID\tSEX")?;
         source.site.ids().iter().try_for_each(|id| writeln!(out, "{id}\tNA"))
     })?;
     create(&dir.join("genotypes.pvar"), |out| {
         writeln!(out, "#CHROM\tPOS\tID\tREF\tALT")?;
-        source.labels().try_for_each(|Label { id, locus: l }| {
+        source.labels().try_for_each(|VariantLabel { id, locus: l }| {
             let (reference, alternate) = (l.reference, l.alternate);
             writeln!(out, "{}\t{}\t{id}\t{reference}\t{alternate}", l.chromosome, l.position)
         })
@@ -45,7 +46,7 @@ pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
         let start = (12 + 8 * variants.div_ceil(BLOCK_VARIANTS) + 5 * variants) as u64;
         out.seek(SeekFrom::Start(start))?;
         let (mut types, mut lengths) = (vec![], vec![]);
-        let encode = |_: &Label, codes: &[u16], run: &mut Records| {
+        let encode = |_: &VariantLabel, codes: &[u16], run: &mut PgenRecords| {
             run.push(codes);
             Ok(())
         };
@@ -55,20 +56,20 @@ pub(super) fn write(source: &Source, dir: &Path) -> Result<(), SynthError> {
             out.write_all(&run.bytes)
         })?;
         out.rewind()?;
-        header(out, source.people() as u32, start, &types, &lengths)
+        header(out, source.samples() as u32, start, &types, &lengths)
     })
 }
 
 fn header(
     out: &mut impl Write,
-    people: u32,
+    samples: u32,
     mut offset: u64,
     types: &[u8],
     lengths: &[u32],
 ) -> io::Result<()> {
     out.write_all(&[0x6c, 0x1b, 0x10])?;
     out.write_all(&(types.len() as u32).to_le_bytes())?;
-    out.write_all(&people.to_le_bytes())?;
+    out.write_all(&samples.to_le_bytes())?;
     out.write_all(&[HEADER_CONTROL])?;
     for block in lengths.chunks(BLOCK_VARIANTS) {
         out.write_all(&offset.to_le_bytes())?;
@@ -81,7 +82,7 @@ fn header(
     Ok(())
 }
 
-impl Records {
+impl PgenRecords {
     fn push(&mut self, codes: &[u16]) {
         let before = self.bytes.len();
         let calls = push_calls(codes, &mut self.bytes);
@@ -90,8 +91,10 @@ impl Records {
     }
 }
 
+/// Appends a record's hard calls, and returns the flags that say how they are encoded.
 fn push_calls(codes: &[u16], out: &mut Vec<u8>) -> u8 {
-    let calls: Vec<u8> = codes.iter().map(|&c| call(c, TOLERANCE).unwrap_or(NO_CALL)).collect();
+    let calls: Vec<u8> =
+        codes.iter().map(|&c| call(c, HARD_CALL_TOLERANCE).unwrap_or(NO_CALL)).collect();
     for usual in [0, 2] {
         if calls.iter().map(|&call| u32::from(call != usual)).sum::<u32>() as usize
             <= calls.len() / 8
@@ -106,6 +109,7 @@ fn push_calls(codes: &[u16], out: &mut Vec<u8>) -> u8 {
     PLAIN_CALLS
 }
 
+/// Appends a record's fractional dosages, and returns the flags that say how they are encoded.
 fn push_dosages(codes: &[u16], out: &mut Vec<u8>) -> u8 {
     let fractional = positions(codes, |code| (code % ONE != 0) & (code != MISSING));
     if fractional.is_empty() {
@@ -124,7 +128,8 @@ fn push_dosages(codes: &[u16], out: &mut Vec<u8>) -> u8 {
     kind
 }
 
-/// Without a branch, which would be mispredicted for every few people.
+/// Returns the indices of the `wanted` values. It avoids a branch, which would be mispredicted
+/// every few samples.
 fn positions<T: Copy>(values: &[T], wanted: impl Fn(T) -> bool) -> Vec<u32> {
     let (mut found, mut count) = (vec![0; values.len()], 0);
     for (i, &value) in values.iter().enumerate() {
@@ -135,10 +140,11 @@ fn positions<T: Copy>(values: &[T], wanted: impl Fn(T) -> bool) -> Vec<u32> {
     found
 }
 
-/// A difference list: groups of 64 people, each a first person and then gaps.
-fn push_list(members: &[u32], calls: &[u8], people: usize, out: &mut Vec<u8>) {
+/// Appends a PGEN difference list: groups of 64 samples, each stored as its first index and then
+/// gaps.
+fn push_list(members: &[u32], calls: &[u8], samples: usize, out: &mut Vec<u8>) {
     push_varint(members.len() as u32, out);
-    let width = people.ilog2() as usize / 8 + 1;
+    let width = samples.ilog2() as usize / 8 + 1;
     let (mut gaps, mut sizes) = (vec![], vec![]);
     for group in members.chunks(64) {
         out.extend(&group[0].to_le_bytes()[..width]);

@@ -1,4 +1,4 @@
-//! The tab-separated files: the variant list, the true loci and each site's phenotypes.
+//! Writes the tab-separated files: the variant list, the true loci and each site's phenotypes.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -7,10 +7,11 @@ use rayon::prelude::*;
 
 use super::create;
 use crate::SynthError;
-use crate::consortium::{Consortium, Site};
+use crate::consortium::{SyntheticConsortium, SyntheticSite};
 use crate::genome::{Genome, variant_id};
 
-pub fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), SynthError> {
+/// Writes the consortium's list of the `chosen` variants.
+pub(crate) fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), SynthError> {
     create(path, |out| {
         writeln!(out, "CHROM\tPOS\tID\tREF\tALT")?;
         lines(out, chosen, |line, &index| {
@@ -21,8 +22,9 @@ pub fn variants(genome: &Genome, chosen: &[u32], path: &Path) -> Result<(), Synt
     })
 }
 
-/// What a scan should find. The effect is that of ALT: a log odds ratio for a binary trait.
-pub fn true_loci(consortium: &Consortium, path: &Path) -> Result<(), SynthError> {
+/// Writes the causal variants, which a scan should find. Each effect is that of the ALT allele, and
+/// for a binary trait it is a log odds ratio.
+pub(crate) fn true_loci(consortium: &SyntheticConsortium, path: &Path) -> Result<(), SynthError> {
     create(path, |out| {
         writeln!(out, "TRAIT\tID\tEFFECT")?;
         for t in &consortium.traits {
@@ -36,22 +38,23 @@ pub fn true_loci(consortium: &Consortium, path: &Path) -> Result<(), SynthError>
     })
 }
 
-pub fn phenotypes(site: &Site, path: &Path) -> Result<(), SynthError> {
+/// Writes one site's traits and covariates.
+pub(crate) fn phenotypes(site: &SyntheticSite, path: &Path) -> Result<(), SynthError> {
     let (ids, traits) = (site.ids(), site.trait_columns());
-    let columns: Vec<_> = traits.iter().chain(&site.people.covariates).collect();
+    let columns: Vec<_> = traits.iter().chain(&site.samples.covariates).collect();
     let mut order: Vec<usize> = (0..ids.len()).collect();
     // Half of the sites keep their phenotypes in another order than their genotypes.
     if site.number % 2 == 1 {
-        order.sort_by_key(|&person| &ids[person]);
+        order.sort_by_key(|&sample| &ids[sample]);
     }
     create(path, |out| {
         write!(out, "IID")?;
         columns.iter().try_for_each(|column| write!(out, "\t{}", column.name))?;
         writeln!(out)?;
-        lines(out, &order, |line, &person| {
-            line.extend(ids[person].bytes());
+        lines(out, &order, |line, &sample| {
+            line.extend(ids[sample].bytes());
             for column in &columns {
-                match column.values[person] {
+                match column.values[sample] {
                     value if value.is_nan() => line.extend(b"\tNA"),
                     value if column.decimals == 0 => write!(line, "\t{}", value as i64)?,
                     value => write!(line, "\t{value:.*}", column.decimals)?,

@@ -1,16 +1,16 @@
-//! VCF 4.2 and BCF 2.2, as an imputation server gives them: GT, and DS to three decimals.
-//! A variant whose dosages are all whole has GT alone.
+//! Writes VCF 4.2 and BCF 2.2 as an imputation server does, with GT and with DS to three decimals.
+//! A variant whose dosages are all whole numbers has GT alone.
 
 use std::io::{self, Write};
 use std::path::Path;
 
 use cofit_genotypes::bgzf;
 
-use super::{GZIP_LEVEL, Label, Source, create, regrid};
+use super::{GZIP_LEVEL, SiteVariants, VariantLabel, create, requantise};
 use crate::SynthError;
 use crate::dosages::{MISSING, ONE, call};
 
-// BCF's types, and the places of our keys in the header's dictionary.
+// These are BCF's type codes, and the indices of our keys in the header's dictionary.
 const INT8: u8 = 1;
 const FLOAT: u8 = 5;
 const CHARACTER: u8 = 7;
@@ -19,21 +19,21 @@ const KEY_PASS: u8 = 0;
 const KEY_GT: u8 = 1;
 const KEY_DS: u8 = 2;
 
-pub(super) fn write_text(source: &Source, dir: &Path) -> Result<(), SynthError> {
+pub(super) fn write_text(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     write(source, &dir.join("genotypes.vcf.gz"), header(source), text_record)
 }
 
-pub(super) fn write_binary(source: &Source, dir: &Path) -> Result<(), SynthError> {
+pub(super) fn write_binary(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     let text = header(source);
     let start = [b"BCF\x02\x02", &(text.len() as u32 + 1).to_le_bytes()[..], &text, &[0]].concat();
     write(source, &dir.join("genotypes.bcf"), start, binary_record)
 }
 
 fn write(
-    source: &Source,
+    source: &SiteVariants,
     path: &Path,
     header: Vec<u8>,
-    record: fn(&Label, &[u16], &mut Vec<u8>) -> io::Result<()>,
+    record: fn(&VariantLabel, &[u16], &mut Vec<u8>) -> io::Result<()>,
 ) -> Result<(), SynthError> {
     create(path, |out| {
         out.write_all(&bgzf::compress(&header, GZIP_LEVEL)?)?;
@@ -43,7 +43,7 @@ fn write(
     })
 }
 
-fn header(source: &Source) -> Vec<u8> {
+fn header(source: &SiteVariants) -> Vec<u8> {
     let mut lines = vec![
         "##fileformat=VCFv4.2".to_string(),
         r#"##FILTER=<ID=PASS,Description="All filters passed">"#.into(),
@@ -60,13 +60,13 @@ fn has_fractions(codes: &[u16]) -> bool {
     codes.iter().any(|&code| code != MISSING && code % ONE != 0)
 }
 
-/// 0, 1 or 2 copies, or 3 for no call.
+/// Returns the hard call as 0, 1 or 2 copies, or 3 if the dosage is missing.
 fn genotype(code: u16) -> usize {
     call(code, ONE / 2).map_or(3, usize::from)
 }
 
-fn text_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()> {
-    let Label { id, locus } = label;
+fn text_record(label: &VariantLabel, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()> {
+    let VariantLabel { id, locus } = label;
     let with_dosages = has_fractions(codes);
     write!(out, "chr{}\t{}\t{id}\t", locus.chromosome, locus.position)?;
     write!(out, "{}\t{}\t.\tPASS\t.\tGT", locus.reference, locus.alternate)?;
@@ -78,7 +78,7 @@ fn text_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()
         if with_dosages && code == MISSING {
             out.extend(b":.");
         } else if with_dosages {
-            let thousandths = regrid(code, 1000);
+            let thousandths = requantise(code, 1000);
             let digit = |unit: u32| b'0' + (thousandths / unit % 10) as u8;
             out.extend([b':', digit(1000)]);
             if !thousandths.is_multiple_of(1000) {
@@ -90,8 +90,8 @@ fn text_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()
     Ok(())
 }
 
-fn binary_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()> {
-    let Label { id, locus } = label;
+fn binary_record(label: &VariantLabel, codes: &[u16], out: &mut Vec<u8>) -> io::Result<()> {
+    let VariantLabel { id, locus } = label;
     let with_dosages = has_fractions(codes);
     let fields = 1 + u32::from(with_dosages);
     let fixed = [
@@ -116,7 +116,7 @@ fn binary_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<
         samples.extend([descriptor(1, INT8), KEY_DS, descriptor(1, FLOAT)]);
         samples.extend(codes.iter().flat_map(|&code| match code {
             MISSING => MISSING_FLOAT.to_le_bytes(),
-            _ => (regrid(code, 1000) as f32 / 1000.0).to_le_bytes(),
+            _ => (requantise(code, 1000) as f32 / 1000.0).to_le_bytes(),
         }));
     }
     out.write_all(&(shared.len() as u32).to_le_bytes())?;
@@ -125,6 +125,7 @@ fn binary_record(label: &Label, codes: &[u16], out: &mut Vec<u8>) -> io::Result<
     out.write_all(&samples)
 }
 
+/// Returns BCF's type descriptor byte for fewer than 15 values of one type.
 fn descriptor(count: u8, kind: u8) -> u8 {
     count << 4 | kind
 }
