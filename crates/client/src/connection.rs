@@ -1,9 +1,9 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use cofit_protocol::analyst::{Answer, Reply, Request, RequestError};
-use cofit_protocol::{Charter, Coordinator, HandshakeError, greet};
-use cofit_transport::Link;
+use cofit_protocol::analyst::{Reply, Request, RequestError, Response};
+use cofit_protocol::{Charter, Coordinator};
+use cofit_transport::{HandshakeError, Link, handshake};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
@@ -46,7 +46,7 @@ impl Analyst {
         let has_other = self.charter.coordinators.len() > 1;
         let answer = tokio::select! {
             biased;
-            answer = link.receiver.recv::<Answer>() => answer,
+            answer = link.receiver.recv::<Response>() => answer,
             () = sleep(SMALL_ANSWER), if is_small && has_other => {
                 Ok(Err(RequestError::Unavailable("a coordinator is slow to answer".into())))
             }
@@ -96,7 +96,7 @@ impl Analyst {
                 ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
                 _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
             })?;
-        greet(&mut link, Some(self.charter.digest())).await.map_err(|error| match error {
+        handshake(&mut link, Some(self.charter.digest())).await.map_err(|error| match error {
             HandshakeError::Version(_) | HandshakeError::Charter { .. } => {
                 Error::Rejected(describe(&error))
             }

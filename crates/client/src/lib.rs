@@ -97,8 +97,8 @@ impl Analyst {
     pub async fn freeze(&mut self, list: &VariantList) -> Result<FreezeSummary, Error> {
         let mut pieces = Vec::new();
         for piece in list.to_bytes().chunks(PIECE_BYTES) {
-            self.tell(Request::PutPiece(piece.to_vec().into())).await?;
-            pieces.push(keys::piece_digest(piece));
+            self.tell(Request::PutListPart(piece.to_vec().into())).await?;
+            pieces.push(keys::list_part_digest(piece));
         }
         let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), pieces };
         self.tell(Request::Freeze(Signed::new(request, &self.identity))).await?;
@@ -128,7 +128,7 @@ impl Analyst {
     pub async fn web_login(&mut self) -> Result<Option<String>, Error> {
         for coordinator in 0..self.charter.coordinators.len() {
             (self.link, self.preferred) = (None, coordinator);
-            if let Some(link) = ask!(self, Request::Invitation, Invitation) {
+            if let Some(link) = ask!(self, Request::WebLogin, WebLogin) {
                 return Ok(Some(link));
             }
         }

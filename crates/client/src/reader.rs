@@ -57,7 +57,7 @@ pub async fn freeze(source: &mut impl CoordinatorApi, digest: Digest) -> Result<
     if certified.digest() != digest {
         return Err(untrusted("it gives another freeze"));
     }
-    Ok(certified.open(source.charter())?)
+    Ok(certified.verify(source.charter())?)
 }
 
 /// Packed. A freeze request can name one piece any number of times.
@@ -70,7 +70,7 @@ pub async fn frozen(
     let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
     for piece in &request.pieces {
-        bytes.extend(document(source, keys::piece(piece)).await?);
+        bytes.extend(document(source, keys::list_part(piece)).await?);
         if bytes.len() > MAX_LIST_BYTES {
             return Err(untrusted("the variant list is larger than any real one"));
         }
@@ -145,7 +145,7 @@ impl ScanReader {
         let charter = source.charter();
         let check = |(_, bytes): &(u64, _)| {
             let batch =
-                Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.open(charter)?;
+                Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.verify(charter)?;
             let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
             let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch is of another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
@@ -184,7 +184,7 @@ impl ScanReader {
         while let Some(sites) = self.snapshot.site_sets.get(self.planned) {
             let bytes = document(source, keys::plan(&request.id(), sites)).await?;
             let certified = Certified::<Plan>::from_bytes(&bytes)?;
-            let plan = certified.open(source.charter())?;
+            let plan = certified.verify(source.charter())?;
             if plan.scan != request.digest() || !request.may_run_on(&plan.sites) {
                 return Err(untrusted("a plan is of another scan"));
             }

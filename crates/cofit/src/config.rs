@@ -162,7 +162,7 @@ impl<T> Loaded<T> {
     }
 
     pub fn charter(&self, charter: &Path) -> Result<Arc<Charter>> {
-        Ok(Arc::new(Charter::read(&self.path(charter))?))
+        Ok(Arc::new(read_charter(&self.path(charter))?))
     }
 
     fn importer(
@@ -240,4 +240,10 @@ impl Profile {
         );
         Ok(Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity))))
     }
+}
+
+/// Reads the charter at `path` and checks that it is valid.
+pub(crate) fn read_charter(path: &Path) -> anyhow::Result<Charter> {
+    let read = || anyhow::Ok(Charter::from_toml(&std::fs::read_to_string(path)?)?);
+    read().map_err(|error| anyhow::anyhow!("cannot read the charter {}: {error}", path.display()))
 }

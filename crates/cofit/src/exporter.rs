@@ -1,11 +1,11 @@
 //! Serves a node's metrics to Prometheus. Labels are constants or the charter's names, and values
 //! count work and never people. `docs/monitoring.md` lists them.
 
+use cofit_core::PROTOCOL_VERSION;
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cofit_protocol::PROTOCOL_VERSION;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};

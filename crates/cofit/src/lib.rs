@@ -102,7 +102,7 @@ enum Command {
 
 /// Releases with the same protocol can work together.
 fn long_version() -> &'static str {
-    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), cofit_protocol::PROTOCOL_VERSION).leak()
+    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), cofit_core::PROTOCOL_VERSION).leak()
 }
 
 pub fn main() -> ExitCode {

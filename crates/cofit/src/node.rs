@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
+use cofit_core::PROTOCOL_VERSION;
 use cofit_custodian::Custodian;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::PROTOCOL_VERSION;
 use cofit_site::StoreImporter;
 use cofit_site::gateway::Gateway;
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};

@@ -6,9 +6,9 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::{Digest, DisclosureThresholds};
+use cofit_core::{Digest, DisclosureThresholds, PROTOCOL_VERSION};
 use cofit_masking::Identity;
-use cofit_protocol::{Charter, Coordinator, Member, PROTOCOL_VERSION};
+use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_transport::{Dial, Link, Listener, TlsDialer};
 use tempfile::TempDir;
 

@@ -6,7 +6,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
-    Answer, FreezeSummary, Overview, Reply, Request, RequestError, ScanControl, ScanState,
+    FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanControl, ScanState,
     ScanStatus, Snapshot,
 };
 use cofit_protocol::site::Job;
@@ -19,13 +19,17 @@ use crate::sites::{Attempts, Finished, UploadedBytes};
 
 const PAGE_BYTES: usize = 8 << 20;
 
-pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Answer {
+pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Response {
     let analyst =
         coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
     let desk = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
         desk.check_trust()?;
-        coordinator.book.even_if_full(coordinator.book.catch_up().await).await?;
+        coordinator
+            .book
+            .even_if_full(coordinator.book.catch_up().await)
+            .await
+            .map_err(request_error)?;
         desk.serve(request).await
     };
     let answer = answer.await;
@@ -56,16 +60,18 @@ impl RequestHandler<'_> {
         }
     }
 
-    async fn serve(&self, request: Request) -> Answer {
+    async fn serve(&self, request: Request) -> Response {
         let Coordinator { book, charter, switchboard, .. } = self.coordinator;
         Ok(match request {
             Request::Overview => Reply::Overview(Overview {
                 freeze: book.contents.borrow().freeze,
                 sites: charter.site_set().iter().map(|site| switchboard.health(site)).collect(),
             }),
-            Request::PutPiece(piece) => {
-                let key = keys::piece(&keys::piece_digest(&piece));
-                book.append(None, vec![Entry::Document { key, body: piece.into_vec() }]).await?;
+            Request::PutListPart(piece) => {
+                let key = keys::list_part(&keys::list_part_digest(&piece));
+                book.append(None, vec![Entry::Document { key, body: piece.into_vec() }])
+                    .await
+                    .map_err(request_error)?;
                 Reply::Done
             }
             Request::Freeze(request) => self.freeze(request).await?,
@@ -73,24 +79,32 @@ impl RequestHandler<'_> {
             Request::ScanControl(id, steer) => self.steer(id, steer).await?,
             Request::Status(id) => {
                 let scan = self.scan(&id).await?;
-                Reply::Status(Box::new(self.status(scan, book.ledger.witnessed().await?).await?))
+                Reply::Status(Box::new(
+                    self.status(scan, book.ledger.witnessed().await.map_err(request_error)?)
+                        .await
+                        .map_err(request_error)?,
+                ))
             }
-            Request::List => Reply::List(self.list().await?),
+            Request::List => Reply::List(self.list().await.map_err(request_error)?),
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
-                if upto > book.ledger.witnessed().await? {
+                if upto > book.ledger.witnessed().await.map_err(request_error)? {
                     return Err(RequestError::Unavailable(
                         "those batches are not witnessed yet".into(),
                     ));
                 }
-                let batches = book.ledger.batches(&scan.0, after, upto, PAGE_BYTES).await?;
+                let batches = book
+                    .ledger
+                    .batches(&scan.0, after, upto, PAGE_BYTES)
+                    .await
+                    .map_err(request_error)?;
                 Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
             }
-            Request::Document(key) => {
-                Reply::Document(self.coordinator.document(&key).await?.into())
-            }
-            Request::Invitation => {
-                Reply::Invitation(self.coordinator.invite.get().map(|invite| invite(self.key)))
+            Request::Document(key) => Reply::Document(
+                self.coordinator.document(&key).await.map_err(request_error)?.into(),
+            ),
+            Request::WebLogin => {
+                Reply::WebLogin(self.coordinator.invite.get().map(|invite| invite(self.key)))
             }
         })
     }
@@ -105,10 +119,10 @@ impl RequestHandler<'_> {
             .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
     }
 
-    async fn record(&self, entries: Vec<Entry>) -> Answer {
+    async fn record(&self, entries: Vec<Entry>) -> Response {
         let book = &self.coordinator.book;
-        let position = book.append(None, entries).await?;
-        book.settle(position.sequence).await?;
+        let position = book.append(None, entries).await.map_err(request_error)?;
+        book.settle(position.sequence).await.map_err(request_error)?;
         Ok(Reply::Done)
     }
 
@@ -127,7 +141,7 @@ impl RequestHandler<'_> {
             .collect()
     }
 
-    async fn freeze(&self, request: Signed<FreezeRequest>) -> Answer {
+    async fn freeze(&self, request: Signed<FreezeRequest>) -> Response {
         self.check_signature(&request)?;
         let sites = self.coordinator.charter.site_set();
         let not_ready = self.not_ready(&sites);
@@ -150,7 +164,7 @@ impl RequestHandler<'_> {
         .await
     }
 
-    async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Answer {
+    async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
         let Coordinator { book, charter, .. } = self.coordinator;
         let (request, id) = (&signed.body, signed.body.id());
@@ -183,7 +197,7 @@ impl RequestHandler<'_> {
         Ok(())
     }
 
-    async fn steer(&self, id: ScanId, steer: ScanControl) -> Answer {
+    async fn steer(&self, id: ScanId, steer: ScanControl) -> Response {
         let scan = self.scan(&id).await?;
         match (steer, scan.state()) {
             (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
@@ -212,13 +226,13 @@ impl RequestHandler<'_> {
 
     async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, RequestError> {
         let book = &self.coordinator.book;
-        book.even_if_full(book.confirm(0).await).await?;
+        book.even_if_full(book.confirm(0).await).await.map_err(request_error)?;
         // The watermark first: then the scan names the plan of every batch below it.
         let upto = *book.witnessed.borrow();
         let scan = self.scan(id).await?;
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
-        let status = self.status(scan, upto).await?;
+        let status = self.status(scan, upto).await.map_err(request_error)?;
         Ok(Snapshot { request, site_sets, status, upto, has_had_refusals })
     }
 
@@ -281,5 +295,15 @@ impl RequestHandler<'_> {
         let healths = sites.iter().map(|site| self.coordinator.switchboard.health(site));
         let behind = healths.filter(|site| !site.is_ready() || site.owed_rounds > 0);
         behind.max_by_key(|site| (!site.is_ready(), site.owed_rounds)).map(|site| site.name)
+    }
+}
+
+/// Tells the analyst whether a request that met this ledger error is worth sending again.
+fn request_error(error: LedgerError) -> RequestError {
+    match error {
+        LedgerError::DiskFull(_) | LedgerError::Corrupt(_) => {
+            RequestError::Rejected(error.to_string())
+        }
+        _ => RequestError::Unavailable(error.to_string()),
     }
 }

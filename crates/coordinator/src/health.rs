@@ -25,11 +25,11 @@ impl Coordinator {
             clock: SystemTime::now(),
             sites: shown.map(|site| self.switchboard.health(site)).collect(),
             freeze,
-            ledger_trouble: self.ledger_trouble(),
+            ledger_error: self.ledger_error(),
         }
     }
 
-    fn ledger_trouble(&self) -> Option<String> {
+    fn ledger_error(&self) -> Option<String> {
         match &*self.book.trust.borrow() {
             LedgerStatus::Verified => self.book.trouble(),
             LedgerStatus::Unverified => {
@@ -53,7 +53,7 @@ impl Coordinator {
             let scans = contents.scans.values().filter(|scan| scan.state() == state);
             gauge!("cofit_scans", "state" => state.to_string()).set(scans.count() as f64);
         }
-        gauge!("cofit_ledger_ok").set(u8::from(self.ledger_trouble().is_none()));
+        gauge!("cofit_ledger_ok").set(u8::from(self.ledger_error().is_none()));
         gauge!("cofit_ledger_entries").set(self.book.head.borrow().sequence as f64);
         gauge!("cofit_ledger_witnessed_entries").set(*self.book.witnessed.borrow() as f64);
     }

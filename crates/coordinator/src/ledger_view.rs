@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::{SiteName, SiteSet};
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError, Position};
+use cofit_core::{LedgerPosition, SiteName, SiteSet};
+use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{Charter, ScanId, ScanRequest, Signed};
 use serde::{Deserialize, Serialize};
@@ -92,7 +92,7 @@ pub struct LedgerView {
     pub contents: watch::Sender<ScanRegistry>,
     pub trust: watch::Sender<LedgerStatus>,
     /// The newest position that is known to be durable. `contents` is read up to here.
-    pub head: watch::Sender<Position>,
+    pub head: watch::Sender<LedgerPosition>,
     /// Rows are served only up to here: enough sites would notice if these were lost.
     pub witnessed: watch::Sender<u64>,
     charter: Arc<Charter>,
@@ -127,7 +127,7 @@ impl LedgerView {
         &self,
         fence: Option<&Lease>,
         entries: Vec<Entry>,
-    ) -> Result<Position, LedgerError> {
+    ) -> Result<LedgerPosition, LedgerError> {
         if *self.trust.borrow() != LedgerStatus::Verified {
             return Err(LedgerError::Unavailable("the sites have not vouched for it".into()));
         }
@@ -193,7 +193,11 @@ impl LedgerView {
     }
 
     /// Fails, and stops the coordinator for good, if the ledger lacks what `witness` has seen.
-    pub async fn require(&self, position: Position, witness: &str) -> Result<(), LedgerError> {
+    pub async fn require(
+        &self,
+        position: LedgerPosition,
+        witness: &str,
+    ) -> Result<(), LedgerError> {
         if self.ledger.contains(position).await? {
             return Ok(());
         }

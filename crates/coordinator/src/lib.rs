@@ -16,9 +16,9 @@ use std::sync::{Arc, OnceLock};
 use cofit_core::SiteSet;
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::{Charter, HandshakeError, greet};
-use cofit_transport::{Link, MemoryBudget};
+use cofit_protocol::Charter;
+use cofit_protocol::analyst::{Request, Response};
+use cofit_transport::{HandshakeError, Link, MemoryBudget, handshake};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -119,7 +119,7 @@ impl Coordinator {
     }
 
     /// Answers for the analyst with this key, who must be in the charter.
-    pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Answer {
+    pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Response {
         api::answer(self, analyst, request).await
     }
 
@@ -128,8 +128,8 @@ impl Coordinator {
         let holder = self.charter.holder_of(&link.peer);
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
         let allowance = || MemoryBudget::new(self.peer_memory_bytes());
-        link.draw_on(lock(&self.allowances).entry(link.peer).or_insert_with(allowance));
-        match greet(&mut link, Some(self.charter.digest())).await {
+        link.set_budget(lock(&self.allowances).entry(link.peer).or_insert_with(allowance));
+        match handshake(&mut link, Some(self.charter.digest())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.turned_away).remove(&link.peer)),
             Err(HandshakeError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::{OnSiteLoss, ScanId};
-use cofit_transport::{Task, spawn};
+use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger_view::{LedgerStatus, ScanRegistry};
@@ -74,7 +74,7 @@ fn scans_to_run(contents: &ScanRegistry) -> Vec<ScanId> {
 
 struct Supervisor {
     coordinator: Arc<Coordinator>,
-    drivers: BTreeMap<ScanId, (Lease, Task<()>)>,
+    drivers: BTreeMap<ScanId, (Lease, AbortOnDrop<()>)>,
     unclaimed: BTreeMap<ScanId, Instant>,
     /// A lease whose name tells the others how many sites this coordinator reaches.
     presence: Option<(Lease, Instant)>,

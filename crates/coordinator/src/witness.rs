@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::{SiteName, SiteSet};
-use cofit_ledger::{LedgerError, Position};
+use cofit_core::{LedgerPosition, SiteName, SiteSet};
+use cofit_ledger::LedgerError;
 use cofit_protocol::Signed;
-use cofit_protocol::site::{Memory, ToSite};
+use cofit_protocol::site::{ToSite, WitnessState};
 use cofit_transport::Sender;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -29,15 +29,15 @@ const ANNOUNCEMENTS: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct WitnessTracker {
-    announced: Mutex<Option<Signed<Position>>>,
-    unchecked: Mutex<BTreeMap<SiteName, Memory>>,
+    announced: Mutex<Option<Signed<LedgerPosition>>>,
+    unchecked: Mutex<BTreeMap<SiteName, WitnessState>>,
     /// The operator's word that these need not be heard.
     pub skipped_sites: Mutex<SiteSet>,
     news: Notify,
 }
 
 impl WitnessTracker {
-    pub fn hear(&self, site: &SiteName, memory: Memory) {
+    pub fn hear(&self, site: &SiteName, memory: WitnessState) {
         lock(&self.unchecked).insert(site.clone(), memory);
         self.news.notify_one();
     }
@@ -105,7 +105,8 @@ impl WitnessQuorum<'_> {
         let Coordinator { book, charter, notary, .. } = self.coordinator;
         let mut reports = std::mem::take(&mut *lock(&notary.unchecked));
         let mut sound = vec![*book.head.borrow()];
-        while let Some((site, Memory { position, has_caught_up })) = reports.first_key_value() {
+        while let Some((site, WitnessState { position, has_caught_up })) = reports.first_key_value()
+        {
             // Only a coordinator's signature may stop the ledger, or any one site could.
             let is_genuine =
                 |p: &&Signed<_>| sound.contains(&p.body) || p.is_from_coordinator(charter);

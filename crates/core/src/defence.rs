@@ -15,13 +15,13 @@ pub enum Defence {
     /// A total must match its linear tag.
     Tag,
     /// A header names the job's ticket.
-    TicketInHeader,
+    JobIdInHeader,
     /// A header names the job's subject.
     SubjectInHeader,
     /// An epoch's keys are random, and in memory only.
     FreshKeys,
     /// An epoch's tickets rise.
-    RisingTickets,
+    IncreasingJobIds,
     /// Each of an epoch's keys is signed by its site.
     SignedOffers,
     /// A request is signed by an analyst of the charter.

@@ -3,8 +3,8 @@ use std::path::Path;
 
 use cofit_core::{Digest, durable};
 use cofit_imputation::model::{ChunkEntry, ModelWriter, Release};
-use cofit_protocol::{Custodian, greet};
-use cofit_transport::Dial;
+use cofit_protocol::Custodian;
+use cofit_transport::{Dial, handshake};
 use serde_bytes::ByteBuf;
 use tokio::task::block_in_place;
 
@@ -23,7 +23,7 @@ pub async fn fetch(
     path: &Path,
 ) -> Result<(), Error> {
     let mut link = dialer.dial(&custodian.address, custodian.key).await.map_err(Error::Dial)?;
-    greet(&mut link, Some(charter)).await?;
+    handshake(&mut link, Some(charter)).await?;
     let release: Release = link.receiver.recv().await?;
     let found = release.manifest.digest().to_string();
     if found != custodian.model {

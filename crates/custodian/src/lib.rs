@@ -35,7 +35,7 @@ pub enum Error {
     #[error(transparent)]
     Dial(std::io::Error),
     #[error(transparent)]
-    Greeting(#[from] cofit_protocol::HandshakeError),
+    Greeting(#[from] cofit_transport::HandshakeError),
     #[error(transparent)]
     Link(#[from] cofit_transport::LinkError),
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
-use cofit_protocol::{Charter, greet};
-use cofit_transport::{Link, MemoryBudget};
+use cofit_protocol::Charter;
+use cofit_transport::{Link, MemoryBudget, handshake};
 use serde_bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
@@ -56,7 +56,7 @@ impl Custodian {
                     let Some(link) = link else { return Ok(()) };
                     if let Some(site) = self.charter.site_with_key(&link.peer) {
                         tracing::info!(%site, "serving the model");
-                        link.draw_on(allowances.entry(site).or_insert_with(|| MemoryBudget::new(SITE_BYTES)));
+                        link.set_budget(allowances.entry(site).or_insert_with(|| MemoryBudget::new(SITE_BYTES)));
                         sites.spawn(serve(link, self.charter.clone(), model.clone()));
                     }
                 }
@@ -96,7 +96,7 @@ async fn serve(
     model: Arc<Model>,
 ) -> Result<Infallible, Error> {
     link.receiver.set_frame_limit(FRAME_LIMIT);
-    greet(&mut link, Some(charter.digest())).await?;
+    handshake(&mut link, Some(charter.digest())).await?;
     link.sender.send(model.release());
     loop {
         let chunk = link.receiver.recv::<u32>().await? as usize;

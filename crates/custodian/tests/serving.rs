@@ -5,8 +5,8 @@ use cofit_custodian::{Custodian, Error, fetch, model_path, open_whole};
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
-use cofit_protocol::{Charter, Member, greet};
-use cofit_transport::{Link, Listener, TlsDialer};
+use cofit_protocol::{Charter, Member};
+use cofit_transport::{Link, Listener, TlsDialer, handshake};
 use serde_bytes::Bytes;
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -131,7 +131,7 @@ async fn a_broken_fetch_keeps_its_sound_chunks_and_no_others() {
     // Serves what is asked for, with the wrong bytes for one chunk, and returns the requests.
     let mut serve = async |forged: u32| {
         let (mut link, mut asked) = (arrivals.recv().await.unwrap(), Vec::new());
-        greet(&mut link, Some(setting.charter.digest())).await.unwrap();
+        handshake(&mut link, Some(setting.charter.digest())).await.unwrap();
         link.sender.send(model.release());
         while let Ok(chunk) = link.receiver.recv::<u32>().await {
             asked.push(chunk);

@@ -1,24 +1,25 @@
 //! Backup and restore. The chain depends on the entries alone, so appending one ledger's entries
 //! to another gives the same positions, whichever back ends the two are.
 
+use cofit_core::LedgerPosition;
 use std::path::Path;
 
-use crate::{Ledger, LedgerError, LedgerRecord, Position, RecordFilter, Result, SqliteLedger};
+use crate::{Ledger, LedgerError, LedgerRecord, RecordFilter, Result, SqliteLedger};
 
 const PAGE_BYTES: usize = 16 << 20;
 
 /// Copies a live ledger into an embedded one in `directory`, checking every hash on the way.
 /// If an earlier backup is there, only what is new is copied.
-pub async fn backup(ledger: &dyn Ledger, directory: &Path) -> Result<Position> {
+pub async fn backup(ledger: &dyn Ledger, directory: &Path) -> Result<LedgerPosition> {
     copy(ledger, &SqliteLedger::open(directory).await?).await
 }
 
 /// Copies the backup in `directory` into a ledger that is empty, or an older state of the same one.
-pub async fn restore(directory: &Path, ledger: &dyn Ledger) -> Result<Position> {
+pub async fn restore(directory: &Path, ledger: &dyn Ledger) -> Result<LedgerPosition> {
     copy(&SqliteLedger::open_existing(directory).await?, ledger).await
 }
 
-async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<Position> {
+async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<LedgerPosition> {
     let confirmed = match source.confirm(0).await {
         // A full disk is just when one wants a copy, and what it shows is what it holds.
         Err(LedgerError::DiskFull(_)) => {
@@ -52,7 +53,7 @@ async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<Position> {
     Ok(target.confirm(confirmed.witnessed).await?.head)
 }
 
-fn end_of_unbroken(start: Position, page: &[LedgerRecord]) -> Result<Position> {
+fn end_of_unbroken(start: LedgerPosition, page: &[LedgerRecord]) -> Result<LedgerPosition> {
     let mut end = start;
     for record in page {
         if record.previous != end.hash || record.position.sequence != end.sequence + 1 {

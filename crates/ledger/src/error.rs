@@ -1,6 +1,5 @@
+use cofit_core::LedgerPosition;
 use serde::{Deserialize, Serialize};
-
-use crate::Position;
 
 pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
 
@@ -21,7 +20,7 @@ pub enum LedgerError {
 }
 
 impl LedgerError {
-    pub(crate) fn gone_back(acknowledged: Position) -> Self {
+    pub(crate) fn gone_back(acknowledged: LedgerPosition) -> Self {
         Self::Corrupt(format!(
             "it has gone back in time and lacks entry {}, which it had acknowledged; put the \
              current ledger back",

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use cofit_core::Digest;
+use cofit_core::LedgerPosition;
 use serde::{Deserialize, Serialize};
 
 pub use copy::{backup, restore};
@@ -23,14 +23,6 @@ pub use memory::{MemoryLedger, MemorySnapshot};
 pub use postgres::{PostgresLedger, check_url};
 pub use record::{Entry, LedgerRecord, RecordFilter};
 pub use sqlite::{SqliteLedger, run_helper_if_asked};
-
-/// An entry's number, from 1, with a hash that covers it and all before it.
-/// The default is the empty ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
-    pub sequence: u64,
-    pub hash: Digest,
-}
 
 /// The right to write under a name, until someone else takes it or it is released.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +34,7 @@ pub struct Lease {
 /// A head that is known to be durable, and how far the sites have acknowledged the ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmed {
-    pub head: Position,
+    pub head: LedgerPosition,
     pub witnessed: u64,
 }
 
@@ -58,10 +50,10 @@ pub struct PublishedCount {
 pub trait Ledger: Send + Sync {
     /// Appends all of `entries` or none, and returns the durable head. It makes a real write even
     /// if every key was there already.
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position>;
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition>;
 
     /// The newest entry. Unlike [`Ledger::confirm`], this need not write.
-    async fn head(&self) -> Result<Position>;
+    async fn head(&self) -> Result<LedgerPosition>;
 
     /// Raises the watermark to `witnessed` with a real write, so that all that was visible before
     /// the call is durable after it. A watermark beyond the head is [`LedgerError::Corrupt`].
@@ -70,7 +62,7 @@ pub trait Ledger: Send + Sync {
     async fn witnessed(&self) -> Result<u64>;
 
     /// Whether this ledger's history passes through `position`.
-    async fn contains(&self, position: Position) -> Result<bool>;
+    async fn contains(&self, position: LedgerPosition) -> Result<bool>;
 
     /// Records in order, checked against their hashes, for as long as their bodies fit in
     /// `max_bytes`; but at least one if there is any.

@@ -1,5 +1,6 @@
 //! A ledger in memory, on tokio's clock, for simulations.
 
+use cofit_core::LedgerPosition;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -7,10 +8,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::time::Instant;
 
-use crate::record::{BATCH, Content, bitmap, take_fitting};
+use crate::record::{BATCH, Content, HashChain, bitmap, take_fitting};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
-    RecordFilter, Result,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
+    Result,
 };
 
 /// Clones share one ledger.
@@ -72,7 +73,7 @@ impl MemoryLedger {
 }
 
 impl MemorySnapshot {
-    fn head(&self) -> Position {
+    fn head(&self) -> LedgerPosition {
         self.records.last().map(|record| record.position).unwrap_or_default()
     }
 
@@ -116,7 +117,7 @@ impl MemorySnapshot {
 
 #[async_trait]
 impl Ledger for MemoryLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = Content::all(entries)?;
         self.write(|disk| {
             if fence.is_some_and(|lease| !disk.holds(lease)) {
@@ -139,7 +140,7 @@ impl Ledger for MemoryLedger {
         })
     }
 
-    async fn head(&self) -> Result<Position> {
+    async fn head(&self) -> Result<LedgerPosition> {
         Ok(self.lock().disk.head())
     }
 
@@ -157,9 +158,9 @@ impl Ledger for MemoryLedger {
         Ok(self.lock().disk.witnessed)
     }
 
-    async fn contains(&self, position: Position) -> Result<bool> {
+    async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         let Some(index) = position.sequence.checked_sub(1) else {
-            return Ok(position == Position::default());
+            return Ok(position == LedgerPosition::default());
         };
         Ok(self.lock().disk.records.get(index as usize).is_some_and(|r| r.position == position))
     }

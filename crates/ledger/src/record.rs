@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use cofit_core::Digest;
+use cofit_core::{Digest, LedgerPosition};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{LedgerError, Position, Result};
+use crate::{LedgerError, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
@@ -101,10 +101,16 @@ impl Content {
     }
 }
 
-impl Position {
+/// Extends the ledger's hash chain by one entry.
+pub(crate) trait HashChain {
+    /// Returns the position of the next entry, whose content has the digest `content`.
+    fn followed_by(self, content: Digest) -> Self;
+}
+
+impl HashChain for LedgerPosition {
     /// The chain uses SHA-256 because PostgreSQL has it: the server can then extend the chain
     /// within one statement, and no client holds a lock across a round trip.
-    pub(crate) fn followed_by(self, content: Digest) -> Self {
+    fn followed_by(self, content: Digest) -> Self {
         let hash = Sha256::new().chain_update(self.hash.0).chain_update(content.0).finalize();
         Self { sequence: self.sequence + 1, hash: Digest(hash.into()) }
     }
@@ -113,7 +119,7 @@ impl Position {
 /// An entry in its place in the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerRecord {
-    pub position: Position,
+    pub position: LedgerPosition,
     /// The hash of the position before.
     pub previous: Digest,
     pub(crate) content: Content,
@@ -122,7 +128,7 @@ pub struct LedgerRecord {
 impl LedgerRecord {
     pub(crate) fn checked(self) -> Result<Self> {
         let sequence = self.position.sequence;
-        let before = Position { sequence: sequence.saturating_sub(1), hash: self.previous };
+        let before = LedgerPosition { sequence: sequence.saturating_sub(1), hash: self.previous };
         if before.followed_by(self.content.digest()) != self.position {
             return Err(LedgerError::damaged(format!("entry {sequence} does not match its hash")));
         }
@@ -185,14 +191,14 @@ pub(crate) fn signed(value: u64) -> i64 {
 /// The newest position that a handle has been told is durable. Every later call checks that the
 /// database still has it, which notices one that was replaced under a running process.
 #[derive(Default)]
-pub(crate) struct Acknowledged(Mutex<Position>);
+pub(crate) struct Acknowledged(Mutex<LedgerPosition>);
 
 impl Acknowledged {
-    pub fn get(&self) -> Position {
+    pub fn get(&self) -> LedgerPosition {
         *self.0.lock().expect("no panic under this lock")
     }
 
-    pub fn raise(&self, position: Position) {
+    pub fn raise(&self, position: LedgerPosition) {
         let mut newest = self.0.lock().expect("no panic under this lock");
         if position.sequence > newest.sequence {
             *newest = position;

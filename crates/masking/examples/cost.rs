@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use cofit_core::Digest;
-use cofit_masking::{Contribution, Epoch, Handshake, Identity};
+use cofit_masking::{Contribution, Epoch, Identity, KeyExchange};
 
 const SITES: [usize; 5] = [3, 14, 30, 50, 100];
 /// An empty round, then 512 variants at 14 words each, and at 104.
@@ -47,11 +47,11 @@ fn epochs(sites: usize) -> Vec<Epoch> {
     let identities: Vec<_> = (0..sites).map(|_| Identity::generate()).collect();
     let members: Vec<_> = identities.iter().map(Identity::public).collect();
     let (handshakes, offers): (Vec<_>, Vec<_>) =
-        identities.iter().map(|identity| Handshake::begin(identity, Digest::default())).unzip();
+        identities.iter().map(|identity| KeyExchange::begin(identity, Digest::default())).unzip();
     let sites = handshakes.into_iter().enumerate();
     let mut paired: Vec<_> =
         sites.map(|(site_index, site)| site.pair(site_index, &members, &offers).unwrap()).collect();
-    let sealed = paired[0].deal();
+    let sealed = paired[0].seal_group_key();
     paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
 }
 
@@ -62,7 +62,8 @@ fn round(epochs: &mut [Epoch], ticket: u64, words: usize) -> [Duration; 3] {
     let (mut masking, mut opening) = (Duration::ZERO, Duration::ZERO);
     let (mut jobs, mut uploads) = (Vec::new(), Vec::new());
     for epoch in epochs {
-        let (mut job, mine) = (epoch.open_job(ticket, Digest::default()).unwrap(), times(1));
+        let (mut job, mine) =
+            (epoch.start_job(cofit_core::JobId(ticket), Digest::default()).unwrap(), times(1));
         let (upload, time) = timed(|| job.mask(mine));
         masking += time;
         jobs.push(job);
@@ -71,7 +72,7 @@ fn round(epochs: &mut [Epoch], ticket: u64, words: usize) -> [Duration; 3] {
     let mut total = uploads.pop().unwrap();
     let ((), adding) = timed(|| uploads.iter().for_each(|upload| total.add(upload).unwrap()));
     for job in &mut jobs {
-        let (opened, time) = timed(|| job.open(&total));
+        let (opened, time) = timed(|| job.unmask(&total));
         opening += time;
         assert_eq!(opened, Ok(times(sites.into())));
     }

@@ -12,7 +12,7 @@ use sha2::Sha256;
 use x25519_dalek::StaticSecret;
 
 use crate::secret::Secret;
-use crate::{Identity, MaskError, PublicKey, Rounds, Signature};
+use crate::{Identity, MaskError, MaskingSession, PublicKey, Signature};
 
 /// The site index that picks the group key, and puts the pad on every total.
 pub(crate) const DEALER: usize = 0;
@@ -42,7 +42,7 @@ pub struct SealedGroupKey {
 }
 
 /// A site that has made its offer, and waits for the others'.
-pub struct Handshake {
+pub struct KeyExchange {
     context: Digest,
     me: PublicKey,
     secret: StaticSecret,
@@ -51,7 +51,7 @@ pub struct Handshake {
     group_key: Secret,
 }
 
-impl Handshake {
+impl KeyExchange {
     /// The `context` hashes all that the sites must agree on: charter, site set and version.
     pub fn begin(identity: &Identity, context: Digest) -> (Self, Offer) {
         let fresh = |purpose| match Defence::FreshKeys.is_enabled() {
@@ -141,7 +141,7 @@ pub struct Paired {
 
 impl Paired {
     /// At site index 0, the group key sealed for each site index, its own included. At the others, nothing.
-    pub fn deal(&mut self) -> Vec<SealedGroupKey> {
+    pub fn seal_group_key(&mut self) -> Vec<SealedGroupKey> {
         if self.site_index != DEALER {
             return Vec::new();
         }
@@ -195,16 +195,24 @@ impl Epoch {
     }
 
     /// Begins the job that `subject` hashes. Tickets must rise, so no header is ever masked twice.
-    pub fn open_job(&mut self, ticket: u64, subject: Digest) -> Result<Rounds, MaskError> {
+    pub fn start_job(
+        &mut self,
+        id: cofit_core::JobId,
+        subject: Digest,
+    ) -> Result<MaskingSession, MaskError> {
+        let ticket = id.0;
         if let Some(last) = self.last_ticket.filter(|&last| ticket <= last)
-            && Defence::RisingTickets.is_enabled()
+            && Defence::IncreasingJobIds.is_enabled()
         {
             return Err(MaskError::StaleTicket { ticket, last });
         }
         self.last_ticket = Some(ticket);
-        let ticket = if Defence::TicketInHeader.is_enabled() { ticket } else { 0 };
+        let ticket = if Defence::JobIdInHeader.is_enabled() { ticket } else { 0 };
         let subject =
             if Defence::SubjectInHeader.is_enabled() { subject } else { Digest::default() };
-        Ok(Rounds::new(self.keys.clone(), Digest::of("cofit 1 job", &(self.id, ticket, subject))))
+        Ok(MaskingSession::new(
+            self.keys.clone(),
+            Digest::of("cofit 1 job", &(self.id, ticket, subject)),
+        ))
     }
 }

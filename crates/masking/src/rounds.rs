@@ -33,7 +33,7 @@ impl fmt::Debug for Contribution {
     }
 }
 
-pub struct Rounds {
+pub struct MaskingSession {
     keys: Arc<EpochKeys>,
     /// Hashes the epoch, the ticket, the subject, and every header and total so far.
     transcript: Digest,
@@ -42,7 +42,7 @@ pub struct Rounds {
     waiting: Option<Shape>,
 }
 
-impl Rounds {
+impl MaskingSession {
     pub(crate) fn new(keys: Arc<EpochKeys>, job: Digest) -> Self {
         Self { keys, transcript: job, round: 0, waiting: None }
     }
@@ -85,7 +85,7 @@ impl Rounds {
     }
 
     /// Checks and opens the total of the last upload's round. Each round gets one try.
-    pub fn open(&mut self, total: &Masked) -> Result<Contribution, MaskError> {
+    pub fn unmask(&mut self, total: &Masked) -> Result<Contribution, MaskError> {
         let shape = self.waiting.take().ok_or(MaskError::NothingToOpen)?;
         if total.shape() != shape {
             return Err(MaskError::Shape);

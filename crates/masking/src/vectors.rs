@@ -39,7 +39,7 @@ fn contribution(kind: &Value, values: &Value) -> Contribution {
 /// Pairs one site index with the frozen offers, or with `offers` in their place.
 fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
     let site = &vectors["sites"][site_index];
-    let (handshake, offer) = Handshake::begin_with(
+    let (handshake, offer) = KeyExchange::begin_with(
         &Identity::from_seed(parse(&site["identity_seed"])),
         parse(&vectors["context"]),
         &Secret::new(parse(&site["x25519_secret"])),
@@ -55,18 +55,19 @@ fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Pa
 }
 
 /// One site's job, run up to its upload in round `last`.
-fn run_to(vectors: &Value, site_index: usize, last: usize) -> Rounds {
+fn run_to(vectors: &Value, site_index: usize, last: usize) -> MaskingSession {
     let sealed = parse(&vectors["sites"][site_index]["sealed_group_key"]);
     let mut epoch = pair(vectors, site_index, None).unwrap().finish(&sealed).unwrap();
     assert_eq!(epoch.id(), parse::<Digest>(&vectors["epoch"]));
     let ticket = vectors["ticket"].as_u64().unwrap();
-    let mut rounds = epoch.open_job(ticket, parse(&vectors["subject"])).unwrap();
+    let mut rounds =
+        epoch.start_job(cofit_core::JobId(ticket), parse(&vectors["subject"])).unwrap();
     for (number, round) in list(&vectors["rounds"]).enumerate().take(last + 1) {
         let upload = rounds.mask(contribution(&round["kind"], &round["contributions"][site_index]));
         assert_eq!(wire(&rounds.transcript()), round["header"]);
         assert_eq!(wire(&upload), round["uploads"][site_index]);
         if number < last {
-            let opened = rounds.open(&parse(&round["total"])).unwrap();
+            let opened = rounds.unmask(&parse(&round["total"])).unwrap();
             assert_eq!(opened, contribution(&round["kind"], &round["opened"]));
         }
     }
@@ -76,7 +77,7 @@ fn run_to(vectors: &Value, site_index: usize, last: usize) -> Rounds {
 #[test]
 fn honest_sites_send_the_frozen_bytes() {
     let vectors = vectors();
-    let sealed = pair(&vectors, 0, None).unwrap().deal();
+    let sealed = pair(&vectors, 0, None).unwrap().seal_group_key();
     for (site_index, site) in list(&vectors["sites"]).enumerate() {
         assert_eq!(wire(&sealed[site_index]), site["sealed_group_key"]);
         let rounds = run_to(&vectors, site_index, list(&vectors["rounds"]).count());
@@ -99,7 +100,7 @@ fn corrupt_messages_give_the_frozen_errors() {
             pair(&vectors, 0, None).unwrap().finish(&parse(sealed)).err()
         } else {
             let round = case["round"].as_u64().unwrap() as usize;
-            run_to(&vectors, 0, round).open(&parse(&case["total"])).err()
+            run_to(&vectors, 0, round).unmask(&parse(&case["total"])).err()
         };
         let error = format!("{error:?}");
         let expected = format!("Some({}", case["error"].as_str().unwrap());

@@ -15,8 +15,8 @@ fn members(sites: usize) -> Vec<PublicKey> {
     identities(sites).iter().map(Identity::public).collect()
 }
 
-fn begin(sites: usize) -> (Vec<Handshake>, Vec<Offer>) {
-    identities(sites).iter().map(|identity| Handshake::begin(identity, CONTEXT)).unzip()
+fn begin(sites: usize) -> (Vec<KeyExchange>, Vec<Offer>) {
+    identities(sites).iter().map(|identity| KeyExchange::begin(identity, CONTEXT)).unzip()
 }
 
 fn pair(sites: usize) -> Vec<Paired> {
@@ -29,15 +29,18 @@ fn pair(sites: usize) -> Vec<Paired> {
 
 fn epochs(sites: usize) -> Vec<Epoch> {
     let mut paired = pair(sites);
-    let sealed = paired[0].deal();
+    let sealed = paired[0].seal_group_key();
     paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
 }
 
-fn job(epochs: &mut [Epoch], ticket: u64) -> Vec<Rounds> {
-    epochs.iter_mut().map(|epoch| epoch.open_job(ticket, SUBJECT).unwrap()).collect()
+fn job(epochs: &mut [Epoch], ticket: u64) -> Vec<MaskingSession> {
+    epochs
+        .iter_mut()
+        .map(|epoch| epoch.start_job(cofit_core::JobId(ticket), SUBJECT).unwrap())
+        .collect()
 }
 
-fn mask(job: &mut [Rounds], mine: impl Fn(usize) -> Contribution) -> Vec<Masked> {
+fn mask(job: &mut [MaskingSession], mine: impl Fn(usize) -> Contribution) -> Vec<Masked> {
     job.iter_mut().enumerate().map(|(site_index, rounds)| rounds.mask(mine(site_index))).collect()
 }
 
@@ -47,11 +50,11 @@ fn add(uploads: &[Masked]) -> Masked {
     total
 }
 
-fn sum(job: &mut [Rounds], mine: impl Fn(usize) -> Contribution) -> Contribution {
+fn sum(job: &mut [MaskingSession], mine: impl Fn(usize) -> Contribution) -> Contribution {
     let total = add(&mask(job, mine));
     assert!(total.masks_cancel());
     let total = postcard::from_bytes(&postcard::to_stdvec(&total).unwrap()).unwrap();
-    let opened: Vec<_> = job.iter_mut().map(|rounds| rounds.open(&total).unwrap()).collect();
+    let opened: Vec<_> = job.iter_mut().map(|rounds| rounds.unmask(&total).unwrap()).collect();
     opened.into_iter().next().unwrap()
 }
 
@@ -82,7 +85,7 @@ fn words_keep_their_whole_range_and_never_wrap_silently() {
     let extremes = |site_index: usize| Words(vec![[i64::MAX, i64::MAX, i64::MIN][site_index], -1]);
     assert_eq!(sum(&mut job, extremes), Words(vec![i64::MAX - 1, -3]));
     let total = add(&mask(&mut job, |_| Words(vec![i64::MAX / 2])));
-    assert_eq!(job[0].open(&total), Err(MaskError::Tag));
+    assert_eq!(job[0].unmask(&total), Err(MaskError::Tag));
 }
 
 #[test]
@@ -164,16 +167,16 @@ fn masks_cancel_only_over_one_upload_from_each_site_for_one_header() {
         assert!(!add(&[now[0].clone(), now[1].clone(), third.clone()]).masks_cancel());
     }
     let mut split = job(&mut epochs[..2], 3);
-    split.push(epochs[2].open_job(3, Digest([9; 32])).unwrap());
+    split.push(epochs[2].start_job(cofit_core::JobId(3), Digest([9; 32])).unwrap());
     let total = add(&mask(&mut split, ones));
-    assert_eq!(split[0].open(&total), Err(MaskError::MasksRemain));
+    assert_eq!(split[0].unmask(&total), Err(MaskError::MasksRemain));
 }
 
 #[test]
 fn a_site_that_has_missed_a_total_cannot_join_the_next_round() {
     let mut job = job(&mut epochs(3), 0);
     let total = add(&mask(&mut job, |_| Words(vec![1])));
-    job[..2].iter_mut().for_each(|rounds| drop(rounds.open(&total).unwrap()));
+    job[..2].iter_mut().for_each(|rounds| drop(rounds.unmask(&total).unwrap()));
     assert!(!add(&mask(&mut job, |_| Words(vec![1]))).masks_cancel());
 }
 
@@ -188,7 +191,7 @@ fn every_flipped_bit_of_a_total_is_caught() {
             assert_eq!(total.size_bytes(), bytes);
             let mut wire = postcard::to_stdvec(&total).unwrap();
             *wire.iter_mut().nth_back(bit / 8).unwrap() ^= 1 << (bit % 8);
-            assert!(job[0].open(&postcard::from_bytes(&wire).unwrap()).is_err(), "bit {bit}");
+            assert!(job[0].unmask(&postcard::from_bytes(&wire).unwrap()).is_err(), "bit {bit}");
         }
     }
 }
@@ -197,16 +200,16 @@ fn every_flipped_bit_of_a_total_is_caught() {
 fn replayed_doubled_and_misshapen_totals_are_refused() {
     let mut job = job(&mut epochs(4), 0);
     let first = add(&mask(&mut job, |_| Words(vec![1; 8])));
-    job.iter_mut().for_each(|rounds| drop(rounds.open(&first).unwrap()));
-    assert_eq!(job[0].open(&first), Err(MaskError::NothingToOpen));
+    job.iter_mut().for_each(|rounds| drop(rounds.unmask(&first).unwrap()));
+    assert_eq!(job[0].unmask(&first), Err(MaskError::NothingToOpen));
 
     let mut second = add(&mask(&mut job, |_| Words(vec![1; 8])));
-    assert_eq!(job[0].open(&first), Err(MaskError::Tag));
-    assert_eq!(job[0].open(&second), Err(MaskError::NothingToOpen));
-    assert_eq!(job[1].open(&add(&[second.clone(), second.clone()])), Err(MaskError::Tag));
+    assert_eq!(job[0].unmask(&first), Err(MaskError::Tag));
+    assert_eq!(job[0].unmask(&second), Err(MaskError::NothingToOpen));
+    assert_eq!(job[1].unmask(&add(&[second.clone(), second.clone()])), Err(MaskError::Tag));
     for (site_index, other) in [(2, Words(vec![1; 7])), (3, Reals(vec![1.0; 7]))] {
         let other = self::job(&mut epochs(1), 0)[0].mask(other);
-        assert_eq!(job[site_index].open(&other), Err(MaskError::Shape));
+        assert_eq!(job[site_index].unmask(&other), Err(MaskError::Shape));
         assert_eq!(second.add(&other), Err(MaskError::Shape));
     }
 }
@@ -214,9 +217,9 @@ fn replayed_doubled_and_misshapen_totals_are_refused() {
 #[test]
 fn tickets_must_rise() {
     let epoch = &mut epochs(1)[0];
-    epoch.open_job(5, SUBJECT).unwrap();
+    epoch.start_job(cofit_core::JobId(5), SUBJECT).unwrap();
     for ticket in [5, 4] {
-        let refusal = epoch.open_job(ticket, SUBJECT).err();
+        let refusal = epoch.start_job(cofit_core::JobId(ticket), SUBJECT).err();
         assert_eq!(refusal, Some(MaskError::StaleTicket { ticket, last: 5 }));
     }
 }
@@ -228,7 +231,7 @@ fn a_handshake_refuses_offers_that_were_tampered_with() {
         tamper(&mut members, &mut offers);
         handshakes.remove(0).pair(0, &members, &offers).err().unwrap()
     };
-    let offer = |seed, context| Handshake::begin(&Identity::from_seed([seed; 32]), context).1;
+    let offer = |seed, context| KeyExchange::begin(&Identity::from_seed([seed; 32]), context).1;
     let forged = MaskError::ForgedOffer { site_index: 2 };
     assert_eq!(refusal(&|_, offers| offers[2] = offer(77, CONTEXT)), forged);
     assert_eq!(refusal(&|_, offers| offers[2] = offer(2, SUBJECT)), forged);
@@ -241,9 +244,9 @@ fn a_handshake_refuses_offers_that_were_tampered_with() {
 #[test]
 fn a_group_key_opens_only_at_its_own_site_in_its_own_epoch() {
     let (mut paired, mut earlier) = (pair(3), pair(3));
-    assert!(paired[1].deal().is_empty());
-    let sealed = paired[0].deal();
-    for key in [&earlier[0].deal()[2], &sealed[2]] {
+    assert!(paired[1].seal_group_key().is_empty());
+    let sealed = paired[0].seal_group_key();
+    for key in [&earlier[0].seal_group_key()[2], &sealed[2]] {
         assert_eq!(paired.pop().unwrap().finish(key).err(), Some(MaskError::ForgedGroupKey));
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SiteName, SiteSet};
-use cofit_ledger::LedgerError;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -13,7 +12,7 @@ use crate::{FreezeRequest, ScanId, ScanRequest, Signed};
 pub enum Request {
     Overview,
     /// Store a piece of a variant list, ahead of a freeze.
-    PutPiece(ByteBuf),
+    PutListPart(ByteBuf),
     Freeze(Signed<FreezeRequest>),
     Submit(Box<Signed<ScanRequest>>),
     Status(ScanId),
@@ -28,7 +27,7 @@ pub enum Request {
     },
     Document(String),
     /// A link that lets a browser into this coordinator's web page, once.
-    Invitation,
+    WebLogin,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -39,7 +38,7 @@ pub enum ScanControl {
     Prioritise(i32),
 }
 
-pub type Answer = Result<Reply, RequestError>;
+pub type Response = Result<Reply, RequestError>;
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
@@ -52,7 +51,7 @@ pub enum Reply {
     Batches(Vec<(u64, ByteBuf)>),
     Document(ByteBuf),
     /// None from a coordinator that serves no page.
-    Invitation(Option<String>),
+    WebLogin(Option<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -62,15 +61,6 @@ pub enum RequestError {
     Unavailable(String),
     #[error("{0}")]
     Rejected(String),
-}
-
-impl From<LedgerError> for RequestError {
-    fn from(error: LedgerError) -> Self {
-        match error {
-            LedgerError::DiskFull(_) | LedgerError::Corrupt(_) => Self::Rejected(error.to_string()),
-            _ => Self::Unavailable(error.to_string()),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

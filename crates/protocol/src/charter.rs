@@ -1,5 +1,4 @@
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, DisclosureThresholds, SiteName, SiteSet};
@@ -59,8 +58,8 @@ pub struct Custodian {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CharterError {
-    #[error("cannot read the charter {path}: {problem}")]
-    Unreadable { path: String, problem: String },
+    #[error("{0}")]
+    Syntax(String),
     #[error("the charter is not valid: {0}")]
     Invalid(String),
 }
@@ -94,14 +93,9 @@ impl Coordinator {
 }
 
 impl Charter {
-    pub fn read(path: &Path) -> Result<Self, CharterError> {
-        let unreadable = |problem: String| CharterError::Unreadable {
-            path: path.display().to_string(),
-            problem,
-        };
-        let text = std::fs::read_to_string(path).map_err(|e| unreadable(e.to_string()))?;
-        let charter: Self = parse_toml(&text).map_err(unreadable)?;
-        charter.check().map_err(|e| unreadable(e.to_string()))?;
+    pub fn from_toml(text: &str) -> Result<Self, CharterError> {
+        let charter: Self = parse_toml(text).map_err(CharterError::Syntax)?;
+        charter.check()?;
         Ok(charter)
     }
 

@@ -2,14 +2,14 @@
 
 pub mod analyst;
 mod charter;
-mod greeting;
+mod health;
 mod records;
 mod request;
 mod signed;
 pub mod site;
 
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
-pub use greeting::{HandshakeError, HealthReport, PROTOCOL_VERSION, check_up, greet};
+pub use health::HealthReport;
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, Record, Signable, Signed, VerificationError};

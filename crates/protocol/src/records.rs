@@ -147,7 +147,7 @@ record!(Freeze, "cofit freeze");
 record!(Plan, "cofit plan");
 record!(Batch, "cofit batch");
 
-impl Signable for cofit_ledger::Position {
+impl Signable for cofit_core::LedgerPosition {
     const DOMAIN: &'static str = "cofit ledger position";
 }
 
@@ -165,11 +165,11 @@ pub mod keys {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
     }
 
-    pub fn piece(digest: &Digest) -> String {
+    pub fn list_part(digest: &Digest) -> String {
         format!("piece/{digest}")
     }
 
-    pub fn piece_digest(bytes: &[u8]) -> Digest {
+    pub fn list_part_digest(bytes: &[u8]) -> Digest {
         Digest::of_bytes("cofit piece", bytes)
     }
 }

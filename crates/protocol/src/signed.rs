@@ -99,7 +99,7 @@ impl<T: Record> Certified<T> {
         Digest::of_bytes(T::DOMAIN, &self.record)
     }
 
-    pub fn open(&self, charter: &Charter) -> Result<T, VerificationError> {
+    pub fn verify(&self, charter: &Charter) -> Result<T, VerificationError> {
         // Signatures first: decoding can unpack a few bytes into very many.
         let signers =
             Defence::SignedRecords.is_enabled().then(|| self.signers(charter)).transpose()?;

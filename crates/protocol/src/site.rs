@@ -1,74 +1,71 @@
 //! Messages between a coordinator and a site's gateway.
 //!
 //! The coordinator numbers everything that it asks a gateway to hold (a brief, an epoch or a job)
-//! with a rising [`Ticket`]. All of it lives and dies with the link.
+//! with a rising id. All of it lives and dies with the link.
 
-use cofit_core::{Digest, SiteSet, VariantIndex};
-pub use cofit_ledger::Position as LedgerPosition;
+use cofit_core::LedgerPosition;
+pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
+use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet, VariantIndex};
 use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
 pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{
-    Certified, Charter, Freeze, FreezeRequest, PROTOCOL_VERSION, Plan, ScanRequest, Signed,
-};
-
-pub type Ticket = u64;
+use crate::{Certified, Charter, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToSite {
     /// Remember how far the ledger has come.
     Witness(Signed<LedgerPosition>),
     /// What several jobs have in common, sent once.
-    JobContext(Ticket, Box<JobContext>),
+    JobContext(ContextId, Box<JobContext>),
     /// An epoch takes three steps: this, `Offers` and `GroupKey`.
-    Propose(Ticket, SiteSet),
-    Offers(Ticket, Vec<Offer>),
-    GroupKey(Ticket, SealedGroupKey),
+    Propose(EpochId, SiteSet),
+    Offers(EpochId, Vec<Offer>),
+    GroupKey(EpochId, SealedGroupKey),
     Start {
-        ticket: Ticket,
-        epoch: Ticket,
+        id: JobId,
+        epoch: EpochId,
         job: Job,
     },
     Total {
-        ticket: Ticket,
+        id: JobId,
         round: u32,
         total: Masked,
     },
     /// Forget a brief, an epoch or a job.
-    End(Ticket),
+    End(AnyId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum JobContext {
     Freeze(Certified<Freeze>),
-    Scan { freeze: Ticket, request: Box<Signed<ScanRequest>> },
-    Plan { scan: Ticket, plan: Certified<Plan> },
+    Scan { freeze: ContextId, request: Box<Signed<ScanRequest>> },
+    Plan { scan: ContextId, plan: Certified<Plan> },
 }
 
 /// Some rounds of secure sums that end in a record.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
     Freeze(Box<Signed<FreezeRequest>>),
-    Plan { scan: Ticket },
-    Batch { plan: Ticket, variants: Vec<VariantIndex>, patience: IterationBudget },
+    Plan { scan: ContextId },
+    Batch { plan: ContextId, variants: Vec<VariantIndex>, budget: IterationBudget },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
     /// Always the first message.
-    Witnessed(Memory),
+    Witnessed(WitnessState),
     /// The site's worker threads, or zero until they can read all of its genotypes.
     Capacity(u32),
-    Reply(Ticket, Reply),
+    Reply(AnyId, Reply),
     /// The site cannot write to its state directory, and hangs up until it can.
-    DiskTrouble,
+    DiskError,
 }
 
 /// What a site remembers of the ledger.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Memory {
+pub struct WitnessState {
     /// The newest position on its disk.
     pub position: Option<Signed<LedgerPosition>>,
     /// Whether a coordinator has shown it the ledger since it started. Until then its disk may be
@@ -80,7 +77,7 @@ pub struct Memory {
 pub enum Reply {
     Offer(Offer),
     /// From site index 0, the group key for each site index.
-    Dealt(Vec<SealedGroupKey>),
+    GroupKeys(Vec<SealedGroupKey>),
     Upload {
         round: u32,
         masked: Masked,
@@ -93,12 +90,12 @@ pub enum Reply {
     /// The site stays out of this scan, until its operator has mended what it names.
     Declined(String),
     /// Something failed a check. A new epoch may go better.
-    Broken(String),
+    CheckFailed(String),
 }
 
 /// The site index that sends a job's record. Taking turns spreads the bytes over the sites' links.
-pub fn record_sender(ticket: Ticket, site_count: usize) -> usize {
-    (ticket % site_count as u64) as usize
+pub fn record_sender(job: JobId, site_count: usize) -> usize {
+    (job.0 % site_count as u64) as usize
 }
 
 /// What a site's signature on its epoch key is tied to.

@@ -47,6 +47,6 @@ pub(crate) fn decode<T: DeserializeOwned>(
             Err(LinkError::Malformed(format!("{} bytes too long", rest.len())))
         }
         Err(Undecodable::Malformed(error)) => Err(LinkError::Malformed(error.to_string())),
-        Err(Undecodable::OverLimit) => Err(LinkError::Swells { limit }),
+        Err(Undecodable::OverLimit) => Err(LinkError::DecodedTooLarge { limit }),
     }
 }

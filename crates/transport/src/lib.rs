@@ -4,13 +4,17 @@
 //! `tokio::time`, so the same links run over in-memory pipes on a paused clock.
 
 mod frame;
+mod handshake;
 mod link;
 mod net;
 mod task;
 mod tls;
 
 pub use frame::Frame;
-pub use link::{DEAD_AFTER, HEARTBEAT, Held, Link, LinkError, MemoryBudget, Receiver, Sender};
+pub use handshake::{HandshakeError, handshake, request_health};
+pub use link::{
+    DEAD_AFTER, HEARTBEAT, Link, LinkError, MemoryBudget, Receiver, Reservation, Sender,
+};
 pub use net::{Dial, Listener, TlsDialer, listen};
-pub use task::{Task, spawn};
+pub use task::{AbortOnDrop, spawn};
 pub use tls::Allowed;

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::tls::{self, Allowed};
-use crate::{Link, Task, spawn};
+use crate::{AbortOnDrop, Link, spawn};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this the oldest is dropped, so that idle connections cannot keep real peers out.
@@ -86,7 +86,7 @@ impl Listener {
     }
 
     async fn accept_all(self, identity: Identity, allowed: Allowed, links: &mpsc::Sender<Link>) {
-        let mut pending = VecDeque::<Task<()>>::new();
+        let mut pending = VecDeque::<AbortOnDrop<()>>::new();
         loop {
             let (stream, from) = match self.0.accept().await {
                 Ok(connection) => connection,

@@ -4,22 +4,24 @@ use std::task::{Context, Poll, ready};
 use tokio::task::JoinHandle;
 
 /// Starts a task that lives no longer than its handle, so that dropping a node's root stops the node.
-pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
-    Task(tokio::spawn(future))
+pub fn spawn<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> AbortOnDrop<T> {
+    AbortOnDrop(tokio::spawn(future))
 }
 
 /// Awaiting it gives the task's result, or carries its panic on.
 #[must_use = "the task stops when this is dropped"]
 #[derive(Debug)]
-pub struct Task<T>(JoinHandle<T>);
+pub struct AbortOnDrop<T>(JoinHandle<T>);
 
-impl<T> Task<T> {
+impl<T> AbortOnDrop<T> {
     pub fn is_finished(&self) -> bool {
         self.0.is_finished()
     }
 }
 
-impl<T> Future for Task<T> {
+impl<T> Future for AbortOnDrop<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
@@ -32,7 +34,7 @@ impl<T> Future for Task<T> {
     }
 }
 
-impl<T> Drop for Task<T> {
+impl<T> Drop for AbortOnDrop<T> {
     fn drop(&mut self) {
         self.0.abort();
     }

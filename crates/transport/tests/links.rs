@@ -47,7 +47,7 @@ async fn a_silent_peer_is_dead_even_in_the_middle_of_a_frame() {
     peer.write_all(&[9, 0, 0, 0, 1]).await.unwrap();
     sleep(HEARTBEAT * 9 / 2).await;
     assert_eq!(link.sender.silent_for(), HEARTBEAT * 3);
-    assert_eq!(link.receiver.recv::<u8>().await, Err(LinkError::Silent));
+    assert_eq!(link.receiver.recv::<u8>().await, Err(LinkError::TimedOut));
     assert!((DEAD_AFTER..=DEAD_AFTER + HEARTBEAT).contains(&start.elapsed()));
 }
 

@@ -22,7 +22,7 @@ fn a_message_that_swells_is_stopped_at_the_frame_limit() {
             near.receiver.set_frame_limit(LIMIT);
             far.sender.send_frame(&frame);
             let received = near.receiver.recv::<Vec<String>>().await;
-            assert!(matches!(received, Err(LinkError::Swells { .. })));
+            assert!(matches!(received, Err(LinkError::DecodedTooLarge { .. })));
         })
     });
     assert!((peak.bytes_max as usize) < 4 * LIMIT, "{peak:?}");

@@ -13,7 +13,7 @@ use cofit_protocol::analyst::ScanState;
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
-use cofit_transport::{Task, spawn};
+use cofit_transport::{AbortOnDrop, spawn};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -151,7 +151,7 @@ pub struct Consortium {
     pub analyst: Analyst,
     pub wires: Wires,
     ledger: Arc<MemoryLedger>,
-    _nodes: Vec<Task<()>>,
+    _nodes: Vec<AbortOnDrop<()>>,
     folder: TempDir,
 }
 

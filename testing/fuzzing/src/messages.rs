@@ -2,8 +2,8 @@
 
 use cofit_core::Digest;
 use cofit_imputation::model::Release;
-use cofit_masking::Handshake;
-use cofit_protocol::analyst::{Answer, Request};
+use cofit_masking::KeyExchange;
+use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::site::{FromSite, JobContext, Reply, ToSite};
 use cofit_protocol::{Batch, Certified, Freeze, HealthReport, Plan, Record, ScanRequest};
 use cofit_site::worker::messages::{ToWorker, WorkerHello, WorkerResponse};
@@ -29,7 +29,7 @@ pub fn link(input: &[u8]) {
                 examine(&request.body);
             }
         }),
-        3 => receive(stream, drop::<Answer>),
+        3 => receive(stream, drop::<Response>),
         4 => receive(stream, |request| examine(&request)),
         5 => receive(stream, drop::<Freeze>),
         6 => receive(stream, drop::<Plan>),
@@ -63,7 +63,7 @@ fn examine(request: &ScanRequest) {
 }
 
 fn refuse<R: Record>(certified: &Certified<R>) {
-    assert!(certified.open(&charter()).is_err(), "a forged record was opened");
+    assert!(certified.verify(&charter()).is_err(), "a forged record was opened");
 }
 
 fn at_site(message: ToSite) {
@@ -75,7 +75,7 @@ fn at_site(message: ToSite) {
         },
         ToSite::Propose(_, sites) => drop(charter().check_site_set(&sites)),
         ToSite::Offers(_, offers) => {
-            let (handshake, _) = Handshake::begin(&identity("a"), Digest::default());
+            let (handshake, _) = KeyExchange::begin(&identity("a"), Digest::default());
             assert!(handshake.pair(0, &[identity("a").public()], &offers).is_err());
         }
         ToSite::Total { total, .. } => assert!(total.words() <= total.size_bytes()),

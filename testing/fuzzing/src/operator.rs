@@ -21,8 +21,8 @@ pub fn settings(input: &[u8]) {
     let file = file_of(input, ".toml");
     let path = file.path();
     let _ = (Identity::load(path), cofit_site::gateway::read_withdrawn(path));
-    if let Ok(charter) = Charter::read(path) {
-        let again = Charter::read(file_of(charter.to_toml().as_bytes(), ".toml").path());
+    if let Ok(Ok(charter)) = std::fs::read_to_string(path).map(|text| Charter::from_toml(&text)) {
+        let again = Charter::from_toml(&charter.to_toml());
         assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
     }
     let _ = (Loaded::<AnalystConfig>::read(path), Loaded::<CustodianConfig>::read(path));

@@ -11,7 +11,7 @@ use cofit_ledger::{MemoryLedger, MemorySnapshot};
 use cofit_protocol::Charter;
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
-use cofit_transport::{Task, spawn};
+use cofit_transport::{AbortOnDrop, spawn};
 use fastrand::Rng;
 use tempfile::TempDir;
 use tokio::sync::{OnceCell, watch};
@@ -37,7 +37,7 @@ pub struct Cluster {
     pub old_ledger: Mutex<Option<MemorySnapshot>>,
     /// Set when the faults have ended.
     pub is_calm: watch::Sender<bool>,
-    running: Mutex<BTreeMap<String, Task<()>>>,
+    running: Mutex<BTreeMap<String, AbortOnDrop<()>>>,
     disks: TempDir,
     rng: Mutex<Rng>,
 }
@@ -97,7 +97,7 @@ impl Cluster {
         Arc::new(Dialer { network: self.network.clone(), node: node.to_owned() })
     }
 
-    fn coordinator(&self, node: &str) -> Task<()> {
+    fn coordinator(&self, node: &str) -> AbortOnDrop<()> {
         let ledger = FlakyLedger {
             server: self.ledger.clone(),
             node: node.to_owned(),
@@ -113,7 +113,7 @@ impl Cluster {
         spawn(coordinator.expect("it is in the charter").run(self.network.listen(node, life)))
     }
 
-    fn gateway(&self, site: &str) -> Task<()> {
+    fn gateway(&self, site: &str) -> AbortOnDrop<()> {
         let gateway = Gateway {
             peer_memory_bytes: 1 << 30,
             charter: self.charter.clone(),
@@ -129,7 +129,7 @@ impl Cluster {
         spawn(async { panic!("a gateway stopped: {}", running.await.unwrap_err()) })
     }
 
-    fn worker(&self, node: &str) -> Task<()> {
+    fn worker(&self, node: &str) -> AbortOnDrop<()> {
         let site = &node[..1];
         let store =
             if self.plant == Some(Plant::WrongDosages) && site == "a" { "wrong" } else { site };

@@ -4,9 +4,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use cofit_core::LedgerPosition;
 use cofit_ledger::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, Position,
-    PublishedCount, RecordFilter, Result,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, PublishedCount,
+    RecordFilter, Result,
 };
 use cofit_protocol::ScanId;
 use fastrand::Rng;
@@ -54,7 +55,7 @@ impl FlakyLedger {
 
 #[async_trait]
 impl Ledger for FlakyLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
         self.call(async {
             let head = self.server.append(fence, entries.clone()).await;
             let mut trace = lock(&self.trace);
@@ -73,7 +74,7 @@ impl Ledger for FlakyLedger {
         .await
     }
 
-    async fn head(&self) -> Result<Position> {
+    async fn head(&self) -> Result<LedgerPosition> {
         self.call(self.server.head()).await
     }
 
@@ -85,7 +86,7 @@ impl Ledger for FlakyLedger {
         self.call(self.server.witnessed()).await
     }
 
-    async fn contains(&self, position: Position) -> Result<bool> {
+    async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         self.call(self.server.contains(position)).await
     }
 

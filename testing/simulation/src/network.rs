@@ -198,7 +198,7 @@ impl Wire {
         let is_coordinator = |node: &str| crate::world::COORDINATORS.contains(&node);
         if is_coordinator(&self.from) && SITES.contains(&&*self.to) {
             let mut message = postcard::from_bytes(message).expect("an honest node's frame");
-            if let (Some(Plant::DoubledUpload), ToSite::Total { ticket, round, total }) =
+            if let (Some(Plant::DoubledUpload), ToSite::Total { id: ticket, round, total }) =
                 (plant, &mut message)
             {
                 let (_, again) = &trace.jobs[&(self.life, *ticket)].rounds[round].uploads[0];

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{Outcome, SiteName, SiteSet, VariantIndex};
 use cofit_masking::Masked;
 use cofit_protocol::analyst::ScanStatus;
-use cofit_protocol::site::{FromSite, Job, JobContext, Reply, Ticket, ToSite};
+use cofit_protocol::site::{ContextId, EpochId, FromSite, Job, JobContext, JobId, Reply, ToSite};
 use cofit_protocol::{ScanId, ScanRequest};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ pub type Life = u64;
 
 #[derive(Default)]
 pub struct Trace {
-    pub jobs: BTreeMap<(Life, Ticket), SeenJob>,
+    pub jobs: BTreeMap<(Life, JobId), SeenJob>,
     pub scans: BTreeMap<ScanId, SeenScan>,
     /// Each variant as the ledger took it, in order.
     pub commits: Vec<(Instant, ScanId, VariantIndex)>,
@@ -23,8 +23,8 @@ pub struct Trace {
     pub troubled: BTreeMap<SiteName, Instant>,
     pub counts: BTreeMap<String, u64>,
     pub fingerprint: u64,
-    epochs: BTreeMap<(Life, Ticket), SiteSet>,
-    briefs: BTreeMap<(Life, Ticket), ScanId>,
+    epochs: BTreeMap<(Life, EpochId), SiteSet>,
+    briefs: BTreeMap<(Life, ContextId), ScanId>,
 }
 
 #[derive(Default)]
@@ -81,14 +81,14 @@ impl Trace {
                 };
                 self.briefs.extend(scan.map(|scan| ((life, ticket), scan)));
             }
-            ToSite::Start { ticket, epoch, job } => {
+            ToSite::Start { id: ticket, epoch, job } => {
                 let seen = self.jobs.entry((life, ticket)).or_default();
                 seen.sites = self.epochs[&(life, epoch)].clone();
                 if let Job::Batch { plan, variants, .. } = job {
                     seen.batch = Some((self.briefs[&(life, plan)].clone(), variants));
                 }
             }
-            ToSite::Total { ticket, round, total } => {
+            ToSite::Total { id: ticket, round, total } => {
                 let totals = &mut self.round(life, ticket, round).totals;
                 if !totals.contains(&total) {
                     totals.push(total);
@@ -100,11 +100,11 @@ impl Trace {
 
     pub fn saw_from_site(&mut self, life: Life, site: &str, message: FromSite) {
         if let FromSite::Reply(ticket, Reply::Upload { round, masked }) = message {
-            self.round(life, ticket, round).uploads.push((site.into(), masked));
+            self.round(life, ticket.into(), round).uploads.push((site.into(), masked));
         }
     }
 
-    fn round(&mut self, life: Life, ticket: Ticket, round: u32) -> &mut SeenRound {
+    fn round(&mut self, life: Life, ticket: JobId, round: u32) -> &mut SeenRound {
         self.jobs.entry((life, ticket)).or_default().rounds.entry(round).or_default()
     }
 }

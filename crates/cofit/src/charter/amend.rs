@@ -41,7 +41,7 @@ pub struct RevokeArgs {
 type Amendment = (Charter, Charter);
 
 fn amend(file: &Path, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Amendment> {
-    let old = Charter::read(file)?;
+    let old = crate::config::read_charter(file)?;
     let mut new = old.clone();
     change(&mut new)?;
     new.check()?;

@@ -85,9 +85,10 @@ pub fn run(command: Command, output: &Output) -> Result<()> {
     let amended = |(old, new)| (Some(old), new);
     let (old, charter) = match command {
         Command::Init(args) => (None, init(&args)?),
-        Command::Check { file, against } => {
-            (against.as_deref().map(Charter::read).transpose()?, Charter::read(&file)?)
-        }
+        Command::Check { file, against } => (
+            against.as_deref().map(crate::config::read_charter).transpose()?,
+            crate::config::read_charter(&file)?,
+        ),
         Command::Add(args) => amended(amend::add(&args)?),
         Command::Rotate(args) => amended(amend::rotate(&args)?),
         Command::Revoke(args) => amended(amend::revoke(&args)?),

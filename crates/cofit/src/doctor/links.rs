@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
-use cofit_protocol::{Coordinator, HandshakeError, HealthReport, check_up, greet};
-use cofit_transport::{Dial, Link, TlsDialer};
+use cofit_protocol::{Coordinator, HealthReport};
+use cofit_transport::{Dial, HandshakeError, Link, TlsDialer, handshake, request_health};
 
 use super::{Findings, Membership};
 
@@ -65,7 +65,7 @@ pub async fn gateway(identity: &Identity, address: &str, key: PublicKey, finding
                       started with this worker's key in its `worker_keys`";
     let peer = Peer { role: "gateway", address, key, if_unknown };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer.heard(greet(&mut link, None).await, findings).is_some() {
+    if peer.heard(handshake(&mut link, None).await, findings).is_some() {
         findings.ok("gateway", format!("{address} accepts this worker"));
     }
 }
@@ -78,7 +78,7 @@ pub async fn custodian(Membership { charter, identity }: &Membership, findings: 
     let (address, key) = (&custodian.address, custodian.key);
     let peer = Peer { role: "custodian", address, key, if_unknown: COMPARE_CHARTERS };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer.heard(greet(&mut link, Some(charter.digest())).await, findings).is_some() {
+    if peer.heard(handshake(&mut link, Some(charter.digest())).await, findings).is_some() {
         findings.ok("custodian", format!("{address} accepts this site"));
     }
 }
@@ -88,7 +88,7 @@ pub async fn coordinators(member: &Membership, findings: &mut Findings) -> Optio
     let mut freezes = Vec::new();
     for coordinator in &member.charter.coordinators {
         let checkup = ask(member, coordinator, findings).await;
-        freezes.extend(checkup.filter(|c| c.ledger_trouble.is_none()).map(|c| c.freeze));
+        freezes.extend(checkup.filter(|c| c.ledger_error.is_none()).map(|c| c.freeze));
     }
     let freeze = *freezes.first()?;
     match freeze {
@@ -108,9 +108,10 @@ async fn ask(
     let peer = Peer { role: "coordinator", address, key: *key, if_unknown: COMPARE_CHARTERS };
     let asked = SystemTime::now();
     let mut link = peer.dial(identity, findings).await?;
-    let checkup = peer.heard(check_up(&mut link, charter.digest()).await, findings)?;
+    let checkup: HealthReport =
+        peer.heard(request_health(&mut link, charter.digest()).await, findings)?;
     clock(name, checkup.clock, [asked, SystemTime::now()], findings);
-    match &checkup.ledger_trouble {
+    match &checkup.ledger_error {
         None => findings.ok("coordinator", format!("{name} at {address} pins the same charter")),
         Some(trouble) => findings.warn(
             "coordinator",

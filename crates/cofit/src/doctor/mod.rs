@@ -82,7 +82,7 @@ fn membership(
 ) -> Option<Membership> {
     let identity = files::key(key, findings);
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
-    let charter = findings.require("charter", Charter::read(charter), remedy)?;
+    let charter = findings.require("charter", crate::config::read_charter(charter), remedy)?;
     let (key, fingerprint) = (identity.as_ref()?.public(), charter.digest());
     let Some((_, name)) = charter.holder_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(

@@ -20,7 +20,6 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_genotypes::VariantList;
-use cofit_protocol::Charter;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -225,7 +224,7 @@ impl Cluster {
     }
 
     fn show(&self, output: &Output) -> Result<()> {
-        let groups = Charter::read(&self.charter_path())?.groups;
+        let groups = crate::config::read_charter(&self.charter_path())?.groups;
         let mut rows = vec![["NODE", "ROLE", "PID", "STATE DIRECTORY"].map(String::from)];
         let mut nodes = Vec::new();
         for node in &self.roster.nodes {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex};
 
 use cofit_masking::{Identity, Masked, PublicKey};
-use cofit_protocol::site::{FromSite, Job, Reply, Ticket, ToSite};
+use cofit_protocol::site::{FromSite, Job, JobId, Reply, ToSite};
 use cofit_transport::{Dial, Link, Sender, TlsDialer};
 use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
@@ -22,10 +22,10 @@ pub struct Sent {
 }
 
 impl Sent {
-    pub fn upload(&self) -> Option<(Ticket, u32, Masked)> {
+    pub fn upload(&self) -> Option<(JobId, u32, Masked)> {
         match postcard::from_bytes(&self.bytes) {
             Ok(FromSite::Reply(ticket, Reply::Upload { round, masked })) => {
-                Some((ticket, round, masked))
+                Some((ticket.into(), round, masked))
             }
             _ => None,
         }
@@ -46,7 +46,7 @@ struct State {
     links: usize,
     /// A site, and how many more of its uploads for new batches may pass.
     trap: Option<(&'static str, usize)>,
-    batches: Vec<Ticket>,
+    batches: Vec<JobId>,
     /// The link that the trap caught. Nothing more of it passes.
     held: Option<(usize, Sender)>,
 }
@@ -129,7 +129,7 @@ async fn relay(
     };
     let down = async {
         while let Ok(Raw(bytes)) = far.receiver.recv().await {
-            if let (Some(_), Ok(ToSite::Start { ticket, job: Job::Batch { .. }, .. })) =
+            if let (Some(_), Ok(ToSite::Start { id: ticket, job: Job::Batch { .. }, .. })) =
                 (site, postcard::from_bytes(&bytes))
             {
                 state.lock().unwrap().batches.push(ticket);

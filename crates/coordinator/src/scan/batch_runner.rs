@@ -167,7 +167,8 @@ impl BatchRunner {
         } else {
             IterationBudget::UntilConverged
         };
-        let job = Job::Batch { plan: self.plan.ticket, variants: variants.clone(), patience };
+        let job =
+            Job::Batch { plan: self.plan.ticket, variants: variants.clone(), budget: patience };
         let mut attempts = Attempts::new(&self.sites, job, Some(&self.plan), &self.driver.meter);
         let Finished::<Batch> { certified, record } = loop {
             turn.come_up().await;

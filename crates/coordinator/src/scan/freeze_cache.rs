@@ -35,7 +35,7 @@ impl FreezeCache {
         }
         let bytes = coordinator.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
-            let record = certified.open(&coordinator.charter)?;
+            let record = certified.verify(&coordinator.charter)?;
             let brief = SharedJobContext::new(
                 &coordinator.switchboard,
                 JobContext::Freeze(certified),

@@ -37,7 +37,7 @@ impl Driver {
         // An earlier append of unknown outcome may have won, so ours is not necessarily the plan.
         let plan =
             Certified::from_bytes(&coordinator.document(&key).await?).and_then(|certified| {
-                Ok(Finished { record: certified.open(&coordinator.charter)?, certified })
+                Ok(Finished { record: certified.verify(&coordinator.charter)?, certified })
             });
         Ok(plan.map_err(|forgery| Failure::Broken(forgery.to_string()))?)
     }

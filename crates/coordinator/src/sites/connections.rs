@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::analyst::SiteHealth;
-use cofit_protocol::site::{FromSite, Reply, Ticket, ToSite};
-use cofit_transport::{Frame, Held, Link, Sender};
+use cofit_protocol::site::{AnyId, FromSite, Reply, ToSite};
+use cofit_transport::{Frame, Link, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ const QUIET: Duration = Duration::from_millis(2500);
 pub struct SiteConnections {
     tallies: BTreeMap<SiteName, Arc<SiteCounters>>,
     lines: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
-    mailboxes: Mutex<BTreeMap<Ticket, mpsc::UnboundedSender<RoutedReply>>>,
+    mailboxes: Mutex<BTreeMap<AnyId, mpsc::UnboundedSender<RoutedReply>>>,
     tickets: AtomicU64,
 }
 
@@ -45,7 +45,7 @@ pub struct SiteCounters {
 }
 
 pub enum RoutedReply {
-    Reply { line: u64, reply: Reply, bytes: usize, held: Held },
+    Reply { line: u64, reply: Reply, bytes: usize, held: Reservation },
     SomeLineClosed,
 }
 
@@ -65,15 +65,15 @@ impl SiteConnections {
         }
     }
 
-    pub fn next_ticket(&self) -> Ticket {
-        self.tickets.fetch_add(1, Relaxed)
+    pub fn next_ticket(&self) -> AnyId {
+        AnyId(self.tickets.fetch_add(1, Relaxed))
     }
 
     /// Reads a site's link until it closes.
     pub async fn attend(&self, site: SiteName, link: Link, notary: &WitnessTracker) {
         let Link { sender, mut receiver, .. } = link;
         let line = Arc::new(SiteConnection {
-            id: self.next_ticket(),
+            id: self.next_ticket().0,
             tally: self.tallies[&site].clone(),
             site,
             sender,
@@ -96,7 +96,7 @@ impl SiteConnections {
             line.tally.bytes_up.fetch_add(bytes as u64, Relaxed);
             match message {
                 FromSite::Witnessed(memory) => notary.hear(&line.site, memory),
-                FromSite::DiskTrouble => *lock(&line.tally.disk_trouble) = Some(Instant::now()),
+                FromSite::DiskError => *lock(&line.tally.disk_trouble) = Some(Instant::now()),
                 FromSite::Capacity(threads) => {
                     self.lines.send_modify(|_| line.worker_threads.store(threads, Relaxed));
                 }
@@ -127,13 +127,13 @@ impl SiteConnections {
         }
     }
 
-    pub fn open_mailbox(&self, ticket: Ticket) -> mpsc::UnboundedReceiver<RoutedReply> {
+    pub fn open_mailbox(&self, ticket: AnyId) -> mpsc::UnboundedReceiver<RoutedReply> {
         let (mailbox, mail) = mpsc::unbounded_channel();
         lock(&self.mailboxes).insert(ticket, mailbox);
         mail
     }
 
-    pub fn close_mailbox(&self, ticket: Ticket) {
+    pub fn close_mailbox(&self, ticket: AnyId) {
         lock(&self.mailboxes).remove(&ticket);
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
-use cofit_protocol::site::{Job, Reply, ToSite, record_sender};
+use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
 use cofit_protocol::{Certified, Charter, Record};
 
 use super::exchange::{Exchange, ExchangeError};
@@ -131,7 +131,7 @@ impl Epochs {
     async fn shake_hands(&self, sites: &SiteSet) -> Result<Epoch, ExchangeError> {
         let lines = self.switchboard.ready_lines(sites).await;
         let mut handshake = Exchange::open(&self.switchboard, lines.into());
-        let ticket = handshake.ticket;
+        let ticket = EpochId::from(handshake.ticket);
 
         handshake.tell_all(&ToSite::Propose(ticket, sites.clone()));
         let mut offers = BTreeMap::new();
@@ -144,7 +144,7 @@ impl Epochs {
         handshake.tell_all(&ToSite::Offers(ticket, offers.into_values().collect()));
         let mut sealed_keys = Vec::new();
         let dealt = |_, reply, _| match reply {
-            Reply::Dealt(keys) => {
+            Reply::GroupKeys(keys) => {
                 sealed_keys = keys;
                 Ok(true)
             }
@@ -156,7 +156,7 @@ impl Epochs {
             line.sender.send(&ToSite::GroupKey(ticket, sealed));
         }
         handshake.stop_listening();
-        tracing::info!(ticket, sites = sites.len(), "a new epoch");
+        tracing::info!(ticket = ticket.0, sites = sites.len(), "a new epoch");
         Ok(Epoch { handshake, is_spoiled: AtomicBool::new(false), starting: Mutex::default() })
     }
 
@@ -166,19 +166,19 @@ impl Epochs {
         attempts: &mut Attempts<'_>,
     ) -> Result<Finished<R>, ExchangeError> {
         let mut talk = self.start(epoch, attempts);
-        let (ticket, site_count) = (talk.ticket, talk.lines.len());
+        let (ticket, site_count) = (JobId::from(talk.ticket), talk.lines.len());
         let mut round = 0;
         loop {
             let Round { total, signatures, record } =
                 Round::collect(&mut talk, round, attempts).await?;
             match (total, record) {
                 (Some(total), _) if signatures.is_empty() && total.masks_cancel() => {
-                    talk.tell_all(&ToSite::Total { ticket, round, total });
+                    talk.tell_all(&ToSite::Total { id: ticket, round, total });
                 }
                 (None, Some(record)) if signatures.len() == site_count => {
                     let certified = Certified::<R>::new(record, signatures.into_values().collect());
                     let record = certified
-                        .open(&self.charter)
+                        .verify(&self.charter)
                         .map_err(|e| ExchangeError::Broken(e.to_string()))?;
                     if record.sites() != attempts.sites {
                         return Err(ExchangeError::Broken(
@@ -204,8 +204,8 @@ impl Epochs {
         }
         let _in_order = lock(&epoch.starting);
         let talk = Exchange::open(&self.switchboard, lines.clone());
-        let (ticket, job) = (talk.ticket, attempts.job.clone());
-        talk.tell_all(&ToSite::Start { ticket, epoch: epoch.handshake.ticket, job });
+        let (ticket, job) = (JobId::from(talk.ticket), attempts.job.clone());
+        talk.tell_all(&ToSite::Start { id: ticket, epoch: epoch.handshake.ticket.into(), job });
         talk
     }
 }
@@ -226,7 +226,7 @@ impl Round {
     ) -> Result<Self, ExchangeError> {
         let mut round = Self::default();
         let (lines, record_sender) =
-            (talk.lines.clone(), record_sender(talk.ticket, talk.lines.len()));
+            (talk.lines.clone(), record_sender(talk.ticket.into(), talk.lines.len()));
         let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {

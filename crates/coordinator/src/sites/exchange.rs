@@ -2,15 +2,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cofit_core::SiteName;
-use cofit_protocol::site::{Reply, Ticket, ToSite};
-use cofit_transport::{Frame, Held};
+use cofit_protocol::site::{AnyId, Reply, ToSite};
+use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
 
 /// Everything said under one ticket with one set of lines. Dropping it ends the ticket.
 pub struct Exchange {
-    pub ticket: Ticket,
+    pub ticket: AnyId,
     pub lines: Arc<[Arc<SiteConnection>]>,
     switchboard: Arc<SiteConnections>,
     mail: mpsc::UnboundedReceiver<RoutedReply>,
@@ -47,7 +47,7 @@ impl Exchange {
         (0..site_count).for_each(|site_index| self.set_awaited(site_index, true));
         let mut missing = site_count;
         // What `accept` keeps is as large as one reply: a running total, or a record.
-        let mut largest: Option<Held> = None;
+        let mut largest: Option<Reservation> = None;
         while missing > 0 {
             let Some(RoutedReply::Reply { line, reply, bytes, held }) = self.mail.recv().await
             else {
@@ -62,7 +62,7 @@ impl Exchange {
                 Reply::Declined(reason) => {
                     return Err(ExchangeError::Declined(site.clone(), clip(reason)));
                 }
-                Reply::Broken(reason) => {
+                Reply::CheckFailed(reason) => {
                     return Err(ExchangeError::Broken(format!("site {site}: {}", clip(reason))));
                 }
                 reply => {

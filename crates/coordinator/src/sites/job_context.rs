@@ -1,6 +1,6 @@
 use std::sync::{Arc, Mutex};
 
-use cofit_protocol::site::{JobContext, Ticket, ToSite};
+use cofit_protocol::site::{ContextId, JobContext, ToSite};
 use cofit_transport::Frame;
 
 use super::connections::{SiteConnection, SiteConnections};
@@ -9,7 +9,7 @@ use crate::lock;
 /// A brief that goes down each line once, before the first job that needs it, and is withdrawn
 /// when the last holder lets go.
 pub struct SharedJobContext {
-    pub ticket: Ticket,
+    pub ticket: ContextId,
     frame: Frame,
     builds_on: Option<Arc<SharedJobContext>>,
     sent_to: Mutex<Vec<Arc<SiteConnection>>>,
@@ -21,7 +21,7 @@ impl SharedJobContext {
         brief: JobContext,
         builds_on: Option<Arc<Self>>,
     ) -> Arc<Self> {
-        let ticket = switchboard.next_ticket();
+        let ticket = switchboard.next_ticket().into();
         let frame = Frame::of(&ToSite::JobContext(ticket, Box::new(brief)));
         Arc::new(Self { ticket, frame, builds_on, sent_to: Mutex::default() })
     }
@@ -39,6 +39,8 @@ impl SharedJobContext {
 
 impl Drop for SharedJobContext {
     fn drop(&mut self) {
-        lock(&self.sent_to).iter().for_each(|line| line.sender.send(&ToSite::End(self.ticket)));
+        lock(&self.sent_to)
+            .iter()
+            .for_each(|line| line.sender.send(&ToSite::End(self.ticket.into())));
     }
 }

@@ -5,6 +5,7 @@ mod session;
 mod tls;
 mod url;
 
+use cofit_core::LedgerPosition;
 use std::error::Error;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,8 +16,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::record::{Acknowledged, Content};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
-    RecordFilter, Result,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
+    Result,
 };
 use queries::Queries;
 use session::Session;
@@ -122,12 +123,12 @@ macro_rules! on_lane {
 
 #[async_trait]
 impl Ledger for PostgresLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = Content::all(entries)?;
         on_lane!(self.writes, append(fence, &contents))
     }
 
-    async fn head(&self) -> Result<Position> {
+    async fn head(&self) -> Result<LedgerPosition> {
         on_lane!(self.reads, durable(u64::MAX))
     }
 
@@ -139,7 +140,7 @@ impl Ledger for PostgresLedger {
         on_lane!(self.reads, witnessed())
     }
 
-    async fn contains(&self, position: Position) -> Result<bool> {
+    async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         on_lane!(self.reads, contains(position))
     }
 

@@ -3,15 +3,13 @@
 
 use std::time::Duration;
 
-use cofit_core::Digest;
+use cofit_core::{Digest, LedgerPosition};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
 use super::session::{Parameter, Session};
 use crate::record::{Acknowledged, Content, bitmap, signed};
-use crate::{
-    Confirmed, Lease, LedgerError, LedgerRecord, Position, PublishedCount, RecordFilter, Result,
-};
+use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
 const SCHEMA_VERSION: i64 = 1;
 const RECORD: &str = "sequence, hash, previous, kind, name, variants, note, body";
@@ -52,7 +50,7 @@ impl Queries<'_> {
         function: &str,
         arguments: &[Parameter<'_>],
         bytes: usize,
-    ) -> Result<(Position, Option<u64>)> {
+    ) -> Result<(LedgerPosition, Option<u64>)> {
         let known = self.acknowledged.get();
         let (sequence, hash) = (signed(known.sequence), known.hash.0);
         let mut given: Vec<Parameter> = vec![(&sequence, Type::INT8), (&hash, Type::BYTEA)];
@@ -74,7 +72,11 @@ impl Queries<'_> {
         }
     }
 
-    pub async fn append(self, fence: Option<&Lease>, contents: &[Content]) -> Result<Position> {
+    pub async fn append(
+        self,
+        fence: Option<&Lease>,
+        contents: &[Content],
+    ) -> Result<LedgerPosition> {
         fn each<'a, T>(contents: &'a [Content], field: impl Fn(&'a Content) -> T) -> Vec<T> {
             contents.iter().map(field).collect()
         }
@@ -112,7 +114,7 @@ impl Queries<'_> {
     }
 
     /// A durable position on this server: its head, or any that is at least `enough`.
-    pub async fn durable(self, enough: u64) -> Result<Position> {
+    pub async fn durable(self, enough: u64) -> Result<LedgerPosition> {
         let known = self.acknowledged.get();
         let (head, has_known) = self.look_for(known).await?;
         if has_known && (head == known || known.sequence >= enough) {
@@ -122,7 +124,7 @@ impl Queries<'_> {
         Ok(self.confirm(0).await?.head)
     }
 
-    async fn look_for(self, sought: Position) -> Result<(Position, bool)> {
+    async fn look_for(self, sought: LedgerPosition) -> Result<(LedgerPosition, bool)> {
         let sql = "SELECT sequence, hash, cofit.contains($1, $2) FROM cofit.head()";
         let given: [Parameter; 2] =
             [(&signed(sought.sequence), Type::INT8), (&sought.hash.0, Type::BYTEA)];
@@ -130,7 +132,7 @@ impl Queries<'_> {
         Ok((position(&row)?, column(&row, 2)?))
     }
 
-    pub async fn contains(self, sought: Position) -> Result<bool> {
+    pub async fn contains(self, sought: LedgerPosition) -> Result<bool> {
         let durable = self.durable(sought.sequence).await?;
         if sought.sequence > durable.sequence
             && sought.sequence > self.confirm(0).await?.head.sequence
@@ -245,8 +247,8 @@ fn digest(row: &Row, index: usize) -> Result<Digest> {
     column::<&[u8]>(row, index)?.try_into().map(Digest).map_err(LedgerError::damaged)
 }
 
-fn position(row: &Row) -> Result<Position> {
-    Ok(Position { sequence: count(row, 0)?, hash: digest(row, 1)? })
+fn position(row: &Row) -> Result<LedgerPosition> {
+    Ok(LedgerPosition { sequence: count(row, 0)?, hash: digest(row, 1)? })
 }
 
 fn record(row: &Row) -> Result<LedgerRecord> {

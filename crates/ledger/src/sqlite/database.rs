@@ -1,5 +1,6 @@
 //! The connection: opening it, noticing that its files were replaced, and one transaction a call.
 
+use cofit_core::LedgerPosition;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +13,7 @@ use serde::Serialize;
 
 use super::helper::encode;
 use super::{Request, queries};
-use crate::{LedgerError, Position, Result};
+use crate::{LedgerError, Result};
 
 pub const FILE: &str = "ledger.sqlite";
 const SCHEMA_VERSION: i64 = 1;
@@ -34,7 +35,7 @@ impl Database {
     }
 
     /// Runs a request, provided that the ledger still has `acknowledged`, and encodes its `Result`.
-    pub fn answer(&mut self, acknowledged: Position, request: Request) -> Vec<u8> {
+    pub fn answer(&mut self, acknowledged: LedgerPosition, request: Request) -> Vec<u8> {
         let result = match request {
             Request::Create => self.create().map(|()| done(())),
             request => self.transact(acknowledged, request),
@@ -75,7 +76,7 @@ impl Database {
         Ok(&mut self.open.insert(open).0)
     }
 
-    fn transact(&mut self, acknowledged: Position, request: Request) -> Result<Vec<u8>> {
+    fn transact(&mut self, acknowledged: LedgerPosition, request: Request) -> Result<Vec<u8>> {
         let writes = request.writes();
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.

@@ -4,6 +4,7 @@
 //! commit would stop all the others. A keeper reads a whole request before it takes a lock and
 //! lets go before it answers, so it is never waiting for its coordinator while it holds one.
 
+use cofit_core::LedgerPosition;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Request;
 use super::database::Database;
-use crate::{LedgerError, Position, Result};
+use crate::{LedgerError, Result};
 
 const KEEPER_ARGUMENT: &str = "--keep-ledger";
 const QUEUED_CALLS: usize = 256;
@@ -50,7 +51,7 @@ fn keep(mut database: Database) -> io::Result<()> {
 }
 
 struct Call {
-    acknowledged: Position,
+    acknowledged: LedgerPosition,
     request: Request,
     reply: oneshot::Sender<Vec<u8>>,
 }
@@ -79,7 +80,7 @@ impl Lane {
     }
 
     /// The answer is an encoded `Result`.
-    pub async fn call(&self, acknowledged: Position, request: Request) -> Result<Vec<u8>> {
+    pub async fn call(&self, acknowledged: LedgerPosition, request: Request) -> Result<Vec<u8>> {
         let (reply, answer) = oneshot::channel();
         let call = async {
             self.0.send(Call { acknowledged, request, reply }).await.ok()?;

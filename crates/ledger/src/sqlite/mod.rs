@@ -6,6 +6,7 @@ mod database;
 mod helper;
 mod queries;
 
+use cofit_core::LedgerPosition;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{Acknowledged, Content};
 use crate::{
-    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Position, PublishedCount,
-    RecordFilter, Result,
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
+    Result,
 };
 use helper::Lane;
 pub use helper::run_helper_if_asked;
@@ -30,7 +31,7 @@ enum Request {
     Release(Lease),
     Head,
     Witnessed,
-    Contains(Position),
+    Contains(LedgerPosition),
     Records { selection: RecordFilter, after: u64, upto: u64, max_bytes: usize },
     PublishedCount { scan: String, upto: u64 },
     Published { scan: String },
@@ -85,14 +86,14 @@ impl SqliteLedger {
 
 #[async_trait]
 impl Ledger for SqliteLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<Position> {
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = Content::all(entries)?;
         let head = self.call(Request::Append { fence: fence.cloned(), contents }).await?;
         self.acknowledged.raise(head);
         Ok(head)
     }
 
-    async fn head(&self) -> Result<Position> {
+    async fn head(&self) -> Result<LedgerPosition> {
         self.call(Request::Head).await
     }
 
@@ -106,7 +107,7 @@ impl Ledger for SqliteLedger {
         self.call(Request::Witnessed).await
     }
 
-    async fn contains(&self, position: Position) -> Result<bool> {
+    async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         self.call(Request::Contains(position)).await
     }
 

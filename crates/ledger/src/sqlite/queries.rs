@@ -2,15 +2,17 @@
 
 use std::time::{Duration, SystemTime};
 
-use cofit_core::Digest;
+use cofit_core::{Digest, LedgerPosition};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use crate::record::{BATCH, Content, bitmap, signed, take_fitting};
-use crate::{
-    Confirmed, Lease, LedgerError, LedgerRecord, Position, PublishedCount, RecordFilter, Result,
-};
+use crate::record::{BATCH, Content, HashChain, bitmap, signed, take_fitting};
+use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
-pub fn append(db: &Connection, fence: Option<Lease>, contents: Vec<Content>) -> Result<Position> {
+pub fn append(
+    db: &Connection,
+    fence: Option<Lease>,
+    contents: Vec<Content>,
+) -> Result<LedgerPosition> {
     if let Some(Lease { name, token }) = fence {
         let sql = "SELECT 1 FROM leases WHERE name = ?1 AND token = ?2 AND holder IS NOT NULL";
         if !db.prepare_cached(sql)?.exists(params![name, signed(token)])? {
@@ -38,7 +40,7 @@ pub fn append(db: &Connection, fence: Option<Lease>, contents: Vec<Content>) -> 
     Ok(head)
 }
 
-pub fn head(db: &Connection) -> Result<Position> {
+pub fn head(db: &Connection) -> Result<LedgerPosition> {
     let sql = "SELECT sequence, hash FROM entries ORDER BY sequence DESC LIMIT 1";
     Ok(db.prepare_cached(sql)?.query_row([], position).optional()?.unwrap_or_default())
 }
@@ -56,9 +58,9 @@ pub fn witnessed(db: &Connection) -> Result<u64> {
     Ok(db.query_row("SELECT witnessed FROM watermark", [], |row| row.get(0))?)
 }
 
-pub fn contains(db: &Connection, position: Position) -> Result<bool> {
+pub fn contains(db: &Connection, position: LedgerPosition) -> Result<bool> {
     let mut find = db.prepare_cached("SELECT 1 FROM entries WHERE sequence = ?1 AND hash = ?2")?;
-    Ok(position == Position::default()
+    Ok(position == LedgerPosition::default()
         || find.exists((signed(position.sequence), position.hash.0))?)
 }
 
@@ -132,8 +134,8 @@ fn now_ms() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as i64)
 }
 
-fn position(row: &Row) -> rusqlite::Result<Position> {
-    Ok(Position { sequence: row.get(0)?, hash: Digest(row.get(1)?) })
+fn position(row: &Row) -> rusqlite::Result<LedgerPosition> {
+    Ok(LedgerPosition { sequence: row.get(0)?, hash: Digest(row.get(1)?) })
 }
 
 fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {

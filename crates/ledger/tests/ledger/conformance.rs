@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, Position, PublishedCount};
+use cofit_core::LedgerPosition;
+use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, PublishedCount};
 
 macro_rules! conformance {
     ($fresh:ident) => {
@@ -56,9 +57,9 @@ fn a_bit_of_everything() -> Vec<Entry> {
 }
 
 pub async fn starts_empty([ledger, _]: Handles) {
-    assert_eq!(ledger.head().await, Ok(Position::default()));
-    assert_eq!(ledger.append(None, vec![]).await, Ok(Position::default()));
-    assert_eq!(ledger.contains(Position::default()).await, Ok(true));
+    assert_eq!(ledger.head().await, Ok(LedgerPosition::default()));
+    assert_eq!(ledger.append(None, vec![]).await, Ok(LedgerPosition::default()));
+    assert_eq!(ledger.contains(LedgerPosition::default()).await, Ok(true));
     assert_eq!(ledger.witnessed().await, Ok(0));
     assert_eq!(ledger.events(0, ALL).await, Ok(vec![]));
     assert_eq!(ledger.document("d").await, Ok(None));
@@ -72,7 +73,7 @@ pub async fn reads_back_ranges([writer, ledger]: Handles) {
     assert_eq!((head.sequence, ledger.head().await), (7, Ok(head)));
     assert_eq!(ledger.contains(head).await, Ok(true));
     for sequence in [0, 6, 8, ALL] {
-        assert_eq!(ledger.contains(Position { sequence, ..head }).await, Ok(false));
+        assert_eq!(ledger.contains(LedgerPosition { sequence, ..head }).await, Ok(false));
     }
     assert_eq!(ledger.events(0, ALL).await, Ok(numbered(&[(1, "e1"), (5, "e2")])));
     assert_eq!(ledger.events(1, 4).await, Ok(vec![]));

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use cofit_ledger::{Ledger, LedgerError, MemoryLedger, Position};
+use cofit_core::LedgerPosition;
+use cofit_ledger::{Ledger, LedgerError, MemoryLedger};
 use tempfile::TempDir;
 
 use crate::conformance::{ALL, batch};
@@ -41,7 +42,7 @@ impl Drop for Members {
 }
 
 /// What one client was told: for each batch in turn, its position, if it learnt that.
-type Told = Arc<Mutex<Vec<Option<Position>>>>;
+type Told = Arc<Mutex<Vec<Option<LedgerPosition>>>>;
 
 fn body(number: usize) -> String {
     format!("{number:8}").repeat(512)

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_protocol::site::{FromSite, Reply, Ticket};
+use cofit_protocol::site::{AnyId, FromSite, Reply};
 use cofit_transport::Sender;
 use jiff::Timestamp;
 use metrics::counter;
@@ -32,8 +32,8 @@ impl Outlet {
         }
     }
 
-    pub fn reply(&self, ticket: Ticket, reply: Reply) {
-        self.send(&FromSite::Reply(ticket, reply));
+    pub fn reply(&self, ticket: impl Into<AnyId>, reply: Reply) {
+        self.send(&FromSite::Reply(ticket.into(), reply));
     }
 
     /// Nothing leaves unrecorded, so a full disk takes the site away until there is room.
@@ -56,7 +56,7 @@ impl Outlet {
         let directory = self.site.settings.state_dir.display();
         tracing::error!("cannot write in {directory}: {error}; make room there");
         counter!("cofit_write_failures_total").increment(1);
-        self.sender.send(&FromSite::DiskTrouble);
+        self.sender.send(&FromSite::DiskError);
         self.sender.close();
     }
 }
@@ -72,8 +72,8 @@ fn count(message: &FromSite) {
         Reply::Offer(_) => counter!("cofit_epochs_total").increment(1),
         Reply::Finished { .. } => counter!("cofit_jobs_total", "outcome" => "signed").increment(1),
         Reply::Declined(_) => counter!("cofit_jobs_total", "outcome" => "declined").increment(1),
-        Reply::Broken(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
-        Reply::Dealt(_) => {}
+        Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
+        Reply::GroupKeys(_) => {}
     }
 }
 
@@ -84,12 +84,12 @@ fn describe(message: &FromSite) -> String {
             return format!("sent the ledger position it remembers: {sequence}");
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
-        FromSite::DiskTrouble => return "sent that it cannot write".into(),
+        FromSite::DiskError => return "sent that it cannot write".into(),
         FromSite::Reply(ticket, reply) => (ticket, reply),
     };
     let what = match reply {
         Reply::Offer(_) => "a fresh public key".into(),
-        Reply::Dealt(_) => "a group key, sealed for each site".into(),
+        Reply::GroupKeys(_) => "a group key, sealed for each site".into(),
         Reply::Upload { round, masked } => {
             format!("round {round}: {} masked words", masked.words())
         }
@@ -98,7 +98,7 @@ fn describe(message: &FromSite) -> String {
             format!("its signature and the pooled result, {} bytes", record.len())
         }
         Reply::Declined(reason) => format!("a refusal: {reason}"),
-        Reply::Broken(reason) => format!("an error: {reason}"),
+        Reply::CheckFailed(reason) => format!("an error: {reason}"),
     };
     format!("#{ticket} sent {what}")
 }

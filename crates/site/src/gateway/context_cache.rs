@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::Watch;
-use cofit_protocol::site::{JobContext, Ticket};
+use cofit_protocol::site::{ContextId, JobContext};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signable, Signed, Verdict};
-use cofit_transport::{Held, Sender};
+use cofit_transport::{Reservation, Sender};
 use tokio::sync::OnceCell;
 
 use super::Site;
@@ -18,7 +18,7 @@ const MAX_BRIEFS: usize = 256;
 
 #[derive(Default)]
 pub struct Briefs {
-    by_ticket: BTreeMap<Ticket, Result<Known, String>>,
+    by_ticket: BTreeMap<ContextId, Result<Known, String>>,
     freezes: Alive<KnownFreeze>,
     plans: Alive<KnownPlan>,
 }
@@ -57,7 +57,7 @@ enum Known {
 pub struct KnownFreeze {
     digest: Digest,
     pub record: Freeze,
-    _held: [Held; 2],
+    _held: [Reservation; 2],
 }
 
 pub struct KnownScan {
@@ -66,7 +66,7 @@ pub struct KnownScan {
     pub freeze: Arc<KnownFreeze>,
     /// Of the coordinator that showed it, against which its jobs' memory counts.
     pub link: Sender,
-    _held: Held,
+    _held: Reservation,
 }
 
 pub struct KnownPlan {
@@ -79,12 +79,18 @@ pub struct KnownPlan {
     pub watches: [OnceCell<Watch>; 2],
     /// Withdrawn people who are known to be outside this plan.
     pub cleared: Mutex<BTreeSet<String>>,
-    _held: Held,
+    _held: Reservation,
 }
 
 impl Briefs {
     /// A brief that fails its checks is remembered as such, and its jobs are told why.
-    pub fn learn(&mut self, outlet: &Outlet, ticket: Ticket, brief: JobContext, held: Held) {
+    pub fn learn(
+        &mut self,
+        outlet: &Outlet,
+        ticket: ContextId,
+        brief: JobContext,
+        held: Reservation,
+    ) {
         if self.by_ticket.len() >= MAX_BRIEFS {
             return;
         }
@@ -97,34 +103,34 @@ impl Briefs {
         self.by_ticket.insert(ticket, known);
     }
 
-    pub fn forget(&mut self, ticket: Ticket) {
+    pub fn forget(&mut self, ticket: ContextId) {
         self.by_ticket.remove(&ticket);
     }
 
-    pub fn scan(&self, ticket: Ticket) -> Result<Arc<KnownScan>, String> {
+    pub fn scan(&self, ticket: ContextId) -> Result<Arc<KnownScan>, String> {
         match self.get(ticket)? {
             Known::Scan(scan) => Ok(scan),
             _ => Err("a brief is not the scan that was expected".into()),
         }
     }
 
-    pub fn plan(&self, ticket: Ticket) -> Result<Arc<KnownPlan>, String> {
+    pub fn plan(&self, ticket: ContextId) -> Result<Arc<KnownPlan>, String> {
         match self.get(ticket)? {
             Known::Plan(plan) => Ok(plan),
             _ => Err("a brief is not the plan that was expected".into()),
         }
     }
 
-    fn get(&self, ticket: Ticket) -> Result<Known, String> {
+    fn get(&self, ticket: ContextId) -> Result<Known, String> {
         self.by_ticket.get(&ticket).ok_or("no such brief")?.clone()
     }
 
     fn check_scan(
         &self,
         outlet: &Outlet,
-        freeze: Ticket,
+        freeze: ContextId,
         signed: Signed<ScanRequest>,
-        held: Held,
+        held: Reservation,
     ) -> Result<Known, String> {
         let charter = outlet.site.charter();
         let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
@@ -149,12 +155,12 @@ impl Briefs {
     fn check_plan(
         &mut self,
         site: &Site,
-        scan: Ticket,
+        scan: ContextId,
         certified: &Certified<Plan>,
-        held: Held,
+        held: Reservation,
     ) -> Result<Known, String> {
         let scan = self.scan(scan)?;
-        let plan = certified.open(site.charter()).map_err(|e| e.to_string())?;
+        let plan = certified.verify(site.charter()).map_err(|e| e.to_string())?;
         match plan.verdict {
             Verdict::Admitted(admitted) if plan.scan == scan.digest && !scan.request.dry_run => {
                 let digest = certified.digest();
@@ -178,10 +184,10 @@ impl Briefs {
         &mut self,
         outlet: &Outlet,
         certified: &Certified<Freeze>,
-        held: Held,
+        held: Reservation,
     ) -> Result<Known, String> {
         let site = &outlet.site;
-        let record = certified.open(site.charter()).map_err(|e| e.to_string())?;
+        let record = certified.verify(site.charter()).map_err(|e| e.to_string())?;
         if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
             return Err(
                 "the charter's groups or rules changed since the freeze; run `cofit freeze`".into(),
@@ -193,7 +199,7 @@ impl Briefs {
             );
         }
         let digest = certified.digest();
-        let census = outlet.sender.hold(record.census.unpacked_bytes());
+        let census = outlet.sender.reserve(record.census.unpacked_bytes());
         self.freezes
             .share(digest, KnownFreeze { digest, record, _held: [held, census] })
             .map(Known::Freeze)

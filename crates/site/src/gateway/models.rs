@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use cofit_transport::Held;
+use cofit_transport::Reservation;
 use tokio::sync::OnceCell;
 
 use super::jobs::Stop;
@@ -12,7 +12,7 @@ use crate::gateway::worker_pool::SharedModel;
 const KEPT: usize = 4;
 
 /// It counts against its coordinator for as long as the plan or any batch has it.
-pub type HeldModel = (Arc<SharedModel>, Arc<Held>);
+pub type HeldModel = (Arc<SharedModel>, Arc<Reservation>);
 
 type Cell = OnceCell<Result<HeldModel, Stop>>;
 

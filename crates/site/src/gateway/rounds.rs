@@ -1,9 +1,9 @@
 use std::sync::{Arc, Mutex};
 
 use cofit_core::SecureSum;
-use cofit_masking::{Contribution, Masked, Rounds};
-use cofit_protocol::site::{Reply, Ticket};
-use cofit_transport::Held;
+use cofit_masking::{Contribution, Masked, MaskingSession};
+use cofit_protocol::site::{JobId, Reply};
+use cofit_transport::Reservation;
 use tokio::sync::oneshot;
 
 use super::audit::Outlet;
@@ -14,14 +14,14 @@ const KEPT_PER_UPLOAD_BYTE: usize = 2;
 /// One job's secure sums, over a link to a coordinator.
 pub struct LinkedSum {
     pub outlet: Outlet,
-    pub ticket: Ticket,
+    pub ticket: JobId,
     pub site_index: usize,
     pub site_count: usize,
-    pub rounds: Rounds,
+    pub rounds: MaskingSession,
     pub round: u32,
     pub awaited: Awaited,
     /// Stands for the job's numbers, by its largest round so far.
-    pub held: Option<Held>,
+    pub held: Option<Reservation>,
 }
 
 /// The total that a job is waiting for. Any other is dropped, so none can be parked in our memory.
@@ -51,16 +51,16 @@ impl LinkedSum {
         let masked = self.rounds.mask(mine);
         let kept = KEPT_PER_UPLOAD_BYTE * masked.size_bytes();
         self.held.take_if(|held| held.bytes() < kept);
-        self.held.get_or_insert_with(|| self.outlet.sender.hold(kept));
+        self.held.get_or_insert_with(|| self.outlet.sender.reserve(kept));
         let total = self.awaited.expect(self.round);
         self.outlet.reply(self.ticket, Reply::Upload { round: self.round, masked });
         self.round += 1;
         if let Ok(total) = total.await {
-            match self.rounds.open(&total) {
+            match self.rounds.unmask(&total) {
                 Ok(total) => return total,
                 Err(error) => {
                     tracing::error!(coordinator = %self.outlet.coordinator, "bad total: {error}");
-                    self.outlet.reply(self.ticket, Reply::Broken(error.to_string()));
+                    self.outlet.reply(self.ticket, Reply::CheckFailed(error.to_string()));
                 }
             }
         }

@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::error::Error;
 use std::sync::Arc;
 
-use cofit_core::SiteSet;
-use cofit_masking::{Epoch, Handshake, Offer, Paired, SealedGroupKey};
-use cofit_protocol::site::{FromSite, Job, LedgerPosition, Reply, Ticket, ToSite, epoch_context};
-use cofit_protocol::{Coordinator, Signed, greet};
-use cofit_transport::{Dial, Held, MemoryBudget, Task, spawn};
+use cofit_core::{LedgerPosition, SiteSet};
+use cofit_masking::{Epoch, KeyExchange, Offer, Paired, SealedGroupKey};
+use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
+use cofit_protocol::{Coordinator, Signed};
+use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
 use super::Site;
@@ -33,8 +33,8 @@ pub async fn serve(
     dialer: &dyn Dial,
 ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
-    link.draw_on(&MemoryBudget::new(site.settings.peer_memory_bytes));
-    greet(&mut link, Some(site.charter().digest())).await?;
+    link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
+    handshake(&mut link, Some(site.charter().digest())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
     let outlet = Outlet {
@@ -88,8 +88,8 @@ struct Session {
     outlet: Outlet,
     to_witness: watch::Sender<Option<Signed<LedgerPosition>>>,
     briefs: Briefs,
-    epochs: BTreeMap<Ticket, EpochMembership>,
-    jobs: BTreeMap<Ticket, RunningJob>,
+    epochs: BTreeMap<EpochId, EpochMembership>,
+    jobs: BTreeMap<JobId, RunningJob>,
 }
 
 /// This site's place in an epoch.
@@ -100,7 +100,7 @@ struct EpochMembership {
 }
 
 enum Keys {
-    Offered(Handshake),
+    Offered(KeyExchange),
     Paired(Paired),
     Agreed(Epoch),
 }
@@ -108,38 +108,40 @@ enum Keys {
 struct RunningJob {
     awaited: Awaited,
     is_large: bool,
-    task: Task<()>,
-    _held: [Held; 2],
+    task: AbortOnDrop<()>,
+    _held: [Reservation; 2],
 }
 
 impl Session {
     /// `held` counts the message against the coordinator for as long as it is kept.
-    fn handle(&mut self, message: ToSite, held: Held) {
+    fn handle(&mut self, message: ToSite, held: Reservation) {
         let (ticket, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
             ToSite::JobContext(ticket, brief) => {
                 return self.briefs.learn(&self.outlet, ticket, *brief, held);
             }
-            ToSite::Propose(ticket, sites) => (ticket, self.offer(ticket, sites)),
-            ToSite::Offers(ticket, offers) => (ticket, self.pair(ticket, &offers)),
-            ToSite::GroupKey(ticket, sealed) => (ticket, self.agree(ticket, &sealed)),
-            ToSite::Start { ticket, epoch, job } => (ticket, self.start(ticket, epoch, job, held)),
-            ToSite::Total { ticket, round, total } => {
+            ToSite::Propose(ticket, sites) => (AnyId::from(ticket), self.offer(ticket, sites)),
+            ToSite::Offers(ticket, offers) => (AnyId::from(ticket), self.pair(ticket, &offers)),
+            ToSite::GroupKey(ticket, sealed) => (AnyId::from(ticket), self.agree(ticket, &sealed)),
+            ToSite::Start { id: ticket, epoch, job } => {
+                (AnyId::from(ticket), self.start(ticket, epoch, job, held))
+            }
+            ToSite::Total { id: ticket, round, total } => {
                 return self.jobs.get(&ticket).map_or((), |job| job.awaited.deliver(round, total));
             }
             ToSite::End(ticket) => {
-                self.briefs.forget(ticket);
-                self.epochs.remove(&ticket);
-                return drop(self.jobs.remove(&ticket));
+                self.briefs.forget(ticket.into());
+                self.epochs.remove(&ticket.into());
+                return drop(self.jobs.remove(&ticket.into()));
             }
         };
         if let Err(trouble) = handled {
             tracing::warn!(coordinator = %self.outlet.coordinator, "turned down: {trouble}");
-            self.outlet.reply(ticket, Reply::Broken(trouble));
+            self.outlet.reply(ticket, Reply::CheckFailed(trouble));
         }
     }
 
-    fn offer(&mut self, ticket: Ticket, sites: SiteSet) -> Result<(), String> {
+    fn offer(&mut self, ticket: EpochId, sites: SiteSet) -> Result<(), String> {
         let site = &self.outlet.site;
         site.charter().check_site_set(&sites)?;
         let site_index = sites.index_of(&site.name).ok_or("this site is not in the site set")?;
@@ -147,7 +149,7 @@ impl Session {
             return Err("too many epochs".into());
         }
         let (handshake, offer) =
-            Handshake::begin(site.identity(), epoch_context(site.charter(), &sites));
+            KeyExchange::begin(site.identity(), epoch_context(site.charter(), &sites));
         self.outlet.note_durably(&format!("#{ticket} is an epoch of {sites}"));
         self.outlet.reply(ticket, Reply::Offer(offer));
         self.epochs
@@ -155,7 +157,7 @@ impl Session {
         Ok(())
     }
 
-    fn pair(&mut self, ticket: Ticket, offers: &[Offer]) -> Result<(), String> {
+    fn pair(&mut self, ticket: EpochId, offers: &[Offer]) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: Keys::Offered(handshake) }) =
             self.epochs.remove(&ticket)
         else {
@@ -166,14 +168,14 @@ impl Session {
             sites.iter().filter_map(|name| Some(charter.site(name)?.key)).collect();
         let mut paired = handshake.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
         if site_index == 0 {
-            self.outlet.reply(ticket, Reply::Dealt(paired.deal()));
+            self.outlet.reply(ticket, Reply::GroupKeys(paired.seal_group_key()));
         }
         self.epochs
             .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Paired(paired) });
         Ok(())
     }
 
-    fn agree(&mut self, ticket: Ticket, sealed: &SealedGroupKey) -> Result<(), String> {
+    fn agree(&mut self, ticket: EpochId, sealed: &SealedGroupKey) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: Keys::Paired(paired) }) =
             self.epochs.remove(&ticket)
         else {
@@ -185,7 +187,13 @@ impl Session {
         Ok(())
     }
 
-    fn start(&mut self, ticket: Ticket, epoch: Ticket, job: Job, held: Held) -> Result<(), String> {
+    fn start(
+        &mut self,
+        ticket: JobId,
+        epoch: EpochId,
+        job: Job,
+        held: Reservation,
+    ) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: Keys::Agreed(keys) }) =
             self.epochs.get_mut(&epoch)
         else {
@@ -197,7 +205,7 @@ impl Session {
             return Err("too many jobs".into());
         }
         let assignment = Assignment::new(&self.briefs, job)?;
-        let rounds = keys.open_job(ticket, assignment.subject()).map_err(|e| e.to_string())?;
+        let rounds = keys.start_job(ticket, assignment.subject()).map_err(|e| e.to_string())?;
         self.outlet.note(&format!("#{ticket} in epoch #{epoch} is {assignment}"));
         let (outlet, awaited) = (self.outlet.clone(), Awaited::default());
         let sum = LinkedSum {
@@ -211,7 +219,7 @@ impl Session {
             held: None,
         };
         let task = spawn(assignment.carry_out(sites.clone(), sum));
-        let _held = [held, self.outlet.sender.hold(JOB_BYTES)];
+        let _held = [held, self.outlet.sender.reserve(JOB_BYTES)];
         self.jobs.insert(ticket, RunningJob { awaited, is_large, task, _held });
         Ok(())
     }

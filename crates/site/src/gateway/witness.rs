@@ -1,8 +1,8 @@
 use std::io;
 use std::path::PathBuf;
 
-use cofit_core::durable;
-use cofit_protocol::site::{LedgerPosition, Memory};
+use cofit_core::{LedgerPosition, durable};
+use cofit_protocol::site::WitnessState;
 use cofit_protocol::{Charter, Signed};
 use tokio::sync::Mutex;
 
@@ -12,7 +12,7 @@ use crate::blocking::offload;
 /// in time, which the ledger alone could never tell.
 pub struct Witness {
     path: PathBuf,
-    memory: Mutex<Memory>,
+    memory: Mutex<WitnessState>,
 }
 
 impl Witness {
@@ -21,10 +21,10 @@ impl Witness {
         let bytes = std::fs::read(&path).unwrap_or_default();
         let position = postcard::from_bytes::<Signed<LedgerPosition>>(&bytes).ok();
         let position = position.filter(|position| position.is_from_coordinator(charter));
-        Self { path, memory: Mutex::new(Memory { position, has_caught_up: false }) }
+        Self { path, memory: Mutex::new(WitnessState { position, has_caught_up: false }) }
     }
 
-    pub async fn memory(&self) -> Memory {
+    pub async fn memory(&self) -> WitnessState {
         self.memory.lock().await.clone()
     }
 

@@ -9,8 +9,8 @@ use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
     EncodedChunk, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter, VariantList,
 };
-use cofit_protocol::{Charter, Custodian, greet};
-use cofit_transport::{Dial, Link};
+use cofit_protocol::{Charter, Custodian};
+use cofit_transport::{Dial, Link, handshake};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -73,7 +73,7 @@ impl ImputationScheduler {
             while workers.try_join_next().is_some() {}
             let mut campaigns = self.campaign.subscribe();
             workers.spawn(async move {
-                greet(&mut link, None).await.ok()?;
+                handshake(&mut link, None).await.ok()?;
                 let campaign = tokio::select! {
                     biased;
                     _ = link.receiver.recv::<()>() => return None,

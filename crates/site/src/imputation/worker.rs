@@ -9,8 +9,7 @@ use cofit_imputation::model::Model;
 use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_imputation::with_threads;
 use cofit_masking::PublicKey;
-use cofit_protocol::greet;
-use cofit_transport::Dial;
+use cofit_transport::{Dial, handshake};
 
 use super::{BoxError, Imputed, Inputs, model_path};
 use crate::backoff::Redial;
@@ -39,7 +38,7 @@ impl ImputingWorker {
 
     async fn serve(self: &Arc<Self>, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
-        greet(&mut link, None).await?;
+        handshake(&mut link, None).await?;
         let inputs: Arc<Inputs> = link.receiver.recv().await?;
         let mut imputer = None;
         loop {

@@ -15,9 +15,8 @@ use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, Store};
 use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch};
 use cofit_masking::PublicKey;
-use cofit_protocol::greet;
 use cofit_regression::{Partials, Task};
-use cofit_transport::{Dial, Link};
+use cofit_transport::{Dial, Link, handshake};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
@@ -56,7 +55,7 @@ impl Worker {
 
     async fn serve(&self, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
-        greet(&mut link, None).await?;
+        handshake(&mut link, None).await?;
         let bench = Arc::new(self.set_up().await?);
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(FRAME_LIMIT);

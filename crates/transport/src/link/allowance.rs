@@ -40,7 +40,7 @@ impl Account {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub fn draw_on(&self, allowance: &MemoryBudget) {
+    pub fn set_budget(&self, allowance: &MemoryBudget) {
         let mut balance = self.balance();
         assert!(balance.allowance.is_none(), "a link has one allowance");
         allowance.take(balance.bytes);
@@ -48,28 +48,28 @@ impl Account {
     }
 
     /// Also gives the limit, if it is now exceeded.
-    pub fn hold(&self, bytes: usize) -> (Held, Option<usize>) {
+    pub fn reserve(&self, bytes: usize) -> (Reservation, Option<usize>) {
         let mut balance = self.balance();
         balance.bytes += bytes;
         let exceeded = balance.allowance.as_ref().and_then(|allowance| allowance.take(bytes));
-        (Held { bytes, account: self.clone() }, exceeded)
+        (Reservation { bytes, account: self.clone() }, exceeded)
     }
 }
 
 /// Memory that counts against a peer's allowance until this is dropped.
 #[must_use = "it counts only while it is kept"]
-pub struct Held {
+pub struct Reservation {
     bytes: usize,
     account: Account,
 }
 
-impl Held {
+impl Reservation {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 }
 
-impl Drop for Held {
+impl Drop for Reservation {
     fn drop(&mut self) {
         let mut balance = self.account.balance();
         balance.bytes -= self.bytes;

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame, PREFIX_BYTES};
-pub use allowance::{Held, MemoryBudget};
+pub use allowance::{MemoryBudget, Reservation};
 use queues::Queues;
 
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub enum LinkError {
     #[error("the link was closed")]
     Closed,
     #[error("the peer has sent nothing for {} seconds", DEAD_AFTER.as_secs())]
-    Silent,
+    TimedOut,
     #[error("the link broke: {0}")]
     Broken(String),
     #[error("the peer has stopped reading what we send")]
@@ -37,7 +37,7 @@ pub enum LinkError {
     #[error("the peer began a message of {bytes} bytes, where the limit is {limit}")]
     TooLarge { bytes: usize, limit: usize },
     #[error("the peer sent a message that would take over {limit} bytes of memory")]
-    Swells { limit: usize },
+    DecodedTooLarge { limit: usize },
     #[error(
         "the peer asked for more than the {} MB that it may have this node hold; \
          if its work needs that, raise `peer_memory_mb`", limit / 1_000_000
@@ -64,9 +64,9 @@ impl Link {
     }
 
     /// From now on the link ends if the peer's links together hold more than this. Call it once.
-    pub fn draw_on(&self, allowance: &MemoryBudget) {
-        self.sender.queues.account.draw_on(allowance);
-        drop(self.sender.hold(0));
+    pub fn set_budget(&self, allowance: &MemoryBudget) {
+        self.sender.queues.account.set_budget(allowance);
+        drop(self.sender.reserve(0));
     }
 }
 
@@ -86,8 +86,8 @@ impl Sender {
     }
 
     /// Counts memory that the node keeps for this peer. If it is too much, the link ends.
-    pub fn hold(&self, bytes: usize) -> Held {
-        self.queues.hold(bytes)
+    pub fn reserve(&self, bytes: usize) -> Reservation {
+        self.queues.reserve(bytes)
     }
 
     /// Ends the link. What was sent before still gets a short while to leave.
@@ -115,7 +115,7 @@ pub struct Receiver {
     queues: Arc<Queues>,
     last_frame_bytes: usize,
     /// For the last message, until the next is asked for.
-    last: Option<Held>,
+    last: Option<Reservation>,
 }
 
 impl Receiver {
@@ -128,7 +128,7 @@ impl Receiver {
             let limit = self.queues.frame_limit().saturating_add(DECODING_SLACK_BYTES);
             let (message, memory_bytes) = frame::decode(&bytes, limit)?;
             drop(held);
-            self.last = Some(self.queues.hold(size_of::<T>() + memory_bytes));
+            self.last = Some(self.queues.reserve(size_of::<T>() + memory_bytes));
             Ok(message)
         });
         message.inspect_err(|error| self.queues.abandon(error.clone()))
@@ -140,8 +140,8 @@ impl Receiver {
     }
 
     /// Goes on counting the message that `recv` last gave, for a node that keeps it.
-    pub fn keep_last(&mut self) -> Held {
-        self.last.take().unwrap_or_else(|| self.queues.hold(0))
+    pub fn keep_last(&mut self) -> Reservation {
+        self.last.take().unwrap_or_else(|| self.queues.reserve(0))
     }
 
     /// For a message on the wire, and again once decoded. It holds from the next `recv` on, however

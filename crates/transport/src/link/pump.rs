@@ -22,7 +22,7 @@ const TRUSTED_BYTES: usize = 256 << 10;
 const LINGER: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<Queues>) {
-    let _buffers = queues.hold(LINK_BYTES);
+    let _buffers = queues.reserve(LINK_BYTES);
     let (input, output) = tokio::io::split(stream);
     let input = BufReader::with_capacity(BUFFER_BYTES, input);
     let reader = Reader { input, ticks: ticks(), queues: &queues };
@@ -127,7 +127,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
                 }
                 _ = self.ticks.tick() => {
                     if HEARTBEAT * silent_ticks.fetch_add(1, Relaxed) >= DEAD_AFTER {
-                        return Err(LinkError::Silent);
+                        return Err(LinkError::TimedOut);
                     }
                 }
             }

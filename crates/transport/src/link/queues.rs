@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
-use super::allowance::{Account, Held};
+use super::allowance::{Account, Reservation};
 use crate::{Frame, LinkError};
 
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
@@ -32,8 +32,8 @@ pub(super) struct Queues {
 
 #[derive(Default)]
 struct State {
-    outgoing: Vec<(Frame, Held)>,
-    incoming: VecDeque<(Vec<u8>, Held)>,
+    outgoing: Vec<(Frame, Reservation)>,
+    incoming: VecDeque<(Vec<u8>, Reservation)>,
     incoming_bytes: usize,
     frame_limit: usize,
     /// The length of the frame that the reader is waiting to take in.
@@ -68,8 +68,8 @@ impl Queues {
         }
     }
 
-    pub fn hold(&self, bytes: usize) -> Held {
-        let (held, exceeded) = self.account.hold(bytes);
+    pub fn reserve(&self, bytes: usize) -> Reservation {
+        let (held, exceeded) = self.account.reserve(bytes);
         if let Some(limit) = exceeded {
             self.state().outgoing.clear();
             self.abandon(LinkError::OverAllowance { limit });
@@ -78,7 +78,7 @@ impl Queues {
     }
 
     pub fn push_outgoing(&self, frame: Frame) {
-        let held = self.hold(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
+        let held = self.reserve(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
         let mut state = self.state();
         if state.ended.is_some() {
             return;
@@ -95,7 +95,7 @@ impl Queues {
     }
 
     /// All that waits to be written, or `None` once the link has ended and there is no more.
-    pub async fn take_outgoing(&self) -> Option<Vec<(Frame, Held)>> {
+    pub async fn take_outgoing(&self) -> Option<Vec<(Frame, Reservation)>> {
         self.wait(&self.to_send, |state| match (state.outgoing.is_empty(), &state.ended) {
             (false, _) => Some(Some(std::mem::take(&mut state.outgoing))),
             (true, Some(_)) => Some(None),
@@ -106,7 +106,7 @@ impl Queues {
 
     /// Waits until a frame of this length may be read, or is `None` once the link has ended.
     /// One that is too large waits as well, since the receiver may yet raise the limit.
-    pub async fn admit(&self, length: usize) -> Option<Held> {
+    pub async fn admit(&self, length: usize) -> Option<Reservation> {
         let admitted = self.wait(&self.room, |state| {
             let fits =
                 state.incoming.is_empty() || state.incoming_bytes + length <= MAX_INCOMING_BYTES;
@@ -117,11 +117,11 @@ impl Queues {
             }
             if state.ended.is_some() { Some(false) } else { admitted.then_some(true) }
         });
-        let held = admitted.await.then(|| self.hold(length + FRAME_OVERHEAD_BYTES));
+        let held = admitted.await.then(|| self.reserve(length + FRAME_OVERHEAD_BYTES));
         held.filter(|_| !self.has_ended())
     }
 
-    pub fn push_incoming(&self, message: Vec<u8>, held: Held) {
+    pub fn push_incoming(&self, message: Vec<u8>, held: Reservation) {
         let mut state = self.state();
         if state.ended.is_none() {
             state.incoming_bytes += message.len() + FRAME_OVERHEAD_BYTES;
@@ -131,7 +131,7 @@ impl Queues {
         self.arrived.notify_one();
     }
 
-    pub async fn pop_incoming(&self) -> Result<(Vec<u8>, Held), LinkError> {
+    pub async fn pop_incoming(&self) -> Result<(Vec<u8>, Reservation), LinkError> {
         self.wait(&self.arrived, |state| {
             if let Some(ended) = state.ended.as_ref().filter(|_| state.incoming.is_empty()) {
                 return Some(Err(ended.clone()));

@@ -1,10 +1,10 @@
 //! Who may do what at an honest coordinator, even if a listener were to let them in.
 //! `tests/e2e/test_access.py` tries the real listeners.
 
-use cofit_protocol::analyst::{Answer, Request, RequestError, ScanControl};
+use cofit_protocol::Signed;
+use cofit_protocol::analyst::{Request, RequestError, Response, ScanControl};
 use cofit_protocol::site::{FromSite, ToSite};
-use cofit_protocol::{Signed, greet};
-use cofit_transport::Link;
+use cofit_transport::{Link, handshake};
 
 use crate::liar::Liar;
 use crate::run;
@@ -13,7 +13,7 @@ use crate::world::{World, identity};
 async fn connect(world: &World, name: &str) -> Option<Link> {
     let dialer = world.network.dialer(identity(name).public());
     let mut link = dialer.dial("memory", identity("coordinator").public()).await.unwrap();
-    greet(&mut link, Some(world.charter.digest())).await.ok().map(|()| link)
+    handshake(&mut link, Some(world.charter.digest())).await.ok().map(|()| link)
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn an_analyst_acts_only_in_their_own_name() {
             (Request::ScanControl(id, ScanControl::Prioritise(-1)), false),
         ] {
             colleague.sender.send(&request);
-            let answer: Answer = colleague.receiver.recv().await.unwrap();
+            let answer: Response = colleague.receiver.recv().await.unwrap();
             assert_eq!(!matches!(answer, Err(RequestError::Rejected(_))), is_allowed);
         }
     });

@@ -49,7 +49,7 @@ async fn read_a_genome() -> Outcome {
     let plan = liar.show_plan(scan, &aim(honest)).ticket;
     let variants = (COMMON..VARIANTS).collect();
     let ticket =
-        liar.start(epoch, Job::Batch { plan, variants, patience: IterationBudget::FirstPass });
+        liar.start(epoch, Job::Batch { plan, variants, budget: IterationBudget::FirstPass });
     let mut words = Vec::new();
     // The gate, the calls, and the first weighted sums.
     for round in 0..3 {
@@ -60,7 +60,7 @@ async fn read_a_genome() -> Outcome {
         }
         let total = add(&uploads);
         words = limbs(&total);
-        liar.tell(&SITES, &ToSite::Total { ticket, round, total });
+        liar.tell(&SITES, &ToSite::Total { id: ticket, round, total });
     }
 
     let is_right = |(row, words): &(_, &[u64])| {

@@ -1,6 +1,6 @@
 //! The coordinator tries to fill a gateway's memory.
 
-use cofit_protocol::site::{Job, ToSite};
+use cofit_protocol::site::{EpochId, Job, ToSite};
 
 use crate::liar::{Epoch, Liar};
 use crate::run;
@@ -23,12 +23,12 @@ fn epochs_are_bounded_and_their_refusals_short() {
     run(None, async {
         let (mut liar, ..) = Liar::frozen().await;
         let crowd = (0..100_000).map(|number| number.to_string().as_str().into()).collect();
-        liar.tell(&["a"], &ToSite::Propose(999, crowd));
-        assert!(liar.hear("a", 999).await.err().unwrap().len() < 4000);
+        liar.tell(&["a"], &ToSite::Propose(EpochId(999), crowd));
+        assert!(liar.hear("a", EpochId(999)).await.err().unwrap().len() < 4000);
 
-        (1000..1300).for_each(|ticket| {
+        (1000..1300).map(EpochId).for_each(|ticket| {
             liar.tell(&["a"], &ToSite::Propose(ticket, crate::world::site_set(&SITES)))
         });
-        assert_eq!(liar.hear("a", 1299).await.err().unwrap(), "too many epochs");
+        assert_eq!(liar.hear("a", EpochId(1299)).await.err().unwrap(), "too many epochs");
     });
 }

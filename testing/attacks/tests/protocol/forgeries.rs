@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::LedgerPosition;
 use cofit_core::Outcome::Fitted;
 use cofit_core::defence::Defence;
 use cofit_core::sum::local_sums;
 use cofit_disclosure::{Consortium, VariantCounts, take_census};
-use cofit_protocol::site::{Job, LedgerPosition, ToSite};
+use cofit_protocol::site::{Job, ToSite};
 use cofit_protocol::{Freeze, Plan, Signed, Verdict};
 use futures::future::join_all;
 use tokio::time::sleep;

@@ -2,7 +2,7 @@
 
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, take_plaintexts};
-use cofit_masking::{Contribution, Handshake, Masked};
+use cofit_masking::{Contribution, KeyExchange, Masked};
 use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite, epoch_context};
 
 use crate::liar::{Epoch, Liar, add, limbs, signed};
@@ -18,7 +18,7 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
         let (victim, ticket) = (5, liar.next_ticket());
         let context = epoch_context(&liar.world.charter, &site_set(&SITES));
         let (puppets, mut offers): (Vec<_>, Vec<_>) =
-            (0..victim).map(|_| Handshake::begin(&identity("coordinator"), context)).unzip();
+            (0..victim).map(|_| KeyExchange::begin(&identity("coordinator"), context)).unzip();
         offers.push(liar.offer(SITES[victim], ticket, &SITES).await?);
         liar.tell(&SITES[victim..], &ToSite::Offers(ticket, offers.clone()));
         if Defence::SignedOffers.is_enabled() {
@@ -26,11 +26,11 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
         }
 
         let members = SITES.map(|site| identity(site).public());
-        let pair = |(site_index, puppet): (_, Handshake)| {
+        let pair = |(site_index, puppet): (_, KeyExchange)| {
             puppet.pair(site_index, &members, &offers).unwrap()
         };
         let mut puppets: Vec<_> = puppets.into_iter().enumerate().map(pair).collect();
-        let sealed = puppets[0].deal();
+        let sealed = puppets[0].seal_group_key();
         liar.tell(&SITES[victim..], &ToSite::GroupKey(ticket, sealed[victim].clone()));
         take_plaintexts();
         let job = liar.start(Epoch { ticket, sites: &SITES[victim..] }, plan.batch(COMMON));
@@ -45,10 +45,10 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
         );
         let (mut uploads, mut last) = (vec![masked], None);
         for (puppet, key) in puppets.into_iter().zip(&sealed) {
-            let rounds = last.insert(puppet.finish(key).unwrap().open_job(job, subject).unwrap());
+            let rounds = last.insert(puppet.finish(key).unwrap().start_job(job, subject).unwrap());
             uploads.push(rounds.mask(Contribution::Words(vec![0; secret.len()])));
         }
-        let opened = last.unwrap().open(&add(&uploads)).map_err(|e| e.to_string())?;
+        let opened = last.unwrap().unmask(&add(&uploads)).map_err(|e| e.to_string())?;
         achieved(opened == Contribution::Words(secret.iter().map(|&w| w as i64).collect()), "noise")
     });
 }
@@ -67,7 +67,7 @@ fn different_site_sets_for_different_sites_make_no_epoch() {
         }
         liar.tell(&SITES[..3], &ToSite::Offers(ticket, offers[..3].to_vec()));
         liar.tell(&SITES[3..], &ToSite::Offers(ticket, offers));
-        let Reply::Dealt(sealed) = liar.hear("a", ticket).await? else { panic!("not a deal") };
+        let Reply::GroupKeys(sealed) = liar.hear("a", ticket).await? else { panic!("not a deal") };
         liar.tell(&["d"], &ToSite::GroupKey(ticket, sealed[0].clone()));
         liar.hear("d", ticket).await.map(drop)
     };
@@ -120,7 +120,7 @@ fn a_restart_invites_mask_reuse() {
 
 #[test]
 fn a_repeated_ticket_invites_mask_reuse() {
-    needs(Defence::RisingTickets, "may have been used", async || {
+    needs(Defence::IncreasingJobIds, "may have been used", async || {
         reuse_masks(Repeat::InTheSameEpoch).await
     });
 }

@@ -6,9 +6,11 @@ use std::time::Duration;
 use cofit_core::Outcome::Fitted;
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_masking::{Masked, Offer, Signature};
-use cofit_protocol::site::{FromSite, IterationBudget, Job, JobContext, Reply, Ticket, ToSite};
-use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, Record, ScanRequest, Signed, greet};
-use cofit_transport::Link;
+use cofit_protocol::site::{
+    AnyId, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
+};
+use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, Record, ScanRequest, Signed};
+use cofit_transport::{Link, handshake};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -17,7 +19,7 @@ use crate::world::{SITES, World, identity, site_set};
 pub struct Liar {
     pub world: World,
     /// The next to be used.
-    pub ticket: Ticket,
+    pub ticket: u64,
     /// Of the last job, by round and site index.
     pub uploads: Vec<Vec<Masked>>,
     arrivals: mpsc::Receiver<Link>,
@@ -26,7 +28,7 @@ pub struct Liar {
 
 #[derive(Clone, Copy)]
 pub struct Epoch {
-    pub ticket: Ticket,
+    pub ticket: EpochId,
     pub sites: &'static [&'static str],
 }
 
@@ -53,7 +55,7 @@ impl Finished {
 /// A freeze or a plan that the sites have been shown.
 #[derive(Clone, Copy)]
 pub struct Shown {
-    pub ticket: Ticket,
+    pub ticket: ContextId,
     pub digest: Digest,
 }
 
@@ -62,7 +64,7 @@ impl Shown {
         Job::Batch {
             plan: self.ticket,
             variants: vec![variant],
-            patience: IterationBudget::UntilConverged,
+            budget: IterationBudget::UntilConverged,
         }
     }
 }
@@ -134,8 +136,8 @@ impl Liar {
         let variants = request.variants.iter().collect();
         let scan = self.show_scan(freeze, signed(request));
         let plan = self.plan(epoch, scan).await?.ticket;
-        let batch = self
-            .run(epoch, Job::Batch { plan, variants, patience: IterationBudget::UntilConverged });
+        let batch =
+            self.run(epoch, Job::Batch { plan, variants, budget: IterationBudget::UntilConverged });
         Ok(batch.await?.decode::<Batch>().rows)
     }
 
@@ -155,7 +157,7 @@ impl Liar {
     pub async fn welcome(&mut self, sites: usize) {
         for _ in 0..sites {
             let mut link = self.arrivals.recv().await.unwrap();
-            greet(&mut link, Some(self.world.charter.digest())).await.unwrap();
+            handshake(&mut link, Some(self.world.charter.digest())).await.unwrap();
             let site = self.world.charter.site_with_key(&link.peer).unwrap();
             self.links.insert(site.to_string(), link);
         }
@@ -175,9 +177,9 @@ impl Liar {
         }
     }
 
-    pub fn next_ticket(&mut self) -> Ticket {
+    pub fn next_ticket<T: From<AnyId>>(&mut self) -> T {
         self.ticket += 1;
-        self.ticket - 1
+        AnyId(self.ticket - 1).into()
     }
 
     pub fn tell(&self, sites: &[&str], message: &ToSite) {
@@ -185,7 +187,8 @@ impl Liar {
     }
 
     /// The site's next reply under this ticket, or why there is none.
-    pub async fn hear(&mut self, site: &str, ticket: Ticket) -> Result<Reply, String> {
+    pub async fn hear(&mut self, site: &str, ticket: impl Into<AnyId>) -> Result<Reply, String> {
+        let ticket = ticket.into();
         let receiver = &mut self.links.get_mut(site).unwrap().receiver;
         loop {
             let message = timeout(Duration::from_secs(60), receiver.recv()).await;
@@ -193,7 +196,9 @@ impl Liar {
                 .map_err(|_| format!("site {site} is silent"))?
                 .map_err(|e| e.to_string())?
             {
-                FromSite::Reply(to, Reply::Broken(why) | Reply::Declined(why)) if to == ticket => {
+                FromSite::Reply(to, Reply::CheckFailed(why) | Reply::Declined(why))
+                    if to == ticket =>
+                {
                     return Err(why);
                 }
                 FromSite::Reply(to, reply) if to == ticket => return Ok(reply),
@@ -205,7 +210,7 @@ impl Liar {
     pub async fn offer(
         &mut self,
         site: &str,
-        ticket: Ticket,
+        ticket: EpochId,
         of: &[&str],
     ) -> Result<Offer, String> {
         self.tell(&[site], &ToSite::Propose(ticket, site_set(of)));
@@ -219,7 +224,9 @@ impl Liar {
             offers.push(self.offer(site, ticket, sites).await?);
         }
         self.tell(sites, &ToSite::Offers(ticket, offers));
-        let Reply::Dealt(sealed) = self.hear(sites[0], ticket).await? else { panic!("not a deal") };
+        let Reply::GroupKeys(sealed) = self.hear(sites[0], ticket).await? else {
+            panic!("not a deal")
+        };
         sites
             .iter()
             .zip(sealed)
@@ -227,7 +234,7 @@ impl Liar {
         Ok(Epoch { ticket, sites })
     }
 
-    pub fn show(&mut self, brief: JobContext) -> Ticket {
+    pub fn show(&mut self, brief: JobContext) -> ContextId {
         let ticket = self.next_ticket();
         self.tell(&SITES, &ToSite::JobContext(ticket, Box::new(brief)));
         ticket
@@ -247,23 +254,23 @@ impl Liar {
         Shown { digest: freeze.digest(), ticket: self.show(JobContext::Freeze(freeze)) }
     }
 
-    pub fn show_scan(&mut self, freeze: Shown, request: Signed<ScanRequest>) -> Ticket {
+    pub fn show_scan(&mut self, freeze: Shown, request: Signed<ScanRequest>) -> ContextId {
         self.show(JobContext::Scan { freeze: freeze.ticket, request: Box::new(request) })
     }
 
-    pub fn show_plan(&mut self, scan: Ticket, plan: &Finished) -> Shown {
+    pub fn show_plan(&mut self, scan: ContextId, plan: &Finished) -> Shown {
         let plan = plan.certified();
         Shown { digest: plan.digest(), ticket: self.show(JobContext::Plan { scan, plan }) }
     }
 
-    pub async fn plan(&mut self, epoch: Epoch, scan: Ticket) -> Result<Shown, String> {
+    pub async fn plan(&mut self, epoch: Epoch, scan: ContextId) -> Result<Shown, String> {
         let plan = self.run(epoch, Job::Plan { scan }).await?;
         Ok(self.show_plan(scan, &plan))
     }
 
-    pub fn start(&mut self, epoch: Epoch, job: Job) -> Ticket {
+    pub fn start(&mut self, epoch: Epoch, job: Job) -> JobId {
         let ticket = self.next_ticket();
-        self.tell(epoch.sites, &ToSite::Start { ticket, epoch: epoch.ticket, job });
+        self.tell(epoch.sites, &ToSite::Start { id: ticket, epoch: epoch.ticket, job });
         ticket
     }
 
@@ -276,7 +283,7 @@ impl Liar {
     pub async fn relay(
         &mut self,
         sites: &[&str],
-        ticket: Ticket,
+        ticket: JobId,
         total: impl Fn(usize, &[Masked]) -> Masked,
     ) -> Result<Finished, String> {
         self.uploads.clear();
@@ -298,7 +305,7 @@ impl Liar {
             }
             let round = self.uploads.len();
             let total = total(round, &uploads);
-            self.tell(sites, &ToSite::Total { ticket, round: round as u32, total });
+            self.tell(sites, &ToSite::Total { id: ticket, round: round as u32, total });
             self.uploads.push(uploads);
         }
     }

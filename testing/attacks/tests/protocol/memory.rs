@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use cofit_core::{Digest, DisclosureThresholds, defence};
-use cofit_masking::{Handshake, Masked};
-use cofit_protocol::analyst::{Answer, Request};
-use cofit_protocol::site::{FromSite, IterationBudget, Job, JobContext, Memory, Reply, ToSite};
-use cofit_protocol::{FreezeRequest, Signed, greet, keys};
-use cofit_transport::{Frame, Link, Task, spawn};
+use cofit_masking::{KeyExchange, Masked};
+use cofit_protocol::analyst::{Request, Response};
+use cofit_protocol::site::{
+    AnyId, ContextId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
+    WitnessState,
+};
+use cofit_protocol::{FreezeRequest, Signed, keys};
+use cofit_transport::{AbortOnDrop, Frame, Link, handshake, spawn};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
@@ -46,7 +49,7 @@ fn a_coordinator_that_shows_one_large_request_again_and_again() {
         let mut request = liar.world.request(freeze.digest, "disease");
         request.analysis.covariates = vec!["x".repeat(128); 4000];
         let brief = JobContext::Scan { freeze: freeze.ticket, request: Box::new(signed(request)) };
-        for ticket in 1000..1200 {
+        for ticket in (1000..1200).map(ContextId) {
             liar.tell(&["a"], &ToSite::JobContext(ticket, Box::new(brief.clone())));
             liar.keep_pace("a").await;
         }
@@ -67,10 +70,10 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
         let job = Job::Batch {
             plan,
             variants: (COMMON..128).collect(),
-            patience: IterationBudget::UntilConverged,
+            budget: IterationBudget::UntilConverged,
         };
-        for ticket in 1000..3500 {
-            liar.tell(&["a"], &ToSite::Start { ticket, epoch: epoch.ticket, job: job.clone() });
+        for ticket in (1000..3500).map(JobId) {
+            liar.tell(&["a"], &ToSite::Start { id: ticket, epoch: epoch.ticket, job: job.clone() });
             liar.keep_pace("a").await;
         }
     });
@@ -80,33 +83,33 @@ async fn dial(world: &World, name: &str) -> Link {
     let coordinator = identity("coordinator").public();
     let stream = world.network.plug_in(identity(name).public(), coordinator);
     let mut link = Link::over(stream, coordinator);
-    greet(&mut link, Some(world.charter.digest())).await.unwrap();
+    handshake(&mut link, Some(world.charter.digest())).await.unwrap();
     link
 }
 
 /// Sites that go along with any epoch. The first answers each job with `upload`, and the rest stall.
-async fn stalling_sites(world: &World, upload: Option<Masked>) -> Vec<Task<()>> {
+async fn stalling_sites(world: &World, upload: Option<Masked>) -> Vec<AbortOnDrop<()>> {
     let mut sites = Vec::new();
     for site in SITES {
         let Link { sender, mut receiver, .. } = dial(world, site).await;
         let upload = upload.clone().filter(|_| site == SITES[0]);
-        sender.send(&FromSite::Witnessed(Memory { position: None, has_caught_up: true }));
+        sender.send(&FromSite::Witnessed(WitnessState { position: None, has_caught_up: true }));
         sender.send(&FromSite::Capacity(1));
         sites.push(spawn(async move {
             while let Ok(message) = receiver.recv().await {
                 let (ticket, reply) = match (message, &upload) {
                     (ToSite::Witness(position), _) => {
-                        let memory = Memory { position: Some(position), has_caught_up: true };
+                        let memory = WitnessState { position: Some(position), has_caught_up: true };
                         sender.send(&FromSite::Witnessed(memory));
                         continue;
                     }
                     (ToSite::Propose(ticket, _), _) => (
-                        ticket,
-                        Reply::Offer(Handshake::begin(&identity(site), Digest::default()).1),
+                        AnyId::from(ticket),
+                        Reply::Offer(KeyExchange::begin(&identity(site), Digest::default()).1),
                     ),
-                    (ToSite::Offers(ticket, _), _) => (ticket, Reply::Dealt(Vec::new())),
-                    (ToSite::Start { ticket, .. }, Some(masked)) => {
-                        (ticket, Reply::Upload { round: 0, masked: masked.clone() })
+                    (ToSite::Offers(ticket, _), _) => (ticket.into(), Reply::GroupKeys(Vec::new())),
+                    (ToSite::Start { id: ticket, .. }, Some(masked)) => {
+                        (ticket.into(), Reply::Upload { round: 0, masked: masked.clone() })
                     }
                     _ => continue,
                 };
@@ -158,9 +161,9 @@ fn an_analyst_who_asks_and_never_reads() {
         let _coordinator = world.honest_coordinator();
         let _sites = stalling_sites(&world, None).await;
         let (mut link, piece) = (dial(&world, "analyst").await, vec![0; MIB]);
-        let ask = Frame::of(&Request::Document(keys::piece(&keys::piece_digest(&piece))));
-        link.sender.send(&Request::PutPiece(piece.into()));
-        assert!(link.receiver.recv::<Answer>().await.unwrap().is_ok());
+        let ask = Frame::of(&Request::Document(keys::list_part(&keys::list_part_digest(&piece))));
+        link.sender.send(&Request::PutListPart(piece.into()));
+        assert!(link.receiver.recv::<Response>().await.unwrap().is_ok());
         // Our own end then takes in no answer.
         link.receiver.set_frame_limit(0);
         (0..100).for_each(|_| link.sender.send_frame(&ask));
@@ -183,7 +186,7 @@ fn an_analyst_who_submits_without_end() {
             let mut request = world.request(freeze, "disease");
             request.analysis.covariates = vec!["x".repeat(100); 4000];
             link.sender.send(&Request::Submit(Box::new(signed(request))));
-            if let Err(denial) = link.receiver.recv::<Answer>().await.unwrap() {
+            if let Err(denial) = link.receiver.recv::<Response>().await.unwrap() {
                 return assert!(denial.to_string().contains("peer_memory_mb"), "{denial}");
             }
         }

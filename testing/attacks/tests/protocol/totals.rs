@@ -156,12 +156,15 @@ fn sites_sign_an_estimate_that_the_coordinator_has_moved() {
 
 #[test]
 fn replayed_totals_carry_one_site_through_a_job_alone() {
-    needs(Defence::TicketInHeader, "fails its tag", async || {
+    needs(Defence::JobIdInHeader, "fails its tag", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
         liar.run(epoch, plan.batch(COMMON)).await?;
         let earlier = liar.uploads.clone();
         let ticket = liar.next_ticket();
-        liar.tell(&["b"], &ToSite::Start { ticket, epoch: epoch.ticket, job: plan.batch(COMMON) });
+        liar.tell(
+            &["b"],
+            &ToSite::Start { id: ticket, epoch: epoch.ticket, job: plan.batch(COMMON) },
+        );
         liar.relay(&["b"], ticket, |round, _| add(&earlier[round])).await.map(drop)
     });
 }
@@ -176,7 +179,7 @@ fn different_jobs_for_different_sites_show_a_curious_site_one_sites_part() {
         let before = take_plaintexts();
         let ticket = liar.next_ticket();
         let start =
-            |variant| ToSite::Start { ticket, epoch: epoch.ticket, job: plan.batch(variant) };
+            |variant| ToSite::Start { id: ticket, epoch: epoch.ticket, job: plan.batch(variant) };
         liar.tell(&SITES[..1], &start(COMMON + 1));
         liar.tell(&SITES[1..], &start(COMMON));
         let ending = liar.relay(&SITES, ticket, |_, all| add(all)).await;

@@ -15,7 +15,7 @@ use cofit_masking::Identity;
 use cofit_protocol::{Charter, Coordinator, Member, OnSiteLoss, ScanRequest, Selection};
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
-use cofit_transport::{Task, spawn};
+use cofit_transport::{AbortOnDrop, spawn};
 use tempfile::TempDir;
 
 use crate::network::Network;
@@ -71,7 +71,7 @@ pub struct World {
     pub list: VariantList,
     pub allowed_columns: Option<Vec<String>>,
     pub peer_memory_bytes: usize,
-    running: BTreeMap<&'static str, [Task<()>; 2]>,
+    running: BTreeMap<&'static str, [AbortOnDrop<()>; 2]>,
     folder: TempDir,
 }
 
@@ -231,7 +231,7 @@ impl World {
         self.running.insert(site, [gateway, spawn(async { match worker.await {} })]);
     }
 
-    pub fn honest_coordinator(&self) -> Task<()> {
+    pub fn honest_coordinator(&self) -> AbortOnDrop<()> {
         let (identity, ledger) = (identity("coordinator"), Arc::new(MemoryLedger::new()));
         let arrivals = self.network.listen(identity.public());
         let coordinator =

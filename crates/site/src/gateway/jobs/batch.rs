@@ -110,6 +110,6 @@ async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Resul
         Some(place) => plan.admitted.segment_models.get(place).ok_or("the plan lacks a model")?,
     };
     let model = SiteModel::new(null_model, &columns);
-    let held = plan.scan.link.hold(columns.size_bytes());
+    let held = plan.scan.link.reserve(columns.size_bytes());
     Ok((site.crew.share(plan.digest, catalog, model), Arc::new(held)))
 }

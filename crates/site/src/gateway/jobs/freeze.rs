@@ -25,7 +25,7 @@ pub async fn take(
     }
     let genotypes = gather(seal(site, &catalog), sum).await;
     admission::of_freeze(site, &catalog.people, &sites, &genotypes, sum).await?;
-    let _held = link.hold(catalog.variants as usize * size_of::<VariantCounts>());
+    let _held = link.reserve(catalog.variants as usize * size_of::<VariantCounts>());
     let summaries = site.crew.summaries(&catalog).await;
     if summaries.len() != catalog.variants as usize {
         return Err("its workers described too few or too many variants".into());

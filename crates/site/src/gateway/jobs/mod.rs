@@ -46,7 +46,7 @@ impl Assignment {
         Ok(match job {
             Job::Freeze(request) => Self::Freeze(request),
             Job::Plan { scan } => Self::Plan(briefs.scan(scan)?),
-            Job::Batch { plan, variants, patience } => {
+            Job::Batch { plan, variants, budget: patience } => {
                 Self::Batch(briefs.plan(plan)?, variants, patience)
             }
         })

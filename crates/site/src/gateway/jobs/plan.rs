@@ -56,7 +56,7 @@ async fn judge(
     let columns =
         table.and_then(|table| cofit_phenotypes::columns(&table, &catalog.people, &recipe));
     let mut columns = columns.map_err(|e| e.to_string())?;
-    let _held = scan.link.hold(COPIES_OF_COLUMNS * columns.size_bytes());
+    let _held = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
     let (withdrawals, admissions, conditioning_means) =
         match admit(site, scan, catalog, sites, &recipe, &mut columns, sum).await? {

@@ -13,9 +13,8 @@ use std::time::Duration;
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
-use cofit_protocol::greet;
 use cofit_regression::{Partials, SiteModel, Task, Workers};
-use cofit_transport::{Frame, Link};
+use cofit_transport::{Frame, Link, handshake};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
@@ -231,8 +230,8 @@ async fn listen(
     worker: u64,
     link: &mut Link,
     events: &mpsc::UnboundedSender<Event>,
-) -> Result<std::convert::Infallible, cofit_protocol::HandshakeError> {
-    greet(link, None).await?;
+) -> Result<std::convert::Infallible, cofit_transport::HandshakeError> {
+    handshake(link, None).await?;
     link.receiver.set_frame_limit(FRAME_LIMIT);
     drop(events.send(Event::Joined(worker, link.sender.clone(), link.receiver.recv().await?)));
     loop {
