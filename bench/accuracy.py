@@ -41,7 +41,9 @@ def check(options, setting, variants, site_intercepts, seed):
     with tempfile.TemporaryDirectory(prefix="cofit-accuracy-", dir=options.scratch) as scratch:
         folder = write_consortium(Path(scratch) / "data", setting, variants, seed)
         with Cluster(folder, Path(scratch) / "state", rules, options.cofit, None) as cluster:
-            rows = read_results(cluster.scan(*scan.arguments(), *["--plain"] * options.plain))
+            rows = read_results(
+                cluster.scan(*scan.arguments(), *["--full-newton"] * options.full_newton)
+            )
         assert len(rows) == variants
         data = Data(folder)
         for method in sorted({row["METHOD"] for row in rows}):
@@ -59,7 +61,7 @@ def main():
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
     add("--share", type=float, default=1, help="of the variants; default: 1")
     add("--only", type=int, nargs="+", metavar="N", help="these settings, counting from 0")
-    add("--plain", action="store_true", help="check the reference path instead")
+    add("--full-newton", action="store_true", help="check the reference path instead")
     add("--jobs", type=int)
     options = parser.parse_args()
 

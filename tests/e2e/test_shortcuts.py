@@ -23,7 +23,7 @@ def test_shortcuts_cost_no_accuracy_and_save_bytes(setting, variants, tmp_path):
         for site_intercepts in (False, True):
             scan = Scan("y", setting.names(), site_intercepts=site_intercepts)
             sent = []
-            for path in ([], ["--plain"]):
+            for path in ([], ["--full-newton"]):
                 scan_id = cluster.submit(*scan.arguments(), *path)
                 cluster.wait(scan_id)
                 report = compare(Data(folder), scan, cluster.results(scan_id), jobs=2).require()

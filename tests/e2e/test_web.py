@@ -157,7 +157,7 @@ def test_a_running_scan_tells_its_time_left(cluster):
         assert status["state"] != "complete"
         return status["seconds_left"] and status
 
-    scan_id = cluster.submit("--pheno", "disease", "--plain")
+    scan_id = cluster.submit("--pheno", "disease", "--full-newton")
     status = until(pause_briefly, "a time left")
     left = (VARIANTS - status["published"]) / status["variants_per_second"]
     assert status["seconds_left"] == math.ceil(left)

@@ -132,7 +132,7 @@ def test_stores(cluster, examine, tmp_path):
     assert not store.exists()
 
     shutil.copytree(settings_of(cluster.config(WORKER))["store"], store)
-    assert says(examine(GATEWAY, store=store, files=["none.pgen"])["genotypes"], "warn", "mend")
+    assert says(examine(GATEWAY, store=store, files=["none.pgen"])["genotypes"], "warn", "repair")
     largest = max(store.rglob("*"), key=lambda path: path.stat().st_size)
     with largest.open("r+b") as file:
         file.seek(largest.stat().st_size // 2)
@@ -158,7 +158,7 @@ def test_a_disk_that_is_too_small(cluster, tmp_path):
     if subprocess.run(["unshare", *words, "true"]).returncode:
         pytest.skip("this needs the right to mount a small disk")
     done = cofit(*words, COFIT, "doctor", config, program="unshare")
-    assert "make room for 2.00 GB, or change `history_dir`" in done.stdout
+    assert "free disk space until there is 2.00 GB, or change `history_dir`" in done.stdout
 
 
 def test_a_consortium_that_imputes(tmp_path):

@@ -1,4 +1,7 @@
-//! Each role's settings, as a small TOML file. Relative paths start from the file's directory.
+//! The settings of each role, which are read from a small TOML file.
+//!
+//! Relative paths start from the directory of that file. Unknown settings are errors, so that a
+//! misspelt one is not ignored. `docs/settings.md` describes the settings for operators.
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -14,136 +17,179 @@ use cofit_transport::TlsDialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// An analyst's settings, which the command line calls a profile.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AnalystConfig {
+    /// The consortium's charter.
     pub charter: PathBuf,
+    /// The file that holds the analyst's secret key.
     pub key: PathBuf,
 }
 
+/// A coordinator's settings.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CoordinatorConfig {
+    /// The consortium's charter.
     pub charter: PathBuf,
+    /// The file that holds the coordinator's secret key.
     pub key: PathBuf,
+    /// The address at which gateways and analysts connect, as `host:port`.
     pub listen: String,
-    /// A directory for the embedded ledger, or a `postgres://` URL.
+    /// The directory of the embedded ledger, or a `postgres://` URL.
     pub ledger: String,
+    /// The number of runtime threads. The default is the number of cores, from 2 to 8.
     pub threads: Option<NonZeroUsize>,
-    /// What one site or analyst can make it hold.
+    /// The most memory that one site or analyst can make the coordinator use, in megabytes. The
+    /// default is half of what the process may use.
     pub peer_memory_mb: Option<NonZeroU32>,
-    /// Where to serve Prometheus metrics, as `host:port`.
+    /// The address at which to serve Prometheus metrics, as `host:port`.
     pub metrics: Option<String>,
-    /// Sites not to wait for after the whole consortium has restarted. If only they remember the
-    /// newest entries, an old ledger goes unnoticed.
+    /// The sites whose confirmation of the ledger's position is not awaited after the whole
+    /// consortium has restarted. If only they have seen the newest entries, a ledger that was
+    /// rolled back goes unnoticed.
     #[serde(alias = "absent_sites")]
     pub skip_witnesses: Option<cofit_core::SiteSet>,
-    /// Where to serve the analysts' web page, as `host:port`.
+    /// The address at which to serve the analysts' web page, as `host:port`.
     pub web: Option<String>,
-    /// The page's address as browsers know it, if that is not `web`.
+    /// The page's URL as browsers know it, if that differs from `web`.
     pub web_url: Option<String>,
-    /// The page's certificate chain and its key, as PEM. Needed unless `web` is on loopback.
+    /// The page's certificate chain, as PEM. It is required unless `web` is on loopback.
     pub web_certificate: Option<PathBuf>,
+    /// The private key of `web_certificate`, as PEM.
     pub web_key: Option<PathBuf>,
 }
 
+/// The settings of a site's gateway.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
+    /// The consortium's charter.
     pub charter: PathBuf,
+    /// The file that holds the site's secret key.
     pub key: PathBuf,
+    /// The directory for the audit log, the witnessed ledger position and, by default, the store.
     pub state_dir: PathBuf,
-    /// Where the site's own workers dial in.
+    /// The address at which the site's own workers connect, as `host:port`.
     pub listen: String,
+    /// The public keys with which workers may connect.
     pub worker_keys: Vec<PublicKey>,
+    /// The site's tab-separated phenotype file.
     pub phenotypes: PathBuf,
+    /// The only phenotype columns that scans may use. By default, all may be used.
     pub allowed_columns: Option<Vec<String>>,
-    /// Every scan's columns as they were. Back it up with the inputs, apart from `state_dir`.
+    /// The directory for the history of scans, with the columns that each one used. Admission reads
+    /// it, so it must be backed up with the input files and kept outside `state_dir`.
     #[serde(alias = "archive")]
     pub history_dir: PathBuf,
-    /// The IIDs of people who have withdrawn their consent, one a line.
+    /// A file with the IIDs of participants who have withdrawn their consent, one on each line.
     pub withdrawn: Option<PathBuf>,
-    /// By default `state_dir/store`.
+    /// The directory of the genotype store. The default is `state_dir/store`.
     pub store: Option<PathBuf>,
-    /// For the gateway itself, and for importing.
+    /// The number of threads, both for the gateway itself and for importing.
     pub threads: Option<NonZeroUsize>,
-    /// What one coordinator can make it hold.
+    /// The most memory that one coordinator can make the gateway use, in megabytes. The default is
+    /// half of what the process may use.
     pub peer_memory_mb: Option<NonZeroU32>,
-    /// Where to serve Prometheus metrics, as `host:port`.
+    /// The address at which to serve Prometheus metrics, as `host:port`.
     pub metrics: Option<String>,
-    /// With this the gateway keeps the store, for workers that share its file system.
-    pub genotypes: Option<Genotypes>,
-    /// With this instead, it has the workers impute that store.
+    /// If this is set, the gateway imports and repairs a store that its workers read through a
+    /// shared file system.
+    pub genotypes: Option<GenotypesConfig>,
+    /// If this is set instead of `genotypes`, the gateway has its workers impute that store.
     #[serde(alias = "arrays")]
     pub imputation: Option<ImputationConfig>,
 }
 
+/// The settings of one of a site's workers.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WorkerConfig {
+    /// The file that holds the worker's secret key.
     pub key: PathBuf,
+    /// The gateway's address, as `host:port`.
     pub gateway: String,
+    /// The site's public key, with which the worker authenticates the gateway.
     pub gateway_key: PublicKey,
+    /// The directory of the genotype store.
     pub store: PathBuf,
-    /// By default, all the cores that the process may use.
+    /// The number of compute threads. The default is every core that the process may use.
     pub threads: Option<NonZeroUsize>,
-    /// Where to serve Prometheus metrics, as `host:port`.
+    /// The address at which to serve Prometheus metrics, as `host:port`.
     pub metrics: Option<String>,
-    /// With this the worker keeps its store itself, on its own disk.
-    pub genotypes: Option<Genotypes>,
-    /// With this the worker also imputes, for a gateway that has the same table.
+    /// If this is set, the worker imports and repairs a store on its own disk.
+    pub genotypes: Option<GenotypesConfig>,
+    /// If this is set, the worker also imputes. Its gateway must have the same table.
     #[serde(alias = "arrays")]
     pub imputation: Option<ImputationConfig>,
-    /// For imputation's working files. By default, the system's folder for temporary files.
+    /// The directory for imputation's working files. The default is the system's temporary one.
     pub scratch: Option<PathBuf>,
 }
 
+/// The settings of the reference panel's custodian.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CustodianConfig {
+    /// The consortium's charter.
     pub charter: PathBuf,
+    /// The file that holds the custodian's secret key.
     pub key: PathBuf,
+    /// The address at which gateways connect, as `host:port`.
     pub listen: String,
+    /// The directory in which the custodian keeps the model that it serves.
     pub state_dir: PathBuf,
-    /// The record of releases, as given to `cofit panel build --release-log`.
+    /// The log of released models, as given to `cofit panel build --release-log`.
     #[serde(alias = "custody")]
     pub release_log: PathBuf,
+    /// The reference panel's phased haplotypes, as VCF or BCF.
     pub panel: PathBuf,
+    /// The genetic map.
     pub map: PathBuf,
+    /// The smallest pool that the model may have, as given to `cofit panel build --min-pool`.
     pub min_pool: u32,
+    /// The number of compute threads. The default is every core that the process may use.
     pub threads: Option<NonZeroUsize>,
 }
 
-/// What a store is imputed from.
+/// The `[imputation]` table, which says what a store is imputed from.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ImputationConfig {
-    /// Phased genotypes, as VCF or BCF.
+    /// The site's phased array genotypes, as VCF or BCF.
     pub file: PathBuf,
     /// The consortium's variant list.
     pub variants: PathBuf,
-    /// Where the gateway listens, and its workers dial, for imputation.
+    /// The address at which the gateway listens for imputing workers, as `host:port`.
     pub address: String,
 }
 
-/// What a store is imported from.
+/// The `[genotypes]` table, which says what a store is imported from.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Genotypes {
+pub struct GenotypesConfig {
+    /// The site's genotype files.
     pub files: Vec<PathBuf>,
     /// The consortium's variant list.
     pub variants: PathBuf,
-    /// `[i, n]` keeps every nth chunk, from the ith, counting from 0.
+    /// The part of the chunks to import: `[i, n]` takes every nth chunk, starting with chunk i and
+    /// counting from 0. By default, all are imported.
     pub shard: Option<(u32, u32)>,
 }
 
-/// A configuration, and where it was found.
+/// Settings together with the directory of their file, against which relative paths resolve.
 pub struct Loaded<T> {
+    /// The settings as the file gives them, with their paths unresolved.
     pub settings: T,
     directory: PathBuf,
 }
 
 impl<T: DeserializeOwned> Loaded<T> {
+    /// Reads and parses a settings file.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read, is not valid TOML, lacks a setting or has an unknown one.
     pub fn read(path: &Path) -> Result<Self> {
         let context = || format!("cannot read {}", path.display());
         let text = std::fs::read_to_string(path).with_context(context)?;
@@ -153,25 +199,36 @@ impl<T: DeserializeOwned> Loaded<T> {
 }
 
 impl<T> Loaded<T> {
+    /// Resolves a path from the settings against the directory of their file.
     pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
         self.directory.join(path)
     }
 
+    /// Loads the secret key from a path in the settings.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read or is not a key.
     pub fn identity(&self, key: &Path) -> Result<Identity> {
         Ok(Identity::load(&self.path(key))?)
     }
 
+    /// Loads the charter from a path in the settings.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read or is not a valid charter.
     pub fn charter(&self, charter: &Path) -> Result<Arc<Charter>> {
         Ok(Arc::new(read_charter(&self.path(charter))?))
     }
 
     fn importer(
         &self,
-        genotypes: Option<&Genotypes>,
+        genotypes: Option<&GenotypesConfig>,
         store: PathBuf,
         threads: Option<NonZeroUsize>,
     ) -> Result<Option<Arc<StoreImporter>>> {
-        let Some(Genotypes { files, variants, shard }) = genotypes else { return Ok(None) };
+        let Some(GenotypesConfig { files, variants, shard }) = genotypes else { return Ok(None) };
         let (index, count) = shard.unwrap_or((0, 1));
         ensure!(
             index < count,
@@ -185,10 +242,16 @@ impl<T> Loaded<T> {
 }
 
 impl Loaded<GatewayConfig> {
+    /// Returns the importer of the shared store, or `None` if there is no `[genotypes]` table.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the index in `shard` is not below its count.
     pub fn store_importer(&self) -> Result<Option<Arc<StoreImporter>>> {
         self.importer(self.settings.genotypes.as_ref(), self.store(), self.settings.threads)
     }
 
+    /// Returns the directory of the genotype store.
     pub fn store(&self) -> PathBuf {
         let GatewayConfig { store, state_dir, .. } = &self.settings;
         self.path(store.clone().unwrap_or_else(|| state_dir.join("store")))
@@ -196,6 +259,12 @@ impl Loaded<GatewayConfig> {
 }
 
 impl Loaded<WorkerConfig> {
+    /// Returns the importer of the worker's own store, or `None` if there is no `[genotypes]`
+    /// table.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the index in `shard` is not below its count.
     pub fn store_importer(&self) -> Result<Option<Arc<StoreImporter>>> {
         self.importer(
             self.settings.genotypes.as_ref(),
@@ -206,6 +275,7 @@ impl Loaded<WorkerConfig> {
 }
 
 impl Loaded<CoordinatorConfig> {
+    /// Returns the `ledger` setting: a URL as it is, or a directory as a resolved path.
     pub fn ledger_url(&self) -> String {
         let ledger = &self.settings.ledger;
         if ledger.contains("://") {
@@ -216,16 +286,22 @@ impl Loaded<CoordinatorConfig> {
     }
 }
 
+/// Writes settings or a charter as TOML, and replaces any existing file atomically.
+///
+/// # Errors
+///
+/// Fails if the value has no TOML form or the file cannot be written.
 pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
     cofit_core::durable::write(path, toml::to_string(settings)?.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// The `--profile` option.
-pub struct Profile(pub Option<PathBuf>);
+/// The path of the analyst's settings, if `--profile` or `COFIT_PROFILE` gave one.
+pub(crate) struct AnalystProfile(pub Option<PathBuf>);
 
-impl Profile {
-    pub fn analyst(&self) -> Result<Analyst> {
+impl AnalystProfile {
+    /// Builds a client from the profile. It fails if the charter lists no analyst with that key.
+    pub(crate) fn analyst(&self) -> Result<Analyst> {
         let path = self.0.as_deref().context(
             "no profile: pass --profile FILE or set COFIT_PROFILE (`cofit local up` writes analyst.toml)",
         )?;
@@ -234,7 +310,7 @@ impl Profile {
         let identity = profile.identity(&profile.settings.key)?;
         ensure!(
             charter.analyst_with_key(&identity.public()).is_some(),
-            "the key in {} ({}) is no analyst's key in the charter; have the charter list it",
+            "the key in {} ({}) is no analyst's key in the charter; have it added with `cofit charter add`",
             profile.path(&profile.settings.key).display(),
             identity.public()
         );

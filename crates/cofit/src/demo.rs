@@ -1,3 +1,5 @@
+//! `cofit demo` generates synthetic cohorts, starts a local cluster and runs one scan on it.
+
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
@@ -7,30 +9,33 @@ use cofit_protocol::analyst::ScanState;
 use cofit_report::{Report, Results};
 use serde_json::json;
 
-use crate::local::{self, Cluster, UpArgs};
-use crate::output::{Output, table};
+use crate::local::{self, LocalCluster, UpArgs};
+use crate::output::{Printer, table};
 use crate::scan::{SubmitArgs, follow, requests};
 
+/// The number of strongest associations that the demo prints.
 const TOP_HITS: usize = 8;
 
+/// The options of `cofit demo`.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct DemoArgs {
     /// Where to write the results. The report goes beside them, as .html
     #[arg(long, value_name = "FILE", default_value = "cofit-demo.tsv")]
     out: PathBuf,
     /// Start from array genotypes, which each site imputes from a custodian's reference panel
     #[arg(long)]
     impute: bool,
-    /// Keep the made-up data and the stopped cluster in this new folder
+    /// Keep the synthetic data and the stopped cluster in this new folder
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
 }
 
-pub async fn run(args: Args, output: &Output) -> Result<()> {
+/// Runs the demo. The cluster is stopped afterwards, even if the scan fails or is interrupted.
+pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let folder = args.keep.as_deref().unwrap_or(scratch.path());
     let (data, state) = (folder.join("data"), folder.join("cluster"));
-    eprintln!("1. Making up a consortium");
+    eprintln!("1. Generating a synthetic consortium");
     let synth =
         cofit_synth::SynthArgs { arrays: args.impute, ..cofit_synth::SynthArgs::new(data.clone()) };
     eprintln!("{}", cofit_synth::run(synth)?);
@@ -41,7 +46,7 @@ pub async fn run(args: Args, output: &Output) -> Result<()> {
     }
     let covariates =
         if args.impute { &cofit_synth::ARRAY_COVARIATES[..] } else { &cofit_synth::COVARIATES };
-    // Listening from before the first node starts, so that an interrupt leaves none behind.
+    // Listen before the first node starts, so that an interrupt leaves no node running.
     let mut interrupt = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())?;
     let up = [OsStr::new("up"), data.as_os_str(), "--state".as_ref(), state.as_os_str()];
     let cluster = local::up(&UpArgs::parse_from(up)).await?;
@@ -62,18 +67,20 @@ pub async fn run(args: Args, output: &Output) -> Result<()> {
             .map(|()| format!("\nThe Manhattan plot is in {}", report.display()))?,
         false => String::new(),
     };
-    let planted = if args.impute { planted(&data, &results)? } else { String::new() };
+    let causal =
+        if args.impute { describe_causal_variant(&data, &results)? } else { String::new() };
     let (rows, out) = (results.published(), args.out.display());
-    output.either(
+    output.print(
         &format!(
-            "\nTop hits:\n{}\n{planted}All {rows} rows, each signed by every site, are in {out}{plotted}",
+            "\nTop hits:\n{}\n{causal}All {rows} rows, each signed by every site, are in {out}{plotted}",
             top_hits(&results)
         ),
         &json!({ "out": args.out, "published": rows }),
     )
 }
 
-async fn scan(cluster: &Cluster, covariates: &[&str]) -> Result<Results> {
+/// Runs the demo's scan to completion, and fetches its results.
+async fn scan(cluster: &LocalCluster, covariates: &[&str]) -> Result<Results> {
     let covariates = covariates.join(",");
     let options = ["--pheno", cofit_synth::DISEASE, "--covar", &covariates, "--site-intercepts"];
     eprintln!("3. cofit scan submit {}", options.join(" "));
@@ -88,8 +95,8 @@ async fn scan(cluster: &Cluster, covariates: &[&str]) -> Result<Results> {
     Ok(analyst.results(&id).await?)
 }
 
-/// Says how the scan did at the one variant that matters.
-fn planted(data: &Path, results: &Results) -> Result<String> {
+/// Compares the simulated effect of the untyped causal variant with the scan's estimate of it.
+fn describe_causal_variant(data: &Path, results: &Results) -> Result<String> {
     let loci = std::fs::read_to_string(data.join("true_loci.tsv"))?;
     let line = loci.lines().find_map(|line| line.strip_prefix(cofit_synth::DISEASE));
     let (id, effect) =
@@ -104,6 +111,7 @@ fn planted(data: &Path, results: &Results) -> Result<String> {
     ))
 }
 
+/// Formats the variants with the smallest p-values as a table.
 fn top_hits(results: &Results) -> String {
     let mut hits: Vec<_> =
         (0..results.list.len()).filter_map(|v| Some((v, results.estimate(v)?))).collect();

@@ -1,5 +1,7 @@
-//! Serves a node's metrics to Prometheus. Labels are constants or the charter's names, and values
-//! count work and never people. `docs/monitoring.md` lists them.
+//! Serves a node's metrics to Prometheus.
+//!
+//! Labels are constants or names from the charter, and values count work, never participants.
+//! `docs/monitoring.md` lists the metrics.
 
 use cofit_core::PROTOCOL_VERSION;
 use std::io;
@@ -11,16 +13,20 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-/// Scrapes are answered one at a time, each within these bounds, so that nobody can use this
-/// port to take a node's memory or file descriptors.
-const SCRAPE_TIME: Duration = Duration::from_secs(2);
+/// The time allowed for one scrape. Scrapes are answered one at a time and within fixed limits, so
+/// that nobody can use this port to exhaust a node's memory or file descriptors.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most bytes of a scrape's request that are read.
 const MAX_REQUEST_BYTES: u64 = 8192;
 
-/// Without an address nothing is recorded, and each count costs one test of a pointer.
-pub struct Exporter(Option<(TcpListener, PrometheusHandle)>);
+/// A metrics endpoint that is bound but not yet serving, or nothing if no address is set.
+///
+/// Without an address no recorder is installed, so recording a metric costs almost nothing.
+pub(crate) struct MetricsExporter(Option<(TcpListener, PrometheusHandle)>);
 
-impl Exporter {
-    pub async fn bind(address: Option<&str>, role: &'static str) -> Result<Self> {
+impl MetricsExporter {
+    /// Listens on `address`, if there is one, and installs the process's metrics recorder.
+    pub(crate) async fn bind(address: Option<&str>, role: &'static str) -> Result<Self> {
         let Some(address) = address else { return Ok(Self(None)) };
         let listener = TcpListener::bind(address)
             .await
@@ -32,8 +38,8 @@ impl Exporter {
         Ok(Self(Some((listener, recorded))))
     }
 
-    /// `refresh` runs before each scrape.
-    pub fn serve(self, refresh: impl Fn() + Send + Sync + 'static) {
+    /// Answers scrapes in a background task, and calls `refresh` before each to update the gauges.
+    pub(crate) fn serve(self, refresh: impl Fn() + Send + Sync + 'static) {
         let Some((listener, recorded)) = self.0 else { return };
         tokio::spawn(async move {
             let render = || {
@@ -42,15 +48,15 @@ impl Exporter {
             };
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(timeout(SCRAPE_TIME, answer(stream, render)).await),
-                    Err(_out_of_descriptors) => sleep(SCRAPE_TIME).await,
+                    Ok((stream, _)) => drop(timeout(SCRAPE_TIMEOUT, answer(stream, render)).await),
+                    Err(_out_of_descriptors) => sleep(SCRAPE_TIMEOUT).await,
                 }
             }
         });
     }
 }
 
-/// Every path gives the metrics.
+/// Answers one HTTP request with the metrics, whatever path it asks for.
 async fn answer(mut stream: TcpStream, render: impl Fn() -> String) -> io::Result<()> {
     let mut request = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
     while request.next_line().await?.is_some_and(|line| !line.is_empty()) {}

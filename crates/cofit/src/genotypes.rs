@@ -1,4 +1,5 @@
-//! From the sites' genotype files to a freeze.
+//! The commands that take the sites' genotype files to a freeze: `cofit variants`, `cofit import`
+//! and `cofit freeze`.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -8,27 +9,32 @@ use clap::Subcommand;
 use cofit_genotypes::VariantList;
 use serde_json::json;
 
-use crate::config::{GatewayConfig, Loaded, Profile, WorkerConfig};
-use crate::output::Output;
+use crate::config::{AnalystProfile, GatewayConfig, Loaded, WorkerConfig};
+use crate::output::Printer;
 
+/// The subcommands of `cofit variants`.
 #[derive(Subcommand)]
-pub enum VariantsCommand {
+pub(crate) enum VariantsCommand {
     /// List the variants in a site's genotype files
     List(ListArgs),
     /// Merge the sites' lists into the consortium's
     Union(ListArgs),
 }
 
+/// The options of both subcommands of `cofit variants`.
 #[derive(clap::Args)]
-pub struct ListArgs {
+pub(crate) struct ListArgs {
+    /// Genotype files for `list`, or the sites' variant lists for `union`
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Where to write the variant list
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
 
+/// The options of `cofit import`.
 #[derive(clap::Args)]
-pub struct ImportArgs {
+pub(crate) struct ImportArgs {
     #[command(flatten)]
     settings: ImportSettings,
     /// Overrides the `threads` setting
@@ -36,6 +42,7 @@ pub struct ImportArgs {
     threads: Option<NonZeroUsize>,
 }
 
+/// The settings file that describes the store to import.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct ImportSettings {
@@ -47,14 +54,16 @@ struct ImportSettings {
     worker: Option<PathBuf>,
 }
 
+/// The options of `cofit freeze`.
 #[derive(clap::Args)]
-pub struct FreezeArgs {
+pub(crate) struct FreezeArgs {
     /// The consortium's variant list, which every site has imported against
     #[arg(long, value_name = "FILE")]
     variants: PathBuf,
 }
 
-pub fn variants(command: VariantsCommand, output: &Output) -> Result<()> {
+/// Writes the variant list of some genotype files, or the union of several lists.
+pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()> {
     let (list, out) = match command {
         VariantsCommand::List(args) => (VariantList::of_files(&args.files)?, args.out),
         VariantsCommand::Union(args) => {
@@ -64,13 +73,14 @@ pub fn variants(command: VariantsCommand, output: &Output) -> Result<()> {
         }
     };
     list.write_tsv(&out).with_context(|| format!("cannot write {}", out.display()))?;
-    output.either(
+    output.print(
         &format!("{} variants in {}", list.len(), out.display()),
         &json!({ "variants": list.len() }),
     )
 }
 
-pub fn import(args: ImportArgs, output: &Output) -> Result<()> {
+/// Imports the genotype files that the settings name, unless the store already holds them.
+pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
     let ImportArgs { settings, threads } = args;
     let importer = if let Some(gateway) = settings.gateway {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
@@ -85,15 +95,20 @@ pub fn import(args: ImportArgs, output: &Output) -> Result<()> {
         .context("the settings have no [genotypes] table with `files` and `variants`")?
         .import_if_stale()?
     {
-        Some(report) => output.show(&report),
-        None => output.either(&"the store already holds these files", &json!({})),
+        Some(report) => output.print_value(&report),
+        None => output.print(&"the store already holds these files", &json!({})),
     }
 }
 
-pub async fn freeze(args: FreezeArgs, profile: &Profile, output: &Output) -> Result<()> {
+/// Asks the consortium for a freeze of the given variant list.
+pub(crate) async fn freeze(
+    args: FreezeArgs,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
     let list = VariantList::read_tsv(&args.variants)?;
     let freeze = profile.analyst()?.freeze(&list).await?;
-    output.either(
+    output.print(
         &format!("freeze {:.12} holds {} variants", freeze.digest, freeze.variants),
         &json!({ "freeze": freeze.digest.to_string(), "variants": freeze.variants }),
     )

@@ -1,22 +1,24 @@
-//! Backup and restore of the ledger.
+//! `cofit ledger` backs up and restores the ledger.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::Printer;
 
+/// The subcommands of `cofit ledger`.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum LedgerCommand {
     /// Copy the ledger, while it is in use, checking every hash. Run it again to add what is new
-    Backup(Args),
+    Backup(LedgerArgs),
     /// Copy a backup into an empty or older ledger of either kind, with its coordinators stopped
-    Restore(Args),
+    Restore(LedgerArgs),
 }
 
+/// The options of both subcommands of `cofit ledger`.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct LedgerArgs {
     /// The backup's directory, which is itself an embedded ledger
     backup: PathBuf,
     /// The ledger's directory, or its postgres:// URL
@@ -24,18 +26,19 @@ pub struct Args {
     ledger: String,
 }
 
-pub async fn run(command: Command, output: &Output) -> Result<()> {
+/// Copies the ledger to or from a backup, and prints the position that the copy has reached.
+pub(crate) async fn run(command: LedgerCommand, output: &Printer) -> Result<()> {
     let (head, holder) = match command {
-        Command::Backup(Args { backup, ledger }) => {
+        LedgerCommand::Backup(LedgerArgs { backup, ledger }) => {
             let ledger = cofit_ledger::open_existing(&ledger).await?;
             (cofit_ledger::backup(&*ledger, &backup).await?, backup.display().to_string())
         }
-        Command::Restore(Args { backup, ledger }) => {
+        LedgerCommand::Restore(LedgerArgs { backup, ledger }) => {
             let ledger = cofit_ledger::open(&ledger).await?;
             (cofit_ledger::restore(&backup, &*ledger).await?, "the ledger".into())
         }
     };
-    output.either(
+    output.print(
         &format!("{holder} holds {} entries, ending in {:.16}", head.sequence, head.hash),
         &json!({ "entries": head.sequence, "hash": head.hash.to_string() }),
     )

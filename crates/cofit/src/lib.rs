@@ -1,5 +1,21 @@
-//! The one program: every role of a consortium, and every command of its people.
-//! It is a library only so that tests and the fuzzer can reach its settings and options.
+//! The `cofit` program: the command line, and the start-up of every role of a consortium.
+//!
+//! This crate parses options and settings files and connects the other crates. It is a library only
+//! so that tests and the fuzzer can reach its settings and options.
+//!
+//! # Example
+//!
+//! ```
+//! use clap::Parser;
+//! use cofit::Cli;
+//!
+//! let submit = ["cofit", "scan", "submit", "--pheno", "disease"];
+//! assert!(Cli::try_parse_from(submit).is_ok());
+//! // A scan needs a trait.
+//! assert!(Cli::try_parse_from(&submit[..3]).is_err());
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod charter;
 pub mod config;
@@ -21,8 +37,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use config::Profile;
-use output::Output;
+use config::AnalystProfile;
+use output::Printer;
 
 const FIRST_STEPS: &str = "\
 New here? Run `cofit demo`. Or step by step, as in docs/analysing.md:
@@ -50,18 +66,18 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Make up a consortium, start it, run a scan and show the results
-    Demo(demo::Args),
+    /// Generate a synthetic consortium, start it, run a scan and show the results
+    Demo(demo::DemoArgs),
     /// Submit scans, follow them and export their results
     #[command(subcommand)]
-    Scan(scan::Command),
+    Scan(scan::ScanCommand),
     /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
-    Web(web::Args),
+    Web(web::WebArgs),
     /// Check exported rows against the sites' signatures
-    Verify(verify::Args),
+    Verify(verify::VerifyArgs),
     /// Run a whole consortium on this machine, one process for each node
     #[command(subcommand)]
-    Local(local::Command),
+    Local(local::LocalCommand),
     /// Write synthetic cohorts
     Synth(cofit_synth::SynthArgs),
     /// Make or rotate a key, or show the public half of one
@@ -69,70 +85,76 @@ enum Command {
     Key(charter::KeyCommand),
     /// Write, check or amend the consortium's charter
     #[command(subcommand)]
-    Charter(charter::Command),
+    Charter(charter::CharterCommand),
     /// Check a node's or an analyst's settings, files, keys, clock, disk and connection
-    Doctor(doctor::Args),
+    Doctor(doctor::DoctorArgs),
     /// Make the consortium's variant list
     #[command(subcommand)]
     Variants(genotypes::VariantsCommand),
     /// Import a site's genotype files into its store
     Import(genotypes::ImportArgs),
-    /// Pool a reference panel into a model that sites can impute from, or audit one
+    /// Build a model of a reference panel that sites can impute from, or audit one
     #[command(subcommand)]
     Panel(cofit_imputation::cli::PanelCommand),
     /// Impute phased array genotypes from a model, into a VCF
     Impute(cofit_imputation::cli::ImputeArgs),
-    /// Fix the variant list and every site's genotypes for the scans to come
+    /// Pin the variant list and every site's genotypes for later scans
     Freeze(genotypes::FreezeArgs),
     /// Back up the ledger, or restore it
     #[command(subcommand)]
-    Ledger(ledger::Command),
+    Ledger(ledger::LedgerCommand),
     /// Run a coordinator
-    Coordinator(node::Args),
+    Coordinator(node::NodeArgs),
     /// Run a site's gateway
-    Gateway(node::Args),
+    Gateway(node::NodeArgs),
     /// Run one of a site's workers
-    Worker(node::Args),
+    Worker(node::NodeArgs),
     /// Run the reference panel's custodian
-    Custodian(node::Args),
+    Custodian(node::NodeArgs),
     /// Print completions for a shell
     #[command(after_help = "For bash, put this in ~/.bashrc:  source <(cofit completions bash)")]
     Completions { shell: clap_complete::Shell },
 }
 
-/// Releases with the same protocol can work together.
+/// Returns the text of `--version`. It includes the protocol version, because releases with the
+/// same protocol version can work together.
 fn long_version() -> &'static str {
     format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), cofit_core::PROTOCOL_VERSION).leak()
 }
 
+/// Runs the command in the process's arguments, and returns the exit code.
+///
+/// The embedded ledger starts this same program as its helper process. In that case no command
+/// runs.
 pub fn main() -> ExitCode {
     cofit_ledger::run_helper_if_asked();
     let cli = Cli::parse();
-    let output = Output::new(cli.json);
-    match run(cli.command, &Profile(cli.profile), &output) {
+    let output = Printer::new(cli.json);
+    match run(cli.command, &AnalystProfile(cli.profile), &output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output.fail(&error);
+            output.print_error(&error);
             ExitCode::FAILURE
         }
     }
 }
 
-fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
+/// Dispatches a parsed command.
+fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<()> {
     match command {
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
         Command::Web(args) => block_on(web::run(args, profile, output)),
         Command::Verify(args) => block_on(verify::run(args, profile, output)),
         Command::Local(command) => block_on(local::run(command, output)),
-        Command::Synth(args) => output.show(&cofit_synth::run(args)?),
+        Command::Synth(args) => output.print_value(&cofit_synth::run(args)?),
         Command::Key(command) => charter::run_key(command, output),
         Command::Charter(command) => charter::run(command, output),
         Command::Doctor(args) => block_on(doctor::run(args, profile, output)),
         Command::Variants(command) => genotypes::variants(command, output),
         Command::Import(args) => genotypes::import(args, output),
-        Command::Panel(command) => output.show(&command.run()?),
-        Command::Impute(args) => output.show(&args.run()?),
+        Command::Panel(command) => output.print_value(&command.run()?),
+        Command::Impute(args) => output.print_value(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
         Command::Ledger(command) => block_on(ledger::run(command, output)),
         Command::Coordinator(args) => node::coordinator(&args),
@@ -143,16 +165,18 @@ fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cofit", &mut script);
             let script = String::from_utf8(script)?;
-            output.either(&script, &serde_json::json!({ "script": script }))
+            output.print(&script, &serde_json::json!({ "script": script }))
         }
     }
 }
 
-/// The spare thread keeps links alive while a command computes.
+/// Runs an asynchronous command on the calling thread. One more runtime thread keeps the
+/// connections alive while the command computes.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     node::runtime(1)?.block_on(command)
 }
 
+/// Returns the number of cores that this process may use.
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

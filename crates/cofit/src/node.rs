@@ -1,4 +1,7 @@
-//! The long-lived roles. They are crash-only: to stop one, kill it.
+//! Starts the long-running roles: coordinator, gateway, worker and custodian.
+//!
+//! They are crash-only software (Candea and Fox, 2003): there is no shutdown procedure, and killing
+//! the process is the normal way to stop one.
 
 use std::io::IsTerminal;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -22,11 +25,12 @@ use crate::config::{
     CoordinatorConfig, CustodianConfig, GatewayConfig, ImputationConfig, Loaded, WorkerConfig,
 };
 use crate::cores;
-use crate::exporter::Exporter;
+use crate::exporter::MetricsExporter;
 use crate::local::PidFile;
 
+/// The options of every long-running role.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct NodeArgs {
     /// The node's settings
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -41,22 +45,26 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
 }
 
-impl Args {
+impl NodeArgs {
+    /// Returns the number of threads: from the flag, else from the setting, else the default.
     fn threads(&self, setting: Option<NonZeroUsize>, default: usize) -> usize {
         self.threads.or(setting).map_or(default, usize::from)
     }
 }
 
-pub fn runtime(threads: usize) -> Result<Runtime> {
+/// Builds a Tokio runtime with this many worker threads.
+pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
     Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
 }
 
-pub fn coordinator(args: &Args) -> Result<()> {
+/// Runs a coordinator, and its web page if one is configured, until the process is killed.
+pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
     let (charter, identity) =
         (config.charter(&config.settings.charter)?, config.identity(&config.settings.key)?);
     serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
-        let exporter = Exporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
+        let exporter =
+            MetricsExporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
         let ledger = cofit_ledger::open(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
         coordinator.skip_witnesses(config.settings.skip_witnesses.clone().unwrap_or_default());
@@ -79,24 +87,32 @@ pub fn coordinator(args: &Args) -> Result<()> {
     })
 }
 
-pub fn gateway(args: &Args) -> Result<()> {
+/// Runs a site's gateway until it fails or the process is killed.
+pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     let mut gateway = configured_gateway(&config)?;
     let identity = gateway.identity.clone();
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
-        Exporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
+        MetricsExporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers =
             listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
-        if let Some(arrays) = &settings.imputation {
-            gateway.importer = Some(start_imputing(&config, arrays, &gateway).await?);
+        if let Some(imputation) = &settings.imputation {
+            gateway.importer = Some(start_imputing(&config, imputation, &gateway).await?);
         }
         let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
         Err(error.into())
     })
 }
 
+/// Builds a gateway from its settings, without starting it or setting up imputation.
+///
+/// It is public so that a test can run the same gateway inside its own process.
+///
+/// # Errors
+///
+/// Fails if the charter or the key cannot be loaded, or if `shard` is invalid.
 pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
     let settings = &config.settings;
     Ok(Gateway {
@@ -112,9 +128,11 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
     })
 }
 
+/// Starts the scheduler for imputing workers, and returns an importer that fills the store through
+/// it.
 async fn start_imputing(
     config: &Loaded<GatewayConfig>,
-    arrays: &ImputationConfig,
+    imputation: &ImputationConfig,
     gateway: &Gateway,
 ) -> Result<Arc<StoreImporter>> {
     ensure!(
@@ -130,13 +148,16 @@ async fn start_imputing(
     );
     let workers = config.settings.worker_keys.clone();
     tokio::spawn(
-        scheduler.clone().run(listen(&arrays.address, gateway.identity.clone(), workers).await?),
+        scheduler
+            .clone()
+            .run(listen(&imputation.address, gateway.identity.clone(), workers).await?),
     );
-    let (array, variants) = (config.path(&arrays.file), config.path(&arrays.variants));
+    let (array, variants) = (config.path(&imputation.file), config.path(&imputation.variants));
     Ok(Arc::new(StoreImporter::imputing(array, variants, config.store(), scheduler)))
 }
 
-pub fn worker(args: &Args) -> Result<()> {
+/// Runs one of a site's workers until the process is killed.
+pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
@@ -148,11 +169,11 @@ pub fn worker(args: &Args) -> Result<()> {
         importer: config.store_importer()?,
         threads: args.threads(settings.threads, cores()) as u32,
     };
-    let imputing = settings.imputation.as_ref().map(|arrays| ImputingWorker {
-        gateway_address: arrays.address.clone(),
+    let imputing = settings.imputation.as_ref().map(|imputation| ImputingWorker {
+        gateway_address: imputation.address.clone(),
         gateway_key: worker.gateway_key,
-        array: config.path(&arrays.file),
-        variant_list: config.path(&arrays.variants),
+        array: config.path(&imputation.file),
+        variant_list: config.path(&imputation.variants),
         store: worker.store.clone(),
         scratch: settings
             .scratch
@@ -161,7 +182,7 @@ pub fn worker(args: &Args) -> Result<()> {
         threads: worker.threads,
     });
     serve(args, 1, async {
-        Exporter::bind(settings.metrics.as_deref(), "worker").await?.serve(|| ());
+        MetricsExporter::bind(settings.metrics.as_deref(), "worker").await?.serve(|| ());
         if let Some(imputing) = imputing {
             tokio::spawn(imputing.run(dialer.clone()));
         }
@@ -169,7 +190,8 @@ pub fn worker(args: &Args) -> Result<()> {
     })
 }
 
-pub fn custodian(args: &Args) -> Result<()> {
+/// Runs the reference panel's custodian until it fails or the process is killed.
+pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
     let custodian = Custodian {
@@ -189,14 +211,16 @@ pub fn custodian(args: &Args) -> Result<()> {
     })
 }
 
-/// By default half of what the process may use, or 8 GB where the system does not tell.
+/// Returns the memory budget for one peer. The default is half of what the process may use, or 8 GB
+/// if the system does not report that.
 fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
     let half = || Some(usable_memory_bytes(|path| std::fs::read_to_string(path).ok())? / 2);
     let set = setting_mb.map(|megabytes| megabytes.get() as usize * 1_000_000);
     set.or_else(half).unwrap_or(8_000_000_000)
 }
 
-/// The machine's memory, or less if a cgroup holds the process to less, as systemd's does.
+/// Returns the machine's memory, or the lowest cgroup v2 limit on the process if that is less.
+/// systemd's `MemoryMax` sets such a limit.
 fn usable_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
     let report = read(Path::new("/proc/meminfo"))?;
     let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
@@ -209,8 +233,10 @@ fn usable_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> 
     Path::new(own).ancestors().filter_map(limit).chain([machine]).min()
 }
 
-fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
-    // Held until the process ends, so that whoever sees it stop finds the reason in its log.
+/// Locks the pid file, sets up logging, and runs `node` on a new runtime.
+fn serve(args: &NodeArgs, threads: usize, node: impl Future<Output = Result<()>>) -> Result<()> {
+    // The lock is held until the process exits, so the error is logged before the node is seen
+    // to have stopped.
     std::mem::forget(args.pid_file.clone().map(|path| PidFile(path).claim()).transpose()?);
     let logs = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
@@ -222,7 +248,8 @@ fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) ->
         logs.with_ansi(std::io::stderr().is_terminal()).init()
     }
 
-    // With one task dead a node would hang. The others know what to do about one that is gone.
+    // Exit on any panic. A node with one dead task would hang, whereas the other nodes recover
+    // from one that has exited.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
@@ -232,6 +259,7 @@ fn serve(args: &Args, threads: usize, node: impl Future<Output = Result<()>>) ->
     runtime(threads)?.block_on(node)
 }
 
+/// Accepts TLS connections from the holders of the `allowed` keys.
 async fn listen(
     address: &str,
     identity: Identity,

@@ -1,3 +1,5 @@
+//! Prints the result of a command, as text or as JSON.
+
 use std::cell::Cell;
 use std::fmt::Display;
 use std::io::Write;
@@ -6,22 +8,25 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 
-/// Standard output: text for people, or exactly one JSON object.
-pub struct Output {
+/// Writes to standard output either text for people or, with `--json`, exactly one JSON object.
+pub(crate) struct Printer {
     is_json: bool,
     has_printed: Cell<bool>,
 }
 
-impl Output {
-    pub fn new(is_json: bool) -> Self {
+impl Printer {
+    /// Creates a printer that prints JSON if `is_json` is set, and text otherwise.
+    pub(crate) fn new(is_json: bool) -> Self {
         Self { is_json, has_printed: Cell::new(false) }
     }
 
-    pub fn show(&self, value: &(impl Display + Serialize)) -> Result<()> {
-        self.either(value, value)
+    /// Prints a value that has both a text form and a JSON form.
+    pub(crate) fn print_value(&self, value: &(impl Display + Serialize)) -> Result<()> {
+        self.print(value, value)
     }
 
-    pub fn either(&self, text: &impl Display, object: &impl Serialize) -> Result<()> {
+    /// Prints `text`, or `object` with `--json`. A closed pipe, as after `| head`, is not an error.
+    pub(crate) fn print(&self, text: &impl Display, object: &impl Serialize) -> Result<()> {
         self.has_printed.set(true);
         let line = if self.is_json { serde_json::to_string(object)? } else { text.to_string() };
         if line.is_empty() {
@@ -33,16 +38,18 @@ impl Output {
         }
     }
 
-    pub fn fail(&self, error: &anyhow::Error) {
+    /// Prints an error to standard error. With `--json` it also becomes the command's JSON object,
+    /// unless one has already been printed.
+    pub(crate) fn print_error(&self, error: &anyhow::Error) {
         eprintln!("error: {error:#}");
         if self.is_json && !self.has_printed.get() {
-            self.either(&"", &json!({ "error": format!("{error:#}") })).ok();
+            self.print(&"", &json!({ "error": format!("{error:#}") })).ok();
         }
     }
 }
 
-/// Lines up rows under their first, which is the header.
-pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+/// Formats rows as left-aligned columns.
+pub(crate) fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows: Vec<_> = rows.into_iter().collect();
     let width =
         |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);

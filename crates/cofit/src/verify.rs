@@ -1,3 +1,5 @@
+//! `cofit verify` checks an exported file against the rows that the sites signed.
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,14 +9,15 @@ use cofit_protocol::ScanId;
 use cofit_report::{Checked, Mismatch, compare, read_provenance};
 use serde_json::json;
 
-use crate::config::Profile;
-use crate::output::Output;
+use crate::config::AnalystProfile;
+use crate::output::Printer;
 
+/// The options of `cofit verify`.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct VerifyArgs {
     /// A file that `cofit scan results` wrote
     file: PathBuf,
-    /// The scan that it should be of. By default its provenance says, or every scan is tried
+    /// The scan to check it against [default: the one in its provenance, or else every scan]
     #[arg(long, value_name = "ID")]
     scan: Option<String>,
     /// Accept a file from which rows were removed, such as a list of top hits
@@ -22,7 +25,13 @@ pub struct Args {
     filtered: bool,
 }
 
-pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
+/// Succeeds if the file matches a scan. Otherwise it reports the mismatch with the scan that
+/// matched the most rows.
+pub(crate) async fn run(
+    args: VerifyArgs,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let named = args.scan.or_else(|| Some(read_provenance(&args.file)?.scan));
     let candidates: Vec<ScanId> = match named {
@@ -61,7 +70,7 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
                 }
                 let object =
                     json!({ "id": id, "rows": rows, "lacking": lacking, "superseded": superseded });
-                return output.either(&text, &object);
+                return output.print(&text, &object);
             }
             Err(mismatch) => {
                 nearest = nearest.into_iter().chain([mismatch]).max_by_key(|m| m.rows_matched)
@@ -71,7 +80,8 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
 }
 
-/// An export made while a scan ran holds exactly the batches up to some point in the ledger.
+/// Returns whether a file that lacks rows was exported while the scan was still running. Such a
+/// file holds exactly the batches up to some position in the ledger.
 async fn is_earlier_export(
     analyst: &mut Analyst,
     id: &ScanId,

@@ -1,19 +1,22 @@
-//! The way to the web page: the analyst's command, and the coordinator's settings.
+//! `cofit web`, which prints a login link for the web page, and the coordinator's listener for that
+//! page.
 
 use anyhow::{Context, Result, bail};
 use cofit_web::{Certificate, Listener};
 use serde_json::json;
 
-use crate::config::{CoordinatorConfig, Loaded, Profile};
-use crate::output::Output;
+use crate::config::{AnalystProfile, CoordinatorConfig, Loaded};
+use crate::output::Printer;
 
+/// The options of `cofit web`.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct WebArgs {
     /// The scan to show first [default: the first that is running, or else the newest]
     id: Option<String>,
 }
 
-pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
+/// Asks a coordinator for a single-use login link, and prints it.
+pub(crate) async fn run(args: WebArgs, profile: &AnalystProfile, output: &Printer) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let scan = match args.id {
         Some(id) => {
@@ -27,10 +30,12 @@ pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
          or run `cofit scan report`",
     )? + &scan;
     eprintln!("Open this in a browser. It works once, within ten minutes.");
-    output.either(&link, &json!({ "url": link }))
+    output.print(&link, &json!({ "url": link }))
 }
 
-pub fn listener(config: &Loaded<CoordinatorConfig>) -> Result<Option<Listener>> {
+/// Creates the web page's listener from a coordinator's settings, or returns `None` if `web` is not
+/// set.
+pub(crate) fn listener(config: &Loaded<CoordinatorConfig>) -> Result<Option<Listener>> {
     let CoordinatorConfig { web, web_url, web_certificate, web_key, .. } = &config.settings;
     let Some(address) = web else { return Ok(None) };
     let certificate = match (web_certificate, web_key) {

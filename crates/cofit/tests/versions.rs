@@ -1,4 +1,4 @@
-//! Whichever role meets a release with another protocol says so, and what to do about it.
+//! Checks that each role, on meeting another protocol version, says so and says what to do.
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::PathBuf;
@@ -13,20 +13,20 @@ use cofit_transport::{Dial, Link, Listener, TlsDialer};
 use tempfile::TempDir;
 
 const NEWER: u32 = PROTOCOL_VERSION + 1;
-/// Only there to end a hang.
-const PATIENCE: Duration = Duration::from_secs(300);
+/// Ends a test that hangs. It is far longer than any step takes.
+const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 
 fn identity(name: &str) -> Identity {
     Identity::from_seed(Digest::of("test", &name).0)
 }
 
-/// All that we know of a future release: its first frame.
+/// Acts as a future release, of which only the first frame is known.
 async fn greet_as_newer(mut link: Link) {
     link.sender.send(&(NEWER, None::<Digest>));
     while link.receiver.recv::<(u32, Option<Digest>)>().await.is_ok() {}
 }
 
-/// Every role's settings, with the coordinator, and the workers' gateway, at `address`.
+/// Writes every role's settings. Both the coordinator and the workers' gateway are at `address`.
 fn consortium(address: &str) -> TempDir {
     let member = |name: &str| Member::new(name, identity(name).public());
     let hub = identity("hub").public();
@@ -59,6 +59,7 @@ fn consortium(address: &str) -> TempDir {
     directory
 }
 
+/// A child process that is killed when this is dropped.
 struct Running(Child);
 
 impl Drop for Running {
@@ -67,8 +68,8 @@ impl Drop for Running {
     }
 }
 
-/// The program's first line, on either stream, that speaks of versions.
-async fn complaint(directory: PathBuf, words: &str) -> String {
+/// Runs a command, and checks and returns its first line about protocol versions.
+async fn version_error(directory: PathBuf, words: &str) -> String {
     let (output, into) = std::io::pipe().unwrap();
     let child = Command::new(env!("CARGO_BIN_EXE_cofit"))
         .args(words.split(' '))
@@ -82,7 +83,7 @@ async fn complaint(directory: PathBuf, words: &str) -> String {
         let mut lines = BufReader::new(output.take(1 << 20)).lines().map_while(Result::ok);
         lines.find(|line| line.contains("protocol version")).unwrap_or_default()
     });
-    let line = tokio::time::timeout(PATIENCE, reading).await.unwrap().unwrap();
+    let line = tokio::time::timeout(HANG_TIMEOUT, reading).await.unwrap().unwrap();
     let expected = format!(
         "protocol version {NEWER} and this node version {PROTOCOL_VERSION}; install the same"
     );
@@ -106,7 +107,7 @@ async fn those_who_dial_a_newer_release_say_so() {
         "gateway --config gateway",
         "worker --config worker",
     ] {
-        complaint(directory.path().into(), words).await;
+        version_error(directory.path().into(), words).await;
     }
 }
 
@@ -124,6 +125,6 @@ async fn a_coordinator_names_the_site_that_runs_a_newer_release() {
             }
         }
     });
-    let line = complaint(directory.path().into(), "coordinator --config coordinator").await;
+    let line = version_error(directory.path().into(), "coordinator --config coordinator").await;
     assert!(line.contains("site b"), "{line}");
 }

@@ -1,4 +1,4 @@
-//! Changes to who holds which key, and what a change asks of the members.
+//! Amends a charter by adding members and by rotating or revoking keys, and compares two charters.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,37 +9,48 @@ use cofit_protocol::{Charter, Coordinator, Member};
 
 use super::{fields, public_key};
 
+/// The options of `cofit charter add`.
 #[derive(clap::Args)]
-pub struct AddArgs {
+pub(crate) struct AddArgs {
+    /// The charter, which is changed in place
     file: PathBuf,
+    /// A new analyst and their public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present = "coordinator")]
     analyst: Vec<String>,
+    /// A new coordinator, its public key and its address
     #[arg(long, value_name = "NAME,KEY,HOST:PORT")]
     coordinator: Vec<String>,
 }
 
+/// The options of `cofit charter rotate`.
 #[derive(clap::Args)]
-pub struct RotateArgs {
+pub(crate) struct RotateArgs {
+    /// The charter, which is changed in place
     file: PathBuf,
     /// A site and its new public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["analyst", "coordinator"])]
     site: Vec<String>,
+    /// An analyst and their new public key
     #[arg(long, value_name = "NAME,KEY")]
     analyst: Vec<String>,
+    /// A coordinator and its new public key
     #[arg(long, value_name = "NAME,KEY")]
     coordinator: Vec<String>,
 }
 
+/// The options of `cofit charter revoke`.
 #[derive(clap::Args)]
-pub struct RevokeArgs {
+pub(crate) struct RevokeArgs {
+    /// The charter, which is changed in place
     file: PathBuf,
-    /// An analyst's public key, or anybody's former one
+    /// An analyst's current public key, or a former key of any member
     key: String,
 }
 
-/// The charter before and after.
+/// A charter before and after a change.
 type Amendment = (Charter, Charter);
 
+/// Applies `change` to the charter in `file`, and writes the result back if it is valid.
 fn amend(file: &Path, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Amendment> {
     let old = crate::config::read_charter(file)?;
     let mut new = old.clone();
@@ -49,12 +60,14 @@ fn amend(file: &Path, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result
     Ok((old, new))
 }
 
-pub fn analyst(option: &str) -> Result<Member> {
+/// Parses the value of `--analyst NAME,KEY`.
+pub(crate) fn analyst(option: &str) -> Result<Member> {
     let [name, key] = fields(option, "--analyst NAME,KEY")?;
     Ok(Member::new(name, public_key(key)?))
 }
 
-pub fn coordinator(option: &str) -> Result<Coordinator> {
+/// Parses the value of `--coordinator NAME,KEY,HOST:PORT`.
+pub(crate) fn coordinator(option: &str) -> Result<Coordinator> {
     let [name, key, address] = fields(option, "--coordinator NAME,KEY,HOST:PORT")?;
     let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     ensure!(
@@ -64,7 +77,8 @@ pub fn coordinator(option: &str) -> Result<Coordinator> {
     Ok(Coordinator::new(name, address, public_key(key)?))
 }
 
-pub fn add(args: &AddArgs) -> Result<Amendment> {
+/// Adds analysts and coordinators to a charter file.
+pub(crate) fn add(args: &AddArgs) -> Result<Amendment> {
     amend(&args.file, |charter| {
         for option in &args.analyst {
             charter.analysts.push(analyst(option)?);
@@ -76,25 +90,23 @@ pub fn add(args: &AddArgs) -> Result<Amendment> {
     })
 }
 
-/// One member's keys, whatever its role.
-struct Holder<'a> {
+/// A mutable view of one member's current and former keys, whatever its role.
+struct KeyHolder<'a> {
     role: &'static str,
     name: &'a str,
     key: &'a mut PublicKey,
     former_keys: &'a mut Vec<PublicKey>,
 }
 
-fn holders(charter: &mut Charter) -> impl Iterator<Item = Holder<'_>> {
+/// Iterates over the sites, analysts and coordinators.
+fn holders(charter: &mut Charter) -> impl Iterator<Item = KeyHolder<'_>> {
     let sites = charter.sites.iter_mut().map(|member| ("site", member));
     let analysts = charter.analysts.iter_mut().map(|member| ("analyst", member));
-    let members = sites.chain(analysts).map(|(role, Member { name, key, former_keys })| Holder {
-        role,
-        name,
-        key,
-        former_keys,
+    let members = sites.chain(analysts).map(|(role, Member { name, key, former_keys })| {
+        KeyHolder { role, name, key, former_keys }
     });
     members.chain(charter.coordinators.iter_mut().map(
-        |Coordinator { name, key, former_keys, .. }| Holder {
+        |Coordinator { name, key, former_keys, .. }| KeyHolder {
             role: "coordinator",
             name,
             key,
@@ -103,7 +115,8 @@ fn holders(charter: &mut Charter) -> impl Iterator<Item = Holder<'_>> {
     ))
 }
 
-pub fn rotate(args: &RotateArgs) -> Result<Amendment> {
+/// Gives members new keys, and keeps each replaced key as a former key.
+pub(crate) fn rotate(args: &RotateArgs) -> Result<Amendment> {
     let roles =
         [("site", &args.site), ("analyst", &args.analyst), ("coordinator", &args.coordinator)];
     amend(&args.file, |charter| {
@@ -119,18 +132,22 @@ pub fn rotate(args: &RotateArgs) -> Result<Amendment> {
     })
 }
 
-pub fn revoke(args: &RevokeArgs) -> Result<Amendment> {
+/// Removes a former key, or the analyst whose current key it is. The current key of a site or
+/// coordinator cannot be revoked until it has been rotated.
+pub(crate) fn revoke(args: &RevokeArgs) -> Result<Amendment> {
     let key = public_key(&args.key)?;
     amend(&args.file, |charter| {
-        let holds = |holder: &Holder| *holder.key == key || holder.former_keys.contains(&key);
+        let holds = |holder: &KeyHolder| *holder.key == key || holder.former_keys.contains(&key);
         let holder = holders(charter).find(holds).context("the charter does not list this key")?;
         match holder {
-            Holder { key: current, former_keys, .. } if *current != key => {
+            KeyHolder { key: current, former_keys, .. } if *current != key => {
                 former_keys.retain(|former| *former != key)
             }
-            Holder { role: "analyst", .. } => charter.analysts.retain(|analyst| analyst.key != key),
-            Holder { role, name, .. } => bail!(
-                "{role} {name} needs a key; shut this one out with \
+            KeyHolder { role: "analyst", .. } => {
+                charter.analysts.retain(|analyst| analyst.key != key)
+            }
+            KeyHolder { role, name, .. } => bail!(
+                "{role} {name} needs a key; first replace this one with \
                  `cofit charter rotate --{role} {name},NEW_KEY`"
             ),
         }
@@ -138,7 +155,8 @@ pub fn revoke(args: &RevokeArgs) -> Result<Amendment> {
     })
 }
 
-/// All that a charter says, a fact to a line, so that no change can hide from [`changes`].
+/// Describes a charter with one fact on each line, for [`changes`] to compare. The charter is
+/// destructured in full, so that a new field cannot be left out by accident.
 fn clauses(charter: &Charter) -> BTreeSet<String> {
     let mut charter = charter.clone();
     let Charter { name, groups, rules, coordinators, custodian, sites: _, analysts: _ } = &charter;
@@ -151,21 +169,23 @@ fn clauses(charter: &Charter) -> BTreeSet<String> {
     clauses.extend(custodian.iter().map(|c| {
         format!("custodian {} at {:?}, key {}, model {}", c.name, c.address, c.key, c.model)
     }));
-    for Holder { role, name, key, former_keys } in holders(&mut charter) {
+    for KeyHolder { role, name, key, former_keys } in holders(&mut charter) {
         clauses.insert(format!("{role} {name}, key {key}"));
         clauses.extend(former_keys.iter().map(|key| format!("{role} {name}, former key {key}")));
     }
     clauses
 }
 
-pub fn changes(old: &Charter, new: &Charter) -> Vec<String> {
+/// Lists the differences between two charters as lines that start with `-` or `+`.
+pub(crate) fn changes(old: &Charter, new: &Charter) -> Vec<String> {
     let (old, new) = (clauses(old), clauses(new));
     let removed = old.difference(&new).map(|clause| format!("- {clause}"));
     removed.chain(new.difference(&old).map(|clause| format!("+ {clause}"))).collect()
 }
 
-/// A freeze stands while its terms do, and the keys that signed it still count.
-pub fn needs_freeze(old: &Charter, new: &Charter) -> bool {
+/// Returns whether the change invalidates the current freeze. A freeze stays valid while the
+/// charter's terms and imputation model are unchanged, and every site key is still listed.
+pub(crate) fn needs_freeze(old: &Charter, new: &Charter) -> bool {
     let still_counts = |site: &Member| {
         let now = new.site(&site.name.as_str().into());
         now.is_some_and(|now| site.keys().all(|key| now.keys().any(|kept| kept == key)))

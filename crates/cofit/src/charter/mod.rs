@@ -1,4 +1,4 @@
-//! Keys and the charter.
+//! `cofit key` and `cofit charter`, which create and change keys and the consortium's charter.
 
 mod amend;
 
@@ -11,24 +11,38 @@ use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, Custodian, Member};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::Printer;
 
+/// The subcommands of `cofit key`.
 #[derive(Subcommand)]
-pub enum KeyCommand {
+pub(crate) enum KeyCommand {
     /// Write a new secret key, and print its public key
-    New { file: PathBuf },
+    New {
+        /// Where to write the secret key
+        file: PathBuf,
+    },
     /// Print the public key of a secret one
-    Show { file: PathBuf },
-    /// Write a key to succeed another, and print its public key. A site's freeze and scans stand
-    Rotate { old: PathBuf, new: PathBuf },
+    Show {
+        /// The secret key
+        file: PathBuf,
+    },
+    /// Write a successor to a key, and print its public key. A site's freeze and scans stay valid
+    Rotate {
+        /// The current secret key
+        old: PathBuf,
+        /// Where to write its successor
+        new: PathBuf,
+    },
 }
 
+/// The subcommands of `cofit charter`.
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum CharterCommand {
     /// Write a charter, with as many privacy groups as the rules allow
     Init(InitArgs),
     /// Check a charter, and print the fingerprint that members compare
     Check {
+        /// The charter
         file: PathBuf,
         /// Also list how it differs from this earlier charter
         #[arg(long, value_name = "FILE")]
@@ -36,35 +50,42 @@ pub enum Command {
     },
     /// Add analysts or coordinators
     Add(amend::AddArgs),
-    /// Give members new keys. The old ones open no connection, but what they signed still counts
+    /// Give members new keys. The old keys can no longer connect, but their signatures stay valid
     Rotate(amend::RotateArgs),
-    /// Strike a key out, so that nothing it signed counts. An analyst's current key takes them along
+    /// Remove a key, so that its signatures are invalid. Revoking an analyst's current key removes
+    /// the analyst
     Revoke(amend::RevokeArgs),
 }
 
+/// The options of `cofit charter init`.
 #[derive(clap::Args)]
-pub struct InitArgs {
+pub(crate) struct InitArgs {
+    /// Where to write the charter
     #[arg(long, value_name = "FILE", default_value = "charter.toml")]
     out: PathBuf,
     /// The consortium's name
     #[arg(long)]
     name: String,
-    /// A site, its public key and roughly how many people it has
+    /// A site, its public key and roughly how many participants it has
     #[arg(long, required = true, value_name = "NAME,KEY,PEOPLE")]
     site: Vec<String>,
+    /// An analyst and their public key
     #[arg(long, required = true, value_name = "NAME,KEY")]
     analyst: Vec<String>,
+    /// A coordinator, its public key and its address
     #[arg(long, required = true, value_name = "NAME,KEY,HOST:PORT")]
     coordinator: Vec<String>,
     /// The reference panel's custodian, with the digest of its model, if any site imputes
     #[arg(long, value_name = "NAME,KEY,HOST:PORT,MODEL")]
     custodian: Option<String>,
-    /// min_carriers, min_difference, max_site_share, max_leverage or require_site_intercepts
+    /// Set a disclosure threshold: min_carriers, min_difference, max_site_share, max_leverage or
+    /// require_site_intercepts
     #[arg(long, value_name = "NAME=VALUE")]
     rule: Vec<String>,
 }
 
-pub fn run_key(command: KeyCommand, output: &Output) -> Result<()> {
+/// Runs a subcommand of `cofit key`, and prints the public key.
+pub(crate) fn run_key(command: KeyCommand, output: &Printer) -> Result<()> {
     let identity = match command {
         KeyCommand::Show { file } => Identity::load(&file)?,
         KeyCommand::New { file } => {
@@ -78,20 +99,22 @@ pub fn run_key(command: KeyCommand, output: &Output) -> Result<()> {
             identity
         }
     };
-    output.either(&identity.public(), &json!({ "key": identity.public() }))
+    output.print(&identity.public(), &json!({ "key": identity.public() }))
 }
 
-pub fn run(command: Command, output: &Output) -> Result<()> {
+/// Runs a subcommand of `cofit charter`. It prints the charter's fingerprint, and after a change
+/// also the differences and what the members must do next.
+pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
     let amended = |(old, new)| (Some(old), new);
     let (old, charter) = match command {
-        Command::Init(args) => (None, init(&args)?),
-        Command::Check { file, against } => (
+        CharterCommand::Init(args) => (None, init(&args)?),
+        CharterCommand::Check { file, against } => (
             against.as_deref().map(crate::config::read_charter).transpose()?,
             crate::config::read_charter(&file)?,
         ),
-        Command::Add(args) => amended(amend::add(&args)?),
-        Command::Rotate(args) => amended(amend::rotate(&args)?),
-        Command::Revoke(args) => amended(amend::revoke(&args)?),
+        CharterCommand::Add(args) => amended(amend::add(&args)?),
+        CharterCommand::Rotate(args) => amended(amend::rotate(&args)?),
+        CharterCommand::Revoke(args) => amended(amend::revoke(&args)?),
     };
     let groups: String =
         charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
@@ -108,16 +131,19 @@ pub fn run(command: Command, output: &Output) -> Result<()> {
         );
         text += match (old == charter, refreeze) {
             (true, _) => "Nothing has changed.",
-            (_, false) => "Every member needs this file, and nodes a restart. The freeze stands.",
+            (_, false) => {
+                "Give every member this file, and restart the nodes. The freeze stays valid."
+            }
             (_, true) => {
-                "Every member needs this file, and nodes a restart. Then run `cofit freeze`."
+                "Give every member this file, and restart the nodes. Then run `cofit freeze`."
             }
         };
         (object["changes"], object["needs_freeze"]) = (json!(changes), json!(refreeze));
     }
-    output.either(&text, &object)
+    output.print(&text, &object)
 }
 
+/// Writes a new charter, with privacy groups formed from the sites' sizes.
 fn init(args: &InitArgs) -> Result<Charter> {
     ensure!(!args.out.exists(), "{} exists; edit it, or choose another --out", args.out.display());
     let (mut sites, mut sizes) = (vec![], vec![]);
@@ -126,7 +152,9 @@ fn init(args: &InitArgs) -> Result<Charter> {
         sites.push(Member::new(name, public_key(key)?));
         sizes.push((
             SiteName::from(name),
-            people.parse().with_context(|| format!("the people of {name}"))?,
+            people
+                .parse()
+                .with_context(|| format!("--site {name}: PEOPLE must be a whole number"))?,
         ));
     }
     let analysts =
@@ -158,6 +186,7 @@ fn init(args: &InitArgs) -> Result<Charter> {
     Ok(charter)
 }
 
+/// Splits an option's value into exactly `N` comma-separated fields. `form` is for the error.
 fn fields<'a, const N: usize>(value: &'a str, form: &str) -> Result<[&'a str; N]> {
     let fields: Vec<_> = value.split(',').collect();
     fields.try_into().ok().with_context(|| format!("{value:?} is not of the form {form}"))
@@ -167,8 +196,8 @@ fn public_key(text: &str) -> Result<PublicKey> {
     text.parse().context("give a key as `cofit key show` prints it")
 }
 
-/// Applies `--rule NAME=VALUE` options.
-pub fn with_rules(
+/// Returns `rules` with the `--rule NAME=VALUE` options applied.
+pub(crate) fn with_rules(
     mut rules: DisclosureThresholds,
     settings: &[String],
 ) -> Result<DisclosureThresholds> {

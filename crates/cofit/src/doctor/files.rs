@@ -1,4 +1,4 @@
-//! Keys, directories, free space and the ledger.
+//! The doctor's checks of key files, directories, free disk space and the ledger.
 
 use std::fs::File;
 use std::io::Write;
@@ -10,11 +10,13 @@ use indicatif::DecimalBytes;
 
 use super::Findings;
 
-/// A few scans' worth of ledger, or days of audit log.
-const SPARE_BYTES: u64 = 2_000_000_000;
+/// The free disk space below which the doctor warns. It is a rough allowance for a few scans in the
+/// ledger, or for some days of audit log.
+const MIN_SPARE_BYTES: u64 = 2_000_000_000;
 
-pub fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
-    let remedy = "mend the `key` setting; a new member makes a key with `cofit key new`";
+/// Loads a secret key, and warns if other users have access to its file.
+pub(crate) fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
+    let remedy = "fix the `key` setting; a new member makes a key with `cofit key new`";
     let identity = findings.require("key", Identity::load(path), remedy)?;
     findings.ok("key", identity.public());
     if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
@@ -24,37 +26,49 @@ pub fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
     Some(identity)
 }
 
-pub fn readable(setting: &'static str, path: &Path, findings: &mut Findings) {
+/// Checks that the path in a setting can be opened.
+pub(crate) fn readable(setting: &'static str, path: &Path, findings: &mut Findings) {
     let opened = File::open(path).map_err(|e| format!("cannot read {}: {e}", path.display()));
-    if findings.require(setting, opened, format!("mend the `{setting}` setting")).is_some() {
+    if findings.require(setting, opened, format!("fix the `{setting}` setting")).is_some() {
         findings.ok(setting, path.display());
     }
 }
 
-/// A directory that the node will make if it is not there, and put `wanted_bytes` into.
-pub fn writable(setting: &'static str, path: &Path, wanted_bytes: u64, findings: &mut Findings) {
+/// Checks that the node can write `wanted_bytes` into a directory. The node creates a missing
+/// directory itself, so the check uses the nearest ancestor that exists.
+pub(crate) fn writable(
+    setting: &'static str,
+    path: &Path,
+    wanted_bytes: u64,
+    findings: &mut Findings,
+) {
     let existing = path.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(Path::new("."));
-    let try_out = || -> std::io::Result<u64> {
+    let test_write = || -> std::io::Result<u64> {
         let mut file = tempfile::tempfile_in(existing)?;
         file.write_all(b"cofit doctor")?;
         file.sync_all()?;
         let disk = rustix::fs::fstatvfs(&file)?;
         Ok(disk.f_bavail * disk.f_frsize)
     };
-    let free = try_out().map_err(|e| format!("cannot write in {}: {e}", existing.display()));
-    let remedy = format!("make room, give it to the user who runs cofit, or change `{setting}`");
+    let free = test_write().map_err(|e| format!("cannot write in {}: {e}", existing.display()));
+    let remedy =
+        format!("free disk space, make the user who runs cofit its owner, or change `{setting}`");
     let Some(free) = findings.require(setting, free, remedy) else { return };
     let finding = format!("{} can be written, with {} free", path.display(), DecimalBytes(free));
-    match wanted_bytes + SPARE_BYTES {
+    match wanted_bytes + MIN_SPARE_BYTES {
         wanted if free < wanted => {
-            let remedy = format!("make room for {}, or change `{setting}`", DecimalBytes(wanted));
+            let remedy = format!(
+                "free disk space until there is {}, or change `{setting}`",
+                DecimalBytes(wanted)
+            );
             findings.warn(setting, finding, remedy)
         }
         _ => findings.ok(setting, finding),
     }
 }
 
-pub async fn ledger(url: &str, findings: &mut Findings) {
+/// Checks that the ledger can be opened, and reports its length.
+pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     if !url.contains("://") {
         writable("ledger", Path::new(url), 0, findings);
         if Path::new(url).read_dir().ok().and_then(|mut entries| entries.next()).is_none() {

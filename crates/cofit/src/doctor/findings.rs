@@ -1,46 +1,66 @@
+//! The report of `cofit doctor`: a list of findings, each with a severity and perhaps a remedy.
+
 use std::fmt;
 
 use serde::Serialize;
 
+/// The results of the checks so far, in the order in which they ran.
 #[derive(Default, Serialize)]
-pub struct Findings {
+pub(crate) struct Findings {
     findings: Vec<Finding>,
 }
 
+/// The result of one check.
 #[derive(Serialize)]
 struct Finding {
-    level: Level,
+    level: Severity,
+    /// The setting or component that was checked.
     subject: &'static str,
     finding: String,
-    /// Every warning and failure has one.
+    /// What to do about it. Every warning and failure has a remedy.
     remedy: Option<String>,
 }
 
+/// How serious a finding is.
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Level {
+enum Severity {
+    /// The check passed.
     Ok,
-    /// Worth a look, or a step that is still to come.
+    /// Something may be wrong, or a step of the set-up has not been done yet.
     Warn,
     /// The node cannot do its work.
     Fail,
 }
 
 impl Findings {
-    pub fn ok(&mut self, subject: &'static str, finding: impl ToString) {
-        self.add(Level::Ok, subject, finding, None);
+    /// Records a check that passed.
+    pub(crate) fn ok(&mut self, subject: &'static str, finding: impl ToString) {
+        self.add(Severity::Ok, subject, finding, None);
     }
 
-    pub fn warn(&mut self, subject: &'static str, finding: impl ToString, remedy: impl ToString) {
-        self.add(Level::Warn, subject, finding, Some(remedy.to_string()));
+    /// Records a warning and its remedy.
+    pub(crate) fn warn(
+        &mut self,
+        subject: &'static str,
+        finding: impl ToString,
+        remedy: impl ToString,
+    ) {
+        self.add(Severity::Warn, subject, finding, Some(remedy.to_string()));
     }
 
-    pub fn fail(&mut self, subject: &'static str, finding: impl ToString, remedy: impl ToString) {
-        self.add(Level::Fail, subject, finding, Some(remedy.to_string()));
+    /// Records a failure and its remedy.
+    pub(crate) fn fail(
+        &mut self,
+        subject: &'static str,
+        finding: impl ToString,
+        remedy: impl ToString,
+    ) {
+        self.add(Severity::Fail, subject, finding, Some(remedy.to_string()));
     }
 
-    /// The value, or else a failure.
-    pub fn require<T>(
+    /// Returns the value in `result`, or records its error as a failure and returns `None`.
+    pub(crate) fn require<T>(
         &mut self,
         subject: &'static str,
         result: Result<T, impl fmt::Display>,
@@ -49,13 +69,14 @@ impl Findings {
         result.map_err(|error| self.fail(subject, format!("{error:#}"), remedy)).ok()
     }
 
-    pub fn are_sound(&self) -> bool {
-        self.findings.iter().all(|finding| finding.level != Level::Fail)
+    /// Returns whether any check failed. Warnings do not count.
+    pub(crate) fn has_failures(&self) -> bool {
+        self.findings.iter().any(|finding| finding.level == Severity::Fail)
     }
 
     fn add(
         &mut self,
-        level: Level,
+        level: Severity,
         subject: &'static str,
         finding: impl ToString,
         remedy: Option<String>,
@@ -70,9 +91,9 @@ impl fmt::Display for Findings {
         let next_line = format!("\n{:1$}", "", width + 8);
         for Finding { level, subject, finding, remedy } in &self.findings {
             let level = match level {
-                Level::Ok => "ok",
-                Level::Warn => "warn",
-                Level::Fail => "FAIL",
+                Severity::Ok => "ok",
+                Severity::Warn => "warn",
+                Severity::Fail => "FAIL",
             };
             let remedy = remedy.as_ref().map_or_else(String::new, |text| format!("\n-> {text}"));
             let text = format!("{}{remedy}", finding.trim_end()).replace('\n', &next_line);

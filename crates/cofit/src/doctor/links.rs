@@ -1,4 +1,7 @@
-//! Connections and clocks. No link made here is taken for a gateway's or a worker's.
+//! The doctor's checks of addresses, connections and clocks.
+//!
+//! The other end never mistakes one of these connections for that of a gateway or a worker, so the
+//! checks do not displace a running node.
 
 use std::io::ErrorKind;
 use std::time::{Duration, SystemTime};
@@ -8,13 +11,14 @@ use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
 use cofit_protocol::{Coordinator, HealthReport};
 use cofit_transport::{Dial, HandshakeError, Link, TlsDialer, handshake, request_health};
 
-use super::{Findings, Membership};
+use super::{CharterMember, Findings};
 
-/// No result depends on a clock, but audit logs and incident reports are compared by theirs.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+/// The clock difference above which the doctor warns. No result depends on a clock, but audit logs
+/// from different machines are compared by their timestamps.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 
-/// An address that this node listens on.
-pub async fn address(setting: &'static str, address: &str, findings: &mut Findings) {
+/// Checks that this machine can listen on the address in a setting.
+pub(crate) async fn address(setting: &'static str, address: &str, findings: &mut Findings) {
     match tokio::net::TcpListener::bind(address).await {
         Ok(_) => findings.ok(setting, format!("{address} is free, so the node is not running")),
         Err(error) if error.kind() == ErrorKind::AddrInUse => {
@@ -28,29 +32,36 @@ pub async fn address(setting: &'static str, address: &str, findings: &mut Findin
     }
 }
 
-/// Whom to dial, and what to do if either end does not know the other's key.
-struct Peer<'a> {
+/// A node to connect to.
+struct DialTarget<'a> {
     role: &'static str,
     address: &'a str,
     key: PublicKey,
-    if_unknown: &'a str,
+    /// What to do if either end does not accept the other's key.
+    key_mismatch_remedy: &'a str,
 }
 
 const COMPARE_CHARTERS: &str = "the two ends pin different keys; compare fingerprints with \
     `cofit charter check`, and restart the node that started before its charter changed";
 
-impl Peer<'_> {
+impl DialTarget<'_> {
+    /// Connects, or records why that failed.
     async fn dial(&self, identity: &Identity, findings: &mut Findings) -> Option<Link> {
         let link = TlsDialer::new(identity.clone()).dial(self.address, self.key).await;
         let remedy = match link.as_ref().map_err(|error| error.kind()).err() {
-            Some(ErrorKind::PermissionDenied) => self.if_unknown.to_owned(),
+            Some(ErrorKind::PermissionDenied) => self.key_mismatch_remedy.to_owned(),
             Some(ErrorKind::ConnectionRefused) => format!("start the {}", self.role),
             _ => format!("check the name, and let this machine open TCP to {}", self.address),
         };
         findings.require(self.role, link, remedy)
     }
 
-    fn heard<T>(&self, answer: Result<T, HandshakeError>, findings: &mut Findings) -> Option<T> {
+    /// Returns the result of a handshake, or records why it failed.
+    fn require_handshake<T>(
+        &self,
+        answer: Result<T, HandshakeError>,
+        findings: &mut Findings,
+    ) -> Option<T> {
         let remedy = match &answer {
             Err(HandshakeError::Version(_)) => "see Upgrades in docs/operating.md",
             Err(HandshakeError::Charter { .. }) => "restart a node whose charter has been replaced",
@@ -60,35 +71,53 @@ impl Peer<'_> {
     }
 }
 
-pub async fn gateway(identity: &Identity, address: &str, key: PublicKey, findings: &mut Findings) {
-    let if_unknown = "`gateway_key` must be the site's public key, and the gateway must have been \
+/// Checks that the gateway accepts this worker.
+pub(crate) async fn gateway(
+    identity: &Identity,
+    address: &str,
+    key: PublicKey,
+    findings: &mut Findings,
+) {
+    let key_mismatch_remedy = "`gateway_key` must be the site's public key, and the gateway must have been \
                       started with this worker's key in its `worker_keys`";
-    let peer = Peer { role: "gateway", address, key, if_unknown };
+    let peer = DialTarget { role: "gateway", address, key, key_mismatch_remedy };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer.heard(handshake(&mut link, None).await, findings).is_some() {
+    if peer.require_handshake(handshake(&mut link, None).await, findings).is_some() {
         findings.ok("gateway", format!("{address} accepts this worker"));
     }
 }
 
-pub async fn custodian(Membership { charter, identity }: &Membership, findings: &mut Findings) {
+/// Checks that the charter names a custodian, and that it accepts this site.
+pub(crate) async fn custodian(
+    CharterMember { charter, identity }: &CharterMember,
+    findings: &mut Findings,
+) {
     let Some(custodian) = &charter.custodian else {
         let remedy = "have the charter name one, or import [genotypes] instead of [imputation]";
         return findings.fail("custodian", "the charter has none", remedy);
     };
     let (address, key) = (&custodian.address, custodian.key);
-    let peer = Peer { role: "custodian", address, key, if_unknown: COMPARE_CHARTERS };
+    let peer =
+        DialTarget { role: "custodian", address, key, key_mismatch_remedy: COMPARE_CHARTERS };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer.heard(handshake(&mut link, Some(charter.digest())).await, findings).is_some() {
+    if peer
+        .require_handshake(handshake(&mut link, Some(charter.digest())).await, findings)
+        .is_some()
+    {
         findings.ok("custodian", format!("{address} accepts this site"));
     }
 }
 
-/// Tries every coordinator, and returns the newest freeze.
-pub async fn coordinators(member: &Membership, findings: &mut Findings) -> Option<FreezeSummary> {
+/// Checks every coordinator. Returns the current freeze, as reported by the first coordinator whose
+/// ledger is usable.
+pub(crate) async fn coordinators(
+    member: &CharterMember,
+    findings: &mut Findings,
+) -> Option<FreezeSummary> {
     let mut freezes = Vec::new();
     for coordinator in &member.charter.coordinators {
-        let checkup = ask(member, coordinator, findings).await;
-        freezes.extend(checkup.filter(|c| c.ledger_error.is_none()).map(|c| c.freeze));
+        let report = check_coordinator(member, coordinator, findings).await;
+        freezes.extend(report.filter(|c| c.ledger_error.is_none()).map(|c| c.freeze));
     }
     let freeze = *freezes.first()?;
     match freeze {
@@ -100,30 +129,37 @@ pub async fn coordinators(member: &Membership, findings: &mut Findings) -> Optio
     freeze
 }
 
-async fn ask(
-    Membership { charter, identity }: &Membership,
+/// Fetches one coordinator's health report, and records what it says.
+async fn check_coordinator(
+    CharterMember { charter, identity }: &CharterMember,
     Coordinator { name, address, key, .. }: &Coordinator,
     findings: &mut Findings,
 ) -> Option<HealthReport> {
-    let peer = Peer { role: "coordinator", address, key: *key, if_unknown: COMPARE_CHARTERS };
+    let peer = DialTarget {
+        role: "coordinator",
+        address,
+        key: *key,
+        key_mismatch_remedy: COMPARE_CHARTERS,
+    };
     let asked = SystemTime::now();
     let mut link = peer.dial(identity, findings).await?;
-    let checkup: HealthReport =
-        peer.heard(request_health(&mut link, charter.digest()).await, findings)?;
-    clock(name, checkup.clock, [asked, SystemTime::now()], findings);
-    match &checkup.ledger_error {
+    let report: HealthReport =
+        peer.require_handshake(request_health(&mut link, charter.digest()).await, findings)?;
+    clock(name, report.clock, [asked, SystemTime::now()], findings);
+    match &report.ledger_error {
         None => findings.ok("coordinator", format!("{name} at {address} pins the same charter")),
-        Some(trouble) => findings.warn(
+        Some(error) => findings.warn(
             "coordinator",
-            format!("{name} pins the same charter, but takes no scans yet: {trouble}"),
+            format!("{name} pins the same charter, but takes no scans yet: {error}"),
             "once every gateway runs, tell the coordinator's operator",
         ),
     }
-    checkup.sites.iter().for_each(|health| site(name, health, findings));
-    Some(checkup)
+    report.sites.iter().for_each(|health| site(name, health, findings));
+    Some(report)
 }
 
-/// The coordinator read its clock between our two readings, however slow the link.
+/// Compares the coordinator's clock with ours. It was read between our two readings, so a slow
+/// connection cannot cause a false warning.
 fn clock(
     name: &str,
     theirs: SystemTime,
@@ -132,7 +168,7 @@ fn clock(
 ) {
     let ahead = before.duration_since(theirs).map(|by| (by, "ahead of"));
     match ahead.or_else(|_| theirs.duration_since(after).map(|by| (by, "behind"))) {
-        Ok((by, way)) if by > CLOCK_TOLERANCE => findings.warn(
+        Ok((by, way)) if by > MAX_CLOCK_SKEW => findings.warn(
             "clock",
             format!("{} seconds {way} {name}'s, so logs will not line up", by.as_secs()),
             "turn on NTP at both ends: timedatectl set-ntp true",
@@ -141,10 +177,11 @@ fn clock(
     }
 }
 
+/// Records one site's health as a coordinator sees it.
 fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
     let (state, remedy) = match health {
         SiteHealth { has_disk_trouble: true, .. } => {
-            ("cannot write to its disk", "make room in its gateway's `state_dir`")
+            ("cannot write to its disk", "free disk space in its gateway's `state_dir`")
         }
         SiteHealth { reachable: false, .. } => {
             ("is not connected", "start its gateway, or read that gateway's log")

@@ -1,5 +1,7 @@
-//! `cofit doctor`: all that can be checked about one node, whether it runs or not. It disturbs
-//! nothing, and its findings give counts of people, never their ids.
+//! `cofit doctor` checks the settings, files and connections of one node or analyst.
+//!
+//! The node may be running or not, and is not disturbed. Findings give counts of participants,
+//! never their ids, so that a report can be shared.
 
 mod files;
 mod findings;
@@ -15,27 +17,35 @@ use serde::de::DeserializeOwned;
 
 use self::findings::Findings;
 use crate::config::{
-    AnalystConfig, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded, Profile,
+    AnalystConfig, AnalystProfile, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded,
 };
-use crate::output::Output;
+use crate::output::Printer;
 
+/// The options of `cofit doctor`.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct DoctorArgs {
     /// The settings of a gateway, worker, coordinator or custodian. By default, the profile
     file: Option<PathBuf>,
 }
 
-pub async fn run(args: Args, profile: &Profile, output: &Output) -> Result<()> {
+/// Runs every check that applies and prints the findings. It fails if any check failed.
+pub(crate) async fn run(
+    args: DoctorArgs,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
     let path = args.file.or(profile.0.clone());
     let path = path.context("name the settings to check, as in `cofit doctor gateway.toml`")?;
     let mut findings = Findings::default();
     examine(&path, &mut findings).await;
-    output.show(&findings)?;
-    ensure!(findings.are_sound(), "mend what failed, and run `cofit doctor` again");
+    output.print_value(&findings)?;
+    ensure!(!findings.has_failures(), "fix what failed, and run `cofit doctor` again");
     Ok(())
 }
 
-/// The role is told from the settings that only it has.
+/// Infers the role from the settings that only that role has, and runs its checks.
+///
+/// Here and in the checks, `None` means that a recorded failure prevented the remaining checks.
 async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
     let table = Loaded::<toml::Table>::read(path);
     let table = findings.require("settings", table, SEE_SETTINGS)?.settings;
@@ -58,6 +68,7 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
 
 const SEE_SETTINGS: &str = "docs/settings.md lists every setting";
 
+/// Parses the file as the settings of `role`.
 fn settings<T: DeserializeOwned>(
     path: &Path,
     role: &str,
@@ -68,18 +79,19 @@ fn settings<T: DeserializeOwned>(
     Some(config)
 }
 
-/// A key, and the charter that lists it.
-struct Membership {
+/// A secret key, and the charter that lists it.
+struct CharterMember {
     charter: Charter,
     identity: Identity,
 }
 
+/// Checks that the charter lists the key as the current key of a member with this role.
 fn membership(
     role: &str,
     charter: &Path,
     key: &Path,
     findings: &mut Findings,
-) -> Option<Membership> {
+) -> Option<CharterMember> {
     let identity = files::key(key, findings);
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
     let charter = findings.require("charter", crate::config::read_charter(charter), remedy)?;
@@ -94,7 +106,7 @@ fn membership(
         return None;
     };
     findings.ok("charter", format!("{role} {name} of {}, fingerprint {fingerprint}", charter.name));
-    Some(Membership { charter, identity: identity? })
+    Some(CharterMember { charter, identity: identity? })
 }
 
 async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Option<()> {

@@ -1,4 +1,5 @@
-//! A site's own files: genotypes, store, phenotypes, and whether they are of the same people.
+//! The doctor's checks of a site's genotype files, store and phenotypes, and of whether their
+//! sample ids match.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -8,32 +9,37 @@ use cofit_phenotypes::PhenotypeTable;
 use cofit_site::StoreImporter;
 
 use super::{Findings, files, links};
-use crate::config::{GatewayConfig, Genotypes, ImputationConfig, Loaded, WorkerConfig};
+use crate::config::{GatewayConfig, GenotypesConfig, ImputationConfig, Loaded, WorkerConfig};
 
-/// Fractional dosages took 0.35, and hard calls take less. See `journal/store-format.md`.
+/// An estimate of a store's size. Fractional dosages were measured at 0.35 bytes each, and hard
+/// calls take less: see `journal/store-format.md`.
 const STORE_BYTES_PER_DOSAGE: f64 = 0.4;
-/// Reading them all would take as long as a scan, and every scan checks what it reads.
-const SAMPLED_CHUNKS: usize = 16;
+/// The number of chunks that are checked for damage. Reading them all would take as long as a scan,
+/// and every scan checks what it reads anyway.
+const MAX_CHECKED_CHUNKS: usize = 16;
 
-/// What a store is made from.
-struct Source {
-    people: BTreeSet<String>,
+/// The sample ids and the variant list that a store is imported from.
+struct ImportInputs {
+    sample_ids: BTreeSet<String>,
     list: VariantList,
 }
 
-pub async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Findings) -> Option<()> {
+/// Checks a worker's key, store, threads and connection to its gateway.
+pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Findings) -> Option<()> {
     let settings = &config.settings;
     let identity = files::key(&config.path(&settings.key), findings);
     let store = config.path(&settings.store);
-    let importer = findings.require("genotypes", config.store_importer(), "mend `shard`").flatten();
+    let importer = findings.require("genotypes", config.store_importer(), "fix `shard`").flatten();
     if let Some((genotypes, importer)) = settings.genotypes.as_ref().zip(importer) {
-        kept_store(config, genotypes, &importer, &store, findings);
+        imported_store(config, genotypes, &importer, &store, findings);
     } else {
         let remedy = "`store` must be the gateway's store, on a file system that this machine \
                       shares; run `cofit import --gateway` there first";
         match Store::open(&store) {
-            Ok(store) => sample(&store, findings),
-            Err(error) if settings.imputation.is_some() => findings.warn("store", error, TO_IMPUTE),
+            Ok(store) => check_some_chunks(&store, findings),
+            Err(error) if settings.imputation.is_some() => {
+                findings.warn("store", error, IMPUTE_REMEDY)
+            }
             Err(error) => findings.fail("store", error, remedy),
         }
     }
@@ -45,24 +51,25 @@ pub async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Findings) -> O
     Some(())
 }
 
-const TO_IMPUTE: &str = "start the gateway and its workers, and they will impute it";
+const IMPUTE_REMEDY: &str = "start the gateway and its workers, and they will impute it";
 
-/// Returns the length of the site's variant list.
-pub fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<u32> {
+/// Checks a gateway's directories and input files. Returns the length of the site's variant list,
+/// if that could be read.
+pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<u32> {
     let settings = &config.settings;
     let (state_dir, history_dir) =
         (config.path(&settings.state_dir), config.path(&settings.history_dir));
     files::writable("state_dir", &state_dir, 0, findings);
     files::writable("history_dir", &history_dir, 0, findings);
     if history_dir.starts_with(&state_dir) {
-        let finding = "it is inside `state_dir`, but unlike that it cannot be made again";
+        let finding = "it is inside `state_dir`, but unlike the rest of that it cannot be rebuilt";
         findings.warn("history_dir", finding, "move it elsewhere, and back it up");
     }
     if settings.worker_keys.is_empty() {
         let remedy = "make a key with `cofit key new`, and list the public key that it prints";
         findings.fail("worker_keys", "no worker could join", remedy);
     }
-    let importer = findings.require("genotypes", config.store_importer(), "mend `shard`").flatten();
+    let importer = findings.require("genotypes", config.store_importer(), "fix `shard`").flatten();
     let cohort = match (settings.genotypes.as_ref().zip(importer), &settings.imputation) {
         (Some(_), Some(_)) => {
             findings.fail(
@@ -73,106 +80,115 @@ pub fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Optio
             None
         }
         (Some((genotypes, importer)), None) => {
-            kept_store(config, genotypes, &importer, &config.store(), findings)
+            imported_store(config, genotypes, &importer, &config.store(), findings)
         }
-        (None, Some(arrays)) => imputed_store(config, arrays, findings),
+        (None, Some(imputation)) => imputed_store(config, imputation, findings),
         (None, None) => {
             findings.ok("store", "the workers keep shards, so people are not matched here");
             None
         }
     };
-    let people = cohort.as_ref().map(|(people, _)| people);
-    phenotypes(config, people, findings);
+    let sample_ids = cohort.as_ref().map(|(sample_ids, _)| sample_ids);
+    phenotypes(config, sample_ids, findings);
     if let Some(path) = &settings.withdrawn {
-        withdrawn(&config.path(path), people, findings);
+        withdrawn(&config.path(path), sample_ids, findings);
     }
     cohort.map(|(_, variants)| variants)
 }
 
-/// A site's people, and how many variants its list has.
-type Cohort = (BTreeSet<String>, u32);
+/// A site's sample ids, and the length of its variant list.
+type CohortSummary = (BTreeSet<String>, u32);
 
-fn kept_store<T>(
+/// Checks a store that this node imports, or that there is disk space to import it.
+fn imported_store<T>(
     config: &Loaded<T>,
-    genotypes: &Genotypes,
+    genotypes: &GenotypesConfig,
     importer: &StoreImporter,
     path: &Path,
     findings: &mut Findings,
-) -> Option<Cohort> {
+) -> Option<CohortSummary> {
     let store = Store::open(path).ok().filter(|_| importer.is_current());
-    let source = source(config, genotypes, store.is_some(), findings);
+    let source = import_inputs(config, genotypes, store.is_some(), findings);
     if let Some(store) = store {
-        sample(&store, findings);
-        let Inventory { sample_ids: people, variants, .. } = store.inventory();
-        return Some((people.iter().cloned().collect(), *variants));
+        check_some_chunks(&store, findings);
+        let Inventory { sample_ids, variants, .. } = store.inventory();
+        return Some((sample_ids.iter().cloned().collect(), *variants));
     }
-    let Source { people, list } = source?;
-    let dosages = people.len() as f64 * f64::from(list.len());
+    let ImportInputs { sample_ids, list } = source?;
+    let dosages = sample_ids.len() as f64 * f64::from(list.len());
     let shards = genotypes.shard.map_or(1, |(_, count)| count);
     let bytes = STORE_BYTES_PER_DOSAGE * dosages / f64::from(shards);
     files::writable("store", path, bytes as u64, findings);
     findings.warn("store", "it does not hold these files yet", "run `cofit import`");
-    Some((people, list.len()))
+    Some((sample_ids, list.len()))
 }
 
-fn source<T>(
+/// Reads the headers of the genotype files, and the variant list. If the store is already imported,
+/// an error is only a warning.
+fn import_inputs<T>(
     config: &Loaded<T>,
-    genotypes: &Genotypes,
+    genotypes: &GenotypesConfig,
     is_imported: bool,
     findings: &mut Findings,
-) -> Option<Source> {
-    let read = || -> anyhow::Result<Source> {
+) -> Option<ImportInputs> {
+    let read = || -> anyhow::Result<ImportInputs> {
         anyhow::ensure!(!genotypes.files.is_empty(), "`files` is empty");
-        let mut people = BTreeSet::new();
+        let mut sample_ids = BTreeSet::new();
         for file in &genotypes.files {
-            people.extend(GenotypeFile::open(&config.path(file))?.sample_ids().iter().cloned());
+            sample_ids.extend(GenotypeFile::open(&config.path(file))?.sample_ids().iter().cloned());
         }
-        Ok(Source { people, list: VariantList::read_tsv(&config.path(&genotypes.variants))? })
+        Ok(ImportInputs {
+            sample_ids,
+            list: VariantList::read_tsv(&config.path(&genotypes.variants))?,
+        })
     };
     let source = read();
     match &source {
-        Ok(Source { people, list }) => {
-            let (people, variants) = (people.len(), list.len());
-            findings.ok("genotypes", format!("{people} people; {variants} variants are listed"))
+        Ok(ImportInputs { sample_ids, list }) => {
+            let (samples, variants) = (sample_ids.len(), list.len());
+            findings.ok("genotypes", format!("{samples} people; {variants} variants are listed"))
         }
         Err(error) if is_imported => {
-            findings.warn("genotypes", error, "scans run, but a damaged store cannot mend itself")
+            findings.warn("genotypes", error, "scans run, but a damaged store cannot be repaired")
         }
-        Err(error) => findings.fail("genotypes", error, "mend `files` or `variants`"),
+        Err(error) => findings.fail("genotypes", error, "fix `files` or `variants`"),
     }
     source.ok()
 }
 
+/// Checks the array file, the variant list and the store of a site that imputes.
 fn imputed_store(
     config: &Loaded<GatewayConfig>,
-    arrays: &ImputationConfig,
+    imputation: &ImputationConfig,
     findings: &mut Findings,
-) -> Option<Cohort> {
-    let array = HaplotypeFile::open(&config.path(&arrays.file));
-    let array = findings.require("imputation", array, "mend `file`")?;
-    let list = VariantList::read_tsv(&config.path(&arrays.variants));
-    let list = findings.require("imputation", list, "mend `variants`")?;
+) -> Option<CohortSummary> {
+    let array = HaplotypeFile::open(&config.path(&imputation.file));
+    let array = findings.require("imputation", array, "fix `file`")?;
+    let list = VariantList::read_tsv(&config.path(&imputation.variants));
+    let list = findings.require("imputation", list, "fix `variants`")?;
     match Store::open(&config.store()) {
-        Ok(store) => sample(&store, findings),
-        Err(error) => findings.warn("store", error, TO_IMPUTE),
+        Ok(store) => check_some_chunks(&store, findings),
+        Err(error) => findings.warn("store", error, IMPUTE_REMEDY),
     }
     Some((array.sample_ids().iter().cloned().collect(), list.len()))
 }
 
-fn sample(store: &Store, findings: &mut Findings) {
+/// Checks evenly spaced chunks of the store for damage.
+fn check_some_chunks(store: &Store, findings: &mut Findings) {
     let chunks = &store.inventory().chunks;
-    let sampled = chunks.iter().step_by(chunks.len().div_ceil(SAMPLED_CHUNKS).max(1));
+    let sampled = chunks.iter().step_by(chunks.len().div_ceil(MAX_CHECKED_CHUNKS).max(1));
     let checked = sampled.clone().try_for_each(|&(chunk, _)| store.check(chunk));
-    let remedy = "the node with the [genotypes] table mends it in the next scan; check the disk";
+    let remedy = "the node with the [genotypes] table repairs it in the next scan; check the disk";
     if findings.require("store", checked, remedy).is_some() {
         let (all, read) = (chunks.len(), sampled.count());
         findings.ok("store", format!("read {read} of its {all} chunks, and found no damage"));
     }
 }
 
+/// Checks that the phenotype file parses, has the allowed columns, and lists the genotyped samples.
 fn phenotypes(
     config: &Loaded<GatewayConfig>,
-    people: Option<&BTreeSet<String>>,
+    sample_ids: Option<&BTreeSet<String>>,
     findings: &mut Findings,
 ) {
     let table = PhenotypeTable::read(&config.path(&config.settings.phenotypes));
@@ -192,25 +208,27 @@ fn phenotypes(
             "check the spelling, unless the site lacks these",
         );
     }
-    let Some(people) = people else { return };
-    let matched = people.iter().filter(|id| table.has_sample(id)).count();
-    let finding = format!("{matched} of {} genotyped people have a phenotype line", people.len());
+    let Some(sample_ids) = sample_ids else { return };
+    let matched = sample_ids.iter().filter(|id| table.has_sample(id)).count();
+    let finding =
+        format!("{matched} of {} genotyped people have a phenotype line", sample_ids.len());
     let remedy = "IIDs must match exactly: look for prefixes, lost leading zeros, or FID_IID";
     match matched {
         0 => findings.fail("people", finding, remedy),
-        _ if 10 * matched < 9 * people.len().min(table.sample_count()) => {
+        _ if 10 * matched < 9 * sample_ids.len().min(table.sample_count()) => {
             findings.warn("people", finding, remedy)
         }
         _ => findings.ok("people", finding),
     }
 }
 
-fn withdrawn(path: &Path, people: Option<&BTreeSet<String>>, findings: &mut Findings) {
+/// Checks that every line of the withdrawal list names a genotyped sample.
+fn withdrawn(path: &Path, sample_ids: Option<&BTreeSet<String>>, findings: &mut Findings) {
     let ids = cofit_site::gateway::read_withdrawn(path);
     let ids = ids.map_err(|error| format!("cannot read {}: {error}", path.display()));
     let remedy = "make the file; an empty one means no withdrawals";
     let Some(ids) = findings.require("withdrawn", ids, remedy) else { return };
-    match people.map_or(0, |people| ids.difference(people).count()) {
+    match sample_ids.map_or(0, |sample_ids| ids.difference(sample_ids).count()) {
         0 => findings.ok("withdrawn", format!("people to leave out: {}", ids.len())),
         unknown => findings.warn(
             "withdrawn",

@@ -1,4 +1,7 @@
-//! A whole consortium on one machine, each node its own process with its own sockets and files.
+//! `cofit local` runs a whole consortium on one machine.
+//!
+//! Each node is a separate process with its own sockets and files, as in a real deployment. The
+//! directory given by `--state` holds:
 //!
 //! ```text
 //! DIR/charter.toml, analyst.toml, variants.tsv    DIR/keys, DIR/config    what operators would write
@@ -7,7 +10,7 @@
 //! DIR/nodes.toml, DIR/run                         which nodes there are, and which are running
 //! ```
 
-mod found;
+mod init;
 mod panel;
 mod ports;
 mod process;
@@ -23,13 +26,14 @@ use cofit_genotypes::VariantList;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-pub use process::PidFile;
+pub(crate) use process::PidFile;
 
-use crate::config::{Loaded, Profile};
-use crate::output::{Output, table};
+use crate::config::{AnalystProfile, Loaded};
+use crate::output::{Printer, table};
 
+/// The subcommands of `cofit local`.
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum LocalCommand {
     /// Make keys and a charter, import each site's files, start every node and freeze
     Up(UpArgs),
     /// List the nodes and their processes
@@ -38,21 +42,24 @@ pub enum Command {
     Start {
         #[command(flatten)]
         state: StateArg,
+        /// The node's name, as `local status` lists it
         node: String,
     },
     /// Stop every node. `local up` with the same directory starts them again
     Down(StateArg),
 }
 
+/// The `--state` option, which every subcommand of `cofit local` takes.
 #[derive(clap::Args)]
-pub struct StateArg {
+pub(crate) struct StateArg {
     /// The cluster's directory
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
 }
 
+/// The options of `cofit local up`.
 #[derive(clap::Parser)]
-pub struct UpArgs {
+pub(crate) struct UpArgs {
     /// Holds sites/SITE/genotypes.* and sites/SITE/phenotypes.tsv. A site with array.vcf.gz instead
     /// imputes from panel/haplotypes.vcf.gz and panel/genetic.map
     data: PathBuf,
@@ -61,9 +68,10 @@ pub struct UpArgs {
     /// Workers for each site
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     workers: u32,
-    /// Threads for each worker [default: this machine's cores, shared out by people]
+    /// Threads for each worker [default: this machine's cores, in proportion to the sites' sizes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     threads: Option<u32>,
+    /// The number of coordinators
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     coordinators: u32,
     /// A postgres:// URL [default: an embedded ledger in DIR/ledger]
@@ -73,23 +81,24 @@ pub struct UpArgs {
     #[arg(long, value_name = "FIRST-LAST", env = "COFIT_PORTS")]
     #[arg(default_value = ports::DEFAULT_RANGE, value_parser = ports::parse_range)]
     ports: RangeInclusive<u16>,
-    /// min_carriers (20 here), min_difference, max_site_share, max_leverage or
-    /// require_site_intercepts (false here)
+    /// Set a disclosure threshold: min_carriers (20 here), min_difference, max_site_share,
+    /// max_leverage or require_site_intercepts (false here)
     #[arg(long, value_name = "NAME=VALUE")]
     rule: Vec<String>,
 }
 
+/// The role that a node's process runs.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Role {
+enum NodeRole {
     Coordinator,
     Gateway,
     Worker,
     Custodian,
 }
 
-impl Role {
-    /// Also the command that runs it.
+impl NodeRole {
+    /// Returns the role's name, which is also the subcommand that runs it.
     fn name(self) -> &'static str {
         match self {
             Self::Coordinator => "coordinator",
@@ -100,31 +109,37 @@ impl Role {
     }
 }
 
+/// One process of a local cluster.
 #[derive(Clone, Serialize, Deserialize)]
-struct Node {
+struct LocalNode {
     name: String,
-    role: Role,
+    role: NodeRole,
+    /// The site of a gateway or a worker.
     site: Option<String>,
 }
 
+/// The contents of `nodes.toml`.
 #[derive(Serialize, Deserialize)]
-struct Roster {
+struct NodeList {
+    /// The directory of the input data from which the cluster was created.
     data: PathBuf,
-    nodes: Vec<Node>,
+    nodes: Vec<LocalNode>,
 }
 
-pub struct Cluster {
+/// A local cluster's directory and nodes. Dropping it does not stop the nodes.
+pub(crate) struct LocalCluster {
     directory: PathBuf,
-    roster: Roster,
+    node_list: NodeList,
 }
 
-pub async fn run(command: Command, output: &Output) -> Result<()> {
+/// Runs a subcommand of `cofit local`.
+pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
     match command {
-        Command::Up(args) => {
+        LocalCommand::Up(args) => {
             let cluster = up(&args).await?;
             let profile = cluster.profile_path();
-            let (count, shown) = (cluster.roster.nodes.len(), profile.display());
-            output.either(
+            let (count, shown) = (cluster.node_list.nodes.len(), profile.display());
+            output.print(
                 &format!(
                     "{count} nodes are up, until `cofit local down --state {}`.\n\
                      For `cofit scan` and `cofit web`: export COFIT_PROFILE={shown}",
@@ -133,41 +148,42 @@ pub async fn run(command: Command, output: &Output) -> Result<()> {
                 &json!({ "profile": profile, "nodes": count }),
             )
         }
-        Command::Status(StateArg { state }) => Cluster::open(&state)?.show(output),
-        Command::Start { state, node } => {
-            let cluster = Cluster::open(&state.state)?;
-            let found = cluster.roster.nodes.iter().find(|candidate| candidate.name == node);
+        LocalCommand::Status(StateArg { state }) => LocalCluster::open(&state)?.show(output),
+        LocalCommand::Start { state, node } => {
+            let cluster = LocalCluster::open(&state.state)?;
+            let found = cluster.node_list.nodes.iter().find(|candidate| candidate.name == node);
             let found = found
                 .with_context(|| format!("there is no node {node}; see `cofit local status`"))?;
             let pid = cluster.restart(found)?;
-            output.either(
+            output.print(
                 &format!("{node} runs as process {pid}"),
                 &json!({ "name": node, "pid": pid }),
             )
         }
-        Command::Down(StateArg { state }) => {
-            Cluster::open(&state)?.stop()?;
-            output.either(&"every node has stopped", &json!({}))
+        LocalCommand::Down(StateArg { state }) => {
+            LocalCluster::open(&state)?.stop()?;
+            output.print(&"every node has stopped", &json!({}))
         }
     }
 }
 
-/// Returns when scans can be submitted. A cluster that cannot get that far is stopped again.
-pub async fn up(args: &UpArgs) -> Result<Cluster> {
+/// Creates the cluster if it does not exist, starts it, and returns once scans can be submitted. If
+/// it cannot get that far, its nodes are stopped again.
+pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let directory = std::path::absolute(&args.state.state)?;
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
     let cluster = if directory.join("nodes.toml").exists() {
-        let cluster = Cluster::open(&directory)?;
-        let (state, other) = (directory.display(), cluster.roster.data.display());
+        let cluster = LocalCluster::open(&directory)?;
+        let (state, other) = (directory.display(), cluster.node_list.data.display());
         ensure!(
-            cluster.roster.data == data,
+            cluster.node_list.data == data,
             "{state} holds a cluster over {other}; choose another --state"
         );
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster
     } else {
-        found::found(directory, data, args)?
+        init::init(directory, data, args)?
     };
     let started = cluster.start_and_freeze().await;
     if started.is_err() {
@@ -176,25 +192,28 @@ pub async fn up(args: &UpArgs) -> Result<Cluster> {
     started.map(|()| cluster)
 }
 
-impl Cluster {
+impl LocalCluster {
     fn open(directory: &Path) -> Result<Self> {
-        let roster = Loaded::read(&directory.join("nodes.toml"));
-        let roster = roster.context("no cluster there; start one with `cofit local up`")?.settings;
-        Ok(Self { directory: std::path::absolute(directory)?, roster })
+        let node_list = Loaded::read(&directory.join("nodes.toml"));
+        let node_list =
+            node_list.context("no cluster there; start one with `cofit local up`")?.settings;
+        Ok(Self { directory: std::path::absolute(directory)?, node_list })
     }
 
     fn profile_path(&self) -> PathBuf {
         self.directory.join("analyst.toml")
     }
 
-    pub fn analyst(&self) -> Result<Analyst> {
-        Profile(Some(self.profile_path())).analyst()
+    /// Returns a client with the key of the cluster's analyst.
+    pub(crate) fn analyst(&self) -> Result<Analyst> {
+        AnalystProfile(Some(self.profile_path())).analyst()
     }
 
-    fn state_dir(&self, node: &Node) -> PathBuf {
+    fn state_dir(&self, node: &LocalNode) -> PathBuf {
         self.directory.join("state").join(&node.name)
     }
 
+    /// Starts the nodes, waits until every site is ready, and makes a freeze if there is none.
     async fn start_and_freeze(&self) -> Result<()> {
         self.start_all()?;
         let mut analyst = self.analyst()?;
@@ -223,12 +242,13 @@ impl Cluster {
         Ok(())
     }
 
-    fn show(&self, output: &Output) -> Result<()> {
+    /// Prints the nodes with their process ids, and the privacy groups.
+    fn show(&self, output: &Printer) -> Result<()> {
         let groups = crate::config::read_charter(&self.charter_path())?.groups;
         let mut rows = vec![["NODE", "ROLE", "PID", "STATE DIRECTORY"].map(String::from)];
         let mut nodes = Vec::new();
-        for node in &self.roster.nodes {
-            let (Node { name, role, site }, pid, state_dir) =
+        for node in &self.node_list.nodes {
+            let (LocalNode { name, role, site }, pid, state_dir) =
                 (node, self.pid_file(node).pid(), self.state_dir(node));
             let shown_pid = pid.map_or("down".into(), |pid| pid.to_string());
             rows.push([
@@ -240,6 +260,6 @@ impl Cluster {
             nodes.push(json!({ "name": name, "role": role, "site": site, "pid": pid, "state_dir": state_dir }));
         }
         let listed: String = groups.iter().map(|group| format!("group: {group}\n")).collect();
-        output.either(&(table(rows) + &listed), &json!({ "groups": groups, "nodes": nodes }))
+        output.print(&(table(rows) + &listed), &json!({ "groups": groups, "nodes": nodes }))
     }
 }

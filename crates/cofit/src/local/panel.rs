@@ -1,4 +1,4 @@
-//! The custodian of a local cluster, and the sites that impute from its model.
+//! Sets up the custodian of a local cluster, and checks the arrays of the sites that impute.
 
 use std::path::{Path, PathBuf};
 
@@ -9,25 +9,28 @@ use cofit_imputation::site::ArrayGenotypes;
 use cofit_masking::Identity;
 use cofit_protocol::Custodian;
 
-use super::{Cluster, Node, Role};
+use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, CustodianConfig};
 
 const NAME: &str = "custodian";
 
-/// `stem.vcf.gz`, or the same as BCF or plain VCF.
-pub fn find_haplotypes(folder: &Path, stem: &str) -> Option<PathBuf> {
+/// Finds `STEM.vcf.gz`, `STEM.bcf` or `STEM.vcf` in a folder, in that order of preference.
+pub(crate) fn find_haplotypes(folder: &Path, stem: &str) -> Option<PathBuf> {
     let candidates =
         ["vcf.gz", "bcf", "vcf"].map(|extension| folder.join(format!("{stem}.{extension}")));
     candidates.into_iter().find(|path| path.exists())
 }
 
-impl Cluster {
-    /// Builds the model of the panel in the data, if there is one, so that the charter can pin it.
+impl LocalCluster {
+    /// Adds a custodian if the data include a reference panel. It builds the panel's model now,
+    /// because the charter pins the model's digest.
     pub(super) fn add_custodian(&mut self, address: String) -> Result<Option<(Custodian, Model)>> {
-        let folder = self.roster.data.join("panel");
+        let folder = self.node_list.data.join("panel");
         let Some(panel) = find_haplotypes(&folder, "haplotypes") else { return Ok(None) };
-        let (node, key) =
-            (Node { name: NAME.into(), role: Role::Custodian, site: None }, self.new_key(NAME)?);
+        let (node, key) = (
+            LocalNode { name: NAME.into(), role: NodeRole::Custodian, site: None },
+            self.new_key(NAME)?,
+        );
         let settings = CustodianConfig {
             threads: None,
             charter: self.charter_path(),
@@ -56,13 +59,13 @@ impl Cluster {
             built.digest, built.people, built.variants
         );
         config::write(&self.config_path(NAME), &settings)?;
-        self.roster.nodes.push(node);
+        self.node_list.nodes.push(node);
         let custodian =
             Custodian { name: NAME.into(), address, key, model: built.digest.to_string() };
         Ok(Some((custodian, Model::open(build.out)?)))
     }
 
-    /// Finds what is wrong with an array before any node starts. Returns how many people it has.
+    /// Checks an array against the model before any node starts. Returns its number of samples.
     pub(super) fn check_array(
         &self,
         site: &str,
@@ -70,7 +73,7 @@ impl Cluster {
         model: Option<&Model>,
     ) -> Result<u64> {
         let model = model.with_context(|| {
-            let panel = self.roster.data.join("panel");
+            let panel = self.node_list.data.join("panel");
             format!(
                 "{} needs a panel: put haplotypes.vcf.gz and genetic.map in {}",
                 array.display(),

@@ -1,4 +1,4 @@
-//! Loopback ports for a local cluster's nodes.
+//! Chooses free loopback ports for a local cluster's nodes.
 
 use std::net::TcpListener;
 use std::ops::RangeInclusive;
@@ -6,10 +6,12 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result};
 use cofit_client::fresh_nonce;
 
-/// Below the usual ports of outgoing connections, so that a node finds its own still free.
-pub const DEFAULT_RANGE: &str = "12000-31999";
+/// The default of `--ports`. It lies below Linux's usual ephemeral ports, so that no outgoing
+/// connection takes a node's port while the node is down.
+pub(crate) const DEFAULT_RANGE: &str = "12000-31999";
 
-pub fn parse_range(text: &str) -> Result<RangeInclusive<u16>> {
+/// Parses `FIRST-LAST` as a non-empty range of ports.
+pub(crate) fn parse_range(text: &str) -> Result<RangeInclusive<u16>> {
     let ends = text.split_once('-');
     let range = ends.and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
     range
@@ -17,13 +19,14 @@ pub fn parse_range(text: &str) -> Result<RangeInclusive<u16>> {
         .context("give the first and the last port, as in 12000-12999")
 }
 
-/// The ports that this machine gives to outgoing connections, if it says.
-fn outgoing() -> Option<RangeInclusive<u16>> {
+/// Returns the ports that the kernel gives to outgoing connections, if it reports them.
+fn ephemeral_range() -> Option<RangeInclusive<u16>> {
     let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
     parse_range(&text.trim().replace('\t', "-")).ok()
 }
 
-/// The part of `range` below the `outgoing` ports, or else above them, or else all of it.
+/// Returns the part of `range` below the ephemeral ports, or else the part above them, or else all
+/// of it.
 fn clear_of(range: RangeInclusive<u16>, outgoing: &RangeInclusive<u16>) -> RangeInclusive<u16> {
     let (first, last) = range.into_inner();
     if first < *outgoing.start() {
@@ -35,21 +38,23 @@ fn clear_of(range: RangeInclusive<u16>, outgoing: &RangeInclusive<u16>) -> Range
     }
 }
 
-/// Free ports, held until the nodes start.
-pub struct Ports {
+/// Hands out free ports. Each stays bound until this is dropped, so none is handed out twice.
+pub(crate) struct PortAllocator {
     range: RangeInclusive<u16>,
     held: Vec<TcpListener>,
 }
 
-impl Ports {
-    pub fn within(range: RangeInclusive<u16>) -> Self {
-        let range = outgoing().map_or(range.clone(), |outgoing| clear_of(range, &outgoing));
+impl PortAllocator {
+    /// Creates an allocator for `range`, which avoids the ephemeral ports if it can.
+    pub(crate) fn within(range: RangeInclusive<u16>) -> Self {
+        let range = ephemeral_range().map_or(range.clone(), |outgoing| clear_of(range, &outgoing));
         Self { range, held: Vec::new() }
     }
 
-    pub fn address(&mut self) -> Result<String> {
+    /// Reserves a free port, and returns it as `127.0.0.1:PORT`.
+    pub(crate) fn address(&mut self) -> Result<String> {
         let (first, last) = self.range.clone().into_inner();
-        // At random, because a stopped cluster's ports look free too.
+        // Start at random, because a stopped cluster's ports also look free.
         let [low, high, ..] = fresh_nonce();
         let start = first + u16::from_le_bytes([low, high]) % (last - first + 1);
         let listener = (start..=last)
@@ -87,7 +92,7 @@ mod tests {
     fn no_port_outside_the_range_is_taken() {
         let taken = TcpListener::bind("127.0.0.1:0").unwrap();
         let port = taken.local_addr().unwrap().port();
-        let error = Ports::within(port..=port).address().unwrap_err();
+        let error = PortAllocator::within(port..=port).address().unwrap_err();
         assert!(error.to_string().contains("--ports"));
     }
 }

@@ -1,4 +1,4 @@
-//! Starting, finding and stopping the nodes' processes.
+//! Starts, finds and stops the processes of a local cluster's nodes.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -10,32 +10,38 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Cluster, Node};
+use super::{LocalCluster, LocalNode};
 
-/// How long a process that was just killed may take to let go of its lock.
-const DYING: Duration = Duration::from_secs(3);
+/// How long a process that was just killed may take to release the lock on its pid file.
+const LOCK_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A node is running for exactly as long as it holds this file's lock, which no zombie does, and
-/// no stranger that has come by the same process id.
-pub struct PidFile(pub PathBuf);
+/// The path of a file that holds a node's process id, and that the node locks while it runs.
+///
+/// The lock shows whether the node is running. The id alone would not, because it may belong to a
+/// zombie or have been reused by another process.
+pub(crate) struct PidFile(pub PathBuf);
 
 impl PidFile {
-    pub fn claim(&self) -> Result<File> {
+    /// Locks the file and writes this process's id into it. The lock lasts until the returned file
+    /// is closed.
+    pub(crate) fn claim(&self) -> Result<File> {
         let mut file = File::options().create(true).write(true).truncate(false).open(&self.0)?;
-        let is_ours = within(DYING, || file.try_lock().is_ok());
+        let is_ours = poll_until(LOCK_RELEASE_TIMEOUT, || file.try_lock().is_ok());
         ensure!(is_ours, "another process holds {}; stop it first", self.0.display());
-        // Written in place and at a fixed width, so that a full disk does not keep a node down.
+        // Overwrite in place at a fixed width, so that a node can restart on a full disk.
         file.write_all(format!("{:10}\n", std::process::id()).as_bytes())?;
         Ok(file)
     }
 
-    pub fn pid(&self) -> Option<u32> {
+    /// Returns the node's process id, or `None` if no process holds the lock.
+    pub(crate) fn pid(&self) -> Option<u32> {
         let is_held = File::open(&self.0).ok()?.try_lock_shared().is_err();
         fs::read_to_string(&self.0).ok().filter(|_| is_held)?.trim().parse().ok()
     }
 }
 
-fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+/// Polls `condition` until it holds or `limit` has passed, and returns whether it held.
+fn poll_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !condition() {
         if began.elapsed() > limit {
@@ -46,33 +52,36 @@ fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
     true
 }
 
-impl Cluster {
-    pub(super) fn pid_file(&self, node: &Node) -> PidFile {
+impl LocalCluster {
+    pub(super) fn pid_file(&self, node: &LocalNode) -> PidFile {
         PidFile(self.directory.join("run").join(format!("{}.pid", node.name)))
     }
 
-    fn log(&self, node: &Node) -> PathBuf {
+    fn log(&self, node: &LocalNode) -> PathBuf {
         self.state_dir(node).join("node.log")
     }
 
+    /// Starts every node that is not running.
     pub(super) fn start_all(&self) -> Result<()> {
-        let stopped = self.roster.nodes.iter().filter(|node| self.pid_file(node).pid().is_none());
+        let stopped =
+            self.node_list.nodes.iter().filter(|node| self.pid_file(node).pid().is_none());
         let children: Vec<_> =
             stopped.map(|node| Ok((node, self.spawn(node)?))).collect::<Result<_>>()?;
-        // Wait for every one, so that each has a pid file to be stopped by.
+        // Wait for all even if one fails, so that each has a pid file by which to stop it.
         let pids: Vec<_> =
             children.into_iter().map(|(node, child)| self.await_start(node, child)).collect();
         pids.into_iter().try_for_each(|pid| pid.map(drop))
     }
 
-    /// Starts a node, unless it is running.
-    pub(super) fn restart(&self, node: &Node) -> Result<u32> {
+    /// Starts a node unless it is running, and returns its process id. It first waits briefly, in
+    /// case the node has only just been killed.
+    pub(super) fn restart(&self, node: &LocalNode) -> Result<u32> {
         let pid_file = self.pid_file(node);
-        within(DYING, || pid_file.pid().is_none());
+        poll_until(LOCK_RELEASE_TIMEOUT, || pid_file.pid().is_none());
         pid_file.pid().map_or_else(|| self.await_start(node, self.spawn(node)?), Ok)
     }
 
-    fn spawn(&self, node: &Node) -> Result<Child> {
+    fn spawn(&self, node: &LocalNode) -> Result<Child> {
         fs::create_dir_all(self.state_dir(node))?;
         fs::create_dir_all(self.directory.join("run"))?;
         let child = Command::new(std::env::current_exe()?)
@@ -84,39 +93,43 @@ impl Cluster {
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(self.log(node))?)
-            // Its own group, so that it outlives an interrupt meant for this command.
+            // A separate process group lets the node outlive an interrupt of this command.
             .process_group(0)
             .spawn();
         child.with_context(|| format!("cannot start {}", node.name))
     }
 
-    fn await_start(&self, node: &Node, mut child: Child) -> Result<u32> {
+    /// Waits until the child has locked its pid file or has exited.
+    fn await_start(&self, node: &LocalNode, mut child: Child) -> Result<u32> {
         let (pid_file, pid) = (self.pid_file(node), child.id());
-        within(Duration::from_secs(60), || {
+        poll_until(Duration::from_secs(60), || {
             pid_file.pid() == Some(pid) || !matches!(child.try_wait(), Ok(None))
         });
-        pid_file.pid().ok_or_else(|| self.last_words(node))
+        pid_file.pid().ok_or_else(|| self.exit_error(node))
     }
 
+    /// Fails with the logged error of the first node that is not running.
     pub(super) fn check_all_alive(&self) -> Result<()> {
-        let dead = self.roster.nodes.iter().find(|node| self.pid_file(node).pid().is_none());
-        dead.map_or(Ok(()), |node| Err(self.last_words(node)))
+        let dead = self.node_list.nodes.iter().find(|node| self.pid_file(node).pid().is_none());
+        dead.map_or(Ok(()), |node| Err(self.exit_error(node)))
     }
 
-    fn last_words(&self, node: &Node) -> anyhow::Error {
+    /// Describes why a node stopped, from the last error in its log.
+    fn exit_error(&self, node: &LocalNode) -> anyhow::Error {
         let log = fs::read_to_string(self.log(node)).unwrap_or_default();
         let error = log.rsplit_once("error: ").map_or("", |(_, error)| error.trim());
         anyhow!("{} stopped: {error} (see {})", node.name, self.log(node).display())
     }
 
-    pub fn stop(&self) -> Result<()> {
-        let running = || self.roster.nodes.iter().filter_map(|node| self.pid_file(node).pid());
+    /// Kills every node, and waits until all have exited.
+    pub(crate) fn stop(&self) -> Result<()> {
+        let running = || self.node_list.nodes.iter().filter_map(|node| self.pid_file(node).pid());
         for pid in running().filter_map(|pid| Pid::from_raw(pid as i32)) {
             kill_process(pid, Signal::KILL).ok();
         }
         ensure!(
-            within(Duration::from_secs(30), || running().next().is_none()),
-            "a node will not stop"
+            poll_until(Duration::from_secs(30), || running().next().is_none()),
+            "a node is still running 30 s after it was killed; see `cofit local status`"
         );
         Ok(())
     }

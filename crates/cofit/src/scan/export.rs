@@ -1,4 +1,5 @@
-//! A scan's results as files for other programs, and as a report for people.
+//! `cofit scan results` and `cofit scan report`, which write a scan's results as files for other
+//! programs and as a report for people.
 
 use std::path::{Path, PathBuf};
 
@@ -9,26 +10,28 @@ use cofit_protocol::analyst::ScanState;
 use cofit_report::{Report, Results, write_parquet, write_ssf, write_tsv};
 use serde_json::json;
 
-use super::{Named, full_id};
-use crate::output::Output;
+use super::{ScanIdArg, full_id};
+use crate::output::Printer;
 
+/// The options of `cofit scan results`.
 #[derive(clap::Args)]
-pub struct ResultsArgs {
+pub(crate) struct ResultsArgs {
     #[command(flatten)]
-    scan: Named,
+    scan: ScanIdArg,
     /// The file to write, such as height.tsv or height.tsv.gz
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// By default tsv, or parquet if FILE ends in .parquet
     #[arg(long, value_enum)]
-    format: Option<Format>,
+    format: Option<ExportFormat>,
     /// The genome build of the consortium's positions, such as GRCh38, for the metadata
     #[arg(long, value_name = "BUILD")]
     assembly: Option<String>,
 }
 
+/// The values of `--format`.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Format {
+enum ExportFormat {
     /// Every row, tab-separated; bgzipped and indexed if FILE ends in .gz
     Tsv,
     /// The GWAS Catalog's GWAS-SSF: the estimates, bgzipped and indexed, with metadata
@@ -37,10 +40,11 @@ enum Format {
     Parquet,
 }
 
+/// The options of `cofit scan report`.
 #[derive(clap::Args)]
-pub struct ReportArgs {
+pub(crate) struct ReportArgs {
     #[command(flatten)]
-    scan: Named,
+    scan: ScanIdArg,
     /// NAME.html for the report, or NAME.png or NAME.svg for the Manhattan plot, with the QQ plot
     /// in NAME-qq.png or NAME-qq.svg. May be repeated [default: ID.html]
     #[arg(long, value_name = "FILE")]
@@ -51,7 +55,8 @@ fn extension(path: &Path) -> &str {
     path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
 }
 
-/// Says so if these are not all the rows, which a file of millions does not show.
+/// Fetches a scan's results. It prints a notice if the scan is not complete, because missing rows
+/// are easy to overlook in a file of millions.
 async fn fetch(analyst: &mut Analyst, id: &ScanId) -> Result<Results> {
     let results = analyst.results(id).await?;
     let state = results.provenance.field("state").unwrap_or_default();
@@ -61,21 +66,27 @@ async fn fetch(analyst: &mut Analyst, id: &ScanId) -> Result<Results> {
     Ok(results)
 }
 
-pub async fn results(analyst: &mut Analyst, args: ResultsArgs, output: &Output) -> Result<()> {
+/// Exports the rows that have been published so far.
+pub(crate) async fn results(
+    analyst: &mut Analyst,
+    args: ResultsArgs,
+    output: &Printer,
+) -> Result<()> {
     let ResultsArgs { scan, out, format, assembly } = args;
     let id = full_id(analyst, &scan.id).await?;
     let mut results = fetch(analyst, &id).await?;
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
-    let by_name = if extension(&out) == "parquet" { Format::Parquet } else { Format::Tsv };
+    let by_name =
+        if extension(&out) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };
     let format = format.unwrap_or(by_name);
     let rows = match format {
-        Format::Tsv => write_tsv(&results, &out).map(|()| published + refused)?,
-        Format::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
-        Format::Ssf => write_ssf(&results, &out)?,
+        ExportFormat::Tsv => write_tsv(&results, &out).map(|()| published + refused)?,
+        ExportFormat::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
+        ExportFormat::Ssf => write_ssf(&results, &out)?,
     };
     let mut text = format!("{published} published and {refused} refused rows in {}", out.display());
-    if format == Format::Ssf {
+    if format == ExportFormat::Ssf {
         text = format!("{rows} of {published} published rows in {}", out.display());
         if rows < published {
             eprintln!("notice: GWAS-SSF takes only estimates, for alleles of A, C, G and T");
@@ -85,10 +96,15 @@ pub async fn results(analyst: &mut Analyst, args: ResultsArgs, output: &Output) 
         }
     }
     let object = json!({ "out": out, "rows": rows, "published": published, "refused": refused });
-    output.either(&text, &object)
+    output.print(&text, &object)
 }
 
-pub async fn report(analyst: &mut Analyst, args: ReportArgs, output: &Output) -> Result<()> {
+/// Writes the HTML report or the plots, according to the extension of each output file.
+pub(crate) async fn report(
+    analyst: &mut Analyst,
+    args: ReportArgs,
+    output: &Printer,
+) -> Result<()> {
     let ReportArgs { scan, mut out } = args;
     let id = full_id(analyst, &scan.id).await?;
     if out.is_empty() {
@@ -119,7 +135,7 @@ pub async fn report(analyst: &mut Analyst, args: ReportArgs, output: &Output) ->
     let (lambda, loci) = (report.inflation.map(|found| found.lambda), report.loci.len());
     let inflation = lambda.map_or("unknown".into(), |lambda| format!("{lambda:.3}"));
     let files: Vec<_> = written.iter().map(|path| path.display().to_string()).collect();
-    output.either(
+    output.print(
         &format!(
             "significant loci: {loci}; genomic inflation: {inflation}; see {}",
             files.join(", ")

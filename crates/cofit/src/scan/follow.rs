@@ -1,3 +1,5 @@
+//! Follows a scan until it ends, and shows its progress.
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -7,25 +9,28 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::standing::time_left;
+use super::status::time_left;
 
-/// Waits for a scan to end, with a progress bar on a terminal, and notices either way.
-pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
+/// Waits for a scan to end, and returns its final status. It prints each notice once, and shows a
+/// progress bar if standard error is a terminal.
+pub(crate) async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
     let template = "{bar:30} {human_pos}/{human_len} variants{msg}";
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
-    let mut told = BTreeSet::new();
-    let mut tell = |notice: String| {
-        if told.insert(notice.clone()) {
+    let mut printed = BTreeSet::new();
+    let mut print_once = |notice: String| {
+        if printed.insert(notice.clone()) {
             bar.suspend(|| eprintln!("notice: {notice}"));
         }
     };
-    let patience = std::mem::replace(&mut analyst.retry_timeout, Duration::from_secs(5));
+    let retry_timeout = std::mem::replace(&mut analyst.retry_timeout, Duration::from_secs(5));
     let status = analyst.wait(id, |status| match status {
-        Err(error @ cofit_client::Error::Unavailable(_)) => tell(format!("still trying: {error}")),
+        Err(error @ cofit_client::Error::Unavailable(_)) => {
+            print_once(format!("still trying: {error}"))
+        }
         Err(_) => {}
         Ok(status) => {
-            let trouble = status.reason.iter().filter(|_| !status.state.has_ended());
-            status.notices.iter().chain(trouble).cloned().for_each(&mut tell);
+            let reason = status.reason.iter().filter(|_| !status.state.has_ended());
+            status.notices.iter().chain(reason).cloned().for_each(&mut print_once);
             bar.set_length(status.variants);
             bar.set_position(status.published);
             let left = time_left(status).map_or(String::new(), |left| format!(", {left} left"));
@@ -37,7 +42,7 @@ pub async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
         }
     });
     let status = status.await;
-    analyst.retry_timeout = patience;
+    analyst.retry_timeout = retry_timeout;
     bar.finish_and_clear();
     Ok(status?)
 }

@@ -1,10 +1,10 @@
-//! The analyst's commands.
+//! `cofit scan`, with which an analyst submits, follows, controls and exports scans.
 
 mod export;
 mod follow;
 mod model;
 mod selection;
-mod standing;
+mod status;
 mod submit;
 
 use anyhow::{Result, bail};
@@ -13,87 +13,98 @@ use cofit_client::Analyst;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 
-pub use follow::follow;
+pub(crate) use follow::follow;
 pub use submit::{SubmitArgs, requests};
 
-use crate::config::Profile;
-use crate::output::Output;
+use crate::config::AnalystProfile;
+use crate::output::Printer;
 
+/// The subcommands of `cofit scan`.
 #[derive(Subcommand)]
-pub enum Command {
+pub(crate) enum ScanCommand {
     /// Submit a scan, and print its id
     #[command(after_help = submit::EXAMPLE)]
     Submit(Box<SubmitArgs>),
     /// Follow scans to their end. Exits 0 only if all are complete
     Wait {
-        /// The scans' ids, or the start of each
+        /// The scans' ids, or a unique prefix of each
         #[arg(required = true, value_name = "ID")]
         scans: Vec<String>,
     },
     /// Show a scan's progress, its time left, and which site it waits for
-    Status(Named),
+    Status(ScanIdArg),
     /// List every scan
     List,
     /// Export what is published so far
     Results(export::ResultsArgs),
     /// Write a report with Manhattan and QQ plots, inflation and lead variants
     Report(export::ReportArgs),
-    /// Run the refused batches again, or go on with a cancelled scan
-    Resume(Named),
+    /// Run the refused batches again, or continue a cancelled scan
+    Resume(ScanIdArg),
     /// Stop a scan. What it has published stays
-    Cancel(Named),
+    Cancel(ScanIdArg),
     /// Put a scan ahead of your others, or behind them
     #[command(alias = "prioritize")]
     Prioritise {
         #[command(flatten)]
-        scan: Named,
-        /// The higher goes first. Scans start at 0
+        scan: ScanIdArg,
+        /// Scans with a higher priority run first. Scans start at 0
         #[arg(allow_negative_numbers = true, default_value_t = 1)]
         priority: i32,
     },
 }
 
+/// The argument that names a scan.
 #[derive(clap::Args)]
-pub struct Named {
-    /// The scan's id, from `scan submit` or `scan list`, or the start of it
+pub(crate) struct ScanIdArg {
+    /// The scan's id, from `scan submit` or `scan list`, or a unique prefix of it
     id: String,
 }
 
-pub async fn run(command: Command, profile: &Profile, output: &Output) -> Result<()> {
+/// Runs a subcommand of `cofit scan`.
+pub(crate) async fn run(
+    command: ScanCommand,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
     let analyst = &mut profile.analyst()?;
-    let (scan, steer) = match command {
-        Command::Submit(args) => return submit::run(analyst, &args, output).await,
-        Command::Wait { scans } => return wait(analyst, &scans, output).await,
-        Command::List => return standing::list(&analyst.list().await?, output),
-        Command::Results(args) => return export::results(analyst, args, output).await,
-        Command::Report(args) => return export::report(analyst, args, output).await,
-        Command::Status(scan) => (scan, None),
-        Command::Resume(scan) => (scan, Some(ScanControl::Resume)),
-        Command::Cancel(scan) => (scan, Some(ScanControl::Cancel)),
-        Command::Prioritise { scan, priority } => (scan, Some(ScanControl::Prioritise(priority))),
+    let (scan, control) = match command {
+        ScanCommand::Submit(args) => return submit::run(analyst, &args, output).await,
+        ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
+        ScanCommand::List => return status::list(&analyst.list().await?, output),
+        ScanCommand::Results(args) => return export::results(analyst, args, output).await,
+        ScanCommand::Report(args) => return export::report(analyst, args, output).await,
+        ScanCommand::Status(scan) => (scan, None),
+        ScanCommand::Resume(scan) => (scan, Some(ScanControl::Resume)),
+        ScanCommand::Cancel(scan) => (scan, Some(ScanControl::Cancel)),
+        ScanCommand::Prioritise { scan, priority } => {
+            (scan, Some(ScanControl::Prioritise(priority)))
+        }
     };
     let id = full_id(analyst, &scan.id).await?;
-    if let Some(steer) = steer {
-        analyst.control(&id, steer).await?;
+    if let Some(control) = control {
+        analyst.control(&id, control).await?;
     }
     let status = analyst.status(&id).await?;
-    if matches!(steer, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {
+    if matches!(control, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {
         eprintln!("notice: the scan had ended already");
     }
-    output.either(&standing::describe(&status), &status)
+    output.print(&status::describe(&status), &status)
 }
 
-async fn wait(analyst: &mut Analyst, scans: &[String], output: &Output) -> Result<()> {
-    let mut endings = Vec::new();
+/// Follows each scan in turn, and fails unless all are complete.
+async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Result<()> {
+    let mut statuses = Vec::new();
     for scan in scans {
         let id = full_id(analyst, scan).await?;
-        endings.push(follow(analyst, &id).await?);
+        statuses.push(follow(analyst, &id).await?);
     }
-    standing::conclude(&endings, output)
+    status::print_outcomes(&statuses, output)
 }
 
-/// A whole id is taken as it is, with no question asked of a coordinator that may be away.
-pub async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
+/// Expands a unique prefix to a scan's id. A whole id is returned without asking a coordinator, so
+/// that `scan wait` can start while none is reachable.
+pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
     if start.is_empty() {
         bail!("the scan's id is empty; see `cofit scan list`");
     }

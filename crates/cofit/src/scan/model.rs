@@ -1,4 +1,4 @@
-//! The options that choose a scan's model.
+//! The options of `cofit scan submit` that choose the regression model.
 
 use std::ops::Range;
 
@@ -8,11 +8,12 @@ use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Seg
 use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 
-use super::selection::place_of;
+use super::selection::positional_id;
 
+/// The options that choose a scan's model.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Model")]
-pub struct ModelArgs {
+pub(crate) struct ModelArgs {
     /// Covariate columns. PC1-PC10 stands for PC1,PC2,...,PC10
     #[arg(long, alias = "covar-name", value_delimiter = ',', num_args = 1.., value_name = "A,B,C")]
     covar: Vec<String>,
@@ -21,12 +22,12 @@ pub struct ModelArgs {
     cat_covar: Vec<String>,
     /// By default logistic for a 0/1 trait, and linear for any other
     #[arg(long, value_enum)]
-    model: Option<Model>,
+    model: Option<FamilyArg>,
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
-    /// Analyse only the people who have this value, such as sex=2
-    #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
+    /// Analyse only the samples that have this value, such as sex=2
+    #[arg(long, value_parser = parse_column_value, value_name = "COLUMN=VALUE")]
     stratum: Option<ColumnValue>,
     /// Variants to adjust for, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
@@ -41,28 +42,31 @@ pub struct ModelArgs {
     #[arg(long, value_enum, default_value = "0/2", requires_ifs = [("0/1", "males"), ("0/1", "build")])]
     x_males: MaleCoding,
     /// Who is male, such as sex=1, for --x-males 0/1
-    #[arg(long, value_parser = parse_level, value_name = "COLUMN=VALUE")]
+    #[arg(long, value_parser = parse_column_value, value_name = "COLUMN=VALUE")]
     males: Option<ColumnValue>,
     /// The genome build, which places the pseudoautosomal regions, for --x-males 0/1
     #[arg(long, value_enum)]
-    build: Option<Build>,
-    /// Add a column INFO, the imputation quality over all analysed people
+    build: Option<GenomeBuild>,
+    /// Add a column INFO, the imputation quality over all analysed samples
     #[arg(long)]
     info: bool,
-    /// Fit every variant by full Newton rounds: the slow reference that the shortcuts are held to
-    #[arg(long)]
-    plain: bool,
+    /// Fit every variant by Newton-Raphson without approximations. This is the slow reference for
+    /// the default method
+    #[arg(long, alias = "plain")]
+    full_newton: bool,
 }
 
+/// The values of `--model`.
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Model {
+enum FamilyArg {
     Logistic,
     Linear,
 }
 
+/// The values of `--x-males`.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum MaleCoding {
-    /// As a homozygous female's
+    /// Code a male like a homozygous female
     #[value(name = "0/2")]
     Doubled,
     /// One copy counts once
@@ -70,16 +74,17 @@ enum MaleCoding {
     Single,
 }
 
+/// The values of `--build`.
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Build {
+enum GenomeBuild {
     #[value(alias = "GRCh37", alias = "hg19")]
     B37,
     #[value(alias = "GRCh38", alias = "hg38")]
     B38,
 }
 
-impl Build {
-    /// The positions of X between its two pseudoautosomal regions.
+impl GenomeBuild {
+    /// Returns the positions of X between its two pseudoautosomal regions.
     fn hemizygous(self) -> Range<u32> {
         match self {
             Self::B37 => 2_699_521..154_931_044,
@@ -88,7 +93,7 @@ impl Build {
     }
 }
 
-fn parse_level(text: &str) -> Result<ColumnValue, String> {
+fn parse_column_value(text: &str) -> Result<ColumnValue, String> {
     let parts =
         text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
     let (column, label) = parts.ok_or("write a column and a value, such as sex=2")?;
@@ -105,8 +110,9 @@ fn parse_firth(text: &str) -> Result<Firth, String> {
 }
 
 impl ModelArgs {
-    /// The analysis, but for its phenotype.
-    pub async fn resolve(
+    /// Builds the analysis that the options describe, with an empty phenotype for the caller to
+    /// fill in. The variant list is fetched only if an option needs it.
+    pub(crate) async fn resolve(
         &self,
         analyst: &mut Analyst,
         freeze: Digest,
@@ -122,11 +128,11 @@ impl ModelArgs {
             covariates: expand_ranges(&self.covar),
             categorical: expand_ranges(&self.cat_covar),
             family: self.model.map(|model| match model {
-                Model::Logistic => Family::Logistic,
-                Model::Linear => Family::Linear,
+                FamilyArg::Logistic => Family::Logistic,
+                FamilyArg::Linear => Family::Linear,
             }),
             site_intercepts: self.site_intercepts,
-            full_newton: self.plain,
+            full_newton: self.full_newton,
             stratum: self.stratum.clone(),
             conditioning: Vec::new(),
             firth: self.firth,
@@ -153,7 +159,9 @@ impl ModelArgs {
         Ok(analysis)
     }
 
-    fn segments(&self, list: &VariantList, halved_on: Option<Build>) -> Vec<Segment> {
+    /// Returns the runs of variants that need their own treatment: each chromosome if there are
+    /// offsets, and the hemizygous part of X in the build `halved_on`.
+    fn segments(&self, list: &VariantList, halved_on: Option<GenomeBuild>) -> Vec<Segment> {
         let mut segments = Vec::new();
         for (name, all) in list.chromosomes() {
             let (chromosome, build) = match chromosome_key(&name) {
@@ -163,7 +171,7 @@ impl ModelArgs {
             };
             let first_from = |position| list.partition_point(&all, |at| at < position);
             let middle = build
-                .map(Build::hemizygous)
+                .map(GenomeBuild::hemizygous)
                 .map_or(all.end..all.end, |p| first_from(p.start)..first_from(p.end));
             let parts = [
                 (all.start..middle.start, false),
@@ -182,12 +190,14 @@ impl ModelArgs {
     }
 }
 
+/// Finds the one variant with this ID or `CHR:POS:REF:ALT`.
 fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
-    let is_place = name.contains(':');
-    let mut matches =
-        (0..).zip(list.iter()).filter(|(_, v)| v.id == name || (is_place && place_of(v) == name));
+    let is_positional = name.contains(':');
+    let mut matches = (0..)
+        .zip(list.iter())
+        .filter(|(_, v)| v.id == name || (is_positional && positional_id(v) == name));
     match (matches.next(), matches.next()) {
-        (Some((variant, found)), None) => Ok(NamedVariant { variant, name: place_of(&found) }),
+        (Some((variant, found)), None) => Ok(NamedVariant { variant, name: positional_id(&found) }),
         (None, _) => {
             bail!("--condition: the freeze has no variant {name}; name one as in the results")
         }
@@ -195,12 +205,14 @@ fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
     }
 }
 
+/// Expands ranges of column names such as `PC1-PC10`, and drops empty names.
 fn expand_ranges(names: &[String]) -> Vec<String> {
     let names = names.iter().filter(|name| !name.is_empty());
     names.flat_map(|name| expand_range(name).unwrap_or_else(|| vec![name.clone()])).collect()
 }
 
-/// `None` unless both ends are one prefix and a number.
+/// Expands one range. Returns `None` unless both ends are the same prefix followed by a number, in
+/// ascending order.
 fn expand_range(text: &str) -> Option<Vec<String>> {
     text.match_indices('-').find_map(|(at, _)| {
         let (first, last) = (&text[..at], &text[at + 1..]);
@@ -216,6 +228,18 @@ fn expand_range(text: &str) -> Option<Vec<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn plain_is_an_alias_of_full_newton() {
+        #[derive(clap::Parser)]
+        struct Options {
+            #[command(flatten)]
+            model: ModelArgs,
+        }
+        let is_set =
+            |flag| <Options as clap::Parser>::parse_from(["submit", flag]).model.full_newton;
+        assert_eq!(["--full-newton", "--plain", "--info"].map(is_set), [true, true, false]);
+    }
 
     #[test]
     fn only_true_ranges_are_expanded() {

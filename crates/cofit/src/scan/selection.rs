@@ -1,4 +1,4 @@
-//! Which variants a scan covers.
+//! The options of `cofit scan submit` that choose which variants a scan covers.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -10,10 +10,11 @@ use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
 
+/// The options that choose a scan's variants. If both are given, a variant must satisfy both.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Variants (all, by default)")]
-pub struct SelectionArgs {
-    /// Only these chromosomes or stretches, ends included, such as 1-5,X,6:25000000-35000000
+pub(crate) struct SelectionArgs {
+    /// Only these chromosomes or regions, ends included, such as 1-5,X,6:25000000-35000000
     #[arg(long, value_delimiter = ',', value_parser = parse_region, value_name = "CHR[:FROM-TO]")]
     #[arg(alias = "chr")]
     region: Vec<Region>,
@@ -22,6 +23,7 @@ pub struct SelectionArgs {
     extract: Option<PathBuf>,
 }
 
+/// One value of `--region`.
 #[derive(Clone)]
 struct Region {
     chromosomes: RangeInclusive<ChromosomeKey>,
@@ -41,7 +43,7 @@ fn parse_region(text: &str) -> Result<Region, String> {
     }
 }
 
-/// One name, or numbers such as 1-22.
+/// Parses one chromosome's name, or a range of autosomes such as `1-22`.
 fn chromosomes(text: &str) -> RangeInclusive<ChromosomeKey> {
     let is_number = |name| matches!(chromosome_key(name), ChromosomeKey::Autosome(_));
     let ends = text.split_once('-').filter(|&(first, last)| is_number(first) && is_number(last));
@@ -49,8 +51,8 @@ fn chromosomes(text: &str) -> RangeInclusive<ChromosomeKey> {
     chromosome_key(first)..=chromosome_key(last)
 }
 
-/// CHR:POS:REF:ALT.
-pub fn place_of(variant: &Variant) -> String {
+/// Formats a variant as `CHR:POS:REF:ALT`.
+pub(crate) fn positional_id(variant: &Variant) -> String {
     format!(
         "{}:{}:{}:{}",
         variant.chromosome, variant.position, variant.reference, variant.alternate
@@ -58,7 +60,12 @@ pub fn place_of(variant: &Variant) -> String {
 }
 
 impl SelectionArgs {
-    pub async fn resolve(&self, analyst: &mut Analyst, freeze: FreezeSummary) -> Result<Selection> {
+    /// Returns the selected variants of the freeze. It fails if there are none.
+    pub(crate) async fn resolve(
+        &self,
+        analyst: &mut Analyst,
+        freeze: FreezeSummary,
+    ) -> Result<Selection> {
         if self.region.is_empty() && self.extract.is_none() {
             return Ok(Selection::all(freeze.variants));
         }
@@ -71,7 +78,7 @@ impl SelectionArgs {
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {
                 let variant = list.get(index);
-                let place = place_of(&variant);
+                let place = positional_id(&variant);
                 let names = [variant.id, &place].into_iter().filter(|name| wanted.contains(name));
                 names.map(|name| unmatched.remove(name)).count() > 0
             });
@@ -87,6 +94,7 @@ impl SelectionArgs {
         Ok(chosen.into_iter().collect())
     }
 
+    /// Returns the indices of the variants in any region, or of all variants if none was given.
     fn in_regions(&self, list: &VariantList) -> Vec<u32> {
         let mut chosen = Vec::new();
         for (chromosome, variants) in list.chromosomes() {

@@ -1,3 +1,5 @@
+//! `cofit scan submit` turns its options into one request for each trait, and submits them.
+
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,15 +14,17 @@ use serde_json::json;
 use super::follow;
 use super::model::ModelArgs;
 use super::selection::SelectionArgs;
-use crate::output::{Output, table};
+use crate::output::{Printer, table};
 
-pub const EXAMPLE: &str = "\
+/// The text that follows the options in `cofit scan submit --help`.
+pub(crate) const EXAMPLE: &str = "\
 Example:
   cofit scan submit --pheno disease --covar age,sex,PC1-PC9 --site-intercepts
 
 Traits and covariates are named, not uploaded: each site has its own phenotype file. PLINK's
 --pheno-name, --covar-name and --chr work too. Binary traits are 0/1, and the effect allele is ALT.";
 
+/// The options of `cofit scan submit`.
 #[derive(clap::Parser)]
 pub struct SubmitArgs {
     /// The trait's column in the sites' phenotype files, or several for one scan each
@@ -33,9 +37,9 @@ pub struct SubmitArgs {
     /// Only these sites, which must make up whole privacy groups
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     sites: Vec<String>,
-    /// What to do when a site is away beyond the timeout
+    /// What to do when a site does not respond within the timeout
     #[arg(long, value_enum, default_value = "refuse", value_name = "WHAT")]
-    on_site_loss: Loss,
+    on_site_loss: SiteLossArg,
     /// How long a site may keep the scan waiting
     #[arg(long, default_value = "6h", value_parser = parse_timeout, value_name = "TIME")]
     site_timeout: Duration,
@@ -48,15 +52,16 @@ pub struct SubmitArgs {
     selection: SelectionArgs,
 }
 
+/// The values of `--on-site-loss`.
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Loss {
+enum SiteLossArg {
     /// Stop, and leave the rest for `scan resume`
     Refuse,
-    /// Go on without the site's privacy group, and say so on each row
+    /// Continue without the site's privacy group, and say so on each row
     Reduce,
 }
 
-/// A bare number is seconds.
+/// Parses a duration such as `6h`. A number without a unit is in seconds.
 fn parse_timeout(text: &str) -> Result<Duration, String> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     seconds.map_or_else(
@@ -65,31 +70,31 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
     )
 }
 
-pub async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Output) -> Result<()> {
+/// Submits the scans and prints their ids. For a dry run it prints the sites' verdicts instead.
+pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
     let mut scans = Vec::new();
     for request in requests(analyst, args).await? {
         scans.push((request.analysis.phenotype.clone(), analyst.submit(request).await?));
     }
     if !args.dry_run && std::io::stderr().is_terminal() {
-        eprintln!(
-            "Submitted. The sites may yet turn it down: follow it with `cofit scan wait ID`."
-        );
+        eprintln!("Submitted. The sites may still refuse it: follow it with `cofit scan wait ID`.");
     }
     match (&scans[..], args.dry_run) {
-        ([(_, id)], false) if args.traits.is_none() => output.either(id, &json!({ "id": id })),
+        ([(_, id)], false) if args.traits.is_none() => output.print(id, &json!({ "id": id })),
         (_, false) => {
             let rows = scans.iter().map(|(phenotype, id)| [id.to_string(), phenotype.clone()]);
             let ids: Vec<_> = scans.iter().map(|(_, id)| id).collect();
-            output.either(&table(rows), &json!({ "ids": ids }))
+            output.print(&table(rows), &json!({ "ids": ids }))
         }
         (_, true) => give_verdicts(analyst, scans.iter().map(|(_, id)| id), output).await,
     }
 }
 
+/// Waits for the dry runs, and fails unless the sites would admit every scan.
 async fn give_verdicts(
     analyst: &mut Analyst,
     dry_runs: impl Iterator<Item = &ScanId>,
-    output: &Output,
+    output: &Printer,
 ) -> Result<()> {
     let mut verdicts = Vec::new();
     for id in dry_runs {
@@ -102,7 +107,7 @@ async fn give_verdicts(
     let (admitted, others): (Vec<_>, Vec<_>) =
         verdicts.iter().partition(|verdict| verdict.state == ScanState::Complete);
     let object = if let [one] = &verdicts[..] { json!(one) } else { json!({ "scans": verdicts }) };
-    output.either(&admitted.into_iter().map(describe).collect::<String>(), &object)?;
+    output.print(&admitted.into_iter().map(describe).collect::<String>(), &object)?;
     ensure!(
         others.is_empty(),
         others.into_iter().map(describe).collect::<String>().trim().to_owned()
@@ -110,7 +115,16 @@ async fn give_verdicts(
     Ok(())
 }
 
-/// One request for each trait.
+/// Builds one request for each trait, on the current freeze. Nothing is submitted.
+///
+/// # Errors
+///
+/// Fails if `--sites` is not a union of privacy groups, if there is no freeze or no coordinator
+/// answers, if a named file cannot be read, or if the options do not fit the variant list.
+///
+/// # Cancel safety
+///
+/// This function only reads from the coordinator, so cancelling it changes nothing there.
 pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<ScanRequest>> {
     let sites = match &args.sites[..] {
         [] => analyst.charter.site_set(),
@@ -127,8 +141,8 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
         sites: SiteSet::clone(&sites),
         variants: variants.clone(),
         on_site_loss: match args.on_site_loss {
-            Loss::Refuse => OnSiteLoss::Refuse,
-            Loss::Reduce => OnSiteLoss::Reduce,
+            SiteLossArg::Refuse => OnSiteLoss::Refuse,
+            SiteLossArg::Reduce => OnSiteLoss::Reduce,
         },
         site_timeout: args.site_timeout,
         dry_run: args.dry_run,
@@ -137,6 +151,7 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
 }
 
 impl SubmitArgs {
+    /// Returns the traits from `--pheno`, or from the lines of the `--traits` file.
     fn phenotypes(&self) -> Result<Vec<String>> {
         let Some(path) = &self.traits else { return Ok(self.pheno.clone()) };
         let text = std::fs::read_to_string(path)

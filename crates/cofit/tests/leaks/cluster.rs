@@ -1,5 +1,5 @@
-//! A local cluster, driven through the `cofit` command, with the tap in front of its coordinator.
-//! `COFIT_BIN` names another build of the program to test.
+//! A local cluster that is driven through the `cofit` command, with a tap in front of its
+//! coordinator. Set `COFIT_BIN` to test another build of the program.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,24 +17,24 @@ use tempfile::TempDir;
 
 use crate::cohort::{self, SITES};
 use crate::tap::Tap;
-use crate::twin::Twins;
+use crate::unmasked::UnmaskedGateways;
 
-/// Only there to end a hang.
-const PATIENCE: Duration = Duration::from_secs(300);
+/// Ends a test that hangs. It is far longer than any step takes.
+const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 const COORDINATOR: &str = "coordinator-1";
 
-pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
+pub(crate) fn until(what: &str, mut condition: impl FnMut() -> bool) {
     let began = Instant::now();
     while !condition() {
-        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(began.elapsed() < HANG_TIMEOUT, "gave up waiting for {what}");
         std::thread::sleep(Duration::from_millis(10));
     }
 }
 
-/// Holds `data` and `state`, and leaves no process behind.
-struct Home(TempDir);
+/// A temporary directory with the folders `data` and `state`. Dropping it stops the cluster.
+struct ClusterDir(TempDir);
 
-impl Home {
+impl ClusterDir {
     fn attempt(&self, words: &str) -> Output {
         let program = std::env::var_os("COFIT_BIN").unwrap_or(env!("CARGO_BIN_EXE_cofit").into());
         let mut command = Command::new(program);
@@ -79,17 +79,17 @@ impl Home {
     }
 }
 
-impl Drop for Home {
+impl Drop for ClusterDir {
     fn drop(&mut self) {
         self.attempt("local down --state state");
     }
 }
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub tap: Tap,
     tap_address: String,
-    twins: Option<Twins>,
-    home: Home,
+    unmasked: Option<UnmaskedGateways>,
+    dir: ClusterDir,
 }
 
 fn gateway(site: &str) -> String {
@@ -97,101 +97,104 @@ fn gateway(site: &str) -> String {
 }
 
 impl Cluster {
-    /// Its gateways are not running yet.
-    pub fn found() -> Self {
-        let home = Home(tempfile::tempdir().unwrap());
-        cohort::write(&home.0.path().join("data"));
-        home.run("local up data --state state --workers 1 --threads 1");
-        SITES.iter().for_each(|site| home.kill(&gateway(site)));
-        home.kill(COORDINATOR);
-        home.copy("state/archive", "first-archive");
+    /// Creates the cluster, and puts the tap in place. The gateways are left stopped.
+    pub(crate) fn init() -> Self {
+        let dir = ClusterDir(tempfile::tempdir().unwrap());
+        cohort::write(&dir.0.path().join("data"));
+        dir.run("local up data --state state --workers 1 --threads 1");
+        SITES.iter().for_each(|site| dir.kill(&gateway(site)));
+        dir.kill(COORDINATOR);
+        dir.copy("state/archive", "first-archive");
 
-        let path = home.settings(COORDINATOR);
+        let path = dir.settings(COORDINATOR);
         let mut settings = Loaded::<CoordinatorConfig>::read(&path).unwrap().settings;
         // The page's port was set aside for this cluster, and is not needed.
         let actual = settings.web.take().unwrap();
         let tap_address = std::mem::replace(&mut settings.listen, actual.clone());
         config::write(&path, &settings).unwrap();
         until("its port", || TcpListener::bind(&tap_address).is_ok());
-        let mut callers = Vec::from(SITES.map(|site| (Some(site), home.identity(&gateway(site)))));
-        callers.push((None, home.identity("analyst")));
-        let tap = Tap::start(&tap_address, actual, home.identity(COORDINATOR), callers);
-        home.run(&format!("local start --state state {COORDINATOR}"));
-        Self { tap, tap_address, twins: None, home }
+        let mut callers = Vec::from(SITES.map(|site| (Some(site), dir.identity(&gateway(site)))));
+        callers.push((None, dir.identity("analyst")));
+        let tap = Tap::start(&tap_address, actual, dir.identity(COORDINATOR), callers);
+        dir.run(&format!("local start --state state {COORDINATOR}"));
+        Self { tap, tap_address, unmasked: None, dir }
     }
 
-    /// Stops the gateways, and takes their history of scans back to where it began.
-    pub fn change_to_twins(&mut self, phenotypes_name: &str) {
+    /// Stops the gateways and resets their history of scans. From now on they run unmasked inside
+    /// this process, and read their phenotypes from a file named `phenotypes_name`.
+    pub(crate) fn change_to_unmasked(&mut self, phenotypes_name: &str) {
         for site in SITES {
             self.kill(site);
             let mut settings = self.settings(site);
             settings.phenotypes.set_file_name(phenotypes_name);
-            config::write(&self.home.settings(&gateway(site)), &settings).unwrap();
+            config::write(&self.dir.settings(&gateway(site)), &settings).unwrap();
             self.add_to_phenotypes(site, "");
         }
-        self.home.copy("first-archive", "state/archive");
-        self.twins = Some(Twins::new());
+        self.dir.copy("first-archive", "state/archive");
+        self.unmasked = Some(UnmaskedGateways::new());
     }
 
-    pub fn plaintexts(&mut self) -> Vec<PlaintextVector> {
-        self.twins.take().unwrap().plaintexts()
+    pub(crate) fn plaintexts(&mut self) -> Vec<PlaintextVector> {
+        self.unmasked.take().unwrap().plaintexts()
     }
 
     fn settings(&self, site: &str) -> GatewayConfig {
-        Loaded::read(&self.home.settings(&gateway(site))).unwrap().settings
+        Loaded::read(&self.dir.settings(&gateway(site))).unwrap().settings
     }
 
-    pub fn start_gateways(&self) {
+    pub(crate) fn start_gateways(&self) {
         SITES.iter().for_each(|site| self.start(site));
     }
 
-    pub fn start(&self, site: &str) {
-        match &self.twins {
-            Some(twins) => twins.set_running(self.home.settings(&gateway(site)), true),
+    pub(crate) fn start(&self, site: &str) {
+        match &self.unmasked {
+            Some(unmasked) => unmasked.set_running(self.dir.settings(&gateway(site)), true),
             None => self.run(&format!("local start --state state {}", gateway(site))),
         }
     }
 
-    pub fn kill(&self, site: &str) {
-        match &self.twins {
-            Some(twins) => twins.set_running(self.home.settings(&gateway(site)), false),
-            None => self.home.kill(&gateway(site)),
+    pub(crate) fn kill(&self, site: &str) {
+        match &self.unmasked {
+            Some(unmasked) => unmasked.set_running(self.dir.settings(&gateway(site)), false),
+            None => self.dir.kill(&gateway(site)),
         }
     }
 
-    pub fn empty_disk(&self, site: &str) {
+    pub(crate) fn empty_disk(&self, site: &str) {
         fs::remove_dir_all(self.settings(site).state_dir).unwrap();
     }
 
-    /// To the file as it was at first.
-    pub fn add_to_phenotypes(&self, site: &str, line: &str) {
+    /// Replaces a site's phenotype file with its original contents followed by `line`.
+    pub(crate) fn add_to_phenotypes(&self, site: &str, line: &str) {
         fs::write(self.settings(site).phenotypes, cohort::phenotypes(site) + line).unwrap();
     }
 
-    pub fn run(&self, words: &str) {
-        self.home.run(words);
+    pub(crate) fn run(&self, words: &str) {
+        self.dir.run(words);
     }
 
-    pub fn submit(&self, options: &str) -> String {
-        self.home.run(&format!("scan submit {options}"))["id"].as_str().unwrap().into()
+    pub(crate) fn submit(&self, options: &str) -> String {
+        self.dir.run(&format!("scan submit {options}"))["id"].as_str().unwrap().into()
     }
 
-    pub fn ending(&self, scan: &str) -> String {
+    /// Waits for a scan to end, and returns its state.
+    pub(crate) fn final_state(&self, scan: &str) -> String {
         let mut state = String::new();
         until("a scan to end", || {
-            state = self.home.run(&format!("scan status {scan}"))["state"].as_str().unwrap().into();
+            state = self.dir.run(&format!("scan status {scan}"))["state"].as_str().unwrap().into();
             !["queued", "running"].contains(&&*state)
         });
         state
     }
 
-    pub fn results(&self, scan: &str) -> String {
+    pub(crate) fn results(&self, scan: &str) -> String {
         self.run(&format!("scan results {scan} --out {scan}.tsv"));
-        fs::read_to_string(self.home.0.path().join(format!("{scan}.tsv"))).unwrap()
+        fs::read_to_string(self.dir.0.path().join(format!("{scan}.tsv"))).unwrap()
     }
 
-    /// Every TCP socket that a site's processes have now leads to the tap, or stays within the site.
-    pub fn check_that_all_passes_the_tap(&self) {
+    /// Checks that every TCP socket of a site's processes leads to the tap or stays within the
+    /// site.
+    pub(crate) fn check_that_all_passes_the_tap(&self) {
         let port = |address: &str| {
             format!(":{:04X}", address.rsplit(':').next().unwrap().parse::<u16>().unwrap())
         };
@@ -203,7 +206,7 @@ impl Cluster {
             .map(|line| line.split_whitespace().collect::<Vec<_>>())
             .map(|row| (PathBuf::from(format!("socket:[{}]", row[9])), [row[1], row[2]]))
             .collect();
-        for node in self.home.nodes() {
+        for node in self.dir.nodes() {
             let Some(site) = node["site"].as_str() else { continue };
             let known = [port(&self.tap_address), port(&self.settings(site).listen)];
             let descriptors = fs::read_dir(format!("/proc/{}/fd", node["pid"])).unwrap().flatten();

@@ -1,14 +1,15 @@
-//! Six uneven sites, whose ids and measurements have digits enough to be told from chance.
+//! Generates six sites of different sizes. Their ids and measurements have enough digits that a
+//! match in the recording cannot be chance.
 
 use std::fmt::Write;
 use std::path::Path;
 
 use cofit_core::Digest;
 
-pub const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 const VARIANTS: usize = 1100;
 
-pub fn people(site: &str) -> std::ops::Range<usize> {
+pub(crate) fn people(site: &str) -> std::ops::Range<usize> {
     0..200 + 30 * SITES.iter().position(|&other| other == site).unwrap()
 }
 
@@ -17,17 +18,17 @@ fn uniform(what: &str, site: &str, person: usize, variant: usize) -> f64 {
     u64::from_le_bytes(bytes.as_chunks().0[0]) as f64 / 2f64.powi(64)
 }
 
-pub fn sample_id(site: &str, person: usize) -> String {
+pub(crate) fn sample_id(site: &str, person: usize) -> String {
     format!("person-{:.10}", Digest::of("id", &(site, person)))
 }
 
-/// Age, weight and height, as the file has them.
-pub fn measurements(site: &str, person: usize) -> [String; 3] {
+/// Returns a participant's age, weight and height, as the phenotype file has them.
+pub(crate) fn measurements(site: &str, person: usize) -> [String; 3] {
     ["age", "weight", "height"]
         .map(|column| format!("{:.9}", 40.0 + 50.0 * uniform(column, site, person, 0)))
 }
 
-pub fn phenotypes(site: &str) -> String {
+pub(crate) fn phenotypes(site: &str) -> String {
     let mut text = "IID\tage\tweight\theight\tdisease\n".to_owned();
     for person in people(site) {
         let (id, measured) = (sample_id(site, person), measurements(site, person).join("\t"));
@@ -37,7 +38,8 @@ pub fn phenotypes(site: &str) -> String {
     text
 }
 
-/// A singleton, a variant with one carrier a site, one that is rare in a group, and common ones.
+/// Returns a dosage as VCF text. Variant 0 is a singleton, variant 1 has one carrier at each site,
+/// variant 2 is rare in one privacy group, and the others are common.
 fn dosage(site: &str, person: usize, variant: usize) -> String {
     let draw = uniform("dosage", site, person, variant);
     match (variant, site) {
@@ -48,7 +50,7 @@ fn dosage(site: &str, person: usize, variant: usize) -> String {
     }
 }
 
-pub fn write(data: &Path) {
+pub(crate) fn write(data: &Path) {
     for site in SITES {
         let mut vcf = "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT"
             .to_owned();
@@ -58,9 +60,9 @@ pub fn write(data: &Path) {
             people(site)
                 .for_each(|person| write!(vcf, "\t{}", dosage(site, person, variant)).unwrap());
         }
-        let home = data.join("sites").join(site);
-        std::fs::create_dir_all(&home).unwrap();
-        std::fs::write(home.join("genotypes.vcf.gz"), vcf + "\n").unwrap();
-        std::fs::write(home.join("phenotypes.tsv"), phenotypes(site)).unwrap();
+        let folder = data.join("sites").join(site);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join("genotypes.vcf.gz"), vcf + "\n").unwrap();
+        std::fs::write(folder.join("phenotypes.tsv"), phenotypes(site)).unwrap();
     }
 }

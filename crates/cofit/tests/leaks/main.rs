@@ -1,17 +1,20 @@
-//! Records every message that leaves the sites in a troubled run, and searches it for what must stay.
+//! Records every message that leaves the sites in a run with faults, and searches the recording for
+//! private data.
 //!
 //! The run has real `cofit` processes, mutual TLS, and a [`tap`] that holds everyone's keys. No key
-//! gives a site's unmasked words, so the run is then repeated with a [`twin`] of each gateway inside
-//! this test, where they can be plaintexts. The twins must give the same rows, bit for bit. They
-//! also have their masks off and a careless file name, so the search must find their leaks.
-//! A release build has no way to do that, so there this suite is empty.
+//! reveals a site's plaintext vectors, so the run is repeated with [`unmasked`] gateways inside
+//! this process, which record theirs. Both runs must give the same rows, bit for bit.
+//!
+//! The second run is also the positive control: its masks are off and its phenotype file is named
+//! after a participant, so the search must find leaks in it. A release build cannot turn masks off,
+//! so there this suite is empty.
 #![cfg(debug_assertions)]
 
 mod cluster;
 mod cohort;
 mod search;
 mod tap;
-mod twin;
+mod unmasked;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -23,9 +26,9 @@ use tap::Sent;
 
 const MODEL: &str = "--covar age,weight --site-intercepts";
 
-/// A freeze, a cut link, an empty disk, a site lost for good, and the errors most likely to quote a
-/// file. Gives the results of the scans that have any.
-fn troubled_run(cluster: &mut Cluster) -> [String; 2] {
+/// Runs a freeze and scans through a cut link, an emptied disk, a lost site, and the errors that
+/// are most likely to quote a file. Returns the results of the two scans that have any.
+fn run_with_faults(cluster: &mut Cluster) -> [String; 2] {
     cluster.start_gateways();
     cluster.run("freeze --variants state/variants.tsv");
 
@@ -37,20 +40,21 @@ fn troubled_run(cluster: &mut Cluster) -> [String; 2] {
     cluster.kill("c");
     cluster.empty_disk("c");
     cluster.start("c");
-    assert_eq!(cluster.ending(&whole), "complete");
+    assert_eq!(cluster.final_state(&whole), "complete");
 
     cluster.tap.hold("f", 0);
     let reduced =
         cluster.submit(&format!("--pheno height {MODEL} --on-site-loss reduce --site-timeout 8s"));
     cluster.tap.wait_until_held();
     cluster.kill("f");
-    assert_eq!(cluster.ending(&reduced), "incomplete");
+    assert_eq!(cluster.final_state(&reduced), "incomplete");
     cluster.start("f");
 
     make_mistakes(cluster);
     [whole, reduced].map(|scan| cluster.results(&scan))
 }
 
+/// Provokes errors about phenotype files and columns, whose messages might quote private data.
 fn make_mistakes(cluster: &mut Cluster) {
     let (person, [age, ..]) = (sample_id("d", 7), measurements("d", 7));
     cluster.tap.hold("d", 0);
@@ -59,46 +63,53 @@ fn make_mistakes(cluster: &mut Cluster) {
     cluster.kill("d");
     cluster.add_to_phenotypes("d", &format!("{person}\t{age}\t1\t1\t1\n"));
     cluster.start("d");
-    assert_ne!(cluster.ending(&scan), "complete");
+    assert_ne!(cluster.final_state(&scan), "complete");
 
     for line in [format!("{person}\t{age}\n"), format!("x\t{age} years, {person}\t1\t1\t1\n")] {
         cluster.add_to_phenotypes("d", &line);
         let scan = cluster.submit(&format!("--pheno disease {MODEL}"));
-        assert_eq!(cluster.ending(&scan), "failed", "{line}");
+        assert_eq!(cluster.final_state(&scan), "failed", "{line}");
     }
     cluster.add_to_phenotypes("d", "");
     let by_label = ["IID", "height"].map(|column| format!("disease --cat-covar {column}"));
     for mistake in ["IID", "age", "weigt", &by_label[0], &by_label[1], "disease --stratum age=1"] {
         let scan = cluster.submit(&format!("--pheno {mistake} {MODEL}"));
-        assert_ne!(cluster.ending(&scan), "complete", "{mistake}");
+        assert_ne!(cluster.final_state(&scan), "complete", "{mistake}");
     }
 }
 
 #[test]
 fn nothing_private_leaves_a_site_and_every_planted_leak_is_found() {
-    let mut cluster = Cluster::found();
-    let rows = troubled_run(&mut cluster);
+    let mut cluster = Cluster::init();
+    let rows = run_with_faults(&mut cluster);
     cluster.check_that_all_passes_the_tap();
     let real = cluster.tap.take();
     let links: BTreeSet<_> = real.iter().map(|sent| sent.link).collect();
     assert!(links.len() >= SITES.len() + 4, "the dropouts did not happen");
     assert!(search::limbs(&real).len() > 200_000, "the recording lacks the uploads");
-    assert!(real.iter().any(|sent| !search::unpacked(&sent.bytes).is_empty()), "nor the census");
+    assert!(
+        real.iter().any(|sent| !search::decompressed(&sent.bytes).is_empty()),
+        "the recording lacks the compressed variant eligibility"
+    );
     let on_one_group =
         rows[1].lines().filter(|row| row.contains("\tOK\t") && row.matches(',').count() == 2);
     assert!(on_one_group.count() > 1000, "the scan was not reduced");
 
-    cluster.change_to_twins(&format!("{} is {}.tsv", sample_id("a", 1), measurements("a", 1)[0]));
-    assert!(troubled_run(&mut cluster) == rows, "the twins' words are not the true ones");
-    let (careless, needles) = (cluster.tap.take(), Needles::new(&cluster.plaintexts()));
+    cluster.change_to_unmasked(&format!(
+        "{} is {}.tsv",
+        sample_id("a", 1),
+        measurements("a", 1)[0]
+    ));
+    assert!(run_with_faults(&mut cluster) == rows, "the unmasked run gave different rows");
+    let (leaky, needles) = (cluster.tap.take(), Needles::new(&cluster.plaintexts()));
 
     assert_eq!(leaks(&real, &needles), BTreeSet::new());
     let all = [Leak::SampleId, Leak::Measurement, Leak::PlainWord, Leak::RepeatedWord];
-    assert_eq!(leaks(&careless, &needles), all.into());
+    assert_eq!(leaks(&leaky, &needles), all.into());
     one_stray_value_is_found(&real, &needles);
 }
 
-/// Alone, at an odd place, packed or not.
+/// Checks that the search finds a single planted value at an unaligned offset, compressed or not.
 fn one_stray_value_is_found(real: &[Sent], needles: &Needles) {
     let upload = real.iter().find(|sent| sent.upload().is_some()).unwrap();
     let [text, ..] = measurements("e", 3);

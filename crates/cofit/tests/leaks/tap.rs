@@ -1,4 +1,5 @@
-//! Stands at the coordinator's address with its key, and dials it with each caller's own.
+//! A man-in-the-middle proxy that records what the sites send inside TLS. It listens at the
+//! coordinator's address with the coordinator's key, and connects onwards with each caller's key.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,13 +17,13 @@ use crate::cluster::until;
 
 /// One message from a site, as it was inside TLS.
 #[derive(Clone)]
-pub struct Sent {
+pub(crate) struct Sent {
     pub link: usize,
     pub bytes: Vec<u8>,
 }
 
 impl Sent {
-    pub fn upload(&self) -> Option<(JobId, u32, Masked)> {
+    pub(crate) fn upload(&self) -> Option<(JobId, u32, Masked)> {
         match postcard::from_bytes(&self.bytes) {
             Ok(FromSite::Reply(ticket, Reply::Upload { round, masked })) => {
                 Some((ticket.into(), round, masked))
@@ -32,10 +33,10 @@ impl Sent {
     }
 }
 
-/// The site, if it is one, and its key.
-pub type Caller = (Option<&'static str>, Identity);
+/// A caller's site, or `None` for the analyst, and its secret key.
+pub(crate) type Caller = (Option<&'static str>, Identity);
 
-pub struct Tap {
+pub(crate) struct Tap {
     state: Arc<Mutex<State>>,
     _runtime: Runtime,
 }
@@ -44,15 +45,15 @@ pub struct Tap {
 struct State {
     sent: Vec<Sent>,
     links: usize,
-    /// A site, and how many more of its uploads for new batches may pass.
-    trap: Option<(&'static str, usize)>,
+    /// The site to hold, and how many more of its uploads for new batches may pass first.
+    hold_after: Option<(&'static str, usize)>,
     batches: Vec<JobId>,
-    /// The link that the trap caught. Nothing more of it passes.
+    /// The link that is being held. Its messages are recorded but no longer forwarded.
     held: Option<(usize, Sender)>,
 }
 
 impl Tap {
-    pub fn start(
+    pub(crate) fn start(
         public: &str,
         actual: String,
         coordinator: Identity,
@@ -78,24 +79,24 @@ impl Tap {
     }
 
     /// Stops a site in the middle of the next scan, however fast or slow the machine is.
-    pub fn hold(&self, site: &'static str, after_uploads: usize) {
+    pub(crate) fn hold(&self, site: &'static str, after_uploads: usize) {
         let mut state = self.state.lock().unwrap();
-        (state.trap, state.held) = (Some((site, after_uploads)), None);
+        (state.hold_after, state.held) = (Some((site, after_uploads)), None);
         state.batches.clear();
     }
 
     /// Breaks the link that is held, and stops another site once the scan has moved on.
-    pub fn cut_and_hold(&self, site: &'static str, after_uploads: usize) {
+    pub(crate) fn cut_and_hold(&self, site: &'static str, after_uploads: usize) {
         let (_, link) = self.state.lock().unwrap().held.clone().unwrap();
         self.hold(site, after_uploads);
         link.close();
     }
 
-    pub fn wait_until_held(&self) {
+    pub(crate) fn wait_until_held(&self) {
         until("a batch's upload", || self.state.lock().unwrap().held.is_some());
     }
 
-    pub fn take(&self) -> Vec<Sent> {
+    pub(crate) fn take(&self) -> Vec<Sent> {
         std::mem::take(&mut self.state.lock().unwrap().sent)
     }
 }
@@ -119,7 +120,7 @@ async fn relay(
             let sent = Sent { link, bytes };
             if let Some(site) = site {
                 let mut state = state.lock().unwrap();
-                is_held = is_held || state.catches(site, &sent, &near.sender);
+                is_held = is_held || state.should_hold(site, &sent, &near.sender);
                 state.sent.push(sent.clone());
             }
             if !is_held {
@@ -144,10 +145,10 @@ async fn relay(
 }
 
 impl State {
-    fn catches(&mut self, site: &str, sent: &Sent, link: &Sender) -> bool {
+    fn should_hold(&mut self, site: &str, sent: &Sent, link: &Sender) -> bool {
         let is_of_batch = sent.upload().is_some_and(|(ticket, ..)| self.batches.contains(&ticket));
-        match self.trap.as_mut().filter(|(wanted, _)| *wanted == site && is_of_batch) {
-            Some((_, 0)) => (self.trap, self.held) = (None, Some((sent.link, link.clone()))),
+        match self.hold_after.as_mut().filter(|(wanted, _)| *wanted == site && is_of_batch) {
+            Some((_, 0)) => (self.hold_after, self.held) = (None, Some((sent.link, link.clone()))),
             Some((_, left)) => *left -= 1,
             None => {}
         }
@@ -155,7 +156,7 @@ impl State {
     }
 }
 
-/// A whole message, whatever it is: a tuple of as many bytes as there are.
+/// The bytes of a whole message of any type. It is encoded as a tuple, which has no length prefix.
 struct Raw(Vec<u8>);
 
 impl Serialize for Raw {

@@ -1,4 +1,5 @@
-//! Does for a local cluster what a consortium's operators would: lists, imports, keys, settings.
+//! Creates a local cluster's directory. It does what a consortium's operators would: it makes the
+//! variant list, imports the genotypes, and writes the keys, the settings and the charter.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -15,36 +16,39 @@ use cofit_site::StoreImporter;
 use rayon::prelude::*;
 
 use super::panel::find_haplotypes;
-use super::ports::Ports;
-use super::{Cluster, Node, Role, Roster, UpArgs};
+use super::ports::PortAllocator;
+use super::{LocalCluster, LocalNode, NodeList, NodeRole, UpArgs};
 use crate::charter::with_rules;
 use crate::config::{
-    self, AnalystConfig, CoordinatorConfig, GatewayConfig, Genotypes, ImputationConfig,
+    self, AnalystConfig, CoordinatorConfig, GatewayConfig, GenotypesConfig, ImputationConfig,
     WorkerConfig,
 };
 
-/// One machine holds all the data anyway, and small trial cohorts have few carriers.
+/// The default `min_carriers` of a local cluster. It is lower than a real consortium's, because one
+/// machine holds all the data anyway, and small trial cohorts have few carriers.
 const LOCAL_MIN_CARRIERS: u32 = 20;
 
-struct Site {
+/// The input files of one site.
+struct SiteFiles {
     name: String,
-    /// Empty at a site that imputes from an array.
+    /// The genotype files. There are none at a site that imputes from an array.
     genotypes: Vec<PathBuf>,
     array: Option<PathBuf>,
     phenotypes: PathBuf,
 }
 
-impl Site {
-    fn gateway(&self) -> Node {
-        Node {
+impl SiteFiles {
+    fn gateway(&self) -> LocalNode {
+        LocalNode {
             name: format!("{}-gateway", self.name),
-            role: Role::Gateway,
+            role: NodeRole::Gateway,
             site: Some(self.name.clone()),
         }
     }
 }
 
-pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster> {
+/// Creates a cluster in `directory` for the sites in `data`, without starting it.
+pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<LocalCluster> {
     let rules = with_rules(
         DisclosureThresholds {
             min_carriers: LOCAL_MIN_CARRIERS,
@@ -56,16 +60,16 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     let sites = find_sites(&data)?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
-    let mut cluster = Cluster { directory, roster: Roster { data, nodes: Vec::new() } };
-    let mut ports = Ports::within(args.ports.clone());
+    let mut cluster = LocalCluster { directory, node_list: NodeList { data, nodes: Vec::new() } };
+    let mut ports = PortAllocator::within(args.ports.clone());
     let (custodian, model) = cluster.add_custodian(ports.address()?)?.unzip();
-    variant_list(&cluster.roster.data, &sites, model.as_ref())?
+    variant_list(&cluster.node_list.data, &sites, model.as_ref())?
         .write_tsv(&cluster.variants_path())?;
-    let people: Vec<u64> =
+    let sample_counts: Vec<u64> =
         sites.par_iter().map(|site| cluster.import(site, model.as_ref())).collect::<Result<_>>()?;
 
     let sizes: Vec<_> =
-        sites.iter().map(|site| SiteName::from(&*site.name)).zip(people.clone()).collect();
+        sites.iter().map(|site| SiteName::from(&*site.name)).zip(sample_counts.clone()).collect();
     let mut charter = Charter {
         name: "local".into(),
         groups: cofit_disclosure::form_groups(&sizes),
@@ -78,9 +82,10 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     for number in 1..=args.coordinators {
         charter.coordinators.push(cluster.add_coordinator(number, &mut ports, args)?);
     }
-    for (site, its_people) in sites.iter().zip(&people) {
-        let share = crate::cores() as u64 * its_people;
-        let threads = share.div_ceil(people.iter().sum::<u64>().max(1) * u64::from(args.workers));
+    for (site, sample_count) in sites.iter().zip(&sample_counts) {
+        let share = crate::cores() as u64 * sample_count;
+        let threads =
+            share.div_ceil(sample_counts.iter().sum::<u64>().max(1) * u64::from(args.workers));
         let threads = args.threads.unwrap_or(threads.max(1) as u32);
         charter.sites.push(cluster.add_site(site, &mut ports, args.workers, threads)?);
     }
@@ -90,12 +95,13 @@ pub fn found(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<Cluster
     let profile =
         AnalystConfig { charter: cluster.charter_path(), key: cluster.key_path("analyst") };
     config::write(&cluster.profile_path(), &profile)?;
-    // Last, since this file is what says that there is a cluster.
-    config::write(&cluster.directory.join("nodes.toml"), &cluster.roster)?;
+    // This is written last, because its presence marks the cluster as complete.
+    config::write(&cluster.directory.join("nodes.toml"), &cluster.node_list)?;
     Ok(cluster)
 }
 
-fn find_sites(data: &Path) -> Result<Vec<Site>> {
+/// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
+fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
     let folder = data.join("sites");
     let remedy = || format!("{} must hold a folder for each site", folder.display());
     let entries = std::fs::read_dir(&folder).with_context(remedy)?.flatten();
@@ -112,12 +118,14 @@ fn find_sites(data: &Path) -> Result<Vec<Site>> {
                 (Err(_), Some(array)) => (Vec::new(), Some(array)),
                 (genotypes, _) => (genotypes?, None),
             };
-        Ok(Site { name, genotypes, array, phenotypes })
+        Ok(SiteFiles { name, genotypes, array, phenotypes })
     };
     folders.into_par_iter().map(site).collect()
 }
 
-fn variant_list(data: &Path, sites: &[Site], model: Option<&Model>) -> Result<VariantList> {
+/// Returns `data/variants.tsv` if it exists. Otherwise it returns the union of the sites' variants,
+/// which include the model's if any site imputes.
+fn variant_list(data: &Path, sites: &[SiteFiles], model: Option<&Model>) -> Result<VariantList> {
     let given = data.join("variants.tsv");
     if given.exists() {
         return Ok(VariantList::read_tsv(&given)?);
@@ -132,7 +140,7 @@ fn variant_list(data: &Path, sites: &[Site], model: Option<&Model>) -> Result<Va
     Ok(VariantList::union(&lists))
 }
 
-impl Cluster {
+impl LocalCluster {
     pub(super) fn config_path(&self, name: &str) -> PathBuf {
         self.directory.join("config").join(format!("{name}.toml"))
     }
@@ -149,11 +157,11 @@ impl Cluster {
         self.directory.join("variants.tsv")
     }
 
-    fn store(&self, site: &Site) -> PathBuf {
+    fn store(&self, site: &SiteFiles) -> PathBuf {
         self.state_dir(&site.gateway()).join("store")
     }
 
-    /// An attempt that failed may have left its keys behind.
+    /// Creates the named key and returns its public half. A key left by a failed attempt is reused.
     pub(super) fn new_key(&self, name: &str) -> Result<PublicKey> {
         let path = self.key_path(name);
         if !path.exists() {
@@ -163,8 +171,8 @@ impl Cluster {
         Ok(Identity::load(&path)?.public())
     }
 
-    /// Returns how many people the site has.
-    fn import(&self, site: &Site, model: Option<&Model>) -> Result<u64> {
+    /// Imports a site's genotypes, or checks its array. Returns its number of samples.
+    fn import(&self, site: &SiteFiles, model: Option<&Model>) -> Result<u64> {
         if let Some(array) = &site.array {
             return self.check_array(&site.name, array, model);
         }
@@ -179,10 +187,11 @@ impl Cluster {
         Ok(Store::open(&self.store(site))?.inventory().sample_ids.len() as u64)
     }
 
+    /// Writes a coordinator's key and settings, and returns its entry for the charter.
     fn add_coordinator(
         &mut self,
         number: u32,
-        ports: &mut Ports,
+        ports: &mut PortAllocator,
         args: &UpArgs,
     ) -> Result<Coordinator> {
         let (name, address) = (format!("coordinator-{number}"), ports.address()?);
@@ -202,21 +211,27 @@ impl Cluster {
             web_key: None,
         };
         config::write(&self.config_path(&name), &settings)?;
-        self.roster.nodes.push(Node { name: name.clone(), role: Role::Coordinator, site: None });
+        self.node_list.nodes.push(LocalNode {
+            name: name.clone(),
+            role: NodeRole::Coordinator,
+            site: None,
+        });
         Ok(Coordinator::new(&name, &address, self.new_key(&name)?))
     }
 
+    /// Writes the keys and settings of a gateway and its workers, and returns the site's entry for
+    /// the charter.
     fn add_site(
         &mut self,
-        site: &Site,
-        ports: &mut Ports,
+        site: &SiteFiles,
+        ports: &mut PortAllocator,
         workers: u32,
         threads: u32,
     ) -> Result<Member> {
         let (gateway, worker_key) = (site.gateway(), format!("{}-workers", site.name));
         let (gateway_key, address) = (self.new_key(&gateway.name)?, ports.address()?);
         let variants = self.variants_path();
-        let arrays = match site.array.clone() {
+        let imputation = match site.array.clone() {
             Some(file) => Some(ImputationConfig {
                 file,
                 variants: variants.clone(),
@@ -238,15 +253,15 @@ impl Cluster {
             metrics: None,
             history_dir: self.directory.join("archive").join(site.name.as_str()),
             withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
-            genotypes: arrays.is_none().then(|| Genotypes {
+            genotypes: imputation.is_none().then(|| GenotypesConfig {
                 files: site.genotypes.clone(),
                 variants,
                 shard: None,
             }),
-            imputation: arrays.clone(),
+            imputation: imputation.clone(),
         };
         config::write(&self.config_path(&gateway.name), &settings)?;
-        self.roster.nodes.push(gateway);
+        self.node_list.nodes.push(gateway);
 
         let mut settings = WorkerConfig {
             key: self.key_path(&worker_key),
@@ -256,15 +271,15 @@ impl Cluster {
             threads: NonZeroUsize::new(threads.max(1) as usize),
             metrics: None,
             genotypes: None,
-            imputation: arrays,
+            imputation,
             scratch: None,
         };
         for number in 1..=workers {
             let name = format!("{}-worker-{number}", site.name);
-            let worker = Node { name, role: Role::Worker, site: Some(site.name.clone()) };
+            let worker = LocalNode { name, role: NodeRole::Worker, site: Some(site.name.clone()) };
             settings.scratch = site.array.as_ref().map(|_| self.state_dir(&worker));
             config::write(&self.config_path(&worker.name), &settings)?;
-            self.roster.nodes.push(worker);
+            self.node_list.nodes.push(worker);
         }
         Ok(Member::new(&site.name, gateway_key))
     }

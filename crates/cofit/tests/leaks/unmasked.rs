@@ -1,4 +1,5 @@
-//! The same gateways, from the same settings, on one thread of the test and without their masks.
+//! Runs the same gateways, from the same settings, on one thread of the test with their pairwise
+//! masks off, and collects the plaintext vectors that they record.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,17 +12,17 @@ use cofit_core::defence::{self, Defence, PlaintextVector};
 use cofit_transport::{TlsDialer, listen, spawn};
 use tokio::sync::{mpsc, oneshot};
 
-/// A gateway's settings, whether it is to run, and who waits to hear that it does or does not.
-type Order = (PathBuf, bool, oneshot::Sender<()>);
+/// A gateway's settings, whether it should run, and a sender that is dropped once that is done.
+type GatewayCommand = (PathBuf, bool, oneshot::Sender<()>);
 
-pub struct Twins {
-    orders: mpsc::UnboundedSender<Order>,
+pub(crate) struct UnmaskedGateways {
+    commands: mpsc::UnboundedSender<GatewayCommand>,
     thread: JoinHandle<Vec<PlaintextVector>>,
 }
 
-impl Twins {
-    pub fn new() -> Self {
-        let (orders, mut inbox) = mpsc::unbounded_channel::<Order>();
+impl UnmaskedGateways {
+    pub(crate) fn new() -> Self {
+        let (commands, mut inbox) = mpsc::unbounded_channel::<GatewayCommand>();
         let thread = std::thread::spawn(move || {
             defence::remove(Some(Defence::PairMasks));
             defence::take_plaintexts();
@@ -36,17 +37,17 @@ impl Twins {
             });
             defence::take_plaintexts()
         });
-        Self { orders, thread }
+        Self { commands, thread }
     }
 
-    pub fn set_running(&self, settings: PathBuf, is_to_run: bool) {
+    pub(crate) fn set_running(&self, settings: PathBuf, is_to_run: bool) {
         let (done, wait) = oneshot::channel();
-        self.orders.send((settings, is_to_run, done)).unwrap();
+        self.commands.send((settings, is_to_run, done)).unwrap();
         drop(wait.blocking_recv());
     }
 
-    pub fn plaintexts(self) -> Vec<PlaintextVector> {
-        drop(self.orders);
+    pub(crate) fn plaintexts(self) -> Vec<PlaintextVector> {
+        drop(self.commands);
         self.thread.join().unwrap()
     }
 }

@@ -1,12 +1,13 @@
-//! How scans stand, in words.
+//! Formats the status of scans for the terminal.
 
 use anyhow::{Result, bail};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::json;
 
-use crate::output::{Output, table};
+use crate::output::{Printer, table};
 
-pub fn time_left(status: &ScanStatus) -> Option<String> {
+/// Formats the estimated time left, if the coordinator has an estimate.
+pub(crate) fn time_left(status: &ScanStatus) -> Option<String> {
     let seconds = status.seconds_left?;
     let minutes = seconds.saturating_add(30) / 60;
     Some(match (seconds, minutes) {
@@ -16,14 +17,15 @@ pub fn time_left(status: &ScanStatus) -> Option<String> {
     })
 }
 
-pub fn describe(status: &ScanStatus) -> String {
+/// Formats one scan's status, with a line for each field that has a value.
+pub(crate) fn describe(status: &ScanStatus) -> String {
     let ScanStatus { id, phenotype, analyst, state, published, variants, priority, .. } = status;
-    let pace = |(left, pace): (String, f64)| format!("{left}, at {pace:.0} variants a second");
+    let rate = |(left, rate): (String, f64)| format!("{left}, at {rate:.0} variants a second");
     let lines = [
         ("scan", Some(format!("{id} of {phenotype} by {analyst}"))),
         ("state", Some(state.to_string())),
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
-        ("time left", time_left(status).zip(status.variants_per_second).map(pace)),
+        ("time left", time_left(status).zip(status.variants_per_second).map(rate)),
         ("priority", (*priority != 0).then(|| priority.to_string())),
         ("refused", (status.refused > 0).then(|| status.refused.to_string())),
         ("reason", status.reason.clone()),
@@ -38,7 +40,8 @@ fn progress(status: &ScanStatus, counts: String) -> String {
     if status.variants == 0 { "(a dry run)".into() } else { counts }
 }
 
-pub fn list(scans: &[ScanStatus], output: &Output) -> Result<()> {
+/// Prints a table with a row for each scan.
+pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
     let header = ["ID", "ANALYST", "PHENOTYPE", "STATE", "PUBLISHED", "PRIORITY", "TIME LEFT"];
     let row = |scan: &ScanStatus| {
         [
@@ -52,29 +55,30 @@ pub fn list(scans: &[ScanStatus], output: &Output) -> Result<()> {
         ]
     };
     let rows = [header.map(String::from)].into_iter().chain(scans.iter().map(row));
-    output.either(&table(rows), &json!({ "scans": scans }))
+    output.print(&table(rows), &json!({ "scans": scans }))
 }
 
-/// Shows how scans ended, and fails unless all are complete.
-pub fn conclude(scans: &[ScanStatus], output: &Output) -> Result<()> {
+/// Prints how the scans ended, and fails unless all are complete.
+pub(crate) fn print_outcomes(scans: &[ScanStatus], output: &Printer) -> Result<()> {
     let line = |ScanStatus { id, state, published, variants, .. }: &ScanStatus| {
         format!("scan {id} is {state}: {published} of {variants} variants published\n")
     };
     let text: String = scans.iter().map(line).collect();
     match scans {
-        [one] => output.either(&text, one)?,
-        _ => output.either(&text, &json!({ "scans": scans }))?,
+        [one] => output.print(&text, one)?,
+        _ => output.print(&text, &json!({ "scans": scans }))?,
     }
-    let shortfalls: Vec<_> = scans.iter().filter_map(shortfall).collect();
-    if !shortfalls.is_empty() {
-        bail!(shortfalls.join("\n"));
+    let failures: Vec<_> = scans.iter().filter_map(failure_message).collect();
+    if !failures.is_empty() {
+        bail!(failures.join("\n"));
     }
     Ok(())
 }
 
-fn shortfall(ScanStatus { id, state, reason, .. }: &ScanStatus) -> Option<String> {
+/// Says why a scan is not complete, or returns `None` if it is.
+fn failure_message(ScanStatus { id, state, reason, .. }: &ScanStatus) -> Option<String> {
     (*state != ScanState::Complete).then(|| match reason {
         Some(reason) => format!("scan {id} is {state}: {reason}"),
-        None => format!("scan {id} is {state}; `cofit scan resume {id}` goes on with it"),
+        None => format!("scan {id} is {state}; `cofit scan resume {id}` continues it"),
     })
 }
