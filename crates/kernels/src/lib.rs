@@ -1,7 +1,36 @@
-//! A site's plain partial sums over its genotypes: all the work that grows with people × variants.
+//! Computes one site's unmasked partial sums over its genotypes. This is all the work of a scan
+//! that grows with samples × variants.
 //!
-//! `reference` computes each sum as it is defined. `tiled` computes the same with vector
-//! instructions, and is what runs unless `COFIT_SIMD=reference` says otherwise.
+//! A worker turns a scan's [`Design`] into a [`PreparedDesign`] once, and then answers each
+//! [`Task`] with [`run`] or [`run_fused`]. There are two implementations. The module `reference`
+//! computes each sum directly from its definition. The module `tiled` computes the same sums with
+//! vector instructions and cache blocking, and is used unless `COFIT_SIMD=reference` is set.
+//!
+//! # Example
+//!
+//! Tasks come from [`cofit_regression::fit_batch`], which calls its [`cofit_regression::Workers`]
+//! in each round. This one answers them in the same process.
+//!
+//! ```
+//! use cofit_genotypes::Store;
+//! use cofit_kernels::{PreparedDesign, Scratch};
+//! use cofit_regression::{Partials, Task, Workers};
+//!
+//! struct LocalWorker(Store, PreparedDesign, Scratch);
+//!
+//! impl Workers for LocalWorker {
+//!     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
+//!         let Self(store, design, scratch) = self;
+//!         let answer = |task: &Task| {
+//!             let chunk = store.read(task.chunk(), task.variants()).unwrap();
+//!             cofit_kernels::run(&chunk, &[(design, task)], scratch).unwrap()
+//!         };
+//!         tasks.iter().flat_map(answer).collect()
+//!     }
+//! }
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod reference;
 mod simd;
@@ -11,19 +40,20 @@ use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
 use cofit_regression::{Design, Partials, Task, Work};
 
-use self::tiled::{Slab, Table};
+use self::tiled::{RowMajorDesign, SampleBlock};
 
-/// Which kernels run.
+/// The implementation of the kernels that a [`PreparedDesign`] uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Engine {
+    /// The slow float64 code that follows the definitions. It exists to check the tiled kernels.
     Reference,
-    /// At most at this level, and at most at the CPU's.
+    /// The vectorised kernels, at this level or at the CPU's widest if that is lower.
     Tiled(SimdLevel),
 }
 
 impl Engine {
-    /// The fastest, unless `COFIT_SIMD` is `avx2`, `portable` or `reference`.
-    pub fn chosen() -> Self {
+    /// Returns the fastest engine, unless `COFIT_SIMD` is `avx2`, `portable` or `reference`.
+    pub fn from_env() -> Self {
         match std::env::var("COFIT_SIMD").as_deref() {
             Ok("reference") => Self::Reference,
             _ => Self::Tiled(SimdLevel::from_env().min(simd::detected_level())),
@@ -31,120 +61,169 @@ impl Engine {
     }
 }
 
-/// A scan's design, ready to be shared by a worker's threads.
+/// A scan's design, in the memory layout that its engine reads.
+///
+/// Preparing takes a pass over all samples, so a worker does it once per scan and shares the result
+/// among its threads.
 pub struct PreparedDesign {
     family: Family,
-    people: usize,
+    samples: usize,
     columns: usize,
     halves_males: bool,
-    form: Form,
+    layout: DesignLayout,
 }
 
-enum Form {
+enum DesignLayout {
+    /// The design's vectors disagree in length. Every task on it fails.
     Malformed,
     Reference(Design),
-    Tiled(Box<Table>, SimdLevel),
+    Tiled(Box<RowMajorDesign>, SimdLevel),
 }
 
 impl PreparedDesign {
+    /// Prepares `design` for the engine that [`Engine::from_env`] returns.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the memory for the design cannot be mapped.
     pub fn new(design: Design) -> Self {
-        Self::with(Engine::chosen(), design)
+        Self::with_engine(Engine::from_env(), design)
     }
 
-    pub fn with(engine: Engine, design: Design) -> Self {
-        let (family, people, columns) =
+    /// Prepares `design` for the given engine.
+    ///
+    /// A malformed design is accepted here, and each task on it then fails with
+    /// [`KernelError::Malformed`].
+    ///
+    /// # Panics
+    ///
+    /// Panics if the memory for the design cannot be mapped.
+    pub fn with_engine(engine: Engine, design: Design) -> Self {
+        let (family, samples, columns) =
             (design.family, design.analysed.len(), design.columns.len());
         let halves_males = design.males.is_some();
-        let form = match engine {
-            _ if !design.is_whole() => Form::Malformed,
-            Engine::Reference => Form::Reference(design),
-            Engine::Tiled(level) => Form::Tiled(Box::new(Table::new(&design)), level),
+        let layout = match engine {
+            _ if !design.is_whole() => DesignLayout::Malformed,
+            Engine::Reference => DesignLayout::Reference(design),
+            Engine::Tiled(level) => {
+                DesignLayout::Tiled(Box::new(RowMajorDesign::new(&design)), level)
+            }
         };
-        Self { family, people, columns, halves_males, form }
+        Self { family, samples, columns, halves_males, layout }
     }
 
     fn level(&self) -> Option<SimdLevel> {
-        if let Form::Tiled(_, level) = self.form { Some(level) } else { None }
+        if let DesignLayout::Tiled(_, level) = self.layout { Some(level) } else { None }
     }
 
-    /// Roughly.
+    /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.people * (self.columns + 3) * size_of::<f64>()
+        self.samples * (self.columns + 3) * size_of::<f64>()
     }
 }
 
-/// One thread's buffers.
+/// One thread's buffers for decoded dosages, which are reused from one call to the next.
 #[derive(Default)]
 pub struct Scratch {
-    slabs: Vec<Slab>,
+    blocks: Vec<SampleBlock>,
 }
 
+/// The reason why a task could not be answered.
 #[derive(Debug, thiserror::Error)]
 pub enum KernelError {
+    /// A variant's record in the store could not be decoded.
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(
-        "the scan has {design} people but this worker's store has {store}: \
+        "the scan has {design} samples but this worker's store has {store}: \
          point the worker at the store that the site was frozen with"
     )]
-    OtherPeople { design: usize, store: usize },
+    /// The design and the store have different numbers of samples.
+    SampleCountMismatch {
+        /// The number of samples that the design covers, analysed or not.
+        design: usize,
+        /// The number of samples in the store.
+        store: usize,
+    },
+    /// The design or the task is inconsistent, or the task does not apply to this design.
     #[error("the gateway sent a malformed task: run the same version of cofit on both")]
     Malformed,
 }
 
 impl KernelError {
+    /// Returns whether the cause is damaged data in the store, which a repair may fix.
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Self::Store(error) if error.is_corrupt())
     }
 }
 
-/// One scan's task on one chunk.
+/// One scan's task, with the chunk and the design that it needs.
 #[derive(Clone, Copy)]
 pub struct ChunkTask<'a> {
+    /// The genotypes, which must include the task's variants.
     pub chunk: &'a Chunk,
+    /// The design of the scan that the task belongs to.
     pub design: &'a PreparedDesign,
+    /// The variants, and the sums to compute for them.
     pub task: &'a Task,
 }
 
-/// Answers several scans' tasks on one chunk, in order.
+/// Answers several scans' tasks on one chunk, and returns the results in the same order.
+///
+/// # Errors
+///
+/// Fails as [`run_fused`] does.
 pub fn run(
     chunk: &Chunk,
     work: &[(&PreparedDesign, &Task)],
     scratch: &mut Scratch,
 ) -> Result<Vec<Partials>, KernelError> {
-    let jobs: Vec<ChunkTask> =
+    let tasks: Vec<ChunkTask> =
         work.iter().map(|&(design, task)| ChunkTask { chunk, design, task }).collect();
-    run_fused(&jobs, scratch)
+    run_fused(&tasks, scratch)
 }
 
-/// Answers jobs on one store, in order. Those on one chunk share its decoding, and those of one
-/// scan share the reading of its design. Each answer has the bits that it would have alone.
-pub fn run_fused(jobs: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
-    let mut answers = Vec::with_capacity(jobs.len());
+/// Answers tasks on any chunks of one store, and returns the results in the same order.
+///
+/// The tasks' loops over the samples are fused: tasks on the same variant share its decoding, and
+/// tasks of the same scan share the reading of its design. Each result is bit for bit what the task
+/// would give alone, so it does not matter how a worker groups its tasks.
+///
+/// # Errors
+///
+/// Fails as a whole if any task does not fit its design, if a design does not fit the store, or if
+/// a record cannot be decoded.
+pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    let mut results = Vec::with_capacity(tasks.len());
     let alike = |a: &ChunkTask, b: &ChunkTask| {
-        a.design.level() == b.design.level() && a.design.people == b.design.people
+        a.design.level() == b.design.level() && a.design.samples == b.design.samples
     };
-    for jobs in jobs.chunk_by(alike) {
-        let mut tiled = Vec::with_capacity(jobs.len());
-        for job @ &ChunkTask { chunk, design, task } in jobs {
-            job.check()?;
-            match &design.form {
-                Form::Malformed => return Err(KernelError::Malformed),
-                Form::Reference(design) => answers.push(reference::answer(chunk, design, task)?),
-                Form::Tiled(table, _) => tiled.push(tiled::TiledTask { chunk, table, task }),
+    for tasks in tasks.chunk_by(alike) {
+        let mut tiled = Vec::with_capacity(tasks.len());
+        for chunk_task @ &ChunkTask { chunk, design, task } in tasks {
+            chunk_task.check()?;
+            match &design.layout {
+                DesignLayout::Malformed => return Err(KernelError::Malformed),
+                DesignLayout::Reference(design) => {
+                    results.push(reference::answer(chunk, design, task)?)
+                }
+                DesignLayout::Tiled(design, _) => {
+                    tiled.push(tiled::TiledTask { chunk, design, task })
+                }
             }
         }
-        if let Some(level) = jobs[0].design.level() {
-            let tiled = tiled::answer(level, &tiled, &mut scratch.slabs);
-            answers.extend(tiled.ok_or_else(|| damage(jobs))?);
+        if let Some(level) = tasks[0].design.level() {
+            let tiled = tiled::answer(level, &tiled, &mut scratch.blocks);
+            results.extend(tiled.ok_or_else(|| find_decode_error(tasks))?);
         }
     }
-    Ok(answers)
+    Ok(results)
 }
 
 impl ChunkTask<'_> {
+    /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
-        let PreparedDesign { family, people, columns, halves_males, .. } = *self.design;
+        let PreparedDesign { family, samples, columns, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count | Work::CrossProducts(_) => true,
             Work::CountMales => halves_males,
@@ -156,18 +235,19 @@ impl ChunkTask<'_> {
         let store = self.chunk.sample_count() as usize;
         if !(suits && self.task.suits(columns)) {
             Err(KernelError::Malformed)
-        } else if people != store {
-            Err(KernelError::OtherPeople { design: people, store })
+        } else if samples != store {
+            Err(KernelError::SampleCountMismatch { design: samples, store })
         } else {
             Ok(())
         }
     }
 }
 
-/// The store's own account of the record that a kernel could not read.
-fn damage(jobs: &[ChunkTask]) -> KernelError {
+/// Finds out why the tiled kernels failed. They report no cause, so this decodes each variant again
+/// to get the store's own error.
+fn find_decode_error(tasks: &[ChunkTask]) -> KernelError {
     let mut decoded = Dosages::default();
-    let error = jobs.iter().find_map(|ChunkTask { chunk, task, .. }| {
+    let error = tasks.iter().find_map(|ChunkTask { chunk, task, .. }| {
         task.variants().iter().find_map(|&variant| chunk.decode(variant, &mut decoded).err())
     });
     error.map_or(KernelError::Malformed, KernelError::Store)

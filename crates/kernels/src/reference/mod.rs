@@ -1,30 +1,35 @@
-//! The sums as they are defined: in float64, one variant at a time, visiting everybody.
+//! Computes the sums directly from their definitions: in float64, one variant at a time, over all
+//! samples. The tests use these kernels as a check on the tiled ones.
 
-mod light;
+mod profile;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
 use cofit_regression::{Design, DosageCounts, Partials, Task, Work};
 
+/// Computes the sums that `task` asks for.
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
-    let variants = Variants { chunk, design, task };
-    let origin = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
+    let variants = TaskVariants { chunk, design, task };
+    let major_homozygote = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
     Ok(match task.work() {
         Work::Count => Partials::Counts(variants.map(|_, dosages| DosageCounts::of(dosages))?),
         Work::CountMales => {
             Partials::Counts(variants.map(|_, dosages| sums::count_males(design, dosages))?)
         }
         Work::NullStats { .. } => Partials::NullStats(
-            variants.map(|at, dosages| light::survey(design, origin(at), dosages))?,
+            variants
+                .map(|at, dosages| profile::null_stats(design, major_homozygote(at), dosages))?,
         ),
         Work::CrossProducts(genotypes) => Partials::CrossProducts(
-            variants.map(|at, dosages| sums::multiply(design, &genotypes[at], dosages))?,
+            variants.map(|at, dosages| sums::cross_products(design, &genotypes[at], dosages))?,
         ),
         Work::DerivativesAtNull(genotypes) => Partials::Derivatives(
-            variants.map(|at, dosages| light::expand(design, &genotypes[at], dosages))?,
+            variants
+                .map(|at, dosages| profile::derivatives_at_null(design, &genotypes[at], dosages))?,
         ),
-        Work::DerivativesAt(probes) => Partials::Derivatives(
-            variants.map(|at, dosages| light::probe(design, &probes[at], dosages))?,
+        Work::DerivativesAt(profile_points) => Partials::Derivatives(
+            variants
+                .map(|at, dosages| profile::derivatives_at(design, &profile_points[at], dosages))?,
         ),
         Work::Evaluate(points) => Partials::Evaluations(
             variants.map(|at, dosages| sums::evaluate(design, &points[at], dosages))?,
@@ -32,14 +37,14 @@ pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Part
     })
 }
 
-struct Variants<'a> {
+struct TaskVariants<'a> {
     chunk: &'a Chunk,
     design: &'a Design,
     task: &'a Task,
 }
 
-impl Variants<'_> {
-    /// CallStats `kernel` with each variant's place in the task and its analysed people's dosages.
+impl TaskVariants<'_> {
+    /// Calls `kernel` with each variant's index in the task and its analysed samples' dosages.
     fn map<T>(&self, kernel: impl Fn(usize, &mut [f64]) -> T) -> Result<Vec<T>, StoreError> {
         let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
         let one = |(at, &variant)| {

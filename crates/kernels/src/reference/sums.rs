@@ -1,4 +1,6 @@
-//! The sums of full rounds. Dosages are the analysed people's, NaN where missing.
+//! Defines the sums of the Newton-Raphson rounds, the cross products and the males' counts.
+//!
+//! Each kernel takes the analysed samples' dosages, NaN where missing, and may overwrite them.
 
 use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
 use cofit_regression::logistic::LogisticTerms;
@@ -6,13 +8,19 @@ use cofit_regression::{
     CrossProducts, Design, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint,
 };
 
-pub fn count_males(design: &Design, dosages: &mut [f64]) -> DosageCounts {
+/// Counts the calls and carriers among the males.
+pub(crate) fn count_males(design: &Design, dosages: &mut [f64]) -> DosageCounts {
     let indicator = design.males.iter().flat_map(|males| &males.indicator);
     let males = dosages.iter().zip(indicator).filter(|(_, male)| **male == 1.0);
     DosageCounts::of(&mut males.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
 }
 
-pub fn multiply(design: &Design, genotype: &GenotypeCoding, dosages: &mut [f64]) -> CrossProducts {
+/// Computes the genotype column's unweighted products X'g, y'g and g'g.
+pub(crate) fn cross_products(
+    design: &Design,
+    genotype: &GenotypeCoding,
+    dosages: &mut [f64],
+) -> CrossProducts {
     let column = into_column(design, genotype, dosages);
     CrossProducts {
         with_columns: design.columns.iter().map(|other| dot(other, column)).collect(),
@@ -21,7 +29,8 @@ pub fn multiply(design: &Design, genotype: &GenotypeCoding, dosages: &mut [f64])
     }
 }
 
-pub fn evaluate(design: &Design, point: &NewtonPoint, dosages: &mut [f64]) -> Evaluation {
+/// Computes the logistic loss, score and information at `point`, with Firth's terms if it has them.
+pub(crate) fn evaluate(design: &Design, point: &NewtonPoint, dosages: &mut [f64]) -> Evaluation {
     let genotype = into_column(design, &point.genotype, dosages);
     let order = point.coefficients.len();
     let mut sums = Evaluation {
@@ -31,21 +40,22 @@ pub fn evaluate(design: &Design, point: &NewtonPoint, dosages: &mut [f64]) -> Ev
     };
     let mut columns = Vec::with_capacity(order);
     for start in (0..genotype.len()).step_by(BLOCK) {
-        let people = start..genotype.len().min(start + BLOCK);
+        let samples = start..genotype.len().min(start + BLOCK);
         columns.clear();
-        columns.extend(design.columns.iter().map(|column| &column[people.clone()]));
-        columns.push(&genotype[people.clone()]);
+        columns.extend(design.columns.iter().map(|column| &column[samples.clone()]));
+        columns.push(&genotype[samples.clone()]);
         add_block(
             &mut sums,
             point,
             &columns,
-            &design.predictor[people.clone()],
-            &design.outcome[people],
+            &design.predictor[samples.clone()],
+            &design.outcome[samples],
         );
     }
     sums
 }
 
+/// Adds the terms of at most `BLOCK` samples. Summing by blocks limits rounding error.
 fn add_block(
     sums: &mut Evaluation,
     point: &NewtonPoint,
@@ -56,9 +66,9 @@ fn add_block(
     let mut predictors = combine(&point.coefficients, columns);
     add_scaled(&mut predictors, 1.0, null);
     let (mut residuals, mut weights, mut loss) = ([0.0; BLOCK], [0.0; BLOCK], 0.0);
-    for (person, &outcome) in outcomes.iter().enumerate() {
-        let terms = LogisticTerms::at(predictors[person], outcome);
-        (residuals[person], weights[person]) = (terms.residual, terms.weight);
+    for (sample, &outcome) in outcomes.iter().enumerate() {
+        let terms = LogisticTerms::at(predictors[sample], outcome);
+        (residuals[sample], weights[sample]) = (terms.residual, terms.weight);
         loss += terms.loss();
     }
     sums.loss += loss;
@@ -69,11 +79,12 @@ fn add_block(
             let whitened = combine(root.row(row), columns);
             squares.iter_mut().zip(whitened).for_each(|(square, part)| *square += part * part);
         }
-        for (person, &outcome) in outcomes.iter().enumerate() {
-            // No hat value exceeds 1 but by rounding, and the sums' ranges rely on that.
-            let hat = (weights[person] * squares[person]).min(1.0);
-            residuals[person] += hat * (0.5 - outcome + residuals[person]);
-            weights[person] *= 1.0 + hat;
+        for (sample, &outcome) in outcomes.iter().enumerate() {
+            // A hat value can exceed 1 only by rounding. The sums' fixed-point ranges rely on that
+            // limit.
+            let hat = (weights[sample] * squares[sample]).min(1.0);
+            residuals[sample] += hat * (0.5 - outcome + residuals[sample]);
+            weights[sample] *= 1.0 + hat;
         }
     }
 
@@ -93,7 +104,8 @@ fn combine(coefficients: &[f64], columns: &[&[f64]]) -> [f64; BLOCK] {
     combined
 }
 
-pub fn into_column<'a>(
+/// Turns dosages into the genotype column that `genotype` defines, in place.
+pub(crate) fn into_column<'a>(
     design: &Design,
     genotype: &GenotypeCoding,
     dosages: &'a mut [f64],

@@ -1,7 +1,7 @@
-//! Vectors of numbers, so that each kernel is written once for every instruction set.
+//! Abstracts over SIMD vectors, so that each kernel is written once for every instruction set.
 //!
-//! All of the crate's unsafe code is here. It rests on one rule: the x86 types are private to this
-//! module, and only [`dispatch`] names them, after it has asked the CPU.
+//! All of the crate's unsafe code is under this module. Its safety rests on one rule: the x86
+//! vector types are private here, and only [`dispatch`] names them, after it has checked the CPU.
 
 mod portable;
 #[cfg(target_arch = "x86_64")]
@@ -12,11 +12,14 @@ use std::ops::{Add, Div, Mul, Sub};
 use bytemuck::Pod;
 use cofit_genotypes::SimdLevel;
 
+/// The type of one lane: `f32` or `f64`.
 pub(crate) trait Real: Pod + PartialOrd {
-    /// The bits after the binary point.
+    /// The number of stored mantissa bits.
     const FRACTION_BITS: u32;
     const IS_SINGLE: bool = Self::FRACTION_BITS == 23;
+    /// Rounds a float64 to this type.
     fn of(value: f64) -> Self;
+    /// Converts to float64, exactly.
     fn wide(self) -> f64;
 }
 
@@ -48,27 +51,30 @@ impl Real for f64 {
     }
 }
 
-/// One number for each of `COUNT` people.
+/// A SIMD vector, which holds one number for each of `COUNT` samples.
 pub(crate) trait Lanes:
     Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
 {
     type Real: Real;
     /// The float64 vectors of the same instruction set.
     type Wide: Doubles;
+    /// The number of lanes.
     const COUNT: usize;
-    /// How many vectors of sums a loop can hold, and still have registers for its terms.
+    /// The number of accumulators that a loop can keep in registers, with some left for its
+    /// operands.
     const SUMS: usize = if size_of::<Self>() == 64 { 24 } else { 12 };
 
     /// Compiles `body`, which must be `#[inline(always)]`, for this instruction set.
     fn enabled<R>(body: impl FnOnce() -> R) -> R;
 
     fn splat(value: Self::Real) -> Self;
-    /// From the first `COUNT` of `codes`.
+    /// Converts the first `COUNT` dosage codes.
     fn from_codes(codes: &[u16]) -> Self;
-    /// From the first `COUNT` numbers that [`split`] took apart. Float32 does not read the rests.
-    fn from_split(singles: &[f32], rests: &[i32]) -> Self;
+    /// Loads the first `COUNT` numbers that [`split`] took apart. Float32 vectors do not read
+    /// `corrections`.
+    fn from_split(singles: &[f32], corrections: &[i32]) -> Self;
     /// Transposes the first `COUNT` vectors.
-    fn transpose(rows: &mut [Self; MOST_LANES]);
+    fn transpose(rows: &mut [Self; MAX_LANES]);
     fn mul_add(self, factor: Self, addend: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
@@ -83,16 +89,16 @@ pub(crate) trait Lanes:
         Self::splat(Real::of(value))
     }
 
-    /// 1 or -1.
+    /// Returns 1 or -1 in each lane, according to its sign bit.
     #[inline(always)]
     fn sign(self) -> Self {
         self.and(Self::of(-0.0)).or(Self::of(1.0))
     }
 
-    /// Adds halves, which the compiler can do with vectors.
+    /// Sums the lanes in float64. It adds halves pairwise, which the compiler can vectorise.
     #[inline(always)]
     fn total(&self) -> f64 {
-        let (mut numbers, mut count) = ([0.0; MOST_LANES], Self::COUNT);
+        let (mut numbers, mut count) = ([0.0; MAX_LANES], Self::COUNT);
         for (number, real) in numbers.iter_mut().zip(reals(std::slice::from_ref(self))) {
             *number = real.wide();
         }
@@ -105,22 +111,26 @@ pub(crate) trait Lanes:
         numbers[0]
     }
 
-    /// e^x and e^x - 1, each to its last bit or two. x is held to ±80, or ±300 in float64.
+    /// Returns e^x and e^x - 1, each accurate to about two units in the last place.
+    ///
+    /// x is clamped to ±80, or to ±300 in float64. The method is Cody and Waite's range reduction,
+    /// followed by a Taylor polynomial.
     #[inline(always)]
     fn exp(self) -> (Self, Self) {
-        let (limit, bias) = if Self::Real::IS_SINGLE { (80.0, 127.0) } else { (EXP_LIMIT, 1023.0) };
+        let (limit, bias) =
+            if Self::Real::IS_SINGLE { (80.0, 127.0) } else { (MAX_EXPONENT, 1023.0) };
         let x = self.max(Self::of(-limit)).min(Self::of(limit));
         // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
         let rounder = Self::of(1.5 * (1u64 << Self::Real::FRACTION_BITS) as f64 + bias);
         let rounded = x.mul_add(Self::of(std::f64::consts::LOG2_E), rounder);
         let halvings = rounder - rounded;
-        let rest = halvings.mul_add(Self::of(LN_2_HEAD), x);
-        let rest = halvings.mul_add(Self::of(LN_2_TAIL), rest);
+        let rest = halvings.mul_add(Self::of(LN_2_HIGH), x);
+        let rest = halvings.mul_add(Self::of(LN_2_LOW), rest);
         let (series, power) = (rest.small_exp_less_one(), rounded.shift_to_exponent());
         (series.mul_add(power, power), series.mul_add(power, power - Self::of(1.0)))
     }
 
-    /// e^x - 1, for x within ±[`SMALL_EXPONENT`].
+    /// Returns e^x - 1 by a Taylor polynomial, for x within ±[`MAX_SMALL_EXPONENT`].
     #[inline(always)]
     fn small_exp_less_one(self) -> Self {
         let terms = if Self::Real::IS_SINGLE { 7 } else { 13 };
@@ -132,14 +142,15 @@ pub(crate) trait Lanes:
     }
 }
 
-pub(crate) const SMALL_EXPONENT: f64 = std::f64::consts::LN_2 / 2.0;
+/// The largest |x| for which the exponential needs no range reduction.
+pub(crate) const MAX_SMALL_EXPONENT: f64 = std::f64::consts::LN_2 / 2.0;
 
-/// Small enough that no product of two exponentials leaves float64's range.
-pub(crate) const EXP_LIMIT: f64 = 300.0;
+/// The largest |x| in a float64 exponential. It keeps any product of two exponentials within range.
+pub(crate) const MAX_EXPONENT: f64 = 300.0;
 
-/// ln 2 in two parts, the first so short that its multiples are exact.
-const LN_2_HEAD: f64 = 0.693_359_375;
-const LN_2_TAIL: f64 = -2.121_944_400_546_905_8e-4;
+/// The high part of ln 2. It has so few bits that its multiples are exact.
+const LN_2_HIGH: f64 = 0.693_359_375;
+const LN_2_LOW: f64 = -2.121_944_400_546_905_8e-4;
 
 const INVERSE_FACTORIALS: [f64; 14] = {
     let (mut inverses, mut factorial, mut n) = ([1.0; 14], 1.0, 1);
@@ -151,26 +162,32 @@ const INVERSE_FACTORIALS: [f64; 14] = {
     inverses
 };
 
-pub(crate) const MOST_LANES: usize = 16;
+/// The number of lanes in the widest vector.
+pub(crate) const MAX_LANES: usize = 16;
 
-/// The nearest float32, and how many float64s lie from there to the number. No bit is lost, but a
-/// number beyond the range of float32 is taken as zero or as the largest.
+/// Splits a number into the nearest float32 and a correction, in units of the last place of a
+/// float64.
+///
+/// No bit is lost, except that a number outside the normal range of float32 becomes zero or the
+/// largest float32.
 pub(crate) fn split(number: f64) -> (f32, i32) {
     let (least, most) = (f64::from(f32::MIN_POSITIVE), f64::from(f32::MAX));
     let number = if number.abs() < least { 0.0 } else { number.clamp(-most, most) };
     (number as f32, number.to_bits().wrapping_sub(f64::from(number as f32).to_bits()) as i32)
 }
 
+/// Inverts [`split`].
 #[inline(always)]
 pub(crate) fn join(single: f32, rest: i32) -> f64 {
     f64::from_bits(f64::from(single).to_bits().wrapping_add_signed(rest.into()))
 }
 
+/// A vector of float64 lanes.
 pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
     /// Moves the exponent into the lowest bits.
     fn shift_from_exponent(self) -> Self;
 
-    /// A positive number as m 2^e with m in [1, 2).
+    /// Returns m and e such that a positive lane is m 2^e with m in [1, 2).
     #[inline(always)]
     fn mantissa_and_exponent(self) -> (Self, Self) {
         let whole = (1u64 << 52) as f64;
@@ -179,17 +196,20 @@ pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
     }
 }
 
+/// Views vectors as a slice of their lanes.
 #[inline(always)]
 pub(crate) fn reals<V: Lanes>(vectors: &[V]) -> &[V::Real] {
     bytemuck::cast_slice(vectors)
 }
 
+/// Views vectors as a mutable slice of their lanes.
 #[inline(always)]
 pub(crate) fn reals_mut<V: Lanes>(vectors: &mut [V]) -> &mut [V::Real] {
     bytemuck::cast_slice_mut(vectors)
 }
 
-/// Asks for the cache line that is so many 32-bit words into `items`, without waiting for it.
+/// Prefetches the cache line that is `words` 32-bit words into `items`. It may lie beyond their
+/// end.
 #[inline(always)]
 pub(crate) fn prefetch<T>(items: &[T], words: usize) {
     let address = items.as_ptr().cast::<u32>().wrapping_add(words);
@@ -198,7 +218,8 @@ pub(crate) fn prefetch<T>(items: &[T], words: usize) {
     let _ = address;
 }
 
-/// Work that can run on any instruction set's float32 vectors.
+/// A computation that is generic in the vector type, so that [`dispatch`] can choose that type at
+/// run time.
 pub(crate) trait Vectorised {
     type Output;
     fn run<V: Lanes<Real = f32>>(self) -> Self::Output;

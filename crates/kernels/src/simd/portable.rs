@@ -1,11 +1,12 @@
-//! Plain arrays, which the compiler maps to whatever vectors every CPU of the target has.
+//! Implements the vector traits with plain arrays, which the compiler maps to the target's baseline
+//! vector instructions.
 
 use std::array::from_fn;
 use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, Lanes, MOST_LANES, Real, join};
+use super::{Doubles, Lanes, MAX_LANES, Real, join};
 
 macro_rules! lanes {
     ($name:ident, $real:ident, $count:literal) => {
@@ -43,15 +44,15 @@ macro_rules! lanes {
                 Self(from_fn(|lane| codes[..$count][lane].into()))
             }
             #[inline(always)]
-            fn from_split(singles: &[f32], rests: &[i32]) -> Self {
+            fn from_split(singles: &[f32], corrections: &[i32]) -> Self {
                 let number = |lane: usize| match $count {
-                    2 => Real::of(join(singles[..$count][lane], rests[..$count][lane])),
+                    2 => Real::of(join(singles[..$count][lane], corrections[..$count][lane])),
                     _ => singles[..$count][lane].into(),
                 };
                 Self(from_fn(number))
             }
             #[inline(always)]
-            fn transpose(rows: &mut [Self; MOST_LANES]) {
+            fn transpose(rows: &mut [Self; MAX_LANES]) {
                 let columns: [Self; $count] = from_fn(|i| Self(from_fn(|j| rows[j].0[i])));
                 rows[..$count].copy_from_slice(&columns);
             }

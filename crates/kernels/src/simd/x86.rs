@@ -1,7 +1,7 @@
-//! AVX2 and AVX-512 vectors.
+//! Implements the vector traits with AVX2 and AVX-512 intrinsics.
 //!
-//! Every `unsafe` block here only calls instructions of its type's set, on values and never on
-//! pointers. The parent module makes sure that the CPU has them.
+//! Apart from the prefetch, every `unsafe` block here only applies instructions of its type's
+//! instruction set to values, never to pointers. The parent module checks that the CPU has them.
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
@@ -9,7 +9,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-use super::{Doubles, Lanes, MOST_LANES};
+use super::{Doubles, Lanes, MAX_LANES};
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -39,8 +39,8 @@ fn with_avx512<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
 
-/// Without this the compiler spills vectors to wherever the stack happens to be. One that then lies
-/// across two pages is very slow to store.
+/// Forces the calling frame to be aligned to 64 bytes. Otherwise the compiler spills vectors to
+/// unaligned addresses, and a store that crosses a page boundary is very slow.
 #[inline(always)]
 fn align_stack() {
     let mut line = std::mem::MaybeUninit::<__m512>::uninit();
@@ -63,7 +63,7 @@ macro_rules! lanes {
         $name:ident($register:ty): [$real:ident; $count:literal], wide $wide:ty, $enable:ident,
         $splat:ident $fma:ident $shift:expr,
         [$($operator:ident $method:ident $instruction:ident)*], [$($binary:ident $of_two:ident)*],
-        from_codes |$codes:ident| $from_codes:expr, from_split |$singles:ident, $rests:ident| $from_split:expr,
+        from_codes |$codes:ident| $from_codes:expr, from_split |$singles:ident, $corrections:ident| $from_split:expr,
         $transpose:ident
     ) => {
         #[derive(Clone, Copy, Pod, Zeroable)]
@@ -97,11 +97,11 @@ macro_rules! lanes {
             }
             #[inline(always)]
             #[allow(unused_unsafe)]
-            fn from_split($singles: &[f32], $rests: &[i32]) -> Self {
+            fn from_split($singles: &[f32], $corrections: &[i32]) -> Self {
                 Self(unsafe { $from_split })
             }
             #[inline(always)]
-            fn transpose(rows: &mut [Self; MOST_LANES]) {
+            fn transpose(rows: &mut [Self; MAX_LANES]) {
                 $transpose(rows)
             }
             #[inline(always)]
@@ -139,8 +139,8 @@ lanes!(
     [Add add _mm512_add_pd Sub sub _mm512_sub_pd Mul mul _mm512_mul_pd Div div _mm512_div_pd],
     [min _mm512_min_pd max _mm512_max_pd and _mm512_and_pd or _mm512_or_pd],
     from_codes |codes| _mm512_cvtepi64_pd(_mm512_cvtepu16_epi64(read(codes))),
-    from_split |singles, rests| {
-        cast(_mm512_add_epi64(cast(_mm512_cvtps_pd(read(singles))), _mm512_cvtepi32_epi64(read(rests))))
+    from_split |singles, corrections| {
+        cast(_mm512_add_epi64(cast(_mm512_cvtps_pd(read(singles))), _mm512_cvtepi32_epi64(read(corrections))))
     },
     transpose_8_doubles
 );
@@ -159,8 +159,8 @@ lanes!(
     [Add add _mm256_add_pd Sub sub _mm256_sub_pd Mul mul _mm256_mul_pd Div div _mm256_div_pd],
     [min _mm256_min_pd max _mm256_max_pd and _mm256_and_pd or _mm256_or_pd],
     from_codes |codes| _mm256_cvtepi32_pd(_mm_cvtepu16_epi32(_mm_cvtsi64_si128(read(codes)))),
-    from_split |singles, rests| {
-        cast(_mm256_add_epi64(cast(_mm256_cvtps_pd(read(singles))), _mm256_cvtepi32_epi64(read(rests))))
+    from_split |singles, corrections| {
+        cast(_mm256_add_epi64(cast(_mm256_cvtps_pd(read(singles))), _mm256_cvtepi32_epi64(read(corrections))))
     },
     transpose_4
 );
@@ -192,7 +192,7 @@ macro_rules! interleave {
 }
 
 #[inline(always)]
-fn transpose_16(rows: &mut [F32x16; MOST_LANES]) {
+fn transpose_16(rows: &mut [F32x16; MAX_LANES]) {
     let low = cast([0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
     let high = cast([8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31]);
     for _ in 0..4 {
@@ -206,7 +206,7 @@ fn transpose_16(rows: &mut [F32x16; MOST_LANES]) {
 }
 
 #[inline(always)]
-fn transpose_8_doubles(rows: &mut [F64x8; MOST_LANES]) {
+fn transpose_8_doubles(rows: &mut [F64x8; MAX_LANES]) {
     let (low, high) = (cast([0i64, 8, 1, 9, 2, 10, 3, 11]), cast([4i64, 12, 5, 13, 6, 14, 7, 15]));
     for _ in 0..3 {
         interleave!(
@@ -220,7 +220,7 @@ fn transpose_8_doubles(rows: &mut [F64x8; MOST_LANES]) {
 
 /// AVX2 interleaves within each half of a vector, so the halves are sorted out first.
 #[inline(always)]
-fn transpose_8_singles(rows: &mut [F32x8; MOST_LANES]) {
+fn transpose_8_singles(rows: &mut [F32x8; MAX_LANES]) {
     let before = *rows;
     for i in 0..4 {
         let (a, b) = (before[i].0, before[i + 4].0);
@@ -235,7 +235,7 @@ fn transpose_8_singles(rows: &mut [F32x8; MOST_LANES]) {
 }
 
 #[inline(always)]
-fn transpose_4(rows: &mut [F64x4; MOST_LANES]) {
+fn transpose_4(rows: &mut [F64x4; MAX_LANES]) {
     let before = *rows;
     for i in 0..2 {
         let (a, b) = (before[i].0, before[i + 2].0);

@@ -1,127 +1,141 @@
-//! The whole score and information matrix at a point, with or without Firth's terms.
+//! Computes the loss, the score and the full information matrix for a Newton-Raphson step, with or
+//! without Firth's terms.
 
 use std::f64::consts::LN_2;
 
 use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{Evaluation, NewtonPoint};
 
-use super::background::Background;
-use super::directions::Directions;
-use super::products::{Column, Gram, STEPS, add_products, write_combination};
-use super::reel::{Carriers, Feed};
-use super::table::{LEAST, Table};
-use super::tile::Tile;
-use super::walk::{Kernel, Walker, spare};
-use super::{Answer, Answers, Request, Sitting};
-use crate::simd::{Doubles, EXP_LIMIT, reals, reals_mut};
+use super::decoder::{CarrierList, DosageSource};
+use super::design::{MIN_RESIDUAL, RowMajorDesign};
+use super::genotype_group::GenotypeGroup;
+use super::non_carriers::NonCarrierExpansion;
+use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
+use super::tile::DesignTile;
+use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
+use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
+use crate::simd::{Doubles, MAX_EXPONENT, reals, reals_mut};
 
-/// A carrier costs about as much as streaming past this many people.
-const RARITY: usize = 4;
+/// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
+/// it is roughly the cost of a carrier relative to a sample that is read in order.
+const MIN_SAMPLES_PER_CARRIER: usize = 4;
 
-// The sums: the loss, then the score, then the information.
+// The accumulators hold the loss, then the score, then the information.
 const LOSS: usize = 0;
 const SCORE: usize = 1;
 
+/// Answers the requests on rare variants at once, and adds a visitor to `fused` for the others.
 pub(super) fn plan<'a, V: Doubles>(
-    table: &'a Table,
-    requests: Vec<Request<'a, NewtonPoint>>,
-    sitting: &mut Sitting<'a, '_>,
+    design: &'a RowMajorDesign,
+    requests: Vec<VariantRequest<'a, NewtonPoint>>,
+    fused: &mut FusedRun<'a, '_>,
 ) -> Option<()> {
-    let mut walker = Walker::new(table, Evaluator::<V> { table, columns: spare(), pair: spare() });
+    let mut tile_loop = TileLoop::new(
+        design,
+        EvaluationKernel::<V> { design, columns: zeroed_columns(), pair: zeroed_columns() },
+    );
     let mut common = Vec::new();
     for request in requests {
-        let carriers = sitting.reel.rare(request.slot, RARITY);
-        match carriers.and_then(|carriers| rare(&mut walker, table, carriers, &request)) {
-            Some(found) => sitting.answers[request.id] = Some(Answer::Evaluation(found)),
-            None => common.push(Variant::of(request)),
+        let carriers = fused.decoder.rare(request.slot, MIN_SAMPLES_PER_CARRIER);
+        match carriers.and_then(|carriers| rare(&mut tile_loop, design, carriers, &request)) {
+            Some(found) => fused.results[request.id] = Some(VariantResult::Evaluation(found)),
+            None => common.push(EvaluatedVariant::of(request)),
         }
     }
-    let answer = |variant: &Variant<V>, sums: &[f64], answers: &mut Answers| {
-        answers[variant.id] = Some(Answer::Evaluation(evaluation(table.columns + 1, sums)));
+    let answer = |variant: &EvaluatedVariant<V>, sums: &[f64], results: &mut VariantResults| {
+        results[variant.id] = Some(VariantResult::Evaluation(evaluation(design.columns + 1, sums)));
     };
-    sitting.tours.extend(walker.tour(common, answer));
+    fused.visitors.extend(tile_loop.into_visitor(common, answer));
     Some(())
 }
 
-/// Everyone as if they had the commoner homozygote, corrected for those who have not.
+/// Takes the sums as if every sample were a major homozygote, and corrects them for the carriers.
+/// Returns `None` if the non-carrier expansion does not apply.
 fn rare<'a, V: Doubles>(
-    walker: &mut Walker<'a, V, Evaluator<'a, V>>,
-    table: &Table,
-    carriers: &Carriers,
-    request: &Request<'a, NewtonPoint>,
+    tile_loop: &mut TileLoop<'a, V, EvaluationKernel<'a, V>>,
+    design: &RowMajorDesign,
+    carriers: &CarrierList,
+    request: &VariantRequest<'a, NewtonPoint>,
 ) -> Option<Evaluation> {
-    let point = Some(request.asked).filter(|point| point.series_radius > 0.0)?;
-    let mut all = Background::of::<V>(table)?.evaluate::<V>(carriers.base, point)?;
-    let base = Variant { is_background: true, ..Variant::of(request.about(Carriers::BASE)) };
-    let mut both = [Variant::of(request.about(Carriers::OWN)), base];
-    let sums = walker.carriers(carriers, &mut both)?;
+    let point = Some(request.parameters).filter(|point| point.series_radius > 0.0)?;
+    let mut all = NonCarrierExpansion::of::<V>(design)?.evaluate::<V>(carriers.base, point)?;
+    let base = EvaluatedVariant {
+        is_subtracted: true,
+        ..EvaluatedVariant::of(request.with_slot(CarrierList::BASE))
+    };
+    let mut both = [EvaluatedVariant::of(request.with_slot(CarrierList::OWN)), base];
+    let sums = tile_loop.carriers(carriers, &mut both)?;
     let (own, base) = sums.split_at(sums.len() / 2);
     let change: Vec<f64> = own.iter().zip(base).map(|(own, base)| own - base).collect();
-    all.add_scaled(1.0, &evaluation(table.columns + 1, &change));
+    all.add_scaled(1.0, &evaluation(design.columns + 1, &change));
     Some(all)
 }
 
 fn evaluation(order: usize, sums: &[f64]) -> Evaluation {
     let (score, gram) = sums[SCORE..].split_at(order);
-    let information = PackedTriangle::from_fn(order, |i, j| gram[Gram::place(i, j)]);
+    let information = PackedTriangle::from_fn(order, |i, j| gram[WeightedGram::index(i, j)]);
     Evaluation { loss: sums[LOSS], score: score.to_vec(), information }
 }
 
-struct Variant<'a, V: Doubles> {
+struct EvaluatedVariant<'a, V: Doubles> {
     id: usize,
     point: &'a NewtonPoint,
-    direction: Directions<V, 1>,
-    /// These sums take carriers out of the background, so hat values must enter as they do there.
-    is_background: bool,
+    genotype: GenotypeGroup<V, 1>,
+    /// Whether these sums are subtracted from the non-carrier expansion. Hat values must then enter
+    /// as they do there.
+    is_subtracted: bool,
 }
 
-impl<'a, V: Doubles> Variant<'a, V> {
-    fn of(request: Request<'a, NewtonPoint>) -> Self {
-        let (id, point) = (request.id, request.asked);
-        let direction = Directions::new(&[request], |point| &point.genotype);
-        Self { id, point, direction, is_background: false }
+impl<'a, V: Doubles> EvaluatedVariant<'a, V> {
+    fn of(request: VariantRequest<'a, NewtonPoint>) -> Self {
+        let (id, point) = (request.id, request.parameters);
+        let genotype = GenotypeGroup::new(&[request], |point| &point.genotype);
+        Self { id, point, genotype, is_subtracted: false }
     }
 }
 
-struct Evaluator<'a, V> {
-    table: &'a Table,
-    /// Residuals, weights, and two for the work in between.
-    columns: Box<[Column<V>; 4]>,
-    pair: Box<[Column<V>; 2]>,
+struct EvaluationKernel<'a, V> {
+    design: &'a RowMajorDesign,
+    /// The residuals, the weights, and two temporary columns.
+    columns: Box<[TileColumn<V>; 4]>,
+    pair: Box<[TileColumn<V>; 2]>,
 }
 
-impl<V: Doubles> Evaluator<'_, V> {
+impl<V: Doubles> EvaluationKernel<'_, V> {
     fn dimension(&self) -> usize {
-        self.table.columns + 1
+        self.design.columns + 1
     }
 
-    /// Sets the residuals and weights from the departures, and returns the loss.
+    /// Sets the residuals and weights from the changes in the linear predictor, and returns the
+    /// tile's loss.
     #[inline(always)]
-    fn weigh(&mut self, tile: &Tile<V>) -> f64 {
-        let [residuals, weights, departure, _] = &mut *self.columns;
+    fn set_weights(&mut self, tile: &DesignTile<V>) -> f64 {
+        let [residuals, weights, predictor_change, _] = &mut *self.columns;
         let one = V::of(1.0);
-        // The loss is the logarithm of a product, whose exponent is kept apart.
+        // The loss is taken as the logarithm of a product, so a tile needs only one logarithm. The
+        // product's exponent is kept apart so that it cannot overflow.
         let (mut mantissa, mut exponent, mut beyond) = (one, V::zeroed(), V::zeroed());
-        for step in 0..tile.steps.min(STEPS) {
+        for step in 0..tile.steps.min(TILE_VECTORS) {
             let null_residual = tile.residual()[step];
             let sign = null_residual.sign();
-            let is_analysed = (null_residual.abs() * V::of(2.0 / LEAST)).min(one);
-            let against = V::zeroed() - sign * (tile.predictor()[step] + departure[step]);
+            let is_analysed = (null_residual.abs() * V::of(2.0 / MIN_RESIDUAL)).min(one);
+            let against = V::zeroed() - sign * (tile.predictor()[step] + predictor_change[step]);
             let odds = against.exp().0 * is_analysed;
             let chance = one / (one + odds);
             residuals[step] = sign * odds * chance;
             weights[step] = odds * chance * chance;
             let (scaled, more) = mantissa.mul_add(odds, mantissa).mantissa_and_exponent();
             (mantissa, exponent) = (scaled, exponent + more);
-            beyond = (against - V::of(EXP_LIMIT)).max(V::zeroed()).mul_add(is_analysed, beyond);
+            beyond = (against - V::of(MAX_EXPONENT)).max(V::zeroed()).mul_add(is_analysed, beyond);
         }
         reals(&[mantissa]).iter().product::<f64>().ln() + LN_2 * exponent.total() + beyond.total()
     }
 
+    /// Adds the terms of Firth's penalty (Firth, 1993) to the residuals and weights.
     #[inline(always)]
-    fn penalise(&mut self, tile: &Tile<V>, root: &PackedTriangle, is_background: bool) {
+    fn penalise(&mut self, tile: &DesignTile<V>, root: &PackedTriangle, is_subtracted: bool) {
         let [residuals, weights, squares, whitened] = &mut *self.columns;
-        let steps = tile.steps.min(STEPS);
+        let steps = tile.steps.min(TILE_VECTORS);
         squares[..steps].fill(V::zeroed());
         for row in 0..root.dimension() {
             write_combination(whitened, root.row(row), tile.with_genotype(), steps);
@@ -129,8 +143,9 @@ impl<V: Doubles> Evaluator<'_, V> {
                 squares[step] = whitened[step].mul_add(whitened[step], squares[step]);
             }
         }
-        // No real person's hat value exceeds 1 but by rounding, and the sums' ranges rely on that.
-        let (most, in_weights) = if is_background { (f64::MAX, 0.0) } else { (1.0, 1.0) };
+        // A real sample's hat value can exceed 1 only by rounding. The sums' fixed-point ranges
+        // rely on that limit.
+        let (most, in_weights) = if is_subtracted { (f64::MAX, 0.0) } else { (1.0, 1.0) };
         for step in 0..steps {
             let hat = (weights[step] * squares[step]).min(V::of(most));
             let from_half = tile.residual()[step].sign().mul_add(V::of(-0.5), residuals[step]);
@@ -139,43 +154,43 @@ impl<V: Doubles> Evaluator<'_, V> {
         }
     }
 
-    fn add_point(&mut self, tile: &Tile<V>, variant: &Variant<V>, sums: &mut [V]) {
+    fn add_point(&mut self, tile: &DesignTile<V>, variant: &EvaluatedVariant<V>, sums: &mut [V]) {
         let point = variant.point;
         let (columns, steps) = (tile.with_genotype(), tile.steps);
         write_combination(&mut self.columns[2], &point.coefficients, columns, steps);
         reals_mut(&mut sums[LOSS..])[0] += V::enabled(
             #[inline(always)]
-            || self.weigh(tile),
+            || self.set_weights(tile),
         );
         if let Some(root) = &point.hat_root {
             V::enabled(
                 #[inline(always)]
-                || self.penalise(tile, root, variant.is_background),
+                || self.penalise(tile, root, variant.is_subtracted),
             );
         }
         let (score, gram) = sums[SCORE..].split_at_mut(self.dimension());
         let [residuals, weights, ..] = &*self.columns;
         add_products(score, [residuals], columns, steps);
-        Gram::add(gram, columns, weights, &mut self.pair, steps);
+        WeightedGram::add(gram, columns, weights, &mut self.pair, steps);
     }
 }
 
-impl<'a, V: Doubles> Kernel<V> for Evaluator<'a, V> {
-    type Item = Variant<'a, V>;
+impl<'a, V: Doubles> Kernel<V> for EvaluationKernel<'a, V> {
+    type Item = EvaluatedVariant<'a, V>;
 
     fn sums(&self) -> usize {
-        SCORE + self.dimension() + Gram { order: self.dimension() }.sums()
+        SCORE + self.dimension() + WeightedGram { order: self.dimension() }.sums()
     }
 
     #[inline(always)]
     fn add(
         &mut self,
-        tile: &mut Tile<V>,
-        variant: &mut Variant<V>,
-        feed: &mut Feed,
+        tile: &mut DesignTile<V>,
+        variant: &mut EvaluatedVariant<V>,
+        source: &mut DosageSource,
         sums: &mut [V],
     ) -> Option<()> {
-        variant.direction.write_into(tile, feed)?;
+        variant.genotype.write_into(tile, source)?;
         self.add_point(tile, variant, sums);
         Some(())
     }

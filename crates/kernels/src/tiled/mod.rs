@@ -1,27 +1,33 @@
-//! The fast kernels.
+//! Implements the fast kernels, with SIMD and cache blocking.
 //!
-//! Common variants are walked together, a tile of people at a time. So a scan's design is read once
-//! for all its variants in a sitting, whatever their chunks, and a variant is decoded once for all
-//! the scans. For a rare variant only the carriers are visited, and everybody else is in the
-//! `background`.
+//! A *tile* is a few hundred samples, whose design columns fit the L1 cache. All common variants
+//! are processed for one tile before the next is loaded. In a *fused run* the tasks of several
+//! scans and chunks share that loop, so each design is read once and each variant is decoded once.
+//! For a rare variant only the carriers are visited, and [`non_carriers`] accounts for the other
+//! samples.
 //!
-//! No variant's sums depend on what else is in the sitting, to the last bit.
+//! A variant's sums are the same, bit for bit, whatever else is in its fused run.
+//!
+//! Each kind of [`Work`] has a module with a `plan` function and a [`tile_loop::Kernel`].
+//! Throughout, a result of `None` means that a record did not decode, unless a comment says
+//! otherwise.
 
-mod background;
-mod directions;
+mod counts;
+mod cross_products;
+mod decoder;
+mod derivatives;
+mod design;
+mod dosage_slice;
 mod evaluate;
-mod multiply;
-mod probe;
+mod genotype_group;
+mod moments;
+mod non_carriers;
+mod null_derivatives;
+mod null_stats;
 mod products;
-mod reel;
 mod rows;
-mod series;
-mod span;
-mod survey;
-mod table;
-mod tally;
 mod tile;
-mod walk;
+mod tile_loop;
 
 use std::collections::BTreeMap;
 use std::iter::repeat;
@@ -33,35 +39,38 @@ use cofit_regression::{
     Partials, ProfilePoint, Task, Work,
 };
 
-pub(crate) use self::reel::Slab;
-use self::reel::{Feed, Reel, SLAB, Slot};
-pub(crate) use self::table::Table;
-use self::walk::Tour;
+pub(crate) use self::decoder::SampleBlock;
+use self::decoder::{BLOCK_SAMPLES, DosageSource, SharedDecoder, VariantSlot};
+pub(crate) use self::design::RowMajorDesign;
+use self::tile_loop::BlockVisitor;
 use crate::simd::{Lanes, Vectorised, dispatch};
 
-/// The sums of the variants that sit together take about this much at most.
-const MOST_SUMS_BYTES: usize = 16 << 20;
+/// The approximate limit on the accumulators of one fused run. Further variants go into the next
+/// run.
+const MAX_ACCUMULATOR_BYTES: usize = 16 << 20;
 
-/// A task that suits its table and its chunk.
+/// A task that has been checked against its design and its chunk.
 #[derive(Clone, Copy)]
 pub(crate) struct TiledTask<'a> {
     pub chunk: &'a Chunk,
-    pub table: &'a Table,
+    pub design: &'a RowMajorDesign,
     pub task: &'a Task,
 }
 
-/// The jobs' chunks must all have the same people. `None` if some record does not decode.
+/// Answers the tasks in order. Their chunks must all have the same samples. Returns `None` if a
+/// record does not decode.
 pub(crate) fn answer(
     level: SimdLevel,
-    jobs: &[TiledTask],
-    slabs: &mut Vec<Slab>,
+    tasks: &[TiledTask],
+    blocks: &mut Vec<SampleBlock>,
 ) -> Option<Vec<Partials>> {
-    let answers = dispatch(level, Jobs { jobs, slabs })?;
-    let mut answers = answers.into_iter().map(|answer| answer.expect("every variant is answered"));
-    Some(jobs.iter().map(|job| pack(job.task, &mut answers)).collect())
+    let results = dispatch(level, TiledTasks { tasks, blocks })?;
+    let mut results = results.into_iter().map(|answer| answer.expect("every variant is answered"));
+    Some(tasks.iter().map(|chunk_task| pack(chunk_task.task, &mut results)).collect())
 }
 
-enum Answer {
+/// The sums of one variant in one task.
+enum VariantResult {
     DosageCounts(DosageCounts),
     NullStats(NullStats),
     CrossProducts(CrossProducts),
@@ -69,15 +78,16 @@ enum Answer {
     Evaluation(Evaluation),
 }
 
-/// For each job's variants in turn.
-type Answers = Vec<Option<Answer>>;
+/// The results for each task's variants in turn. An entry is `None` until a kernel fills it in.
+type VariantResults = Vec<Option<VariantResult>>;
 
-fn pack(task: &Task, answers: impl Iterator<Item = Answer>) -> Partials {
-    let answers = answers.take(task.variants().len());
+/// Takes the next results, one for each variant of `task`, and collects them into its reply.
+fn pack(task: &Task, results: impl Iterator<Item = VariantResult>) -> Partials {
+    let results = results.take(task.variants().len());
     macro_rules! all {
         ($kind:ident) => {
-            answers
-                .filter_map(|one| if let Answer::$kind(it) = one { Some(it) } else { None })
+            results
+                .filter_map(|one| if let VariantResult::$kind(it) = one { Some(it) } else { None })
                 .collect()
         };
     }
@@ -92,135 +102,162 @@ fn pack(task: &Task, answers: impl Iterator<Item = Answer>) -> Partials {
     }
 }
 
-/// What is asked about one variant.
-struct Request<'a, T> {
-    /// Its place among the answers.
+/// What one task asks about one variant.
+struct VariantRequest<'a, T> {
+    /// The index of its entry in the results.
     id: usize,
-    slot: Slot,
-    asked: &'a T,
+    slot: VariantSlot,
+    parameters: &'a T,
 }
 
-impl<T> Request<'_, T> {
-    fn about(&self, slot: Slot) -> Self {
+impl<T> VariantRequest<'_, T> {
+    /// Returns the same request for the dosages in another slot.
+    fn with_slot(&self, slot: VariantSlot) -> Self {
         Self { slot, ..*self }
     }
 }
 
-/// All that one scan asks in a sitting.
+/// All the requests of one scan in a fused run, grouped by the kernel that answers them.
 #[derive(Default)]
-struct Agenda<'a> {
-    counts: Vec<Request<'a, ()>>,
-    male_counts: Vec<Request<'a, ()>>,
-    surveys: Vec<Request<'a, u32>>,
-    products: Vec<Request<'a, GenotypeCoding>>,
-    series: Vec<Request<'a, GenotypeCoding>>,
-    /// In float32, and in float64.
-    probes: [Vec<Request<'a, ProfilePoint>>; 2],
-    points: Vec<Request<'a, NewtonPoint>>,
+struct RequestsByKind<'a> {
+    counts: Vec<VariantRequest<'a, ()>>,
+    male_counts: Vec<VariantRequest<'a, ()>>,
+    null_stats: Vec<VariantRequest<'a, u32>>,
+    products: Vec<VariantRequest<'a, GenotypeCoding>>,
+    null_derivatives: Vec<VariantRequest<'a, GenotypeCoding>>,
+    /// The requests to be computed in float32, and those to be computed in float64.
+    profile_points: [Vec<VariantRequest<'a, ProfilePoint>>; 2],
+    newton_points: Vec<VariantRequest<'a, NewtonPoint>>,
 }
 
-impl<'a> Agenda<'a> {
+impl<'a> RequestsByKind<'a> {
     #[inline(always)]
-    fn add(&mut self, id: usize, slot: Slot, work: &'a Work, place: usize) {
+    fn add(&mut self, id: usize, slot: VariantSlot, work: &'a Work, index: usize) {
         match work {
-            Work::Count => self.counts.push(Request { id, slot, asked: &() }),
-            Work::CountMales => self.male_counts.push(Request { id, slot, asked: &() }),
-            Work::NullStats { enough } => self.surveys.push(Request { id, slot, asked: enough }),
+            Work::Count => self.counts.push(VariantRequest { id, slot, parameters: &() }),
+            Work::CountMales => self.male_counts.push(VariantRequest { id, slot, parameters: &() }),
+            Work::NullStats { enough } => {
+                self.null_stats.push(VariantRequest { id, slot, parameters: enough })
+            }
             Work::CrossProducts(all) => {
-                self.products.push(Request { id, slot, asked: &all[place] })
+                self.products.push(VariantRequest { id, slot, parameters: &all[index] })
             }
             Work::DerivativesAtNull(all) => {
-                self.series.push(Request { id, slot, asked: &all[place] })
+                self.null_derivatives.push(VariantRequest { id, slot, parameters: &all[index] })
             }
             Work::DerivativesAt(all) => {
-                let asked = &all[place];
-                self.probes[usize::from(asked.precise)].push(Request { id, slot, asked });
+                let parameters = &all[index];
+                self.profile_points[usize::from(parameters.precise)].push(VariantRequest {
+                    id,
+                    slot,
+                    parameters,
+                });
             }
-            Work::Evaluate(all) => self.points.push(Request { id, slot, asked: &all[place] }),
+            Work::Evaluate(all) => {
+                self.newton_points.push(VariantRequest { id, slot, parameters: &all[index] })
+            }
         }
     }
 
-    /// Answers about the rare variants, and sets up tours for the others.
-    fn plan<V: Lanes>(self, table: &'a Table, sitting: &mut Sitting<'a, '_>) -> Option<()> {
+    /// Answers the requests on rare variants at once, and adds visitors to `fused` for the others.
+    fn plan<V: Lanes>(
+        self,
+        design: &'a RowMajorDesign,
+        fused: &mut FusedRun<'a, '_>,
+    ) -> Option<()> {
         fn each<'a, 'b, T>(
-            kernel: fn(&'a Table, Vec<Request<'a, T>>, &mut Sitting<'a, 'b>) -> Option<()>,
-            table: &'a Table,
-            requests: Vec<Request<'a, T>>,
-            sitting: &mut Sitting<'a, 'b>,
+            kernel: fn(
+                &'a RowMajorDesign,
+                Vec<VariantRequest<'a, T>>,
+                &mut FusedRun<'a, 'b>,
+            ) -> Option<()>,
+            design: &'a RowMajorDesign,
+            requests: Vec<VariantRequest<'a, T>>,
+            fused: &mut FusedRun<'a, 'b>,
         ) -> Option<()> {
-            if requests.is_empty() { Some(()) } else { kernel(table, requests, sitting) }
+            if requests.is_empty() { Some(()) } else { kernel(design, requests, fused) }
         }
-        let survey = match table.family {
-            Family::Logistic => survey::plan::<V>,
-            Family::Linear => survey::plan::<V::Wide>,
+        let plan_null_stats = match design.family {
+            Family::Logistic => null_stats::plan::<V>,
+            Family::Linear => null_stats::plan::<V::Wide>,
         };
-        let [singles, doubles] = self.probes;
-        each(tally::plan::<V, false>, table, self.counts, sitting)?;
-        each(tally::plan::<V, true>, table, self.male_counts, sitting)?;
-        each(survey, table, self.surveys, sitting)?;
-        each(multiply::plan::<V::Wide>, table, self.products, sitting)?;
-        each(series::plan::<V>, table, self.series, sitting)?;
-        each(probe::plan::<V>, table, singles, sitting)?;
-        each(probe::plan::<V::Wide>, table, doubles, sitting)?;
-        each(evaluate::plan::<V::Wide>, table, self.points, sitting)
+        let [singles, doubles] = self.profile_points;
+        each(counts::plan::<V, false>, design, self.counts, fused)?;
+        each(counts::plan::<V, true>, design, self.male_counts, fused)?;
+        each(plan_null_stats, design, self.null_stats, fused)?;
+        each(cross_products::plan::<V::Wide>, design, self.products, fused)?;
+        each(null_derivatives::plan::<V>, design, self.null_derivatives, fused)?;
+        each(derivatives::plan::<V>, design, singles, fused)?;
+        each(derivatives::plan::<V::Wide>, design, doubles, fused)?;
+        each(evaluate::plan::<V::Wide>, design, self.newton_points, fused)
     }
 }
 
-/// Variants and scans that go through the people together.
-struct Sitting<'a, 'b> {
-    reel: Reel<'b>,
-    tours: Vec<Box<dyn Tour + 'a>>,
-    answers: &'b mut Answers,
+/// The variants and scans that share one pass over the samples.
+struct FusedRun<'a, 'b> {
+    decoder: SharedDecoder<'b>,
+    visitors: Vec<Box<dyn BlockVisitor + 'a>>,
+    results: &'b mut VariantResults,
 }
 
-struct Jobs<'a> {
-    jobs: &'a [TiledTask<'a>],
-    slabs: &'a mut Vec<Slab>,
+struct TiledTasks<'a> {
+    tasks: &'a [TiledTask<'a>],
+    blocks: &'a mut Vec<SampleBlock>,
 }
 
-impl Vectorised for Jobs<'_> {
-    type Output = Option<Answers>;
+impl Vectorised for TiledTasks<'_> {
+    type Output = Option<VariantResults>;
 
-    fn run<V: Lanes<Real = f32>>(self) -> Option<Answers> {
-        let places = self.jobs.iter().flat_map(|job| repeat(job).zip(0..job.task.variants().len()));
-        let mut waiting = places.peekable();
-        let mut answers = Vec::new();
-        while let Some(people) = waiting.peek().map(|(job, _)| job.table.people()) {
-            let (mut reel, mut agendas) = (Reel::new(people, self.slabs), BTreeMap::new());
+    fn run<V: Lanes<Real = f32>>(self) -> Option<VariantResults> {
+        let indices = self
+            .tasks
+            .iter()
+            .flat_map(|chunk_task| repeat(chunk_task).zip(0..chunk_task.task.variants().len()));
+        let mut waiting = indices.peekable();
+        let mut results = Vec::new();
+        while let Some(samples) = waiting.peek().map(|(chunk_task, _)| chunk_task.design.samples())
+        {
+            let (mut decoder, mut requests_by_scan) =
+                (SharedDecoder::new(samples, self.blocks), BTreeMap::new());
             let mut bytes = 0;
-            while bytes < MOST_SUMS_BYTES
-                && let Some((&TiledTask { chunk, table, task }, place)) = waiting.next()
+            while bytes < MAX_ACCUMULATOR_BYTES
+                && let Some((&TiledTask { chunk, design, task }, index)) = waiting.next()
             {
-                let key = std::ptr::from_ref(table);
-                let (_, agenda) = agendas.entry(key).or_insert((table, Agenda::default()));
-                let slot = reel.slot(chunk, task.variants()[place])?;
-                agenda.add(answers.len(), slot, task.work(), place);
-                answers.push(None);
-                bytes += size_of::<V>() * most_sums(task.work(), table.columns);
+                let key = std::ptr::from_ref(design);
+                let (_, requests) =
+                    requests_by_scan.entry(key).or_insert((design, RequestsByKind::default()));
+                let slot = decoder.slot(chunk, task.variants()[index])?;
+                requests.add(results.len(), slot, task.work(), index);
+                results.push(None);
+                bytes += size_of::<V>() * estimate_accumulators(task.work(), design.columns);
             }
-            let mut sitting = Sitting { reel, tours: Vec::new(), answers: &mut answers };
-            for (table, agenda) in agendas.into_values() {
-                agenda.plan::<V>(table, &mut sitting)?;
+            let mut fused = FusedRun { decoder, visitors: Vec::new(), results: &mut results };
+            for (design, requests) in requests_by_scan.into_values() {
+                requests.plan::<V>(design, &mut fused)?;
             }
-            sitting.go_round(people)?;
+            fused.run(samples)?;
         }
-        Some(answers)
+        Some(results)
     }
 }
 
-/// Roughly, for one variant.
-fn most_sums(work: &Work, columns: usize) -> usize {
+/// Estimates the number of accumulators that one variant needs.
+fn estimate_accumulators(work: &Work, columns: usize) -> usize {
     if let Work::Evaluate(_) = work { (columns + 4).pow(2) / 2 } else { 3 * (columns + 3) }
 }
 
-impl Sitting<'_, '_> {
-    fn go_round(mut self, people: usize) -> Option<()> {
-        for start in (0..people).step_by(SLAB) {
-            for tour in &mut self.tours {
-                tour.visit(start..people.min(start + SLAB), &mut Feed::Everyone(&mut self.reel))?;
+impl FusedRun<'_, '_> {
+    /// Passes each block of samples to every visitor, and then collects their results.
+    fn run(mut self, samples: usize) -> Option<()> {
+        for start in (0..samples).step_by(BLOCK_SAMPLES) {
+            for visitor in &mut self.visitors {
+                visitor.visit(
+                    start..samples.min(start + BLOCK_SAMPLES),
+                    &mut DosageSource::AllSamples(&mut self.decoder),
+                )?;
             }
         }
-        self.tours.into_iter().for_each(|tour| tour.finish(self.answers));
+        self.visitors.into_iter().for_each(|visitor| visitor.finish(self.results));
         Some(())
     }
 }

@@ -1,18 +1,24 @@
-//! The two matrix products that every kernel is made of, on columns that sit in the L1 cache.
+//! Provides the two matrix products that every kernel is built from: linear combinations of
+//! columns, and dot products between columns. Both use register blocking on columns that are in the
+//! L1 cache.
 
-use crate::simd::Lanes;
+use crate::simd::{Lanes, MAX_LANES};
 
-/// The vectors in a column. Few enough that a tile fits the cache, and that a float32 sum over a
-/// column keeps nearly all its bits.
-pub(super) const STEPS: usize = 32;
+/// The number of vectors in a tile's column. It is small enough that a tile fits the L1 cache, and
+/// that a float32 sum over a column keeps nearly all its precision.
+pub(super) const TILE_VECTORS: usize = 32;
 
-pub(super) type Column<V> = [V; STEPS];
+/// The number of samples in a tile at the widest vector width.
+pub(super) const MAX_TILE_SAMPLES: usize = MAX_LANES * TILE_VECTORS;
 
-/// `target = Σ coefficients[j] columns[j]`, on the first `steps` vectors.
+/// One number for each sample of a tile.
+pub(super) type TileColumn<V> = [V; TILE_VECTORS];
+
+/// Sets `target = Σ coefficients[j] columns[j]`, on the first `steps` vectors.
 pub(super) fn write_combination<V: Lanes>(
-    target: &mut Column<V>,
+    target: &mut TileColumn<V>,
     coefficients: &[V::Real],
-    columns: &[Column<V>],
+    columns: &[TileColumn<V>],
     steps: usize,
 ) {
     combine::<V, 1, false>(
@@ -23,14 +29,15 @@ pub(super) fn write_combination<V: Lanes>(
     );
 }
 
-/// The variants that go through a product together, so that each load serves several.
-pub(super) const GROUP: usize = 4;
+/// The number of variants that go through a product together, so that each load serves several.
+/// Tuned: see the timings in `journal/kernels.md`.
+pub(super) const GROUP_VARIANTS: usize = 4;
 
-/// `targets[a] = Σ coefficients[j][a] columns[j]`, or `+=` if it `ADDS`.
+/// Sets `targets[a] = Σ coefficients[j][a] columns[j]`, or adds that sum if `ADDS` is true.
 pub(super) fn combine<V: Lanes, const G: usize, const ADDS: bool>(
-    targets: &mut [Column<V>; G],
+    targets: &mut [TileColumn<V>; G],
     coefficients: &[[V::Real; G]],
-    columns: &[Column<V>],
+    columns: &[TileColumn<V>],
     steps: usize,
 ) {
     if ADDS && coefficients.is_empty() {
@@ -49,12 +56,12 @@ pub(super) fn combine<V: Lanes, const G: usize, const ADDS: bool>(
 /// Columns are used in runs of `R` vectors, which keeps `G R` additions in flight.
 #[inline(always)]
 fn combine_in_runs<V: Lanes, const G: usize, const R: usize, const ADDS: bool>(
-    targets: &mut [Column<V>; G],
+    targets: &mut [TileColumn<V>; G],
     coefficients: &[[V::Real; G]],
-    columns: &[Column<V>],
+    columns: &[TileColumn<V>],
     steps: usize,
 ) {
-    for run in 0..steps.div_ceil(R).min(STEPS / R) {
+    for run in 0..steps.div_ceil(R).min(TILE_VECTORS / R) {
         let mut sums = [[V::zeroed(); R]; G];
         for a in 0..if ADDS { G } else { 0 } {
             sums[a] = targets[a].as_chunks().0[run];
@@ -73,11 +80,11 @@ fn combine_in_runs<V: Lanes, const G: usize, const R: usize, const ADDS: bool>(
     }
 }
 
-/// `sums[j][a] += left[a] · right[j]`, lane by lane.
+/// Adds the dot product of `left[a]` and `right[j]` to `sums[j * A + a]`, keeping the lanes apart.
 pub(super) fn add_products<V: Lanes, const A: usize>(
     sums: &mut [V],
-    left: [&Column<V>; A],
-    mut right: &[Column<V>],
+    left: [&TileColumn<V>; A],
+    mut right: &[TileColumn<V>],
     steps: usize,
 ) {
     let mut sums = sums.as_chunks_mut::<A>().0;
@@ -97,11 +104,12 @@ pub(super) fn add_products<V: Lanes, const A: usize>(
     }
 }
 
+/// Computes `A` by `B` dot products, with all their accumulators in registers.
 #[inline(always)]
 fn block<V: Lanes, const A: usize, const B: usize>(
     sums: &mut [[V; A]],
-    left: [&Column<V>; A],
-    right: &[Column<V>],
+    left: [&TileColumn<V>; A],
+    right: &[TileColumn<V>],
     steps: usize,
 ) {
     let (sums, right) = (&mut sums[..B], &right[..B]);
@@ -109,42 +117,50 @@ fn block<V: Lanes, const A: usize, const B: usize>(
         #[inline(always)]
         move || {
             let (sums, right) = (&mut sums[..B], &right[..B]);
-            let mut fresh = [[V::zeroed(); A]; B];
-            for step in 0..steps.min(STEPS) {
-                // The fewer columns' terms are held in registers, while the others pass.
+            let mut partial = [[V::zeroed(); A]; B];
+            for step in 0..steps.min(TILE_VECTORS) {
+                // The side with fewer columns is held in registers, while the other side is
+                // streamed.
                 if A < B {
                     for b in 0..B {
                         for a in 0..A {
-                            fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                            partial[b][a] = left[a][step].mul_add(right[b][step], partial[b][a]);
                         }
                     }
                 } else {
                     for a in 0..A {
                         for b in 0..B {
-                            fresh[b][a] = left[a][step].mul_add(right[b][step], fresh[b][a]);
+                            partial[b][a] = left[a][step].mul_add(right[b][step], partial[b][a]);
                         }
                     }
                 }
             }
             for b in 0..B {
-                add_each(&mut sums[b], fresh[b]);
+                add_each(&mut sums[b], partial[b]);
             }
         },
     );
 }
 
+/// Adds `partial` to the first `N` accumulators.
 #[inline(always)]
-pub(super) fn add_each<V: Lanes, const N: usize>(sums: &mut [V], fresh: [V; N]) {
-    for (sum, fresh) in sums[..N].iter_mut().zip(fresh) {
-        *sum = *sum + fresh;
+pub(super) fn add_each<V: Lanes, const N: usize>(sums: &mut [V], partial: [V; N]) {
+    for (sum, partial) in sums[..N].iter_mut().zip(partial) {
+        *sum = *sum + partial;
     }
 }
 
-pub(super) fn multiply<V: Lanes>(to: &mut Column<V>, a: &Column<V>, b: &Column<V>, steps: usize) {
+/// Sets `to` to the elementwise product of `a` and `b`.
+pub(super) fn multiply<V: Lanes>(
+    to: &mut TileColumn<V>,
+    a: &TileColumn<V>,
+    b: &TileColumn<V>,
+    steps: usize,
+) {
     V::enabled(
         #[inline(always)]
         move || {
-            (0..steps.min(STEPS)).for_each(
+            (0..steps.min(TILE_VECTORS)).for_each(
                 #[inline(always)]
                 |i| to[i] = a[i] * b[i],
             )
@@ -152,31 +168,34 @@ pub(super) fn multiply<V: Lanes>(to: &mut Column<V>, a: &Column<V>, b: &Column<V
     );
 }
 
-/// The weighted products of columns with each other, computed two rows at a time.
-pub(super) struct Gram {
+/// The layout of a weighted Gram matrix X'WX among a kernel's accumulators. Its lower triangle is
+/// computed two rows at a time.
+pub(super) struct WeightedGram {
     pub order: usize,
 }
 
-impl Gram {
-    pub fn sums(&self) -> usize {
+impl WeightedGram {
+    /// Returns the number of accumulators that the matrix takes.
+    pub(crate) fn sums(&self) -> usize {
         Self::start_of(self.order.next_multiple_of(2))
     }
 
-    /// Where the sums of the pair of rows that holds row `i` start.
+    /// Returns the index of the first accumulator of the two rows that include row `i`.
     fn start_of(i: usize) -> usize {
         2 * (i / 2) * (i / 2 + 1)
     }
 
-    /// Where entry (i, j) is among the sums, for j <= i.
-    pub fn place(i: usize, j: usize) -> usize {
+    /// Returns the index of the accumulator of entry (i, j), for j <= i.
+    pub(crate) fn index(i: usize, j: usize) -> usize {
         Self::start_of(i) + 2 * j + i % 2
     }
 
-    pub fn add<V: Lanes>(
+    /// Adds one tile's terms. `upper` and `lower` are temporary columns.
+    pub(crate) fn add<V: Lanes>(
         sums: &mut [V],
-        columns: &[Column<V>],
-        weights: &Column<V>,
-        [upper, lower]: &mut [Column<V>; 2],
+        columns: &[TileColumn<V>],
+        weights: &TileColumn<V>,
+        [upper, lower]: &mut [TileColumn<V>; 2],
         steps: usize,
     ) {
         for i in (0..columns.len()).step_by(2) {

@@ -1,14 +1,16 @@
-//! Numbers by person, laid out so that float32 kernels read half the bytes and float64 ones lose
-//! no bit.
+//! Stores a matrix with one row for each sample, as float32 values plus exact corrections.
+//!
+//! Float32 kernels then read half the bytes, and float64 kernels lose no precision.
 
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::simd::{Lanes, MOST_LANES, Real, join, prefetch, split};
+use crate::simd::{Lanes, MAX_LANES, Real, join, prefetch, split};
 
-/// So many zeros of 32 bits. Carriers are fetched from all over, which huge pages make quicker.
+/// Maps this many zeroed 32-bit words. It asks for huge pages, because carriers' rows are read at
+/// random and would otherwise miss the TLB.
 fn zeros(words: usize) -> MmapMut {
     let pages = MmapMut::map_anon(4 * words).expect("there is memory for the design");
     #[cfg(target_os = "linux")]
@@ -16,44 +18,53 @@ fn zeros(words: usize) -> MmapMut {
     pages
 }
 
-pub(super) struct Rows {
-    /// The last row is nobody's, and all zeros.
-    people: usize,
+/// A row-major matrix whose numbers are stored in the two parts that [`split`] gives.
+pub(super) struct SplitRows {
+    /// The number of samples. One more row follows them, which is all zeros and fills unused lanes.
+    samples: usize,
     width: usize,
-    /// Rows of singles are padded, so that with up to 14 covariates each is in one cache line.
+    /// The distance between rows of `singles`. They are padded, so that with up to 14 covariates
+    /// each lies in one cache line.
     stride: usize,
     singles: MmapMut,
-    rests: MmapMut,
+    corrections: MmapMut,
 }
 
-impl Rows {
-    pub fn zeros(people: usize, width: usize) -> Self {
+impl SplitRows {
+    pub(crate) fn zeros(samples: usize, width: usize) -> Self {
         let stride = width.next_multiple_of(8);
         // A vector that starts in the last row may end beyond it.
-        let singles = zeros((people + 1) * stride + MOST_LANES);
-        Self { people, width, stride, singles, rests: zeros((people + 1) * width + MOST_LANES) }
+        let singles = zeros((samples + 1) * stride + MAX_LANES);
+        Self {
+            samples,
+            width,
+            stride,
+            singles,
+            corrections: zeros((samples + 1) * width + MAX_LANES),
+        }
     }
 
-    pub fn people(&self) -> usize {
-        self.people
+    pub(crate) fn samples(&self) -> usize {
+        self.samples
     }
 
-    pub fn width(&self) -> usize {
+    pub(crate) fn width(&self) -> usize {
         self.width
     }
 
-    pub fn set(&mut self, person: usize, row: &[f64]) {
-        let singles = &mut cast_slice_mut(&mut self.singles)[person * self.stride..];
-        let slots =
-            singles.iter_mut().zip(&mut cast_slice_mut(&mut self.rests)[person * self.width..]);
+    pub(crate) fn set(&mut self, sample: usize, row: &[f64]) {
+        let singles = &mut cast_slice_mut(&mut self.singles)[sample * self.stride..];
+        let slots = singles
+            .iter_mut()
+            .zip(&mut cast_slice_mut(&mut self.corrections)[sample * self.width..]);
         slots.zip(row).for_each(|((single, rest), &number)| (*single, *rest) = split(number));
     }
 
-    pub fn get(&self, person: usize) -> impl Iterator<Item = f64> {
-        let singles = &self.singles()[person * self.stride..][..self.width];
+    pub(crate) fn get(&self, sample: usize) -> impl Iterator<Item = f64> {
+        let singles = &self.singles()[sample * self.stride..][..self.width];
         singles
             .iter()
-            .zip(&self.rests()[person * self.width..])
+            .zip(&self.corrections()[sample * self.width..])
             .map(|(&single, &rest)| join(single, rest))
     }
 
@@ -63,60 +74,64 @@ impl Rows {
     }
 
     #[inline(always)]
-    fn rests(&self) -> &[i32] {
-        cast_slice(&self.rests)
+    fn corrections(&self) -> &[i32] {
+        cast_slice(&self.corrections)
     }
 
-    /// A person's numbers from place `from` on. Those beyond the row mean nothing.
+    /// Loads a sample's numbers from column `from` on. Lanes beyond the row's end are unspecified.
     #[inline(always)]
-    pub fn vector<V: Lanes>(&self, person: usize, from: usize) -> V {
-        let rests =
-            if V::Real::IS_SINGLE { &[] } else { &self.rests()[person * self.width + from..] };
-        V::from_split(&self.singles()[person * self.stride + from..], rests)
+    pub(crate) fn vector<V: Lanes>(&self, sample: usize, from: usize) -> V {
+        let corrections = if V::Real::IS_SINGLE {
+            &[]
+        } else {
+            &self.corrections()[sample * self.width + from..]
+        };
+        V::from_split(&self.singles()[sample * self.stride + from..], corrections)
     }
 
-    /// The same for `V::COUNT` people in a row, who must all be in the table.
+    /// Does what [`Self::vector`] does for `V::COUNT` consecutive samples, which must all exist.
     #[inline(always)]
-    pub fn vectors<V: Lanes>(&self, first: usize, from: usize, to: &mut [V; MOST_LANES]) {
-        let (mut singles, mut rests) = (&self.singles()[first * self.stride + from..], &[][..]);
+    pub(crate) fn vectors<V: Lanes>(&self, first: usize, from: usize, to: &mut [V; MAX_LANES]) {
+        let (mut singles, mut corrections) =
+            (&self.singles()[first * self.stride + from..], &[][..]);
         if !V::Real::IS_SINGLE {
-            rests = &self.rests()[first * self.width + from..];
+            corrections = &self.corrections()[first * self.width + from..];
         }
         for vector in &mut to[..V::COUNT] {
-            *vector = V::from_split(singles, rests);
+            *vector = V::from_split(singles, corrections);
             singles = &singles[self.stride..];
             if !V::Real::IS_SINGLE {
-                rests = &rests[self.width..];
+                corrections = &corrections[self.width..];
             }
         }
     }
 
-    /// Asks the memory for these people's rows.
+    /// Prefetches the rows of a range of samples.
     #[inline(always)]
-    pub fn prefetch_all<V: Lanes>(&self, people: Range<usize>) {
-        for word in (people.start * self.stride..people.end * self.stride).step_by(16) {
+    pub(crate) fn prefetch_all<V: Lanes>(&self, samples: Range<usize>) {
+        for word in (samples.start * self.stride..samples.end * self.stride).step_by(16) {
             prefetch(&self.singles, word);
         }
         if !V::Real::IS_SINGLE {
-            for word in (people.start * self.width..people.end * self.width).step_by(16) {
-                prefetch(&self.rests, word);
+            for word in (samples.start * self.width..samples.end * self.width).step_by(16) {
+                prefetch(&self.corrections, word);
             }
         }
     }
 
-    /// Asks the memory for what [`Self::vector`] will read of a person.
+    /// Prefetches what [`Self::vector`] will read of one sample.
     #[inline(always)]
-    pub fn prefetch<V: Lanes>(&self, person: usize) {
-        let mut place = 0;
-        while place < self.width {
-            prefetch(&self.singles, person * self.stride + place);
+    pub(crate) fn prefetch<V: Lanes>(&self, sample: usize) {
+        let mut index = 0;
+        while index < self.width {
+            prefetch(&self.singles, sample * self.stride + index);
             if !V::Real::IS_SINGLE {
-                prefetch(&self.rests, person * self.width + place);
+                prefetch(&self.corrections, sample * self.width + index);
             }
-            place += 16;
+            index += 16;
         }
         if !V::Real::IS_SINGLE {
-            prefetch(&self.rests, (person + 1) * self.width - 1);
+            prefetch(&self.corrections, (sample + 1) * self.width - 1);
         }
     }
 }

@@ -1,117 +1,118 @@
-//! A few hundred people's rows, turned into columns. One tile serves all the variants of a task.
+//! Loads a tile: a few hundred samples' design rows, transposed into columns of vectors. One tile
+//! serves all the variants that a kernel is working on.
 
 use std::ops::Range;
 
 use cofit_core::Family;
 
-use super::products::{Column, STEPS};
-use super::reel::{Feed, Slot};
-use super::rows::Rows;
-use super::span::Span;
-use super::table::{COVARIATES, PREDICTOR, RESIDUAL, Table};
-use crate::simd::{Lanes, MOST_LANES, Real, reals};
+use super::decoder::{DosageSource, VariantSlot};
+use super::design::{COVARIATES, PREDICTOR, RESIDUAL, RowMajorDesign};
+use super::dosage_slice::DosageSlice;
+use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn};
+use super::rows::SplitRows;
+use crate::simd::{Lanes, MAX_LANES, Real, reals};
 
-/// The most people in a tile, at any width.
-pub(super) const MOST_PEOPLE: usize = MOST_LANES * STEPS;
-/// So many people ahead, rows are asked for early enough to cover the wait for memory.
-const AHEAD: usize = 32;
+/// How many samples ahead rows are prefetched, so as to hide the memory latency.
+const PREFETCH_DISTANCE_SAMPLES: usize = 32;
 
-/// A hash of each place, for a whole number of tiles. They must follow no pattern: the multiples of
-/// a number would all be rounded the same way at some allele frequencies.
-static SCATTERED: [u16; 16 * MOST_PEOPLE] = {
-    let (mut codes, mut place) = ([0; 16 * MOST_PEOPLE], 0);
-    while place < codes.len() {
-        let mixed = (place as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        codes[place] = ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 48) as u16;
-        place += 1;
+/// A pseudo-random code for each sample position, for a whole number of tiles. They are hashed
+/// because the multiples of a number would all be rounded the same way at some allele frequencies.
+static DITHER_CODES: [u16; 16 * MAX_TILE_SAMPLES] = {
+    let (mut codes, mut index) = ([0; 16 * MAX_TILE_SAMPLES], 0);
+    while index < codes.len() {
+        let mixed = (index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        codes[index] = ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 48) as u16;
+        index += 1;
     }
     codes
 };
 
-/// Whom a kernel visits.
+/// The samples that a kernel visits.
 #[derive(Clone, Copy)]
-pub(super) enum People<'a> {
+pub(super) enum SampleSelection<'a> {
     All,
     Listed(&'a [u32]),
 }
 
-impl People<'_> {
-    pub fn count(self, table: &Table) -> usize {
+impl SampleSelection<'_> {
+    pub(crate) fn count(self, design: &RowMajorDesign) -> usize {
         match self {
-            Self::All => table.people(),
+            Self::All => design.samples(),
             Self::Listed(list) => list.len(),
         }
     }
 
-    /// The row of the person at `place`. Beyond the last it is nobody's.
+    /// Returns the row of the selection's sample at `index`. Beyond the last sample it returns the
+    /// row of zeros.
     #[inline(always)]
-    pub fn row(self, place: usize, rows: &Rows) -> usize {
-        let person = match self {
-            Self::All => place,
-            Self::Listed(list) => list.get(place).map_or(usize::MAX, |&person| person as usize),
+    pub(crate) fn row(self, index: usize, rows: &SplitRows) -> usize {
+        let sample = match self {
+            Self::All => index,
+            Self::Listed(list) => list.get(index).map_or(usize::MAX, |&sample| sample as usize),
         };
-        person.min(rows.people())
+        sample.min(rows.samples())
     }
 }
 
-pub(super) struct Tile<V> {
-    /// A row's numbers with the constant before the covariates, then room for the genotype, and
-    /// for what the last transposed block reads beyond a row.
-    store: Vec<Column<V>>,
+/// The design, null residuals and null weights of one tile of samples.
+pub(super) struct DesignTile<V> {
+    /// The columns of the rows, with the constant inserted before the covariates. After them is
+    /// room for the genotype, and for what the last transposed block reads beyond a row's end.
+    store: Vec<TileColumn<V>>,
     columns: usize,
     family: Family,
-    pub weight: Box<Column<V>>,
-    /// Where males are halved: one for each of them, and their pooled share.
-    males: Option<(Box<Column<V>>, f64)>,
-    /// The first person's place.
+    pub weight: Box<TileColumn<V>>,
+    /// The indicator of males and their pooled share, if their dosages are halved.
+    males: Option<(Box<TileColumn<V>>, f64)>,
+    /// The index of the tile's first sample in the selection.
     start: usize,
-    /// The vectors that hold these people. Spare lanes hold nobody.
+    /// The number of vectors in use in each column. Unused lanes are filled from the row of zeros.
     pub steps: usize,
 }
 
-impl<V: Lanes> Tile<V> {
-    pub const PEOPLE: usize = STEPS * V::COUNT;
+impl<V: Lanes> DesignTile<V> {
+    pub(crate) const SAMPLES: usize = TILE_VECTORS * V::COUNT;
 
-    pub fn new(table: &Table) -> Self {
+    pub(crate) fn new(design: &RowMajorDesign) -> Self {
         let mut store =
-            vec![[V::zeroed(); STEPS]; table.rows.width().next_multiple_of(V::COUNT) + 2];
-        store[COVARIATES] = [V::of(table.constant); STEPS];
-        let weight = Box::new([V::zeroed(); STEPS]);
+            vec![[V::zeroed(); TILE_VECTORS]; design.rows.width().next_multiple_of(V::COUNT) + 2];
+        store[COVARIATES] = [V::of(design.constant); TILE_VECTORS];
+        let weight = Box::new([V::zeroed(); TILE_VECTORS]);
         Self {
             store,
-            columns: table.columns,
-            family: table.family,
+            columns: design.columns,
+            family: design.family,
             weight,
-            males: table.males.map(|share| (Box::new([V::zeroed(); STEPS]), share)),
+            males: design.males.map(|share| (Box::new([V::zeroed(); TILE_VECTORS]), share)),
             start: 0,
             steps: 0,
         }
     }
 
-    pub fn residual(&self) -> &Column<V> {
+    pub(crate) fn residual(&self) -> &TileColumn<V> {
         &self.store[RESIDUAL]
     }
 
-    pub fn predictor(&self) -> &Column<V> {
+    pub(crate) fn predictor(&self) -> &TileColumn<V> {
         &self.store[PREDICTOR]
     }
 
-    /// The design's columns.
-    pub fn design(&self) -> &[Column<V>] {
+    /// Returns the design's columns, starting with the constant.
+    pub(crate) fn design(&self) -> &[TileColumn<V>] {
         &self.store[COVARIATES..][..self.columns]
     }
 
-    /// The design's columns and then the genotype.
-    pub fn with_genotype(&self) -> &[Column<V>] {
+    /// Returns the design's columns followed by the genotype column.
+    pub(crate) fn with_genotype(&self) -> &[TileColumn<V>] {
         &self.store[COVARIATES..][..=self.columns]
     }
 
-    pub fn genotype(&self) -> &Column<V> {
+    pub(crate) fn genotype(&self) -> &TileColumn<V> {
         &self.store[COVARIATES + self.columns]
     }
 
     #[inline(always)]
-    pub fn parts(&self) -> TileParts<'_, V> {
+    pub(crate) fn parts(&self) -> TileParts<'_, V> {
         TileParts {
             design: self.design(),
             males: &self.males,
@@ -120,7 +121,7 @@ impl<V: Lanes> Tile<V> {
         }
     }
 
-    pub fn genotype_mut(&mut self) -> (TileParts<'_, V>, &mut Column<V>) {
+    pub(crate) fn genotype_mut(&mut self) -> (TileParts<'_, V>, &mut TileColumn<V>) {
         let (design, rest) = self.store[COVARIATES..].split_at_mut(self.columns);
         (
             TileParts { design, males: &self.males, start: self.start, steps: self.steps },
@@ -128,15 +129,15 @@ impl<V: Lanes> Tile<V> {
         )
     }
 
-    /// Whether each lane holds somebody who is analysed.
+    /// Returns, for each lane, whether it holds an analysed sample.
     #[inline(always)]
-    pub fn analysed(&self) -> impl Iterator<Item = bool> {
-        let telling = if self.family == Family::Logistic { RESIDUAL } else { PREDICTOR };
-        reals(&self.store[telling][..self.steps]).iter().map(|number| number.wide() != 0.0)
+    pub(crate) fn analysed(&self) -> impl Iterator<Item = bool> {
+        let indicator = if self.family == Family::Logistic { RESIDUAL } else { PREDICTOR };
+        reals(&self.store[indicator][..self.steps]).iter().map(|number| number.wide() != 0.0)
     }
 
     /// Writes w (1 - 2p), the derivative of each null weight.
-    pub fn write_slopes(&self, to: &mut Column<V>) {
+    pub(crate) fn write_slopes(&self, to: &mut TileColumn<V>) {
         V::enabled(
             #[inline(always)]
             move || {
@@ -147,17 +148,19 @@ impl<V: Lanes> Tile<V> {
         );
     }
 
-    /// Writes two parts that add up to each residual, in a proportion that differs by person.
+    /// Writes two parts that add up to each residual, in a proportion that differs by sample. This
+    /// is a form of dithering.
     ///
     /// Without continuous covariates most terms of a score are equal. In float32 they would all be
     /// rounded the same way, which has moved BETA by 3e-7.
-    pub fn split_residuals(&self, [larger, smaller]: [&mut Column<V>; 2]) {
+    pub(crate) fn split_residuals(&self, [larger, smaller]: [&mut TileColumn<V>; 2]) {
         V::enabled(
             #[inline(always)]
             move || {
-                let codes = &SCATTERED[self.start % SCATTERED.len()..];
+                let codes = &DITHER_CODES[self.start % DITHER_CODES.len()..];
                 for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
-                    // The square takes the shares off the codes' grid, which is a pattern too.
+                    // The quadratic term keeps the shares from being evenly spaced, which would
+                    // also correlate their rounding errors.
                     let draw = V::from_codes(&codes[step * V::COUNT..]) * V::of(1.0 / 65_537.0);
                     let share = draw.mul_add(draw.mul_add(V::of(0.2), V::of(0.29)), V::of(0.5));
                     larger[step] = residual * share;
@@ -167,14 +170,14 @@ impl<V: Lanes> Tile<V> {
         );
     }
 
-    /// Takes in the `people` from place `start` on.
-    pub fn load(&mut self, table: &Table, people: People, start: usize) {
+    /// Loads the tile that starts at index `start` of `samples`.
+    pub(crate) fn load(&mut self, design: &RowMajorDesign, samples: SampleSelection, start: usize) {
         self.start = start;
-        self.steps = (people.count(table) - start).min(Self::PEOPLE).div_ceil(V::COUNT);
-        let rows = &table.rows;
-        let in_a_row = match people {
-            People::All => ((rows.people() - start) / V::COUNT).min(self.steps),
-            People::Listed(_) => 0,
+        self.steps = (samples.count(design) - start).min(Self::SAMPLES).div_ceil(V::COUNT);
+        let rows = &design.rows;
+        let in_a_row = match samples {
+            SampleSelection::All => ((rows.samples() - start) / V::COUNT).min(self.steps),
+            SampleSelection::Listed(_) => 0,
         };
         for from in (0..rows.width()).step_by(V::COUNT) {
             let (store, first) = (&mut self.store[..], |step| start + step * V::COUNT);
@@ -185,7 +188,10 @@ impl<V: Lanes> Tile<V> {
                 #[inline(always)]
                 |step, block| {
                     if from == 0 {
-                        rows.prefetch_all::<V>(first(step) + AHEAD..first(step + 1) + AHEAD);
+                        rows.prefetch_all::<V>(
+                            first(step) + PREFETCH_DISTANCE_SAMPLES
+                                ..first(step + 1) + PREFETCH_DISTANCE_SAMPLES,
+                        );
                     }
                     rows.vectors(first(step), from, block);
                 },
@@ -196,11 +202,13 @@ impl<V: Lanes> Tile<V> {
                 in_a_row..self.steps,
                 #[inline(always)]
                 |step, block| {
-                    for (place, vector) in (first(step)..).zip(&mut block[..V::COUNT]) {
+                    for (index, vector) in (first(step)..).zip(&mut block[..V::COUNT]) {
                         if from == 0 {
-                            rows.prefetch::<V>(people.row(place + AHEAD, rows));
+                            rows.prefetch::<V>(
+                                samples.row(index + PREFETCH_DISTANCE_SAMPLES, rows),
+                            );
                         }
-                        *vector = rows.vector(people.row(place, rows), from);
+                        *vector = rows.vector(samples.row(index, rows), from);
                     }
                 },
             );
@@ -208,10 +216,10 @@ impl<V: Lanes> Tile<V> {
         V::enabled(
             #[inline(always)]
             || {
-                for step in 0..self.steps.min(STEPS) {
-                    let miss = self.store[RESIDUAL][step].abs();
+                for step in 0..self.steps.min(TILE_VECTORS) {
+                    let magnitude = self.store[RESIDUAL][step].abs();
                     self.weight[step] = match self.family {
-                        Family::Logistic => miss * (V::of(1.0) - miss),
+                        Family::Logistic => magnitude * (V::of(1.0) - magnitude),
                         Family::Linear => self.store[PREDICTOR][step],
                     };
                 }
@@ -223,24 +231,30 @@ impl<V: Lanes> Tile<V> {
     }
 }
 
-/// What it takes to make a genotype column.
+/// The parts of a tile that are needed to build a genotype column. They can be borrowed while that
+/// column is written.
 #[derive(Clone, Copy)]
 pub(super) struct TileParts<'a, V> {
-    pub design: &'a [Column<V>],
-    pub males: &'a Option<(Box<Column<V>>, f64)>,
+    pub design: &'a [TileColumn<V>],
+    pub males: &'a Option<(Box<TileColumn<V>>, f64)>,
     start: usize,
     pub steps: usize,
 }
 
 impl<V: Lanes> TileParts<'_, V> {
     #[inline(always)]
-    pub fn span<'a>(self, feed: &'a mut Feed, slot: Slot) -> Option<Span<'a>> {
-        feed.span(slot, self.start..self.start + self.steps * V::COUNT)
+    pub(crate) fn slice<'a>(
+        self,
+        source: &'a mut DosageSource,
+        slot: VariantSlot,
+    ) -> Option<DosageSlice<'a>> {
+        source.slice(slot, self.start..self.start + self.steps * V::COUNT)
     }
 
-    /// Halving moves the mean too, which is put back so that the column stays centred.
+    /// Halves the males' dosages in a centred column, if the design asks for that. Halving also
+    /// moves the mean, so the column is shifted to stay centred.
     #[inline(always)]
-    pub fn halve_males(self, mean: f64, centred: &mut Column<V>) {
+    pub(crate) fn halve_males(self, mean: f64, centred: &mut TileColumn<V>) {
         let Some((males, share)) = self.males else { return };
         V::enabled(
             #[inline(always)]
@@ -254,19 +268,20 @@ impl<V: Lanes> TileParts<'_, V> {
     }
 }
 
-/// Fills some `steps` of the columns for a row's places `from` on. `read` gives a step's rows.
+/// Fills the given `steps` of the tile's columns from the rows' entries at `from` and after. `read`
+/// loads one step's rows.
 fn transpose<V: Lanes>(
-    store: &mut [Column<V>],
+    store: &mut [TileColumn<V>],
     from: usize,
     steps: Range<usize>,
-    read: impl Fn(usize, &mut [V; MOST_LANES]),
+    read: impl Fn(usize, &mut [V; MAX_LANES]),
 ) {
     V::enabled(
         #[inline(always)]
         move || {
             let columns = &mut store[from..][..=V::COUNT];
-            for step in steps.take_while(|&step| step < STEPS) {
-                let mut block = [V::zeroed(); MOST_LANES];
+            for step in steps.take_while(|&step| step < TILE_VECTORS) {
+                let mut block = [V::zeroed(); MAX_LANES];
                 read(step, &mut block);
                 V::transpose(&mut block);
                 for (lane, &numbers) in block[..V::COUNT].iter().enumerate() {

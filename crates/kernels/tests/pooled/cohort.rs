@@ -1,26 +1,26 @@
-//! Small pooled cohorts, with variants chosen to hurt.
+//! Generates small pooled cohorts, with variants that are numerically difficult.
 
 use cofit_core::Family;
 use fastrand::Rng;
 
 #[derive(Clone)]
-pub struct Cohort {
+pub(crate) struct PooledCohort {
     pub family: Family,
     pub site_intercepts: bool,
     pub sites: usize,
-    /// These have one entry per person.
+    /// Each sample's site. The vectors below also have one entry for each sample.
     pub site: Vec<usize>,
     pub analysed: Vec<bool>,
     pub outcome: Vec<f64>,
     pub covariates: Vec<Vec<f64>>,
-    /// One for a male, if their dosages are halved.
+    /// The indicator of males, if their dosages are halved.
     pub male: Option<Vec<f64>>,
-    /// NaN where missing.
+    /// Each variant's dosages, NaN where missing.
     pub variants: Vec<Vec<f64>>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Derivatives {
+pub(crate) struct CohortShape {
     pub sizes: &'static [usize],
     pub covariates: usize,
     /// `None` for a quantitative trait.
@@ -28,13 +28,14 @@ pub struct Derivatives {
     pub site_intercepts: bool,
 }
 
-pub fn normal(rng: &mut Rng) -> f64 {
+pub(crate) fn normal(rng: &mut Rng) -> f64 {
     (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos()
 }
 
-impl Cohort {
-    /// Without variants. Covariates are correlated, differ between sites, and bear on the trait.
-    pub fn new(shape: Derivatives, rng: &mut Rng) -> Self {
+impl PooledCohort {
+    /// Draws a cohort without variants. Its covariates are correlated, differ between sites, and
+    /// affect the trait.
+    pub(crate) fn new(shape: CohortShape, rng: &mut Rng) -> Self {
         let sizes = shape.sizes.iter().enumerate();
         let site: Vec<usize> = sizes.flat_map(|(site, &size)| vec![site; size]).collect();
         let shifts: Vec<f64> = shape.sizes.iter().map(|_| 0.5 * normal(rng)).collect();
@@ -73,26 +74,26 @@ impl Cohort {
         cohort
     }
 
-    pub fn people_at(&self, site: usize) -> Vec<usize> {
+    pub(crate) fn samples_at(&self, site: usize) -> Vec<usize> {
         (0..self.site.len()).filter(|&i| self.site[i] == site).collect()
     }
 
     fn leave_out_if_one_sided(&mut self, site: usize) {
-        let people = self.people_at(site);
-        let has = |y| people.iter().any(|&i| self.analysed[i] && self.outcome[i] == y);
+        let samples = self.samples_at(site);
+        let has = |y| samples.iter().any(|&i| self.analysed[i] && self.outcome[i] == y);
         if !(has(0.0) && has(1.0)) {
-            people.iter().for_each(|&i| self.analysed[i] = false);
+            samples.iter().for_each(|&i| self.analysed[i] = false);
         }
     }
 
-    pub fn add_hostile_variants(&mut self, count: usize, rng: &mut Rng) {
+    pub(crate) fn add_hostile_variants(&mut self, count: usize, rng: &mut Rng) {
         for index in 0..count {
             let mut dosages = self.hard_calls(index % 9, rng);
             if rng.bool() {
-                // Imputation's blur, which also keeps separation from being exact.
-                let blur = [0.001, 0.05, 0.4][rng.usize(..3)];
+                // Imputation noise, which also keeps separation from being exact.
+                let noise = [0.001, 0.05, 0.4][rng.usize(..3)];
                 for dosage in &mut dosages {
-                    let towards_one = (1.0 - *dosage) * blur * rng.f64().powi(6);
+                    let towards_one = (1.0 - *dosage) * noise * rng.f64().powi(6);
                     *dosage = ((*dosage + towards_one) * 16384.0).round() / 16384.0;
                 }
             }
@@ -107,24 +108,24 @@ impl Cohort {
     }
 
     fn hard_calls(&self, kind: usize, rng: &mut Rng) -> Vec<f64> {
-        let people = self.site.len();
+        let samples = self.site.len();
         let affected = |i: usize| self.outcome[i] >= 1.0;
-        let cases = (0..people).filter(|&i| affected(i)).count() as f64;
+        let cases = (0..samples).filter(|&i| affected(i)).count() as f64;
         let few = 0.5 + 12.0 * rng.f64().powi(2);
         let (common, home) = (0.5 * rng.f64(), rng.usize(..self.sites));
         let odds = (7.0 * rng.f64()).exp();
         let frequency = |i: usize| match kind {
             0 => common,
-            1 => few / people as f64,
+            1 => few / samples as f64,
             2 => f64::from(affected(i)) * few / cases,
             3 => f64::from(!affected(i)) * common * common,
             4 => f64::from(self.site[i] == home) * common,
-            5 => few / people as f64 * if affected(i) { odds } else { 1.0 },
+            5 => few / samples as f64 * if affected(i) { odds } else { 1.0 },
             6 => [common * common, 1.0][usize::from(affected(i))],
             7 => self.covariates.first().map_or(0.01, |x| f64::from(x[i] > 2.0) * common),
             _ => [common / odds, common][usize::from(affected(i))],
         };
         let mut allele = |i| f64::from(rng.f64() < frequency(i));
-        (0..people).map(|i| allele(i) + allele(i)).collect()
+        (0..samples).map(|i| allele(i) + allele(i)).collect()
     }
 }

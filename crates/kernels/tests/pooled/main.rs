@@ -1,9 +1,10 @@
-//! Sites that fit together in one process get the pooled fit, on data chosen to hurt.
+//! Checks that sites which fit together in one process get the pooled fit, on numerically difficult
+//! data.
 
 mod cohort;
+mod fused;
 mod oracle;
 mod sites;
-mod together;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -14,16 +15,16 @@ use cofit_regression::NullFitError;
 use fastrand::Rng;
 use rayon::prelude::*;
 
-use crate::cohort::{Cohort, Derivatives, normal};
+use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::oracle::{Expected, Oracle};
-use crate::sites::{Path, Scan, scan, scan_by};
+use crate::sites::{KernelSettings, ScanResult, scan, scan_by};
 
 const TOLERANCE: f64 = 1e-7;
 const UNEVEN: &[usize] = &[500, 250, 120, 20, 6, 1];
-const ORDINARY: Derivatives =
-    Derivatives { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
+const ORDINARY: CohortShape =
+    CohortShape { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
 
-/// `COFIT_SEED` tries other cohorts.
+/// Returns a seeded generator. Set `COFIT_SEED` to try other cohorts.
 fn rng() -> Rng {
     Rng::with_seed(std::env::var("COFIT_SEED").map_or(1, |seed| seed.parse().unwrap()))
 }
@@ -46,25 +47,25 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
     if right && !error.is_nan() { error } else { f64::INFINITY }
 }
 
-fn check(cohort: &Cohort, min_carriers: u32) -> Scan {
-    check_by(Path::usual(), cohort, min_carriers)
+fn check(cohort: &PooledCohort, min_carriers: u32) -> ScanResult {
+    check_by(KernelSettings::usual(), cohort, min_carriers)
 }
 
-fn check_by(path: Path, cohort: &Cohort, min_carriers: u32) -> Scan {
-    let (scan, summits) = scan_by(path, cohort, min_carriers).unwrap();
+fn check_by(settings: KernelSettings, cohort: &PooledCohort, min_carriers: u32) -> ScanResult {
+    let (scan, final_predictors) = scan_by(settings, cohort, min_carriers).unwrap();
     let oracle = Oracle::new(cohort);
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
     // length of the steps decides which is reached. Such a row must still be one of them.
     let elsewhere = AtomicUsize::new(0);
-    let judge = |row: &Row| {
+    let row_error = |row: &Row| {
         let mut expected = oracle.fit(row.variant as usize, min_carriers as usize);
         let penalised = matches!(expected, Expected::Fit { method: Method::Firth, .. });
         if penalised
             && TOLERANCE < error(row, &oracle, expected)
-            && summits.contains_key(&row.variant)
+            && final_predictors.contains_key(&row.variant)
         {
-            expected = oracle.firth_from(row.variant as usize, &summits[&row.variant]);
+            expected = oracle.firth_from(row.variant as usize, &final_predictors[&row.variant]);
             elsewhere.fetch_add(1, Ordering::Relaxed);
         }
         let error = error(row, &oracle, expected);
@@ -73,7 +74,7 @@ fn check_by(path: Path, cohort: &Cohort, min_carriers: u32) -> Scan {
         }
         error
     };
-    let worst = scan.rows.par_iter().map(judge).reduce(|| 0.0, f64::max);
+    let worst = scan.rows.par_iter().map(row_error).reduce(|| 0.0, f64::max);
     let (firth, elsewhere) = (count(&scan, Method::Firth), elsewhere.into_inner());
     println!(
         "{} rows, {firth} Firth, {elsewhere} at another maximum, worst error {worst:.1e}",
@@ -83,20 +84,20 @@ fn check_by(path: Path, cohort: &Cohort, min_carriers: u32) -> Scan {
     scan
 }
 
-fn count(scan: &Scan, method: Method) -> usize {
+fn count(scan: &ScanResult, method: Method) -> usize {
     let by = |row: &&Row| matches!(row.outcome, Outcome::Fitted(_, fit) if fit.method == method);
     scan.rows.iter().filter(by).count()
 }
 
-/// With and without site intercepts, after `distort` has had its way with the cohort.
+/// Checks a cohort with and without site intercepts, after `distort` has modified it.
 fn check_hostile(
-    shape: Derivatives,
+    shape: CohortShape,
     variants: usize,
-    distort: impl Fn(&mut Cohort, &mut Rng),
-) -> [Scan; 2] {
+    distort: impl Fn(&mut PooledCohort, &mut Rng),
+) -> [ScanResult; 2] {
     let rng = &mut rng();
     [false, true].map(|site_intercepts| {
-        let mut cohort = Cohort::new(Derivatives { site_intercepts, ..shape }, rng);
+        let mut cohort = PooledCohort::new(CohortShape { site_intercepts, ..shape }, rng);
         cohort.add_hostile_variants(variants, rng);
         distort(&mut cohort, rng);
         check(&cohort, 0)
@@ -107,22 +108,22 @@ fn check_hostile(
 fn a_common_trait() {
     for scan in check_hostile(ORDINARY, 600, |_, _| ()) {
         assert!(count(&scan, Method::Firth) > 100 && count(&scan, Method::MaximumLikelihood) > 100);
-        assert!(scan.hard < 450, "the easy variants should not have to wait");
+        assert!(scan.deferred < 450, "the easy variants should not have to wait");
     }
 }
 
 #[test]
-fn every_instruction_set_and_the_plain_path() {
+fn every_engine_with_and_without_shortcuts() {
     let tiled = [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512].map(Engine::Tiled);
     let rng = &mut rng();
     for (case_rate, site_intercepts) in [(Some(0.2), false), (Some(0.2), true), (None, true)] {
         let shape =
-            Derivatives { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };
-        let mut cohort = Cohort::new(shape, rng);
+            CohortShape { sizes: &[1300, 530, 64, 7], case_rate, site_intercepts, ..ORDINARY };
+        let mut cohort = PooledCohort::new(shape, rng);
         cohort.add_hostile_variants(54, rng);
         for engine in tiled.into_iter().chain([Engine::Reference]) {
             for shortcuts in [true, false] {
-                check_by(Path { engine, shortcuts }, &cohort, 0);
+                check_by(KernelSettings { engine, shortcuts }, &cohort, 0);
             }
         }
     }
@@ -131,7 +132,7 @@ fn every_instruction_set_and_the_plain_path() {
 #[test]
 fn halved_males_with_and_without_sex_as_a_covariate() {
     for case_rate in [Some(0.2), None] {
-        let shape = Derivatives { sizes: &[2300, 900, 64], case_rate, ..ORDINARY };
+        let shape = CohortShape { sizes: &[2300, 900, 64], case_rate, ..ORDINARY };
         check_hostile(shape, 90, |cohort, _| cohort.male = Some(cohort.covariates[1].clone()));
         check_hostile(shape, 90, |cohort, rng| {
             cohort.male = Some(cohort.site.iter().map(|_| f64::from(rng.u8(..3) == 0)).collect());
@@ -140,9 +141,9 @@ fn halved_males_with_and_without_sex_as_a_covariate() {
 }
 
 #[test]
-fn dosages_on_no_grid() {
+fn unquantised_dosages() {
     for case_rate in [Some(0.2), None] {
-        let shape = Derivatives { sizes: &[2300, 1100, 64], case_rate, ..ORDINARY };
+        let shape = CohortShape { sizes: &[2300, 1100, 64], case_rate, ..ORDINARY };
         check_hostile(shape, 180, |cohort, rng| {
             let carriers = cohort.variants.iter_mut().flatten().filter(|d| 0.0 < **d && **d < 2.0);
             carriers.for_each(|d| *d *= 1.0 - 0.1 * rng.f64() * f64::from(rng.bool()));
@@ -152,29 +153,29 @@ fn dosages_on_no_grid() {
 
 #[test]
 fn one_case_in_five_hundred() {
-    let shape = Derivatives { sizes: &[5000, 2500, 1200, 300], case_rate: Some(0.002), ..ORDINARY };
-    check_hostile(Derivatives { covariates: 3, ..shape }, 90, |_, _| ());
+    let shape = CohortShape { sizes: &[5000, 2500, 1200, 300], case_rate: Some(0.002), ..ORDINARY };
+    check_hostile(CohortShape { covariates: 3, ..shape }, 90, |_, _| ());
 }
 
 #[test]
 fn tiny_sites() {
     let shape =
-        Derivatives { sizes: &[12, 9, 9, 7, 5, 4, 4, 3, 2, 1], case_rate: Some(0.5), ..ORDINARY };
-    check_hostile(Derivatives { covariates: 1, ..shape }, 400, |_, _| ());
+        CohortShape { sizes: &[12, 9, 9, 7, 5, 4, 4, 3, 2, 1], case_rate: Some(0.5), ..ORDINARY };
+    check_hostile(CohortShape { covariates: 1, ..shape }, 400, |_, _| ());
 }
 
 #[test]
 fn from_no_covariates_to_forty() {
     for case_rate in [Some(0.3), None] {
-        check_hostile(Derivatives { covariates: 0, case_rate, ..ORDINARY }, 200, |_, _| ());
-        check_hostile(Derivatives { covariates: 40, case_rate, ..ORDINARY }, 27, |_, _| ());
+        check_hostile(CohortShape { covariates: 0, case_rate, ..ORDINARY }, 200, |_, _| ());
+        check_hostile(CohortShape { covariates: 40, case_rate, ..ORDINARY }, 27, |_, _| ());
     }
 }
 
 #[test]
 fn covariates_on_raw_scales_and_with_outliers() {
     for case_rate in [Some(0.2), None] {
-        check_hostile(Derivatives { covariates: 6, case_rate, ..ORDINARY }, 90, |cohort, _| {
+        check_hostile(CohortShape { covariates: 6, case_rate, ..ORDINARY }, 90, |cohort, _| {
             cohort.covariates[3].iter_mut().for_each(|x| *x += 1e9);
             cohort.covariates[4].iter_mut().for_each(|x| *x *= 1e-25);
             cohort.covariates[5].iter_mut().for_each(|x| *x *= 1e25);
@@ -188,7 +189,7 @@ fn covariates_on_raw_scales_and_with_outliers() {
 #[test]
 fn a_quantitative_trait_in_any_units() {
     for (unit, origin) in [(1.0, 0.0), (1e-9, 0.0), (1e5, 1e9)] {
-        check_hostile(Derivatives { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
+        check_hostile(CohortShape { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
             cohort.outcome.iter_mut().for_each(|y| *y = origin + unit * *y);
         });
     }
@@ -197,7 +198,7 @@ fn a_quantitative_trait_in_any_units() {
 #[test]
 fn variants_on_both_sides_of_collinear() {
     for case_rate in [Some(0.3), None] {
-        let scans = check_hostile(Derivatives { case_rate, ..ORDINARY }, 0, |cohort, rng| {
+        let scans = check_hostile(CohortShape { case_rate, ..ORDINARY }, 0, |cohort, rng| {
             for noise in [0.0, 1e-7, 4e-6, 6e-6, 2e-5, 1e-4, 1e-3, 0.01, 0.03] {
                 let near = |x: &f64| 0.5 + x + noise * normal(rng);
                 cohort.variants.push(cohort.covariates[1].iter().map(near).collect());
@@ -211,9 +212,9 @@ fn variants_on_both_sides_of_collinear() {
 }
 
 #[test]
-fn separation_that_only_the_faintest_dosages_resist() {
+fn near_separation_by_very_small_dosages() {
     let shape =
-        Derivatives { sizes: &[3000, 2000, 1000], case_rate: Some(0.4), covariates: 2, ..ORDINARY };
+        CohortShape { sizes: &[3000, 2000, 1000], case_rate: Some(0.4), covariates: 2, ..ORDINARY };
     let scans = check_hostile(shape, 0, |cohort, rng| {
         for halvings in [12.0, 14.0, 15.0] {
             let mut carried = || (32768.0 * f64::exp2(-halvings * rng.f64())).floor() / 16384.0;
@@ -228,10 +229,10 @@ fn separation_that_only_the_faintest_dosages_resist() {
 #[test]
 fn collinear_covariates_are_dropped_in_order() {
     for case_rate in [Some(0.3), None] {
-        let scans = check_hostile(Derivatives { case_rate, ..ORDINARY }, 45, |cohort, rng| {
+        let scans = check_hostile(CohortShape { case_rate, ..ORDINARY }, 45, |cohort, rng| {
             let x = cohort.covariates.clone();
-            let people = 0..cohort.site.len();
-            let noise: Vec<f64> = people.clone().map(|_| normal(rng)).collect();
+            let samples = 0..cohort.site.len();
+            let noise: Vec<f64> = samples.clone().map(|_| normal(rng)).collect();
             let extra: [&dyn Fn(usize) -> f64; 7] = [
                 &|_| 0.1,
                 &|i| 1.0 - x[1][i],
@@ -241,7 +242,7 @@ fn collinear_covariates_are_dropped_in_order() {
                 &|i| f64::from(cohort.site[i] == 1),
                 &|i| x[0][i] * x[1][i],
             ];
-            let extra = extra.map(|value| people.clone().map(value).collect());
+            let extra = extra.map(|value| samples.clone().map(value).collect());
             cohort.covariates.extend(extra);
         });
         let dropped = scans.map(|scan| {
@@ -257,14 +258,14 @@ fn collinear_covariates_are_dropped_in_order() {
 }
 
 #[test]
-fn the_gate_needs_analysed_carriers_at_three_sites() {
+fn the_minimum_carrier_filter_needs_analysed_carriers_at_three_sites() {
     let rng = &mut rng();
-    let mut cohort = Cohort::new(Derivatives { case_rate: None, ..ORDINARY }, rng);
+    let mut cohort = PooledCohort::new(CohortShape { case_rate: None, ..ORDINARY }, rng);
     cohort.analysed = cohort.site.iter().map(|&site| site != 3).collect();
     for carriers in [[7, 7, 6, 0], [99, 99, 5, 0], [7, 7, 5, 9]] {
         let mut dosages = vec![0.49; cohort.site.len()];
         for (site, carriers) in carriers.into_iter().enumerate() {
-            cohort.people_at(site)[..carriers].iter().for_each(|&i| dosages[i] = 0.5);
+            cohort.samples_at(site)[..carriers].iter().for_each(|&i| dosages[i] = 0.5);
         }
         cohort.variants.push(dosages.iter().map(|dosage| 2.0 - dosage).collect());
         cohort.variants.push(dosages);
@@ -279,8 +280,8 @@ fn the_gate_needs_analysed_carriers_at_three_sites() {
 #[test]
 fn a_model_without_a_fit_is_explained() {
     for site_intercepts in [false, true] {
-        let cohort = Cohort::new(Derivatives { site_intercepts, ..ORDINARY }, &mut rng());
-        let failure = |spoil: &dyn Fn(&mut Cohort)| {
+        let cohort = PooledCohort::new(CohortShape { site_intercepts, ..ORDINARY }, &mut rng());
+        let failure = |spoil: &dyn Fn(&mut PooledCohort)| {
             let mut cohort = cohort.clone();
             spoil(&mut cohort);
             scan(&cohort, 0).unwrap_err()
@@ -290,13 +291,13 @@ fn a_model_without_a_fit_is_explained() {
         let separation = NullFitError::Separation { covariates: vec!["x2".into()] };
         assert_eq!(failure(&|c| c.covariates[2] = c.outcome.clone()), separation);
         for level in [3, 300] {
-            let only_controls = |c: &mut Cohort| {
+            let only_controls = |c: &mut PooledCohort| {
                 let in_level = |(i, y): (usize, &f64)| f64::from(i % level == 0 && *y == 0.0);
                 c.covariates[2] = c.outcome.iter().enumerate().map(in_level).collect();
             };
             assert_eq!(failure(&only_controls), separation);
         }
-        let explained = |c: &mut Cohort| {
+        let explained = |c: &mut PooledCohort| {
             (c.family, c.outcome) = (cofit_core::Family::Linear, c.covariates[3].clone());
         };
         assert_eq!(failure(&explained), NullFitError::TraitExplained);
@@ -306,7 +307,7 @@ fn a_model_without_a_fit_is_explained() {
 #[test]
 fn the_comparison_notices_a_planted_error() {
     let rng = &mut rng();
-    let mut cohort = Cohort::new(ORDINARY, rng);
+    let mut cohort = PooledCohort::new(ORDINARY, rng);
     cohort.variants.push(cohort.site.iter().map(|_| f64::from(rng.u8(..3))).collect());
     let (mut row, oracle) = (check(&cohort, 0).rows[0], Oracle::new(&cohort));
     let Outcome::Fitted(_, estimate) = &mut row.outcome else {

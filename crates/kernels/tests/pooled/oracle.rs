@@ -1,20 +1,20 @@
-//! The pooled fit by other means: one matrix with a dummy per site, Gram-Schmidt instead of normal
-//! equations, and plain Fisher scoring in short steps.
+//! Computes the pooled fit independently: one matrix with a dummy for each site, Gram-Schmidt
+//! instead of normal equations, and plain Fisher scoring in short steps.
 
 use cofit_core::{Family, Method};
 
-use crate::cohort::Cohort;
+use crate::cohort::PooledCohort;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Expected {
+pub(crate) enum Expected {
     Withheld,
     Collinear,
     Fit { beta: f64, se: f64, method: Method },
 }
 
-pub struct Oracle<'a> {
-    cohort: &'a Cohort,
-    people: Vec<usize>,
+pub(crate) struct Oracle<'a> {
+    cohort: &'a PooledCohort,
+    samples: Vec<usize>,
     outcome: Vec<f64>,
     /// An orthonormal basis of the intercepts and the kept covariates.
     basis: Vec<Vec<f64>>,
@@ -59,30 +59,31 @@ fn unexplained(basis: &[Vec<f64>], column: Vec<f64>) -> Option<Vec<f64>> {
 }
 
 impl<'a> Oracle<'a> {
-    pub fn new(cohort: &'a Cohort) -> Self {
-        let people: Vec<usize> = (0..cohort.site.len()).filter(|&i| cohort.analysed[i]).collect();
-        let pick = |all: &[f64]| people.iter().map(|&i| all[i]).collect::<Vec<f64>>();
-        let dummy = |site| people.iter().map(|&i| f64::from(cohort.site[i] == site)).collect();
+    pub(crate) fn new(cohort: &'a PooledCohort) -> Self {
+        let samples: Vec<usize> = (0..cohort.site.len()).filter(|&i| cohort.analysed[i]).collect();
+        let pick = |all: &[f64]| samples.iter().map(|&i| all[i]).collect::<Vec<f64>>();
+        let dummy = |site| samples.iter().map(|&i| f64::from(cohort.site[i] == site)).collect();
         let dummies = (0..cohort.sites).filter(|_| cohort.site_intercepts).map(dummy);
-        let mut basis = vec![normalised(vec![1.0; people.len()]).0];
+        let mut basis = vec![normalised(vec![1.0; samples.len()]).0];
         for column in dummies.chain(cohort.covariates.iter().map(|all| pick(all))) {
             basis.extend(unexplained(&basis, column).map(|residual| normalised(residual).0));
         }
-        let (outcome, mut null_predictor) = (pick(&cohort.outcome), vec![0.0; people.len()]);
+        let (outcome, mut null_predictor) = (pick(&cohort.outcome), vec![0.0; samples.len()]);
         if cohort.family == Family::Logistic {
-            null_predictor = climb(&basis, &outcome, null_predictor, false).expect("a null fit").0;
+            null_predictor =
+                fisher_scoring(&basis, &outcome, null_predictor, false).expect("a null fit").0;
         }
-        Self { cohort, people, outcome, basis, null_predictor }
+        Self { cohort, samples, outcome, basis, null_predictor }
     }
 
-    /// The people with a dosage, and their mean.
-    pub fn calls(&self, variant: usize) -> (usize, f64) {
-        let dosages = self.people.iter().map(|&i| self.cohort.variants[variant][i]);
+    /// Returns the number of samples with a dosage, and their mean dosage.
+    pub(crate) fn calls(&self, variant: usize) -> (usize, f64) {
+        let dosages = self.samples.iter().map(|&i| self.cohort.variants[variant][i]);
         let called: Vec<f64> = dosages.filter(|dosage| !dosage.is_nan()).collect();
         (called.len(), called.iter().sum::<f64>() / called.len().max(1) as f64)
     }
 
-    pub fn fit(&self, variant: usize, min_carriers: usize) -> Expected {
+    pub(crate) fn fit(&self, variant: usize, min_carriers: usize) -> Expected {
         let dosages = &self.cohort.variants[variant];
         let counted = |site| self.carriers(dosages, site).min(min_carriers.div_ceil(3));
         if (0..self.cohort.sites).map(counted).sum::<usize>() < min_carriers {
@@ -95,7 +96,7 @@ impl<'a> Oracle<'a> {
             let (unit, length) = normalised(genotype);
             let (residual, parts) =
                 project(&[&self.basis[..], &[unit]].concat(), centred(self.outcome.clone()));
-            let freedom = (self.people.len() - parts.len()) as f64;
+            let freedom = (self.samples.len() - parts.len()) as f64;
             let se = (dot(&residual, &residual) / freedom).sqrt() / length;
             return Expected::Fit {
                 beta: parts[parts.len() - 1] / length,
@@ -104,7 +105,8 @@ impl<'a> Oracle<'a> {
             };
         }
         let columns = [&self.basis[..], &[genotype]].concat();
-        let fit = |firth| climb(&columns, &self.outcome, self.null_predictor.clone(), firth);
+        let fit =
+            |firth| fisher_scoring(&columns, &self.outcome, self.null_predictor.clone(), firth);
         match fit(false) {
             Some((_, beta, se)) if beta.abs() <= 5.0 && se <= 5.0 => {
                 Expected::Fit { beta, se, method: Method::MaximumLikelihood }
@@ -116,12 +118,13 @@ impl<'a> Oracle<'a> {
         }
     }
 
-    /// Firth's fit by climbing from `predictor` instead of from the null fit.
-    pub fn firth_from(&self, variant: usize, predictor: &[f64]) -> Expected {
+    /// Computes Firth's fit starting from `predictor` instead of from the null fit.
+    pub(crate) fn firth_from(&self, variant: usize, predictor: &[f64]) -> Expected {
         let genotype = self.genotype(variant).unwrap();
         let start = dot(&genotype, predictor) / dot(&genotype, &genotype);
         let columns = [&self.basis[..], &[genotype]].concat();
-        let (_, change, se) = climb(&columns, &self.outcome, predictor.to_vec(), true).unwrap();
+        let (_, change, se) =
+            fisher_scoring(&columns, &self.outcome, predictor.to_vec(), true).unwrap();
         Expected::Fit { beta: start + change, se, method: Method::Firth }
     }
 
@@ -132,14 +135,14 @@ impl<'a> Oracle<'a> {
                 Some(self.cohort.variants[variant][i]).filter(|d| !d.is_nan()).unwrap_or(mean);
             filled * self.cohort.male.as_ref().map_or(1.0, |male| 1.0 - 0.5 * male[i])
         };
-        unexplained(&self.basis, self.people.iter().map(dosage).collect())
+        unexplained(&self.basis, self.samples.iter().map(dosage).collect())
     }
 
     fn carriers(&self, dosages: &[f64], site: usize) -> usize {
-        let here = self.people.iter().filter(|&&i| self.cohort.site[i] == site);
+        let here = self.samples.iter().filter(|&&i| self.cohort.site[i] == site);
         let called: Vec<f64> = here.map(|&i| dosages[i]).filter(|d| !d.is_nan()).collect();
-        let commoner = if called.iter().sum::<f64>() <= called.len() as f64 { 0.0 } else { 2.0 };
-        called.iter().filter(|&dosage| (dosage - commoner).abs() >= 0.5).count()
+        let major = if called.iter().sum::<f64>() <= called.len() as f64 { 0.0 } else { 2.0 };
+        called.iter().filter(|&dosage| (dosage - major).abs() >= 0.5).count()
     }
 }
 
@@ -183,8 +186,9 @@ fn score(columns: &[Vec<f64>], outcome: &[f64], predictor: &[f64], firth: bool) 
     Scoring { objective, step, se: 1.0 / r[k - 1][k - 1], decrement }
 }
 
-/// Returns the predictor, and the last column's coefficient and standard error.
-fn climb(
+/// Maximises the likelihood by Fisher scoring with step halving. Returns the linear predictor, and
+/// the last column's coefficient and standard error.
+fn fisher_scoring(
     columns: &[Vec<f64>],
     outcome: &[f64],
     mut predictor: Vec<f64>,

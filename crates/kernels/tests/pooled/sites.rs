@@ -1,4 +1,4 @@
-//! A cohort split into sites that fit it together, each from a real store.
+//! Splits a cohort into sites that fit it together, each from a real store.
 
 use std::collections::BTreeMap;
 
@@ -13,80 +13,86 @@ use cofit_regression::{
 use futures::executor::block_on;
 use tempfile::TempDir;
 
-use crate::cohort::Cohort;
+use crate::cohort::PooledCohort;
 
 #[derive(Debug, PartialEq)]
-pub struct Scan {
+pub(crate) struct ScanResult {
     pub null: NullModel,
     pub rows: Vec<Row>,
-    /// How many variants were left for a second, patient batch.
-    pub hard: usize,
+    /// The number of variants that were deferred to a second batch, which iterates until they
+    /// converge.
+    pub deferred: usize,
 }
 
-/// For each variant, every analysed person's linear predictor where its climb ended.
-pub type Summits = BTreeMap<u32, Vec<f64>>;
+/// For each variant, every analysed sample's linear predictor at the last Newton-Raphson point.
+pub(crate) type FinalPredictors = BTreeMap<u32, Vec<f64>>;
 
 /// Which kernels run, and whether the shortcuts are on.
 #[derive(Clone, Copy, Debug)]
-pub struct Path {
+pub(crate) struct KernelSettings {
     pub engine: Engine,
     pub shortcuts: bool,
 }
 
-impl Path {
-    pub fn usual() -> Self {
-        Self { engine: Engine::chosen(), shortcuts: true }
+impl KernelSettings {
+    pub(crate) fn usual() -> Self {
+        Self { engine: Engine::from_env(), shortcuts: true }
     }
 }
 
-pub fn scan(cohort: &Cohort, min_carriers: u32) -> Result<(Scan, Summits), NullFitError> {
-    scan_by(Path::usual(), cohort, min_carriers)
+pub(crate) fn scan(
+    cohort: &PooledCohort,
+    min_carriers: u32,
+) -> Result<(ScanResult, FinalPredictors), NullFitError> {
+    scan_by(KernelSettings::usual(), cohort, min_carriers)
 }
 
-pub fn scan_by(
-    path: Path,
-    cohort: &Cohort,
+pub(crate) fn scan_by(
+    settings: KernelSettings,
+    cohort: &PooledCohort,
     min_carriers: u32,
-) -> Result<(Scan, Summits), NullFitError> {
+) -> Result<(ScanResult, FinalPredictors), NullFitError> {
     let rules = &DisclosureThresholds { min_carriers, ..DisclosureThresholds::default() };
     let mut scans: Vec<_> = std::thread::scope(|threads| {
         let sums = local_sums(cohort.sites).into_iter().enumerate();
         let sites: Vec<_> = sums
             .map(|(site, sum)| {
-                threads.spawn(move || block_on(scan_at(path, cohort, site, rules, sum)))
+                threads.spawn(move || block_on(scan_at(settings, cohort, site, rules, sum)))
             })
             .collect();
         sites.into_iter().map(|site| site.join().unwrap()).collect()
     });
     let shared: Vec<_> = scans.iter().map(|one| one.as_ref().map(|(scan, _)| scan)).collect();
     assert!(shared.iter().all(|scan| *scan == shared[0]), "the sites disagree");
-    let (scan, mut summits) = scans.remove(0)?;
+    let (scan, mut final_predictors) = scans.remove(0)?;
     for (variant, predictor) in scans.into_iter().flat_map(|other| other.unwrap().1) {
-        summits.entry(variant).or_default().extend(predictor);
+        final_predictors.entry(variant).or_default().extend(predictor);
     }
-    Ok((scan, summits))
+    Ok((scan, final_predictors))
 }
 
 async fn scan_at(
-    path: Path,
-    cohort: &Cohort,
+    settings: KernelSettings,
+    cohort: &PooledCohort,
     site: usize,
     rules: &DisclosureThresholds,
     mut sum: LocalSum,
-) -> Result<(Scan, Summits), NullFitError> {
-    let people = cohort.people_at(site);
-    let columns = columns_of(cohort, &people);
+) -> Result<(ScanResult, FinalPredictors), NullFitError> {
+    let samples = cohort.samples_at(site);
+    let columns = columns_of(cohort, &samples);
     let null = fit_null(&columns, &mut sum).await?;
-    let null = if path.shortcuts { null } else { null.without_shortcuts() };
+    let null = if settings.shortcuts { null } else { null.without_shortcuts() };
     let on_x =
         Segment { variants: 0..cohort.variants.len() as u32, chromosome: 23, hemizygous: true };
     let null = null.for_segment(&on_x, &columns, &mut sum).await?;
     let model = SiteModel::new(&postcard::from_bytes(&wire(&null)).unwrap(), &columns);
-    let (_folder, store) = store_of(cohort, &people);
-    let prepared =
-        PreparedDesign::with(path.engine, postcard::from_bytes(&wire(model.design())).unwrap());
+    let (_folder, store) = store_of(cohort, &samples);
+    let prepared = PreparedDesign::with_engine(
+        settings.engine,
+        postcard::from_bytes(&wire(model.design())).unwrap(),
+    );
     let mut worker =
-        Worker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
+        LocalWorker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
 
     let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
     let mut rows =
@@ -98,12 +104,15 @@ async fn scan_at(
             .await,
     );
     rows.sort_by_key(|row| row.variant);
-    let summit = |(variant, point): (u32, NewtonPoint)| {
-        let analysed = people.iter().filter(|&&i| cohort.analysed[i]);
+    let final_predictor = |(variant, point): (u32, NewtonPoint)| {
+        let analysed = samples.iter().filter(|&&i| cohort.analysed[i]);
         let dosages = analysed.map(|&i| cohort.variants[variant as usize][i]);
         (variant, predictor_at(model.design(), &point, dosages))
     };
-    Ok((Scan { null, rows, hard: variants.len() }, worker.points.into_iter().map(summit).collect()))
+    Ok((
+        ScanResult { null, rows, deferred: variants.len() },
+        worker.points.into_iter().map(final_predictor).collect(),
+    ))
 }
 
 fn predictor_at(
@@ -111,7 +120,7 @@ fn predictor_at(
     point: &NewtonPoint,
     dosages: impl Iterator<Item = f64>,
 ) -> Vec<f64> {
-    let person = |(i, dosage): (usize, f64)| {
+    let sample = |(i, dosage): (usize, f64)| {
         let along = |weights: &[f64]| {
             design.columns.iter().zip(weights).map(|(x, b)| x[i] * b).sum::<f64>()
         };
@@ -125,16 +134,16 @@ fn predictor_at(
             + along(&point.coefficients)
             + beta * (centred - along(&point.genotype.projection_coefficients))
     };
-    dosages.enumerate().map(person).collect()
+    dosages.enumerate().map(sample).collect()
 }
 
-pub fn wire(value: &impl serde::Serialize) -> Vec<u8> {
+pub(crate) fn wire(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
 }
 
-pub fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
+pub(crate) fn columns_of(cohort: &PooledCohort, samples: &[usize]) -> Columns {
     let mine =
-        |all: &[f64]| people.iter().map(|&i| all[i] * f64::from(cohort.analysed[i])).collect();
+        |all: &[f64]| samples.iter().map(|&i| all[i] * f64::from(cohort.analysed[i])).collect();
     let covariate = |(place, all): (usize, &Vec<f64>)| Covariate {
         name: format!("x{place}"),
         values: mine(all),
@@ -142,7 +151,7 @@ pub fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
     Columns {
         family: cohort.family,
         site_intercepts: cohort.site_intercepts,
-        analysed: people.iter().map(|&i| cohort.analysed[i]).collect(),
+        analysed: samples.iter().map(|&i| cohort.analysed[i]).collect(),
         outcome: mine(&cohort.outcome),
         covariates: cohort.covariates.iter().enumerate().map(covariate).collect(),
         male: cohort.male.as_deref().map(mine),
@@ -150,14 +159,14 @@ pub fn columns_of(cohort: &Cohort, people: &[usize]) -> Columns {
     }
 }
 
-pub fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
+pub(crate) fn store_of(cohort: &PooledCohort, samples: &[usize]) -> (TempDir, Store) {
     let folder = tempfile::tempdir().unwrap();
     let (ids, count) =
-        (people.iter().map(usize::to_string).collect(), cohort.variants.len() as u32);
+        (samples.iter().map(usize::to_string).collect(), cohort.variants.len() as u32);
     let writer =
         StoreWriter::create(folder.path(), Digest::default(), count, ids, Shard::WHOLE).unwrap();
     let dosages = |all: &Vec<f64>| {
-        let values: Vec<f64> = people.iter().map(|&i| all[i]).collect();
+        let values: Vec<f64> = samples.iter().map(|&i| all[i]).collect();
         let code = |value: &f64| if value.is_nan() { MISSING } else { (value * 16384.0) as u16 };
         if values.iter().all(|value| value.is_nan()) {
             None
@@ -175,7 +184,7 @@ pub fn store_of(cohort: &Cohort, people: &[usize]) -> (TempDir, Store) {
     (folder, store)
 }
 
-struct Worker {
+struct LocalWorker {
     store: Store,
     prepared: PreparedDesign,
     scratch: Scratch,
@@ -183,7 +192,7 @@ struct Worker {
     points: BTreeMap<u32, NewtonPoint>,
 }
 
-impl Workers for Worker {
+impl Workers for LocalWorker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
         let answer = |task: &Task| {
             if let Work::Evaluate(points) = task.work() {

@@ -1,43 +1,46 @@
-//! One variant's dosages for one tile of people.
+//! Converts one variant's decoded dosages for one tile into centred floating-point columns.
 
 use cofit_genotypes::MISSING;
 
-use super::products::Column;
+use super::products::TileColumn;
 use crate::simd::{Lanes, Real, reals_mut};
 
-/// They fill whole vectors. Those beyond the tile's people mean nothing.
+/// One variant's dosages for one tile. They fill whole vectors, and those beyond the tile's samples
+/// are unspecified.
 #[derive(Clone, Copy)]
-pub(super) struct Span<'a> {
-    pub values: Values<'a>,
+pub(super) struct DosageSlice<'a> {
+    pub values: DosageValues<'a>,
     pub any_missing: bool,
 }
 
+/// Dosages as integer codes, where `denominator` is one allele copy, or as floats with NaN for
+/// missing.
 #[derive(Clone, Copy)]
-pub(super) enum Values<'a> {
+pub(super) enum DosageValues<'a> {
     Codes { codes: &'a [u16], denominator: u16 },
     Reals(&'a [f64]),
 }
 
-impl<'a> Span<'a> {
-    /// Looks for missing dosages only if the variant `has_missing`.
+impl<'a> DosageSlice<'a> {
+    /// Wraps `values`. It searches them for missing dosages only if the variant `has_missing`.
     #[inline(always)]
-    pub fn new(values: Values<'a>, has_missing: bool) -> Self {
+    pub(crate) fn new(values: DosageValues<'a>, has_missing: bool) -> Self {
         let any_missing = has_missing
             && match values {
-                Values::Codes { codes, .. } => {
+                DosageValues::Codes { codes, .. } => {
                     codes.iter().fold(0, |most, &code| code.max(most)) == MISSING
                 }
-                Values::Reals(reals) => reals.iter().fold(false, |any, x| any | x.is_nan()),
+                DosageValues::Reals(reals) => reals.iter().fold(false, |any, x| any | x.is_nan()),
             };
         Self { values, any_missing }
     }
 
     /// Writes `dosage - centre`, and zero where the dosage is missing.
     #[inline(always)]
-    pub fn centre<V: Lanes>(self, centre: &mut Centre<V::Real>, to: &mut Column<V>) {
+    pub(crate) fn centre<V: Lanes>(self, centre: &mut Centre<V::Real>, to: &mut TileColumn<V>) {
         match self.values {
-            Values::Codes { codes, denominator } => {
-                let centring = centre.on_grid::<V>(denominator);
+            DosageValues::Codes { codes, denominator } => {
+                let centring = centre.quantised::<V>(denominator);
                 let slots = to.iter_mut().zip(codes.chunks_exact(V::COUNT));
                 if self.any_missing {
                     for (slot, codes) in slots {
@@ -50,7 +53,7 @@ impl<'a> Span<'a> {
                     }
                 }
             }
-            Values::Reals(values) => {
+            DosageValues::Reals(values) => {
                 for (slot, &value) in reals_mut(to).iter_mut().zip(values) {
                     *slot = Real::of(if value.is_nan() { 0.0 } else { value - centre.dosage });
                 }
@@ -60,14 +63,14 @@ impl<'a> Span<'a> {
 
     /// Writes one where the dosage is missing, and zero elsewhere.
     #[inline(always)]
-    pub fn mark_missing<V: Lanes>(self, to: &mut Column<V>) {
+    pub(crate) fn mark_missing<V: Lanes>(self, to: &mut TileColumn<V>) {
         match self.values {
-            Values::Codes { codes, .. } => {
+            DosageValues::Codes { codes, .. } => {
                 for (slot, codes) in to.iter_mut().zip(codes.chunks_exact(V::COUNT)) {
                     *slot = is_missing(V::from_codes(codes));
                 }
             }
-            Values::Reals(values) => {
+            DosageValues::Reals(values) => {
                 for (slot, value) in reals_mut(to).iter_mut().zip(values) {
                     *slot = Real::of(if value.is_nan() { 1.0 } else { 0.0 });
                 }
@@ -76,40 +79,44 @@ impl<'a> Span<'a> {
     }
 }
 
+/// Returns one in the lanes that hold the missing code, and zero in the others.
 #[inline(always)]
 fn is_missing<V: Lanes>(codes: V) -> V {
     (codes - V::of(f64::from(MISSING - 1))).max(V::of(0.0))
 }
 
-/// A dosage to take off a variant's.
+/// A dosage to subtract from a variant's dosages.
 ///
-/// The nearest code is taken off exactly. A centre near 2 rounded to float32 would shift this
-/// site's column by 1e-7, which is much beside a rare allele's frequency.
+/// The nearest code is subtracted first, which is exact. Rounding a centre near 2 to float32 would
+/// instead shift this site's column by 1e-7, which is large relative to a rare allele's frequency.
 #[derive(Clone, Copy)]
 pub(super) struct Centre<R> {
     pub dosage: f64,
-    /// For this denominator: the nearest code, the size of a code, and what is left to add.
-    known: (u16, [R; 3]),
+    /// The last denominator used, and for it the nearest code, the dosage of one code, and the
+    /// shift that is left to add.
+    cached: (u16, [R; 3]),
 }
 
 impl<R: Real> Centre<R> {
-    pub fn at(dosage: f64) -> Self {
-        Self { dosage, known: (0, [R::of(0.0); 3]) }
+    pub(crate) fn at(dosage: f64) -> Self {
+        Self { dosage, cached: (0, [R::of(0.0); 3]) }
     }
 
+    /// Returns the map from codes with this denominator to centred dosages.
     #[inline(always)]
-    pub fn on_grid<V: Lanes<Real = R>>(&mut self, denominator: u16) -> Centring<V> {
-        if self.known.0 != denominator {
+    pub(crate) fn quantised<V: Lanes<Real = R>>(&mut self, denominator: u16) -> Centring<V> {
+        if self.cached.0 != denominator {
             let one = f64::from(denominator);
             let nearest = (self.dosage * one + 0.5).floor();
-            self.known =
+            self.cached =
                 (denominator, [nearest, 1.0 / one, nearest / one - self.dosage].map(R::of));
         }
-        let [nearest, scale, shift] = self.known.1;
+        let [nearest, scale, shift] = self.cached.1;
         Centring { nearest: V::splat(nearest), scale: V::splat(scale), shift: V::splat(shift) }
     }
 }
 
+/// The affine map from dosage codes to centred dosages, with its constants in vectors.
 #[derive(Clone, Copy)]
 pub(super) struct Centring<V> {
     nearest: V,
@@ -119,7 +126,7 @@ pub(super) struct Centring<V> {
 
 impl<V: Lanes> Centring<V> {
     #[inline(always)]
-    pub fn apply(self, codes: V) -> V {
+    pub(crate) fn apply(self, codes: V) -> V {
         (codes - self.nearest).mul_add(self.scale, self.shift)
     }
 }

@@ -1,4 +1,6 @@
-//! The sums of light rounds. Dosages are the analysed people's, NaN where missing.
+//! Defines the sums of the first pass and of the profile-likelihood rounds.
+//!
+//! Each function takes the analysed samples' dosages, NaN where missing, and overwrites them.
 
 use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot, total};
@@ -9,13 +11,14 @@ use cofit_regression::{
 
 use super::sums::into_column;
 
-/// Everyone's residual, and their weight with its first three derivatives.
-struct Fit {
+/// Each sample's residual, and its weight with the weight's first three derivatives in the linear
+/// predictor.
+struct FittedTerms {
     residuals: Vec<f64>,
     weights: [Vec<f64>; 4],
 }
 
-impl Fit {
+impl FittedTerms {
     fn at(design: &Design, predictors: &[f64]) -> Self {
         let mut fit = Self { residuals: Vec::new(), weights: Default::default() };
         for (&predictor, &outcome) in predictors.iter().zip(&design.outcome) {
@@ -33,7 +36,7 @@ impl Fit {
         fit
     }
 
-    /// Each person's weight, differentiated so many times, times a power of their entry in `column`.
+    /// Returns, for each sample, a derivative of its weight times a power of its entry in `column`.
     fn weighted(&self, derivative: usize, column: &[f64], power: i32) -> Vec<f64> {
         self.weights[derivative].iter().zip(column).map(|(w, h)| w * h.powi(power)).collect()
     }
@@ -46,7 +49,7 @@ impl Fit {
         }
     }
 
-    fn shape(&self, design: &Design, column: &[f64]) -> Derivatives {
+    fn derivatives(&self, design: &Design, column: &[f64]) -> Derivatives {
         Derivatives {
             score: dot(&self.residuals, column),
             information: [0, 1, 2, 3].map(|n| total(&self.weighted(n, column, n as i32 + 2))),
@@ -60,41 +63,57 @@ fn with_columns(design: &Design, column: &[f64]) -> Vec<f64> {
     design.columns.iter().map(|other| dot(other, column)).collect()
 }
 
-pub fn survey(design: &Design, origin: f64, dosages: &mut [f64]) -> NullStats {
-    let fit = Fit::at(design, &design.predictor);
-    let marks: Vec<f64> = dosages.iter().map(|dosage| f64::from(dosage.is_nan())).collect();
+/// Computes the counts, and the products with the null fit of `dosage - major_homozygote`.
+pub(crate) fn null_stats(design: &Design, major_homozygote: f64, dosages: &mut [f64]) -> NullStats {
+    let fit = FittedTerms::at(design, &design.predictor);
+    let missing_indicator: Vec<f64> =
+        dosages.iter().map(|dosage| f64::from(dosage.is_nan())).collect();
     let counts = DosageCounts::of(&mut dosages.to_vec());
     let column = into_column(
         design,
-        &GenotypeCoding { mean: origin, projection_coefficients: Vec::new() },
+        &GenotypeCoding { mean: major_homozygote, projection_coefficients: Vec::new() },
         dosages,
     );
-    let (departure, missing) = (fit.products(design, column), Some(fit.products(design, &marks)));
+    let (centred, missing) =
+        (fit.products(design, column), Some(fit.products(design, &missing_indicator)));
     NullStats {
         counts,
-        major_homozygote: origin,
-        centred: departure,
+        major_homozygote,
+        centred,
         third_moment: total(&fit.weighted(1, column, 3)),
         missing,
     }
 }
 
-pub fn expand(design: &Design, genotype: &GenotypeCoding, dosages: &mut [f64]) -> Derivatives {
+/// Computes the log-likelihood's derivatives at the null fit.
+pub(crate) fn derivatives_at_null(
+    design: &Design,
+    genotype: &GenotypeCoding,
+    dosages: &mut [f64],
+) -> Derivatives {
     let (fit, column) =
-        (Fit::at(design, &design.predictor), into_column(design, genotype, dosages));
-    Derivatives { remainder_bound: total(&fit.weighted(0, column, 6)), ..fit.shape(design, column) }
+        (FittedTerms::at(design, &design.predictor), into_column(design, genotype, dosages));
+    Derivatives {
+        remainder_bound: total(&fit.weighted(0, column, 6)),
+        ..fit.derivatives(design, column)
+    }
 }
 
-pub fn probe(design: &Design, probe: &ProfilePoint, dosages: &mut [f64]) -> Derivatives {
-    let column = into_column(design, &probe.genotype, dosages);
+/// Computes the log-likelihood's derivatives at a point of the profile.
+pub(crate) fn derivatives_at(
+    design: &Design,
+    point: &ProfilePoint,
+    dosages: &mut [f64],
+) -> Derivatives {
+    let column = into_column(design, &point.genotype, dosages);
     let mut predictors = design.predictor.clone();
-    add_scaled(&mut predictors, probe.beta, column);
-    probe
+    add_scaled(&mut predictors, point.beta, column);
+    point
         .covariate_change
         .iter()
         .zip(&design.columns)
         .for_each(|(&b, x)| add_scaled(&mut predictors, b, x));
-    let (fit, null_weights) = (Fit::at(design, &predictors), design.null_weights());
+    let (fit, null_weights) = (FittedTerms::at(design, &predictors), design.null_weights());
 
     let mut leverages = vec![design.constant_leverage(total(&null_weights)); column.len()];
     for other in &design.columns[1..] {
@@ -102,14 +121,14 @@ pub fn probe(design: &Design, probe: &ProfilePoint, dosages: &mut [f64]) -> Deri
     }
     let sizes: Vec<f64> = column.iter().map(|h| h.abs()).collect();
     let changes = fit.weights[0].iter().zip(null_weights).map(|(now, null)| (now - null).abs());
-    let mut shape = Derivatives {
+    let mut derivatives = Derivatives {
         covariate_score: with_columns(design, &fit.residuals),
         cross_information: with_columns(design, &fit.weighted(0, column, 1)),
         remainder_bound: total(&fit.weighted(0, &sizes, 5)),
         information_slope_bound: dot(&fit.weighted(0, &sizes, 1), &leverages),
         information_change_bound: dot(&changes.collect::<Vec<f64>>(), &leverages),
-        ..fit.shape(design, column)
+        ..fit.derivatives(design, column)
     };
-    shape.information[3] = 0.0;
-    shape
+    derivatives.information[3] = 0.0;
+    derivatives
 }
