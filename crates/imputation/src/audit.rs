@@ -1,7 +1,7 @@
-//! Checks, from a model file alone, that enough people stand behind every count in it.
+//! Checks, from a model file alone, that every count in it pools enough people.
 //!
-//! It finds a careless custodian, and any change made to the file since. It cannot find a custodian that lies
-//! consistently about its own panel.
+//! The audit detects a custodian's mistakes, and any change made to the file after it was signed.
+//! It cannot detect a custodian that lies consistently about its own panel.
 
 use std::fmt;
 use std::path::Path;
@@ -9,39 +9,58 @@ use std::path::Path;
 use serde::Serialize;
 
 use crate::Error;
-use crate::model::{Block, Count, Manifest, Model};
+use crate::model::{Block, Manifest, Model, PooledCount};
 
+/// A summary of a model that has passed the audit.
 #[derive(Debug, Serialize)]
-pub struct Audit {
+pub struct AuditReport {
+    /// The model's digest, in hexadecimal.
     pub model: String,
+    /// The public key that signed the model.
     pub custodian: String,
+    /// The number of people in the reference panel.
     pub people: u32,
+    /// The minimum number of people that the audit required in each count.
     pub min_pool: u32,
+    /// The number of variants in the model.
     pub variants: u64,
-    pub states: Tally,
-    pub edges: Tally,
-    pub allele_counts: Tally,
+    /// The summary of the states' counts.
+    pub states: CountSummary,
+    /// The summary of the edges' counts.
+    pub edges: CountSummary,
+    /// The summary of the minority allele counts.
+    pub allele_counts: CountSummary,
 }
 
+/// A summary of the audited counts of one kind.
 #[derive(Debug, Default, Serialize)]
-pub struct Tally {
+pub struct CountSummary {
+    /// The number of counts that were checked.
     pub checked: u64,
+    /// The number of people in the smallest count, or `None` if there were no counts.
     pub fewest_people: Option<u32>,
 }
 
-/// Fails at the first count with fewer than `min_pool` people, or than the model claims if that is `None`.
-pub fn audit(path: &Path, min_pool: Option<u32>) -> Result<Audit, Error> {
+/// Audits the model at `path`.
+///
+/// Each count must pool as many people as the model claims, or `min_pool` if that is larger.
+///
+/// # Errors
+///
+/// Fails if the model cannot be read or its signature is wrong, and at the first count that is too
+/// small or inconsistent with the others.
+pub fn audit(path: &Path, min_pool: Option<u32>) -> Result<AuditReport, Error> {
     let model = Model::open(path)?;
     let manifest = model.manifest();
-    let mut audit = Audit {
+    let mut audit = AuditReport {
         model: manifest.digest().to_string(),
         custodian: model.release().custodian.to_string(),
         people: manifest.people,
         min_pool: min_pool.unwrap_or(0).max(manifest.min_pool),
         variants: manifest.variants(),
-        states: Tally::default(),
-        edges: Tally::default(),
-        allele_counts: Tally::default(),
+        states: CountSummary::default(),
+        edges: CountSummary::default(),
+        allele_counts: CountSummary::default(),
     };
     let mut before: Option<(&str, Block)> = None;
     for (chunk, entry) in manifest.chunks.iter().enumerate() {
@@ -58,7 +77,7 @@ pub fn audit(path: &Path, min_pool: Option<u32>) -> Result<Audit, Error> {
     Ok(audit)
 }
 
-impl Audit {
+impl AuditReport {
     fn check_block(
         &mut self,
         manifest: &Manifest,
@@ -69,7 +88,7 @@ impl Audit {
         for &state in &block.states {
             self.states.add("a state", state, self.min_pool)?;
         }
-        // If the counts fell short of the panel, subtraction would show those left out.
+        // If the states covered only part of the panel, subtraction would reveal the rest.
         if tree.haplotypes(tree.root()) != manifest.haplotypes() {
             return Err("the states do not add up to the panel".into());
         }
@@ -86,17 +105,17 @@ impl Audit {
             for pool in &variant.pools {
                 self.allele_counts.add("an allele count", pool.minority, self.min_pool)?;
             }
-            variant.steps(&tree, manifest.min_pool)?;
+            variant.alt_probabilities(&tree, manifest.min_pool)?;
         }
         Ok(())
     }
 }
 
-impl Tally {
+impl CountSummary {
     fn add(
         &mut self,
         what: &str,
-        Count { haplotypes, people }: Count,
+        PooledCount { haplotypes, people }: PooledCount,
         min_pool: u32,
     ) -> Result<(), String> {
         if people < min_pool {
@@ -110,18 +129,18 @@ impl Tally {
     }
 }
 
-impl fmt::Display for Audit {
+impl fmt::Display for AuditReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "model      {}\nsigned by  {}", self.model, self.custodian)?;
         writeln!(f, "panel      {} people, {} variants", self.people, self.variants)?;
-        for (name, tally) in [
+        for (name, summary) in [
             ("states", &self.states),
             ("edges", &self.edges),
             ("allele counts", &self.allele_counts),
         ] {
             let fewest =
-                tally.fewest_people.map(|people| format!(", the smallest of {people} people"));
-            writeln!(f, "{:>10} {name}{}", tally.checked, fewest.unwrap_or_default())?;
+                summary.fewest_people.map(|people| format!(", the smallest of {people} people"));
+            writeln!(f, "{:>10} {name}{}", summary.checked, fewest.unwrap_or_default())?;
         }
         match self.min_pool {
             0 | 1 => write!(

@@ -1,4 +1,4 @@
-//! `cofit panel` and `cofit impute`.
+//! The arguments and implementations of the commands `cofit panel` and `cofit impute`.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -7,23 +7,26 @@ use cofit_core::durable::{folder_of, is_stream};
 use cofit_masking::Identity;
 use serde::Serialize;
 
-use crate::audit::{Audit, audit};
+use crate::audit::{AuditReport, audit};
 use crate::model::Model;
 use crate::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
-use crate::site::{ArrayGenotypes, Matching, impute_into_vcf};
+use crate::site::{ArrayGenotypes, MarkerMatching, impute_into_vcf};
 use crate::{Error, with_threads};
 
-/// Below this many people a panel imputes little but common variants.
-const SMALL_PANEL: u32 = 250;
+/// A smaller panel gets a warning, because it imputes only common variants well. The value is a
+/// rule of thumb.
+const MIN_RECOMMENDED_PANEL_PEOPLE: u32 = 250;
 
+/// The subcommands of `cofit panel`.
 #[derive(clap::Subcommand)]
 pub enum PanelCommand {
     /// Reduce a phased reference panel to a signed model in which every count pools several people
     Build(BuildArgs),
-    /// Check, from the model file alone, its signature and the people behind every count
+    /// Check, from the model file alone, its signature and the number of people in every count
     Audit(AuditArgs),
 }
 
+/// The arguments of `cofit panel build`.
 #[derive(clap::Args)]
 pub struct BuildArgs {
     /// Phased haplotypes with no missing calls, as VCF or BCF
@@ -31,33 +34,38 @@ pub struct BuildArgs {
     /// Genetic map with the columns `pos chr cM`, or in PLINK's form
     #[arg(long)]
     pub map: PathBuf,
+    /// Where to write the model
     #[arg(long, value_name = "MODEL")]
     pub out: PathBuf,
-    /// The fewest people behind any state, edge or allele count; 1 turns pooling, and all protection, off
+    /// The minimum number of people in any state, edge or allele count; 1 turns off pooling, and
+    /// with it all protection
     #[arg(long, default_value_t = DEFAULT_MIN_POOL, value_parser = clap::value_parser!(u32).range(1..))]
     pub min_pool: u32,
-    /// Folder for the record of releases [default: .cofit-custody, beside the panel]
+    /// Folder that records the models already released [default: .cofit-custody, beside the panel]
     #[arg(long, alias = "custody", env = "COFIT_RELEASE_LOG", value_name = "DIR")]
     pub release_log: Option<PathBuf>,
-    /// The custodian's signing key [default: one kept with the record of releases]
+    /// The custodian's signing key [default: one kept in the release log's folder]
     #[arg(long, value_name = "FILE")]
     pub key: Option<PathBuf>,
     /// Release even though an earlier model has some of the same people, and the two can be differenced
     #[arg(long, visible_alias = "force")]
     pub allow_second_release: bool,
-    /// [default: one for each core]
+    /// Number of threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
 }
 
+/// The arguments of `cofit panel audit`.
 #[derive(clap::Args)]
 pub struct AuditArgs {
+    /// The model file to check
     pub model: PathBuf,
-    /// Demand this many people behind every count [default: what the model claims]
+    /// Require this many people in every count [default: what the model claims]
     #[arg(long)]
     pub min_pool: Option<u32>,
 }
 
+/// The arguments of `cofit impute`.
 #[derive(clap::Args)]
 pub struct ImputeArgs {
     /// A model from `cofit panel build`
@@ -69,7 +77,7 @@ pub struct ImputeArgs {
     /// Where to write a .vcf.gz with DS for each person and R2 for each variant
     #[arg(long)]
     pub out: PathBuf,
-    /// [default: one for each core]
+    /// Number of threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Folder for working files, about 70 kB a person [default: that of --out]
@@ -78,7 +86,13 @@ pub struct ImputeArgs {
 }
 
 impl PanelCommand {
-    pub fn run(self) -> Result<Audit, Error> {
+    /// Runs the subcommand, and returns the audit of the model that it built or checked.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Build::run`] and [`audit()`] do, or if the release log or the key cannot be
+    /// opened.
+    pub fn run(self) -> Result<AuditReport, Error> {
         match self {
             Self::Build(args) => args.run(),
             Self::Audit(args) => audit(&args.model, args.min_pool),
@@ -88,7 +102,7 @@ impl PanelCommand {
 
 impl BuildArgs {
     /// Builds the model, and audits what was written.
-    fn run(&self) -> Result<Audit, Error> {
+    fn run(&self) -> Result<AuditReport, Error> {
         std::fs::metadata(&self.panel).map_err(Error::io(&self.panel))?;
         // clap allows one variable for each flag, so the former name is read here.
         let former = || std::env::var_os("COFIT_CUSTODY").map(PathBuf::from);
@@ -119,7 +133,7 @@ impl BuildArgs {
                 built.too_rare, self.min_pool
             );
         }
-        if built.people < SMALL_PANEL {
+        if built.people < MIN_RECOMMENDED_PANEL_PEOPLE {
             eprintln!(
                 "a panel of {} people is too small to impute any but common variants well",
                 built.people
@@ -129,7 +143,10 @@ impl BuildArgs {
     }
 }
 
-/// The record stays with the data, whichever account builds. Only beside a read-only panel does it go home.
+/// Opens the release log beside the panel, so that every account that builds from the panel shares
+/// it.
+///
+/// The user's home folder is used only if no log exists there and none can be created.
 fn default_release_log(panel: &Path) -> Result<ReleaseLog, Error> {
     let beside = folder_of(panel).join(".cofit-custody");
     ReleaseLog::open(&beside).or_else(|error| {
@@ -140,15 +157,20 @@ fn default_release_log(panel: &Path) -> Result<ReleaseLog, Error> {
     })
 }
 
+/// A summary of a finished run of `cofit impute`.
 #[derive(Serialize)]
-pub struct Imputation {
+pub struct ImputationSummary {
+    /// The model's digest, in hexadecimal.
     pub model: String,
+    /// The number of people who were imputed.
     pub people: usize,
+    /// The number of variants that were written.
     pub variants: u64,
-    pub array: Matching,
+    /// How the array's markers matched the model's variants.
+    pub array: MarkerMatching,
 }
 
-impl fmt::Display for Imputation {
+impl fmt::Display for ImputationSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
@@ -159,11 +181,16 @@ impl fmt::Display for Imputation {
 }
 
 impl ImputeArgs {
-    pub fn run(self) -> Result<Imputation, Error> {
+    /// Imputes the array genotypes into a VCF, and prints any notices to standard error.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Model::open`], [`ArrayGenotypes::read`] and [`impute_into_vcf`] do.
+    pub fn run(self) -> Result<ImputationSummary, Error> {
         with_threads(self.threads.unwrap_or(0), || self.impute())
     }
 
-    fn impute(&self) -> Result<Imputation, Error> {
+    fn impute(&self) -> Result<ImputationSummary, Error> {
         let model = Model::open(&self.model)?;
         let beside = || match is_stream(&self.out) {
             true => std::env::temp_dir(),
@@ -175,7 +202,7 @@ impl ImputeArgs {
             &self.scratch.clone().unwrap_or_else(beside),
         )?;
         array.matching().notices().iter().for_each(|notice| eprintln!("{notice}"));
-        Ok(Imputation {
+        Ok(ImputationSummary {
             model: model.manifest().digest().to_string(),
             people: array.people().len(),
             variants: impute_into_vcf(&model, &array, &self.out)?,

@@ -1,4 +1,5 @@
-//! Genetic maps, in SHAPEIT's form (`pos chr cM`) or PLINK's (`chr id cM pos`), plain or gzipped.
+//! Reads genetic maps in SHAPEIT's format (`pos chr cM`) or PLINK's (`chr id cM pos`), plain or
+//! gzipped.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -11,19 +12,20 @@ use flate2::bufread::MultiGzDecoder;
 
 use crate::Error;
 
-/// The rate taken beyond a map's ends.
+/// The recombination rate assumed beyond a map's ends: 1 cM per Mb, about the human average.
 const TYPICAL_CM_PER_BASE: f64 = 1e-6;
 
-pub struct GeneticMap(BTreeMap<ChromosomeKey, ChromosomeMap>);
+/// A genetic map of one or more chromosomes.
+pub(crate) struct GeneticMap(BTreeMap<ChromosomeKey, ChromosomeMap>);
 
-/// `(position, cM)`, both ascending. Never empty.
+/// One chromosome's `(position, cM)` pairs. Both values ascend, and there is at least one pair.
 #[derive(Default)]
-pub struct ChromosomeMap(Vec<(u32, f64)>);
+pub(crate) struct ChromosomeMap(Vec<(u32, f64)>);
 
 const MAX_LINE_BYTES: u64 = 1 << 16;
 
 impl GeneticMap {
-    pub fn read(path: &Path) -> Result<Self, Error> {
+    pub(crate) fn read(path: &Path) -> Result<Self, Error> {
         let mut file = BufReader::new(File::open(path).map_err(Error::io(path))?);
         if file.fill_buf().map_err(Error::io(path))?.starts_with(&[0x1f, 0x8b]) {
             return Self::parse(
@@ -64,13 +66,14 @@ impl GeneticMap {
         Ok(Self(maps))
     }
 
-    pub fn chromosome(&self, name: &str) -> Option<&ChromosomeMap> {
+    pub(crate) fn chromosome(&self, name: &str) -> Option<&ChromosomeMap> {
         self.0.get(&chromosome_key(name))
     }
 }
 
 impl ChromosomeMap {
-    pub fn cm(&self, position: u32) -> f64 {
+    /// Returns the genetic position of a base, by linear interpolation.
+    pub(crate) fn cm(&self, position: u32) -> f64 {
         let after = self.0.partition_point(|knot| knot.0 <= position);
         let (base, cm) = self.0[after.saturating_sub(1)];
         let rate = match self.0.get(after) {
@@ -101,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn a_falling_map_is_refused_by_line() {
+    fn a_decreasing_map_is_rejected_with_its_line_number() {
         let message = parse("pos chr cM\n10 1 2\n20 1 1\n").err().unwrap().to_string();
         assert!(message.contains("line 3"), "{message}");
     }

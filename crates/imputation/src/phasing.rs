@@ -1,9 +1,12 @@
+//! The advice that an error message gives when a file's genotypes are unphased.
+
 use std::path::Path;
 
 use cofit_core::durable::folder_of;
 
-/// How to phase a file where it lies, with no panel. The last line is a shell command.
-pub fn phasing_advice(path: &Path) -> String {
+/// Explains how to phase the file locally, without a reference panel. The last line is a shell
+/// command.
+pub(crate) fn phasing_advice(path: &Path) -> String {
     let text = path.to_string_lossy();
     let is_plain = text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-+".contains(c));
     let stem = [".vcf.gz", ".vcf"].iter().find_map(|ending| text.strip_suffix(ending));
@@ -11,7 +14,7 @@ pub fn phasing_advice(path: &Path) -> String {
         Some(stem) => {
             (format!("beagle gt={text} out={stem}.phased"), format!("{stem}.phased.vcf.gz").into())
         }
-        // Beagle reads no BCF, and Debian's script for it splits names at spaces.
+        // Beagle cannot read BCF, and Debian's wrapper script splits file names at spaces.
         None => {
             let folder = folder_of(path);
             let [copy, source, quoted] = [&folder.join("to-phase.vcf.gz"), path, folder].map(quote);

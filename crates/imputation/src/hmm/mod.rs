@@ -1,9 +1,9 @@
-//! The site's half: forward-backward over the pooled model.
+//! The forward-backward algorithm over the pooled hidden Markov model, as a site runs it.
 
-mod lanes;
+mod forward_backward;
+mod prepared;
 #[cfg(test)]
-pub mod reference;
-mod stage;
+pub(crate) mod reference;
 
-pub use lanes::{LANES, Lanes, Observed, Sink, Workspace};
-pub use stage::{Parameters, Stage};
+pub(crate) use forward_backward::{DosageSink, HmmWorkspace, LANES, Lanes, ObservedAlleles};
+pub(crate) use prepared::{HmmParameters, PreparedBlock};

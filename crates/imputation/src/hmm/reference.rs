@@ -1,18 +1,22 @@
-//! Forward-backward as the textbook has it: one haplotype, `f64`, and a full transition matrix.
+//! A reference implementation of forward-backward, against which the tests check the SIMD kernel.
+//!
+//! It handles one haplotype at a time, in `f64`, with dense transition matrices.
 
-use super::Parameters;
-use super::stage::MISMATCH;
-use crate::model::{Block, Node, Tree};
+use super::HmmParameters;
+use super::prepared::MISMATCH_PROBABILITY;
+use crate::model::{Block, NodeIndex, StateTree};
 
 type Matrix = Vec<Vec<f64>>;
 
-/// For each target, each variant's chance of ALT. A target has an entry for every variant of the blocks.
-pub fn dosages(
+/// Returns each target's probability of ALT at each variant. A target has an entry for every
+/// variant of the blocks.
+pub(crate) fn dosages(
     blocks: &[Block],
-    parameters: Parameters,
+    parameters: HmmParameters,
     targets: &[Vec<Option<bool>>],
 ) -> Vec<Vec<f64>> {
-    let alts: Vec<Matrix> = blocks.iter().map(|block| chances_of_alt(block, parameters)).collect();
+    let alts: Vec<Matrix> =
+        blocks.iter().map(|block| alt_probability_matrix(block, parameters)).collect();
     let matrices: Vec<_> =
         blocks.windows(2).map(|pair| transitions(&pair[0], &pair[1], parameters)).collect();
     targets.iter().map(|calls| forward_backward(blocks, &alts, &matrices, calls)).collect()
@@ -32,7 +36,8 @@ fn forward_backward(
             alts.iter().zip(&mut calls).filter_map(|(alt, call)| Some((alt, (*call)?)))
         {
             for (emission, alt) in emission.iter_mut().zip(alt) {
-                let seen = f64::from(MISMATCH) + (1.0 - 2.0 * f64::from(MISMATCH)) * alt;
+                let seen = f64::from(MISMATCH_PROBABILITY)
+                    + (1.0 - 2.0 * f64::from(MISMATCH_PROBABILITY)) * alt;
                 *emission *= if call { seen } else { 1.0 - seen };
             }
         }
@@ -69,45 +74,46 @@ fn normalised(a: &[f64], b: &[f64]) -> Vec<f64> {
     a.iter().zip(b).map(|(a, b)| a * b / total).collect()
 }
 
-/// By variant and then by state.
-fn chances_of_alt(block: &Block, parameters: Parameters) -> Matrix {
+/// Returns the probability of ALT, by variant and then by state.
+fn alt_probability_matrix(block: &Block, parameters: HmmParameters) -> Matrix {
     let tree = block.tree().unwrap();
-    let by_state = |steps: Vec<crate::model::Step>| {
+    let by_state = |alt_probabilities: Vec<crate::model::AltProbabilityRun>| {
         (0..tree.states() as u32)
-            .map(|state| steps.iter().find(|step| state < step.end).unwrap().alt.into())
+            .map(|state| alt_probabilities.iter().find(|step| state < step.end).unwrap().alt.into())
             .collect()
     };
     block
         .variants
         .iter()
-        .map(|variant| by_state(variant.steps(&tree, parameters.min_pool).unwrap()))
+        .map(|variant| by_state(variant.alt_probabilities(&tree, parameters.min_pool).unwrap()))
         .collect()
 }
 
-/// The chance of each state of `after`, given each state of `before`.
-fn transitions(before: &Block, after: &Block, parameters: Parameters) -> Matrix {
-    let ends = |end: fn(&crate::model::Edge) -> Node| -> Vec<(Node, u32)> {
+/// Returns the probability of each state of `after`, given each state of `before`.
+fn transitions(before: &Block, after: &Block, parameters: HmmParameters) -> Matrix {
+    let ends = |end: fn(&crate::model::Edge) -> NodeIndex| -> Vec<(NodeIndex, u32)> {
         after.edges.iter().map(|edge| (end(edge), edge.count.haplotypes)).collect()
     };
     let sources = origins(&before.tree().unwrap(), &ends(|edge| edge.from));
     let targets = origins(&after.tree().unwrap(), &ends(|edge| edge.to));
-    let jump = parameters.jump(after.centre_cm - before.centre_cm);
+    let recombination = parameters.recombination(after.centre_cm - before.centre_cm);
     let chance = |from: usize, to: usize| {
         let flows = after.edges.iter().map(|edge| {
             f64::from(edge.count.haplotypes)
                 * sources[edge.from as usize][from]
                 * targets[edge.to as usize][to]
         });
-        (1.0 - jump) * flows.sum::<f64>() / f64::from(before.states[from].haplotypes)
-            + jump * f64::from(after.states[to].haplotypes) / f64::from(parameters.haplotypes)
+        (1.0 - recombination) * flows.sum::<f64>() / f64::from(before.states[from].haplotypes)
+            + recombination * f64::from(after.states[to].haplotypes)
+                / f64::from(parameters.haplotypes)
     };
     (0..before.states.len())
         .map(|from| (0..after.states.len()).map(|to| chance(from, to)).collect())
         .collect()
 }
 
-/// For each node, each state's share of the haplotypes that take an edge there.
-fn origins(tree: &Tree, ends: &[(Node, u32)]) -> Matrix {
+/// Returns, for each node, each state's share of the haplotypes that take an edge there.
+fn origins(tree: &StateTree, ends: &[(NodeIndex, u32)]) -> Matrix {
     let mut unplaced: Vec<f64> =
         (0..tree.states() as u32).map(|state| tree.haplotypes(state).into()).collect();
     let mut shares = vec![vec![0.0; tree.states()]; tree.nodes()];

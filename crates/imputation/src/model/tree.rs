@@ -1,20 +1,25 @@
+//! The binary tree over a block's states, and the flow of haplotypes through it to the edges.
+
 use std::ops::Range;
 
-use super::Count;
+use super::PooledCount;
 
-/// A node of a [`Tree`]. The states come first, from left to right, and every inner node after its children.
-pub type Node = u32;
+/// The index of a node in a block's tree.
+///
+/// The states come first, from left to right, and every inner node comes after its children.
+pub type NodeIndex = u32;
 
-/// The binary tree over one block's states.
-pub struct Tree {
-    children: Vec<[Node; 2]>,
+/// The binary tree whose leaves are one block's states.
+pub(crate) struct StateTree {
+    children: Vec<[NodeIndex; 2]>,
     spans: Vec<Range<u32>>,
     haplotypes: Vec<u32>,
 }
 
-impl Tree {
-    /// Reads a shape in postfix: `false` is the next state, and `true` joins the last two subtrees.
-    pub fn new(shape: &[bool], states: &[Count]) -> Result<Self, &'static str> {
+impl StateTree {
+    /// Builds the tree from [`Block::shape`](super::Block::shape), or says why the shape is
+    /// malformed.
+    pub(crate) fn new(shape: &[bool], states: &[PooledCount]) -> Result<Self, &'static str> {
         if shape.len() + 1 != 2 * states.len() {
             return Err("a tree does not fit its states");
         }
@@ -23,7 +28,7 @@ impl Tree {
             spans: (0..states.len() as u32).map(|state| state..state + 1).collect(),
             haplotypes: states.iter().map(|state| state.haplotypes).collect(),
         };
-        let mut unplaced = 0..states.len() as Node;
+        let mut unplaced = 0..states.len() as NodeIndex;
         let mut subtrees = Vec::new();
         for &join in shape {
             if !join {
@@ -33,7 +38,7 @@ impl Tree {
             let (Some(right), Some(left)) = (subtrees.pop(), subtrees.pop()) else {
                 return Err("a tree joins a subtree to nothing");
             };
-            subtrees.push(tree.nodes() as Node);
+            subtrees.push(tree.nodes() as NodeIndex);
             tree.children.push([left, right]);
             tree.spans.push(tree.span(left).start..tree.span(right).end);
             tree.haplotypes.push(tree.haplotypes(left).saturating_add(tree.haplotypes(right)));
@@ -41,44 +46,50 @@ impl Tree {
         Ok(tree)
     }
 
-    pub fn states(&self) -> usize {
+    pub(crate) fn states(&self) -> usize {
         self.children.len() + 1
     }
 
-    pub fn nodes(&self) -> usize {
+    pub(crate) fn nodes(&self) -> usize {
         self.spans.len()
     }
 
-    pub fn root(&self) -> Node {
-        self.nodes() as Node - 1
+    pub(crate) fn root(&self) -> NodeIndex {
+        self.nodes() as NodeIndex - 1
     }
 
-    /// The children of every inner node, in order.
-    pub fn joins(&self) -> &[[Node; 2]] {
+    /// Returns the children of every inner node, in order.
+    pub(crate) fn joins(&self) -> &[[NodeIndex; 2]] {
         &self.children
     }
 
-    pub fn children(&self, node: Node) -> Option<[Node; 2]> {
+    pub(crate) fn children(&self, node: NodeIndex) -> Option<[NodeIndex; 2]> {
         (node as usize).checked_sub(self.states()).map(|inner| self.children[inner])
     }
 
-    /// The states below a node.
-    pub fn span(&self, node: Node) -> Range<u32> {
+    /// Returns the range of states below a node.
+    pub(crate) fn span(&self, node: NodeIndex) -> Range<u32> {
         self.spans[node as usize].clone()
     }
 
-    pub fn haplotypes(&self, node: Node) -> u32 {
+    pub(crate) fn haplotypes(&self, node: NodeIndex) -> u32 {
         self.haplotypes[node as usize]
     }
 
-    /// Follows the haplotypes up from their states, where each edge takes its count away at its node.
-    pub fn flow(&self, edges: impl Iterator<Item = (Node, u32)>) -> Result<Flow, &'static str> {
+    /// Counts the haplotypes on their way from the leaves to the root, as each edge removes its own
+    /// at its node.
+    ///
+    /// It fails unless the edges account for every haplotype exactly once.
+    pub(crate) fn flow(
+        &self,
+        edges: impl Iterator<Item = (NodeIndex, u32)>,
+    ) -> Result<HaplotypeFlow, &'static str> {
         let mut used = vec![0_u32; self.nodes()];
         for (node, count) in edges {
             let used = used.get_mut(node as usize).ok_or("an edge ends outside its tree")?;
             *used = used.saturating_add(count);
         }
-        let mut flow = Flow { arriving: Vec::new(), passing: Vec::new() };
+        let mut flow = HaplotypeFlow { arriving: Vec::new(), passing: Vec::new() };
         for node in 0..=self.root() {
             let arriving = match self.children(node) {
                 Some([left, right]) => {
@@ -97,9 +108,11 @@ impl Tree {
     }
 }
 
-/// By node: the haplotypes that took no edge below it, and those that take none at it either.
-pub struct Flow {
+/// The number of haplotypes that reach and that pass each node of a tree.
+pub(crate) struct HaplotypeFlow {
+    /// For each node, the haplotypes below it that took no edge at a lower node.
     pub arriving: Vec<u32>,
+    /// For each node, those of the arriving haplotypes that take no edge at it either.
     pub passing: Vec<u32>,
 }
 
@@ -107,11 +120,11 @@ pub struct Flow {
 mod tests {
     use super::*;
 
-    const STATES: [Count; 3] = [Count { haplotypes: 6, people: 5 }; 3];
+    const STATES: [PooledCount; 3] = [PooledCount { haplotypes: 6, people: 5 }; 3];
 
     #[test]
     fn haplotypes_flow_up_until_an_edge_takes_them() {
-        let tree = Tree::new(&[false, false, true, false, true], &STATES).unwrap();
+        let tree = StateTree::new(&[false, false, true, false, true], &STATES).unwrap();
         assert_eq!((tree.span(3), tree.haplotypes(4)), (0..2, 18));
         let flow = tree.flow([(0, 5), (3, 7), (4, 6)].into_iter()).unwrap();
         assert_eq!(flow.arriving, [6, 6, 6, 7, 6]);
@@ -123,7 +136,7 @@ mod tests {
     fn only_whole_trees_are_read() {
         for bits in 0..32 {
             let shape: Vec<bool> = (0..5).map(|i| bits >> i & 1 == 1).collect();
-            assert_eq!(Tree::new(&shape, &STATES).is_ok(), bits == 0b10100 || bits == 0b11000);
+            assert_eq!(StateTree::new(&shape, &STATES).is_ok(), bits == 0b10100 || bits == 0b11000);
         }
     }
 }

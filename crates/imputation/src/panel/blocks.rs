@@ -1,4 +1,5 @@
-//! Cuts a chromosome into blocks as its variants stream past, holding only a few megabases of the panel.
+//! Divides a chromosome into blocks as its variants are read, with only a few megabases of the
+//! panel in memory.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -9,21 +10,26 @@ use super::PanelVariant;
 use super::alleles::pool_alleles;
 use super::cluster::{Clustering, cluster};
 use super::edges::pool_edges;
-use crate::bits::Haplotypes;
+use crate::haplotype_set::HaplotypeSet;
 use crate::model::Block;
 
-/// How far from a block, in [`PanelVariant::place`], a variant may still split its states.
-const FLANK: f64 = 0.6;
-/// Blocks are pooled this many at a time, in parallel.
-const BATCH: usize = 64;
+/// How far outside a block, in [`PanelVariant::blended_cm`], a variant may be and still be used to
+/// split its states.
+const FLANK_CM: f64 = 0.6;
+/// The number of blocks that are pooled in parallel at a time.
+const BLOCKS_PER_PARALLEL_STEP: usize = 64;
 
-/// In cM or Mb, whichever comes first. Shorter blocks impute better, but a large panel has more states in each to
-/// pay for, and gains less: 0.01 for 1,000 haplotypes, and 0.028 for 65,000.
+/// Returns a block's maximum length, which applies both in cM and in Mb.
+///
+/// Shorter blocks impute better, but a large panel has more states in each and gains less. The
+/// length is 0.01 for 1,000 haplotypes, and 0.028 for 65,000. It was tuned for r²
+/// (`journal/panel-clustering.md`).
 fn block_length(haplotypes: usize) -> f64 {
     0.015 * (haplotypes as f64 / 5000.0).sqrt().sqrt()
 }
 
-pub struct Blocker {
+/// Buffers one chromosome's variants, and turns them into pooled blocks.
+pub(super) struct BlockPartitioner {
     haplotypes: usize,
     min_pool: u32,
     variants: Vec<PanelVariant>,
@@ -32,13 +38,14 @@ pub struct Blocker {
     previous: Option<Clustering>,
 }
 
-impl Blocker {
-    pub fn new(haplotypes: usize, min_pool: u32) -> Self {
+impl BlockPartitioner {
+    pub(super) fn new(haplotypes: usize, min_pool: u32) -> Self {
         Self { haplotypes, min_pool, variants: Vec::new(), waiting: Vec::new(), previous: None }
     }
 
-    /// Takes the next variant, and returns the blocks that have now seen all of their flanks.
-    pub fn push(&mut self, variant: PanelVariant) -> Vec<Block> {
+    /// Adds the next variant, and returns any blocks that were pooled because their flanks are now
+    /// complete.
+    pub(super) fn push(&mut self, variant: PanelVariant) -> Vec<Block> {
         let index = self.variants.len();
         let near = |first: &PanelVariant| {
             let megabases = f64::from(variant.locus.position - first.locus.position) / 1e6;
@@ -48,15 +55,18 @@ impl Blocker {
             Some(block) if near(&self.variants[block.start]) => block.end += 1,
             _ => self.waiting.push(index..index + 1),
         }
-        let place = variant.place();
+        let blended_cm = variant.blended_cm();
         self.variants.push(variant);
-        match self.waiting.get(BATCH) {
-            Some(next) if place - self.variants[next.start].place() > FLANK => self.pool(BATCH),
+        match self.waiting.get(BLOCKS_PER_PARALLEL_STEP) {
+            Some(next) if blended_cm - self.variants[next.start].blended_cm() > FLANK_CM => {
+                self.pool(BLOCKS_PER_PARALLEL_STEP)
+            }
             _ => Vec::new(),
         }
     }
 
-    pub fn finish(mut self) -> Vec<Block> {
+    /// Pools the blocks that remain at the end of the chromosome.
+    pub(super) fn finish(mut self) -> Vec<Block> {
         self.pool(self.waiting.len())
     }
 
@@ -90,33 +100,40 @@ impl Blocker {
             });
         let pooled = pooled.collect();
         self.previous = clusterings.pop();
-        self.forget_passed();
+        self.drop_passed_variants();
         pooled
     }
 
-    /// The block's own variants by falling frequency, which follows the genealogy down, then its flanks outwards.
-    fn candidates(&self, own: Range<usize>) -> Vec<&Haplotypes> {
-        let (start, end) = (self.variants[own.start].place(), self.variants[own.end - 1].place());
+    /// Lists the variants on which to split a block's haplotypes, in the order in which to try
+    /// them.
+    ///
+    /// The block's own come first, by decreasing frequency, which roughly follows the genealogy
+    /// from its root. The flanking variants follow, by increasing distance.
+    fn candidates(&self, own: Range<usize>) -> Vec<&HaplotypeSet> {
+        let (start, end) =
+            (self.variants[own.start].blended_cm(), self.variants[own.end - 1].blended_cm());
         let before = self.variants[..own.start]
             .iter()
             .rev()
-            .map(|variant| (start - variant.place(), variant));
-        let after = self.variants[own.end..].iter().map(|variant| (variant.place() - end, variant));
-        let within = |&(distance, _): &(f64, _)| distance <= FLANK;
+            .map(|variant| (start - variant.blended_cm(), variant));
+        let after =
+            self.variants[own.end..].iter().map(|variant| (variant.blended_cm() - end, variant));
+        let within = |&(distance, _): &(f64, _)| distance <= FLANK_CM;
         let mut flanks: Vec<_> =
             before.take_while(within).chain(after.take_while(within)).collect();
         flanks.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut own: Vec<&Haplotypes> =
+        let mut own: Vec<&HaplotypeSet> =
             self.variants[own].iter().map(|variant| &variant.minor).collect();
         own.sort_by_cached_key(|minor| Reverse(minor.count()));
         own.extend(flanks.iter().map(|(_, variant)| &variant.minor));
         own
     }
 
-    fn forget_passed(&mut self) {
+    fn drop_passed_variants(&mut self) {
         let Some(next) = self.waiting.first() else { return };
-        let start = self.variants[next.start].place();
-        let passed = self.variants.partition_point(|variant| start - variant.place() > FLANK);
+        let start = self.variants[next.start].blended_cm();
+        let passed =
+            self.variants.partition_point(|variant| start - variant.blended_cm() > FLANK_CM);
         self.variants.drain(..passed);
         self.waiting.iter_mut().for_each(|block| *block = block.start - passed..block.end - passed);
     }

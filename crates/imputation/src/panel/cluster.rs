@@ -1,39 +1,43 @@
-//! Sorts one block's haplotypes into states of at least `min_pool` people.
+//! Clusters one block's haplotypes into states of at least `min_pool` people, by divisive
+//! hierarchical clustering.
 
 use super::count;
-use crate::bits::Haplotypes;
-use crate::model::{Count, Tree};
+use crate::haplotype_set::HaplotypeSet;
+use crate::model::{PooledCount, StateTree};
 
-/// A block's tree, with what only the custodian knows: who is in each state.
-pub struct Clustering {
+/// A block's tree together with each state's members, which never leave the custodian.
+pub(super) struct Clustering {
     pub shape: Vec<bool>,
-    pub states: Vec<Count>,
-    pub tree: Tree,
+    pub states: Vec<PooledCount>,
+    pub tree: StateTree,
     pub state_of: Vec<u32>,
     pub members: Vec<Vec<u32>>,
 }
 
+/// A node of the tree while it is being built.
 #[derive(Default)]
 struct Clade {
-    /// In ascending order. Emptied by a split.
+    /// The haplotypes, in ascending order. A split moves them to the children.
     members: Vec<u32>,
-    /// The first of its two children, which are adjacent.
+    /// The index of the first of the two children, which are adjacent.
     split: Option<usize>,
-    /// How many members carry the candidate in hand.
+    /// The number of members that carry the current candidate variant.
     carriers: u32,
 }
 
-/// Tries each candidate in turn on every state so far, and splits those that keep `min_pool` people on both sides.
+/// Tries each candidate variant on every state so far, and splits those that keep `min_pool` people
+/// on both sides.
 ///
-/// Only alleles decide, and never a haplotype's index, so the order of the samples cannot show.
-pub fn cluster<'a>(
-    candidates: impl Iterator<Item = &'a Haplotypes>,
+/// Splits depend only on alleles and never on a haplotype's index, so the model cannot reveal the
+/// order of the samples.
+pub(super) fn cluster<'a>(
+    candidates: impl Iterator<Item = &'a HaplotypeSet>,
     haplotypes: usize,
     min_pool: u32,
 ) -> Clustering {
     let mut clades = vec![Clade { members: (0..haplotypes as u32).collect(), ..Clade::default() }];
     let mut clade_of = vec![0_u32; haplotypes];
-    let mut divisible = Haplotypes::all(haplotypes);
+    let mut divisible = HaplotypeSet::all(haplotypes);
     let mut touched = Vec::new();
     for carriers in candidates {
         carriers.for_each_in(&divisible, |haplotype| {
@@ -66,10 +70,11 @@ pub fn cluster<'a>(
             }
         }
     }
-    lay_out(clades, haplotypes)
+    flatten(clades, haplotypes)
 }
 
-fn lay_out(mut clades: Vec<Clade>, haplotypes: usize) -> Clustering {
+/// Numbers the leaves from left to right, and encodes the tree in postfix order.
+fn flatten(mut clades: Vec<Clade>, haplotypes: usize) -> Clustering {
     let (mut shape, mut members) = (Vec::new(), Vec::new());
     // `None` stands for the join that follows two subtrees.
     let mut pending = vec![Some(0)];
@@ -89,7 +94,7 @@ fn lay_out(mut clades: Vec<Clade>, haplotypes: usize) -> Clustering {
     for (state, members) in members.iter().enumerate() {
         members.iter().for_each(|&member| state_of[member as usize] = state as u32);
     }
-    let states: Vec<Count> = members.iter().map(|members| count(members)).collect();
-    let tree = Tree::new(&shape, &states).expect("the shape was laid out from these states");
+    let states: Vec<PooledCount> = members.iter().map(|members| count(members)).collect();
+    let tree = StateTree::new(&shape, &states).expect("the shape was laid out from these states");
     Clustering { shape, states, tree, state_of, members }
 }

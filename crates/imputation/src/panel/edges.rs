@@ -1,30 +1,34 @@
-//! Pools the haplotypes' passage from one block's tree to the next.
+//! Pools the haplotypes' transitions from one block's tree to the next into edges.
 
 use super::cluster::Clustering;
 use super::count;
-use crate::model::{Edge, Node};
+use crate::model::{Edge, NodeIndex};
 
-struct Pooler<'a> {
+/// Merges transitions up both trees until each edge has enough people.
+struct EdgeAggregator<'a> {
     sides: [&'a Clustering; 2],
     min_pool: u32,
-    edges: Vec<([Node; 2], Vec<u32>)>,
+    edges: Vec<([NodeIndex; 2], Vec<u32>)>,
 }
 
-pub fn pool_edges(before: &Clustering, after: &Clustering, min_pool: u32) -> Vec<Edge> {
-    let mut pooler = Pooler { sides: [before, after], min_pool, edges: Vec::new() };
+/// Assigns every haplotype to exactly one edge of at least `min_pool` people.
+pub(super) fn pool_edges(before: &Clustering, after: &Clustering, min_pool: u32) -> Vec<Edge> {
+    let mut aggregator = EdgeAggregator { sides: [before, after], min_pool, edges: Vec::new() };
     let roots = [before.tree.root(), after.tree.root()];
-    let mut rest = pooler.descend(roots, (0..before.state_of.len() as u32).collect());
+    let mut rest = aggregator.descend(roots, (0..before.state_of.len() as u32).collect());
     if !rest.is_empty() {
-        // Too few for an edge of their own, and leaving them out would show them by subtraction.
-        let breadth = |&([from, to], _): &([Node; 2], _)| {
+        // The remaining haplotypes are too few for their own edge, and omitting them would reveal
+        // them by subtraction. They are merged with the least specific edge.
+        let breadth = |&([from, to], _): &([NodeIndex; 2], _)| {
             u64::from(before.tree.haplotypes(from)) * u64::from(after.tree.haplotypes(to))
         };
-        let broadest = (0..pooler.edges.len()).max_by_key(|&index| breadth(&pooler.edges[index]));
-        rest.extend(pooler.edges.swap_remove(broadest.expect("the panel fills one pool")).1);
+        let broadest =
+            (0..aggregator.edges.len()).max_by_key(|&index| breadth(&aggregator.edges[index]));
+        rest.extend(aggregator.edges.swap_remove(broadest.expect("the panel fills one pool")).1);
         rest.sort_unstable();
-        pooler.edges.push((roots, rest));
+        aggregator.edges.push((roots, rest));
     }
-    let mut edges: Vec<Edge> = pooler
+    let mut edges: Vec<Edge> = aggregator
         .edges
         .iter()
         .map(|&([from, to], ref members)| Edge { from, to, count: count(members) })
@@ -33,9 +37,16 @@ pub fn pool_edges(before: &Clustering, after: &Clustering, min_pool: u32) -> Vec
     edges
 }
 
-impl<'a> Pooler<'a> {
-    /// A split that keeps the members together costs nothing. Failing that, the larger node is split.
-    fn side_to_split(&self, pair: [Node; 2], members: &[u32]) -> Option<(usize, [Node; 2])> {
+impl<'a> EdgeAggregator<'a> {
+    /// Chooses the tree in which to descend, and returns its node's children.
+    ///
+    /// A split that keeps all members together is preferred, because it loses nothing. Otherwise
+    /// the larger node is split.
+    fn side_to_split(
+        &self,
+        pair: [NodeIndex; 2],
+        members: &[u32],
+    ) -> Option<(usize, [NodeIndex; 2])> {
         let inner =
             (0..2).filter_map(|side| Some((side, self.sides[side].tree.children(pair[side])?)));
         inner.max_by_key(|&(side, children)| {
@@ -45,14 +56,14 @@ impl<'a> Pooler<'a> {
         })
     }
 
-    fn goes_left(&self, side: usize, [left, _]: [Node; 2]) -> impl Fn(&u32) -> bool + use<'a> {
+    fn goes_left(&self, side: usize, [left, _]: [NodeIndex; 2]) -> impl Fn(&u32) -> bool + use<'a> {
         let Clustering { tree, state_of, .. } = self.sides[side];
         let boundary = tree.span(left).end;
         move |&member| state_of[member as usize] < boundary
     }
 
-    /// Gives edges to the haplotypes below a pair of nodes, and returns those that are left over.
-    fn descend(&mut self, pair: [Node; 2], mut members: Vec<u32>) -> Vec<u32> {
+    /// Creates edges for the haplotypes below a pair of nodes, and returns those left over.
+    fn descend(&mut self, pair: [NodeIndex; 2], mut members: Vec<u32>) -> Vec<u32> {
         if members.len() < self.min_pool as usize {
             return members;
         }

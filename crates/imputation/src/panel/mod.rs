@@ -1,4 +1,8 @@
-//! The custodian's half: from a phased panel to a model in which nobody stands alone.
+//! The custodian's side of imputation: builds a pooled model from a phased reference panel.
+//!
+//! The panel is read once. Each chromosome is divided into blocks, each block's haplotypes are
+//! clustered into states, and the edges and allele counts are pooled over the resulting trees. The
+//! [`ReleaseLog`] guards against releasing two models of the same people.
 
 mod alleles;
 mod blocks;
@@ -15,64 +19,91 @@ use cofit_masking::Identity;
 
 pub use release_log::ReleaseLog;
 
-use self::blocks::Blocker;
-use self::overlap::Sketcher;
+use self::blocks::BlockPartitioner;
+use self::overlap::FingerprintBuilder;
 use crate::Error;
-use crate::bits::Haplotypes;
+use crate::haplotype_set::HaplotypeSet;
 use crate::map::{ChromosomeMap, GeneticMap};
-use crate::model::{Block, ChunkEntry, Count, Locus, Manifest, ModelWriter, Release, place};
+use crate::model::{
+    Block, ChunkEntry, Manifest, ModelLocus, ModelWriter, PooledCount, Release, blended_cm,
+};
 
+/// The default minimum number of people in a published count. `journal/imputation-results.md`
+/// measures what it costs and what it protects.
 pub const DEFAULT_MIN_POOL: u32 = 5;
-const CHUNK_BLOCKS: usize = 32;
+/// The number of blocks that are compressed and hashed together.
+const MAX_BLOCKS_PER_CHUNK: usize = 32;
 
+/// The inputs and options for building one model.
 pub struct Build<'a> {
+    /// The reference panel: a VCF or BCF file, phased and with no missing calls.
     pub panel: &'a Path,
+    /// The genetic map, which must cover every chromosome of the panel.
     pub map: &'a Path,
+    /// Where to write the model.
     pub out: &'a Path,
+    /// The minimum number of people in any published count. A value of 1 turns pooling off.
     pub min_pool: u32,
+    /// The key that signs the model.
     pub identity: &'a Identity,
+    /// The record of earlier releases, to which this one is added.
     pub release_log: &'a ReleaseLog,
-    /// Release the model even if it can be differenced against an earlier one.
+    /// Whether to release the model even if a differencing attack against an earlier one is
+    /// possible.
     pub allow_second_release: bool,
 }
 
+/// A summary of a model that has been built.
 #[derive(Debug)]
-pub struct Built {
+pub struct BuildSummary {
+    /// The digest that identifies the model.
     pub digest: Digest,
+    /// The number of people in the panel.
     pub people: u32,
+    /// The number of variants in the model.
     pub variants: u64,
-    /// The variants with fewer than `min_pool` carriers, which the model leaves out.
+    /// The number of variants left out because fewer than `min_pool` people carry their minor
+    /// allele.
     pub too_rare: u64,
 }
 
+/// A panel's variant, with the haplotypes that carry its minor allele.
 struct PanelVariant {
-    locus: Locus,
+    locus: ModelLocus,
     cm: f64,
-    minor: Haplotypes,
+    minor: HaplotypeSet,
     minor_is_alt: bool,
 }
 
 impl PanelVariant {
-    fn place(&self) -> f64 {
-        place(self.cm, self.locus.position)
+    fn blended_cm(&self) -> f64 {
+        blended_cm(self.cm, self.locus.position)
     }
 }
 
-/// `haplotypes` must be ascending.
-fn count(haplotypes: &[u32]) -> Count {
+/// Counts a group's haplotypes and the people to whom they belong. `haplotypes` must be in
+/// ascending order.
+fn count(haplotypes: &[u32]) -> PooledCount {
     let people = haplotypes.chunk_by(|a, b| a / 2 == b / 2).count();
-    Count { haplotypes: haplotypes.len() as u32, people: people as u32 }
+    PooledCount { haplotypes: haplotypes.len() as u32, people: people as u32 }
 }
 
 impl Build<'_> {
-    pub fn run(&self) -> Result<Built, Error> {
+    /// Builds and signs the model, records it in the release log, and writes it.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read or written, or if the panel is too small, unsorted, unphased
+    /// or incomplete. Unless `allow_second_release` is set, it also fails if a different model of
+    /// some of the same people and the same region has been released.
+    pub fn run(&self) -> Result<BuildSummary, Error> {
         let map = GeneticMap::read(self.map)?;
         let file = HaplotypeFile::open(self.panel)?;
         let people = file.sample_ids().to_vec();
         self.check_size(people.len())?;
         let earlier = self.release_log.releases()?;
-        let mut sketcher = Sketcher::new(&people, &earlier);
-        let mut pooling = Pooling {
+        let mut fingerprinter = FingerprintBuilder::new(&people, &earlier);
+        let mut builder = ModelBuilder {
             build: self,
             people: &people,
             map: &map,
@@ -82,10 +113,10 @@ impl Build<'_> {
             finished: Vec::new(),
             too_rare: 0,
         };
-        file.for_each(|phased| pooling.take(phased).map(|()| sketcher.observe(phased)))?;
-        pooling.finish_chromosome()?;
+        file.for_each(|phased| builder.take(phased).map(|()| fingerprinter.observe(phased)))?;
+        builder.finish_chromosome()?;
 
-        let Pooling { writer, chunks, too_rare, .. } = pooling;
+        let ModelBuilder { writer, chunks, too_rare, .. } = builder;
         if chunks.is_empty() {
             let problem = format!(
                 "the panel is too small: no variant has {} carriers; use a larger one",
@@ -94,18 +125,18 @@ impl Build<'_> {
             return Err(Error::input(self.panel, problem));
         }
         let manifest = Manifest { people: people.len() as u32, min_pool: self.min_pool, chunks };
-        let built = Built {
+        let built = BuildSummary {
             digest: manifest.digest(),
             people: manifest.people,
             variants: manifest.variants(),
             too_rare,
         };
-        // The very same model again tells nobody anything new.
-        if earlier.iter().all(|sketch| sketch.model != built.digest) {
-            if let Some(overlap) = sketcher.overlap().filter(|_| !self.allow_second_release) {
-                return Err(Error::input(self.panel, self.release_log.refusal(&overlap)));
+        // Releasing an identical model again reveals nothing new.
+        if earlier.iter().all(|fingerprint| fingerprint.model != built.digest) {
+            if let Some(overlap) = fingerprinter.overlap().filter(|_| !self.allow_second_release) {
+                return Err(Error::input(self.panel, self.release_log.overlap_message(&overlap)));
             }
-            self.release_log.record(&sketcher.finish(built.digest))?;
+            self.release_log.record(&fingerprinter.finish(built.digest))?;
         }
         writer.finish(&Release::sign(manifest, self.identity))?;
         Ok(built)
@@ -125,27 +156,27 @@ impl Build<'_> {
     }
 }
 
-/// Checks the panel's variants as they come, and writes their blocks.
-struct Pooling<'a> {
+/// Validates the panel's variants as they are read, and writes each block when it is complete.
+struct ModelBuilder<'a> {
     build: &'a Build<'a>,
     people: &'a [String],
     map: &'a GeneticMap,
     writer: ModelWriter,
     chunks: Vec<ChunkEntry>,
-    chromosome: Option<Chromosome<'a>>,
+    chromosome: Option<OpenChromosome<'a>>,
     finished: Vec<ChromosomeKey>,
     too_rare: u64,
 }
 
-struct Chromosome<'a> {
+struct OpenChromosome<'a> {
     name: String,
     map: &'a ChromosomeMap,
-    blocker: Blocker,
-    /// The variants at the latest position.
-    latest: Vec<Locus>,
+    partitioner: BlockPartitioner,
+    /// The variants at the most recent position, kept to detect duplicates and unsorted input.
+    latest: Vec<ModelLocus>,
 }
 
-impl Pooling<'_> {
+impl ModelBuilder<'_> {
     fn take(&mut self, phased: &PhasedVariant) -> Result<(), Error> {
         let PhasedVariant { variant, alleles, .. } = phased;
         self.check_calls(phased)?;
@@ -154,7 +185,7 @@ impl Pooling<'_> {
             self.start_chromosome(variant.chromosome)?;
         }
         let chromosome = self.chromosome.as_mut().expect("one was just started");
-        let locus = Locus::from(variant);
+        let locus = ModelLocus::from(variant);
         if chromosome.latest.last().is_some_and(|latest| latest.position > locus.position) {
             return Err(Error::input(
                 self.build.panel,
@@ -171,7 +202,7 @@ impl Pooling<'_> {
         }
         chromosome.latest.push(locus.clone());
 
-        let alt = Haplotypes::with(alleles, 1);
+        let alt = HaplotypeSet::with(alleles, 1);
         let minor_is_alt = 2 * alt.count() as usize <= alleles.len();
         let minor = if minor_is_alt { alt } else { alt.complement(alleles.len()) };
         if minor.people() < self.build.min_pool {
@@ -179,7 +210,7 @@ impl Pooling<'_> {
             return Ok(());
         }
         let cm = chromosome.map.cm(locus.position);
-        let blocks = chromosome.blocker.push(PanelVariant { locus, cm, minor, minor_is_alt });
+        let blocks = chromosome.partitioner.push(PanelVariant { locus, cm, minor, minor_is_alt });
         self.write(variant.chromosome, &blocks)
     }
 
@@ -214,19 +245,22 @@ impl Pooling<'_> {
             );
             Error::input(self.build.map, problem)
         })?;
-        let blocker = Blocker::new(2 * self.people.len(), self.build.min_pool);
-        self.chromosome = Some(Chromosome { name: name.into(), map, blocker, latest: Vec::new() });
+        let partitioner = BlockPartitioner::new(2 * self.people.len(), self.build.min_pool);
+        self.chromosome =
+            Some(OpenChromosome { name: name.into(), map, partitioner, latest: Vec::new() });
         Ok(())
     }
 
     fn finish_chromosome(&mut self) -> Result<(), Error> {
-        let Some(Chromosome { name, blocker, .. }) = self.chromosome.take() else { return Ok(()) };
+        let Some(OpenChromosome { name, partitioner, .. }) = self.chromosome.take() else {
+            return Ok(());
+        };
         self.finished.push(chromosome_key(&name));
-        self.write(&name, &blocker.finish())
+        self.write(&name, &partitioner.finish())
     }
 
     fn write(&mut self, chromosome: &str, blocks: &[Block]) -> Result<(), Error> {
-        for blocks in blocks.chunks(CHUNK_BLOCKS) {
+        for blocks in blocks.chunks(MAX_BLOCKS_PER_CHUNK) {
             let (entry, bytes) = ChunkEntry::pack(chromosome, blocks);
             self.writer.append(&bytes)?;
             self.chunks.push(entry);

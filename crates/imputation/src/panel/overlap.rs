@@ -1,4 +1,9 @@
-//! Recognises the people of an earlier release in a new panel, by their genotypes, whatever they are now called.
+//! Detects whether a panel shares people with an earlier release, which would allow a differencing
+//! attack.
+//!
+//! People are matched by their genotypes, so renaming them changes nothing. Markers are sampled by
+//! the lowest hashes (a bottom-k sample), and candidate pairs are found by banding, as in
+//! locality-sensitive hashing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,54 +11,59 @@ use cofit_core::Digest;
 use cofit_genotypes::{ChromosomeKey, PhasedVariant, chromosome_key};
 use serde::{Deserialize, Serialize};
 
-/// The common variants remembered for each chromosome.
-const MARKERS: usize = 256;
-/// Two people are compared only if they agree on a whole band of this many markers.
-const BAND: usize = 32;
-/// The share of markers on which two calls of one person agree.
-const SAME_PERSON: f64 = 0.95;
+/// The number of common variants whose genotypes are recorded for each chromosome.
+const MAX_MARKERS_PER_CHROMOSOME: usize = 256;
+/// Two people are compared only if they agree on a whole band of this many markers. At two bits
+/// each, a band fills a `u64`.
+const MARKERS_PER_BAND: usize = 32;
+/// The share of markers on which two samples must agree to count as one person. It allows for
+/// genotyping errors.
+const MIN_SAME_PERSON_CONCORDANCE: f64 = 0.95;
 
-/// What the custodian remembers of a release.
+/// The release log's record of one model's panel: its sample names, and their genotypes at some
+/// markers.
 #[derive(Serialize, Deserialize)]
-pub struct Sketch {
+pub(super) struct PanelFingerprint {
     pub model: Digest,
     people: Vec<String>,
-    chromosomes: Vec<ChromosomeSketch>,
+    chromosomes: Vec<ChromosomeFingerprint>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct ChromosomeSketch {
+struct ChromosomeFingerprint {
     name: String,
     positions: [u32; 2],
-    /// Everyone's genotype at the common variants with the lowest keys.
+    /// Every person's genotype at the common variants with the lowest hashes.
     markers: BTreeMap<Digest, Vec<u8>>,
 }
 
-impl Sketch {
-    pub fn is_whole(&self) -> bool {
+impl PanelFingerprint {
+    pub(super) fn is_consistent(&self) -> bool {
         let mut markers =
             self.chromosomes.iter().flat_map(|chromosome| chromosome.markers.values());
         markers.all(|genotypes| genotypes.len() == self.people.len())
     }
 }
 
-pub struct Overlap {
+/// The people that a new panel shares with an earlier model, on one chromosome.
+pub(super) struct Overlap {
     pub model: Digest,
     pub chromosome: String,
     pub people: usize,
 }
 
-pub struct Sketcher<'a> {
+/// Computes a panel's fingerprint as its variants are read, and compares it with earlier ones.
+pub(super) struct FingerprintBuilder<'a> {
     people: &'a [String],
-    earlier: &'a [Sketch],
-    chromosomes: BTreeMap<ChromosomeKey, ChromosomeSketch>,
-    /// This panel's genotypes at the earlier sketches' markers.
+    earlier: &'a [PanelFingerprint],
+    chromosomes: BTreeMap<ChromosomeKey, ChromosomeFingerprint>,
+    /// This panel's genotypes at the markers of the earlier fingerprints.
     revisited: BTreeMap<Digest, Option<Vec<u8>>>,
 }
 
-impl<'a> Sketcher<'a> {
-    pub fn new(people: &'a [String], earlier: &'a [Sketch]) -> Self {
-        let chromosomes = earlier.iter().flat_map(|sketch| &sketch.chromosomes);
+impl<'a> FingerprintBuilder<'a> {
+    pub(super) fn new(people: &'a [String], earlier: &'a [PanelFingerprint]) -> Self {
+        let chromosomes = earlier.iter().flat_map(|fingerprint| &fingerprint.chromosomes);
         let revisited = chromosomes
             .flat_map(|chromosome| chromosome.markers.keys())
             .map(|&key| (key, None))
@@ -61,7 +71,7 @@ impl<'a> Sketcher<'a> {
         Self { people, earlier, chromosomes: BTreeMap::new(), revisited }
     }
 
-    pub fn observe(&mut self, PhasedVariant { variant, alleles, .. }: &PhasedVariant) {
+    pub(super) fn observe(&mut self, PhasedVariant { variant, alleles, .. }: &PhasedVariant) {
         let chromosome = chromosome_key(variant.chromosome);
         // Neither the key nor the genotypes depend on which allele is REF.
         let mut names = [variant.reference, variant.alternate].map(str::to_ascii_uppercase);
@@ -78,58 +88,60 @@ impl<'a> Sketcher<'a> {
         if let Some(slot) = self.revisited.get_mut(&key) {
             *slot = Some(genotypes());
         }
-        let sketch = self.chromosomes.entry(chromosome).or_insert_with(|| ChromosomeSketch {
-            name: variant.chromosome.into(),
-            positions: [variant.position; 2],
-            markers: BTreeMap::new(),
-        });
-        sketch.positions[1] = variant.position;
-        if sketch.markers.len() == MARKERS
-            && sketch.markers.last_key_value().is_some_and(|(last, _)| *last < key)
+        let fingerprint =
+            self.chromosomes.entry(chromosome).or_insert_with(|| ChromosomeFingerprint {
+                name: variant.chromosome.into(),
+                positions: [variant.position; 2],
+                markers: BTreeMap::new(),
+            });
+        fingerprint.positions[1] = variant.position;
+        if fingerprint.markers.len() == MAX_MARKERS_PER_CHROMOSOME
+            && fingerprint.markers.last_key_value().is_some_and(|(last, _)| *last < key)
         {
             return;
         }
         let alt = alleles.iter().filter(|&&allele| allele == 1).count();
         if 10 * alt.min(alleles.len() - alt) >= alleles.len() {
-            sketch.markers.insert(key, genotypes());
-            if sketch.markers.len() > MARKERS {
-                sketch.markers.pop_last();
+            fingerprint.markers.insert(key, genotypes());
+            if fingerprint.markers.len() > MAX_MARKERS_PER_CHROMOSOME {
+                fingerprint.markers.pop_last();
             }
         }
     }
 
-    /// The first earlier release that shares both people and a stretch of the genome with this panel.
-    pub fn overlap(&self) -> Option<Overlap> {
-        let mut earlier = self
-            .earlier
-            .iter()
-            .flat_map(|sketch| sketch.chromosomes.iter().map(move |old| (sketch, old)));
-        earlier.find_map(|(sketch, old)| {
+    /// Finds the first earlier release that shares both people and a region of the genome with this
+    /// panel.
+    pub(super) fn overlap(&self) -> Option<Overlap> {
+        let mut earlier = self.earlier.iter().flat_map(|fingerprint| {
+            fingerprint.chromosomes.iter().map(move |old| (fingerprint, old))
+        });
+        earlier.find_map(|(fingerprint, old)| {
             let new = self.chromosomes.get(&chromosome_key(&old.name))?;
             let shared = old
                 .markers
                 .iter()
                 .filter_map(|(key, old)| Some([old, self.revisited.get(key)?.as_ref()?]));
             let shared: Vec<[&Vec<u8>; 2]> = shared.collect();
-            let people = if shared.len() >= BAND {
+            let people = if shared.len() >= MARKERS_PER_BAND {
                 same_genotypes(&shared)
             } else if old.positions[0] <= new.positions[1] && new.positions[0] <= old.positions[1] {
-                // Too few markers in common, as after a change of genome build: only the names are left to go by.
-                let names: BTreeSet<&String> = sketch.people.iter().collect();
+                // Too few markers are shared, as after a change of genome build, so compare sample
+                // names.
+                let names: BTreeSet<&String> = fingerprint.people.iter().collect();
                 self.people.iter().filter(|name| names.contains(name)).count()
             } else {
                 0
             };
             (people > 0).then(|| Overlap {
-                model: sketch.model,
+                model: fingerprint.model,
                 chromosome: new.name.clone(),
                 people,
             })
         })
     }
 
-    pub fn finish(self, model: Digest) -> Sketch {
-        Sketch {
+    pub(super) fn finish(self, model: Digest) -> PanelFingerprint {
+        PanelFingerprint {
             model,
             people: self.people.to_vec(),
             chromosomes: self.chromosomes.into_values().collect(),
@@ -137,10 +149,11 @@ impl<'a> Sketcher<'a> {
     }
 }
 
-/// How many of the new people (1) match one of the old (0), given both panels' genotypes at each marker.
+/// Counts the new panel's people who match someone in the old one. Each marker is `[old, new]`
+/// genotypes.
 fn same_genotypes(markers: &[[&Vec<u8>; 2]]) -> usize {
     let mut found = BTreeSet::new();
-    for band in markers.chunks_exact(BAND) {
+    for band in markers.chunks_exact(MARKERS_PER_BAND) {
         let word = |side: usize, person: usize| {
             band.iter().fold(0, |word, m| word << 2 | u64::from(m[side][person]))
         };
@@ -152,7 +165,7 @@ fn same_genotypes(markers: &[[&Vec<u8>; 2]]) -> usize {
             let same = |&other: &usize| {
                 let agreeing =
                     markers.iter().filter(|[old, new]| old[other] == new[person]).count();
-                agreeing as f64 >= SAME_PERSON * markers.len() as f64
+                agreeing as f64 >= MIN_SAME_PERSON_CONCORDANCE * markers.len() as f64
             };
             if old.get(&word(1, person)).is_some_and(|others| others.iter().any(same)) {
                 found.insert(person);

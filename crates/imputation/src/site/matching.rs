@@ -1,22 +1,30 @@
-//! How an array's markers line up with the model's variants, and what is wrong when they do not.
+//! Matches an array's alleles to the model's, and diagnoses a wrong genome build or strand.
 
 use serde::Serialize;
 
-use crate::model::Locus;
+use crate::model::ModelLocus;
 
-/// Below this many matched markers, or one in this many of the model's variants, imputation would be guesswork.
-const FEWEST_MARKERS: u64 = 10;
-const MOST_VARIANTS_PER_MARKER: u64 = 500;
+/// An array with fewer matched markers is rejected, unless the model itself is tiny. The value is a
+/// rule of thumb.
+const MIN_MATCHED_MARKERS: u64 = 10;
+/// An array is rejected if the model has more variants than this for each matched marker. The value
+/// is a rule of thumb.
+const MAX_VARIANTS_PER_MARKER: u64 = 500;
 
+/// How a marker's alleles relate to those of the model's variant.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Orientation {
+pub(super) enum Orientation {
     Same,
     Swapped,
     OtherStrand,
 }
 
-/// Which of the `loci` at a marker's position it is, and which way round.
-pub fn orient(loci: &[Locus], reference: &str, alternate: &str) -> Option<(usize, Orientation)> {
+/// Finds which of the `loci` at a marker's position has its alleles, and in which orientation.
+pub(super) fn orient(
+    loci: &[ModelLocus],
+    reference: &str,
+    alternate: &str,
+) -> Option<(usize, Orientation)> {
     let find = |reference: &str, alternate: &str| {
         loci.iter().position(|locus| locus.has_alleles(reference, alternate))
     };
@@ -29,8 +37,9 @@ pub fn orient(loci: &[Locus], reference: &str, alternate: &str) -> Option<(usize
         .or_else(|| Some((other_strand()?, Orientation::OtherStrand)))
 }
 
-/// A/T and C/G read the same on both strands, so only their frequency can show a flip.
-pub fn is_palindromic(locus: &Locus) -> bool {
+/// Returns whether the alleles are A/T or C/G. Those read the same on both strands, so only their
+/// frequency can reveal a flip.
+pub(super) fn is_palindromic(locus: &ModelLocus) -> bool {
     complement(&locus.reference).is_some_and(|base| base.eq_ignore_ascii_case(&locus.alternate))
 }
 
@@ -39,30 +48,40 @@ fn complement(allele: &str) -> Option<&'static str> {
     pairs.into_iter().find(|(base, _)| base.eq_ignore_ascii_case(allele)).map(|(_, other)| other)
 }
 
+/// Counts of how an array's markers matched a model's variants.
 #[derive(Clone, Debug, Default, Serialize)]
-pub struct Matching {
+pub struct MarkerMatching {
+    /// The number of markers in the array file.
     pub markers: u64,
-    /// The markers that imputation uses, and those of them with REF and ALT the other way round.
+    /// The number of markers that imputation uses.
     pub matched: u64,
+    /// The number of matched markers that have REF and ALT swapped.
     pub swapped: u64,
+    /// The number of markers left out because their alleles are those of the opposite strand.
     pub other_strand: u64,
-    /// A/T and C/G markers whose frequency is the mirror image of the panel's.
+    /// The number of A/T and C/G markers left out because their frequency is about one minus the
+    /// panel's.
     pub mirrored: u64,
-    /// The markers that are common in the array and lie where the model has variants, and those of them that it
-    /// has. Only these judge the overlap, since the model leaves out rare variants on purpose.
+    /// The number of markers with a minor allele frequency above 5% that lie within the model's
+    /// chunks.
+    ///
+    /// The genome build is judged by these alone, because the model omits rare variants on purpose.
     pub common: u64,
+    /// The number of the `common` markers that the model has.
     pub common_found: u64,
-    /// The model's variants on the array's chromosomes.
+    /// The number of the model's variants on the array's chromosomes.
     pub model_variants: u64,
+    /// The first marker that was left out for a strand flip.
     pub first_flip: Option<String>,
 }
 
-impl Matching {
-    /// `model_extent` says where the model's variants lie.
+impl MarkerMatching {
+    /// Rejects an array that matches too poorly. `model_extent` describes the model's regions, for
+    /// the message.
     pub(super) fn check(&self, model_extent: &str) -> Result<(), String> {
         let Self { markers, matched, common, common_found, model_variants, .. } = self;
         let flipped = self.other_strand + self.mirrored;
-        if *common >= FEWEST_MARKERS && common_found * 20 < *common {
+        if *common >= MIN_MATCHED_MARKERS && common_found * 20 < *common {
             Err(format!(
                 "the array seems to be on another genome build than the panel: their positions hardly overlap, with \
                  {common_found} of {common} common markers in the model. Ask the custodian for the panel's build \
@@ -71,13 +90,13 @@ impl Matching {
         } else if flipped >= 3 && flipped * 50 > *matched {
             Err(format!(
                 "{flipped} of {} markers have a strand flip against the panel, the first at {}. Then A/T and C/G \
-                 markers may be flipped unseen. Put the array on the forward strand, with its strand file or with \
+                 markers may be flipped undetectably. Put the array on the forward strand, with its strand file or with \
                  `bcftools +fixref ARRAY -Oz -o fixed.vcf.gz -- -f GENOME.fa -m flip -d`",
                 matched + flipped,
                 self.first_flip.as_deref().unwrap_or_default(),
             ))
-        } else if *matched < FEWEST_MARKERS.min(model_variants.div_ceil(4)).max(1)
-            || matched * MOST_VARIANTS_PER_MARKER < *model_variants
+        } else if *matched < MIN_MATCHED_MARKERS.min(model_variants.div_ceil(4)).max(1)
+            || matched * MAX_VARIANTS_PER_MARKER < *model_variants
             || common_found * 3 < *common
         {
             Err(format!(
@@ -89,13 +108,14 @@ impl Matching {
         }
     }
 
+    /// Returns messages for the operator about matched, swapped and omitted markers.
     pub fn notices(&self) -> Vec<String> {
         let Self { markers, matched, swapped, other_strand, mirrored, .. } = self;
         let mut notices =
             vec![format!("{matched} of the array's {markers} markers are in the model")];
         if *swapped > 0 {
             notices.push(format!(
-                "{swapped} have REF and ALT swapped, and were turned the panel's way round"
+                "{swapped} have REF and ALT swapped, and were recoded to match the panel"
             ));
         }
         if let Some(first) = &self.first_flip {

@@ -1,12 +1,15 @@
-//! The site's half: from phased array genotypes and a model to dosages, in a VCF or in the site's store.
+//! A site's side of imputation: computes dosages from phased array genotypes and a model.
+//!
+//! [`impute_into_vcf`] writes them to a file, and [`Imputer`] produces chunks for the site's store.
 
-mod array;
+mod array_genotypes;
+mod finder;
 mod matching;
 mod store;
 mod vcf;
 pub(crate) mod window;
 
-pub use array::ArrayGenotypes;
-pub use matching::Matching;
+pub use array_genotypes::ArrayGenotypes;
+pub use matching::MarkerMatching;
 pub use store::Imputer;
 pub use vcf::impute_into_vcf;

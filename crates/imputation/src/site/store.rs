@@ -1,36 +1,43 @@
-//! Dosages as chunks of a site's store, which follow the consortium's variant list and not the model's.
+//! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
 use cofit_core::CHUNK_VARIANTS;
 use cofit_genotypes::{Dosages, VariantList};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
-use super::array::Finder;
+use super::finder::VariantFinder;
 use super::matching::Orientation;
-use super::window::{Imputed, Window, dosages, windows};
+use super::window::{ImputationWindow, ImputedWindow, dosages, windows};
 use crate::Error;
 use crate::model::Model;
 
-/// Where a variant of the list is imputed.
+/// Where a variant of the consortium's list is found among the imputed windows.
 #[derive(Clone, Copy)]
-struct Origin {
+struct WindowPosition {
     window: u32,
-    /// Counted from the window's first variant.
+    /// The variant's index within the window.
     variant: u32,
     swapped: bool,
 }
 
-/// Imputes any of a store's chunks, always to the same bits. It keeps the last window, so ask in ascending order.
+/// Imputes chunks of a store on demand, with bit-identical results each time.
+///
+/// It caches only the most recent window, so chunks should be requested in ascending order.
 pub struct Imputer {
     model: Model,
     array: ArrayGenotypes,
-    windows: Vec<Window>,
-    /// By variant of the list.
-    origins: Vec<Option<Origin>>,
-    current: Option<(u32, Imputed)>,
+    windows: Vec<ImputationWindow>,
+    /// One entry for each variant of the list, which is `None` if it cannot be imputed.
+    positions: Vec<Option<WindowPosition>>,
+    current: Option<(u32, ImputedWindow)>,
 }
 
 impl Imputer {
+    /// Matches the variants of `list` to the model's. Nothing is imputed yet.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a chunk of the model cannot be read or is damaged.
     pub fn new(model: Model, array: ArrayGenotypes, list: &VariantList) -> Result<Self, Error> {
         let windows = windows(model.manifest());
         Self::with_windows(model, array, list, windows)
@@ -40,35 +47,45 @@ impl Imputer {
         model: Model,
         array: ArrayGenotypes,
         list: &VariantList,
-        windows: Vec<Window>,
+        windows: Vec<ImputationWindow>,
     ) -> Result<Self, Error> {
         let cores: Vec<_> =
             windows.iter().map(|window| model.variants_of(window.core.clone())).collect();
-        let mut finder = Finder::new(&model);
-        let mut origins = Vec::with_capacity(list.len() as usize);
+        let mut finder = VariantFinder::new(&model);
+        let mut positions = Vec::with_capacity(list.len() as usize);
         for variant in list.iter() {
             let within = array.covers(variant.chromosome) && finder.seek(&variant)?;
             let found = within.then(|| finder.find(&variant)).flatten();
-            origins.push(found.filter(|&(_, way)| way != Orientation::OtherStrand).map(
-                |(index, way)| {
-                    let number = finder.first + index as u32;
-                    let window = cores.partition_point(|core| core.end <= number);
-                    Origin {
-                        window: window as u32,
-                        variant: number - cores[window].start,
-                        swapped: way == Orientation::Swapped,
-                    }
-                },
-            ));
+            positions.push(
+                found.filter(|&(_, orientation)| orientation != Orientation::OtherStrand).map(
+                    |(index, orientation)| {
+                        let number = finder.first + index as u32;
+                        let window = cores.partition_point(|core| core.end <= number);
+                        WindowPosition {
+                            window: window as u32,
+                            variant: number - cores[window].start,
+                            swapped: orientation == Orientation::Swapped,
+                        }
+                    },
+                ),
+            );
         }
-        Ok(Self { model, array, windows, origins, current: None })
+        Ok(Self { model, array, windows, positions, current: None })
     }
 
+    /// Returns the array genotypes from which the dosages are imputed.
     pub fn array(&self) -> &ArrayGenotypes {
         &self.array
     }
 
-    /// Hands each chunk's variants to `put`, from several threads, with `None` for those that cannot be imputed.
+    /// Imputes the given chunks, calls `put` on each, and returns its results in the same order.
+    ///
+    /// `put` is called from several threads. It gets `None` for each variant that cannot be
+    /// imputed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the model is damaged, if a scratch file cannot be used, or if `put` fails.
     pub fn chunks<T: Send>(
         &mut self,
         mut chunks: &[u32],
@@ -77,7 +94,7 @@ impl Imputer {
         let mut outcomes = Vec::with_capacity(chunks.len());
         while let Some((&chunk, rest)) = chunks.split_first() {
             // This chunk may need new windows. Those after it that need only the last of them go in parallel.
-            let mut variants = vec![None; self.origins_of(chunk).len()];
+            let mut variants = vec![None; self.positions_of(chunk).len()];
             let mut needed: Vec<u32> = self.windows_of(chunk).collect();
             needed.sort_unstable();
             needed.dedup();
@@ -93,7 +110,7 @@ impl Imputer {
                 .take_while(|&&chunk| self.windows_of(chunk).all(|w| Some(w) == current))
                 .count();
             let parallel = rest[..ready].par_iter().map(|&chunk| {
-                let mut variants = vec![None; self.origins_of(chunk).len()];
+                let mut variants = vec![None; self.positions_of(chunk).len()];
                 self.copy_out(chunk, &mut variants)?;
                 put(chunk, variants)
             });
@@ -103,17 +120,17 @@ impl Imputer {
         Ok(outcomes)
     }
 
-    fn origins_of(&self, chunk: u32) -> &[Option<Origin>] {
-        self.origins.chunks(CHUNK_VARIANTS as usize).nth(chunk as usize).unwrap_or_default()
+    fn positions_of(&self, chunk: u32) -> &[Option<WindowPosition>] {
+        self.positions.chunks(CHUNK_VARIANTS as usize).nth(chunk as usize).unwrap_or_default()
     }
 
     fn windows_of(&self, chunk: u32) -> impl Iterator<Item = u32> {
-        self.origins_of(chunk).iter().flatten().map(|origin| origin.window)
+        self.positions_of(chunk).iter().flatten().map(|position| position.window)
     }
 
     fn move_to(&mut self, window: u32) -> Result<(), Error> {
         if self.current.as_ref().is_none_or(|(current, _)| *current != window) {
-            // The old scratch file goes before the new one is filled.
+            // Drop the old scratch file before the new one is filled, to halve the peak disk use.
             self.current = None;
             self.current =
                 Some((window, self.windows[window as usize].impute(&self.model, &self.array)?));
@@ -124,15 +141,16 @@ impl Imputer {
     /// Fills in those of a chunk's variants that the current window has.
     fn copy_out(&self, chunk: u32, variants: &mut [Option<Dosages>]) -> Result<(), Error> {
         let Some((window, imputed)) = &self.current else { return Ok(()) };
-        let origins = self.origins_of(chunk).iter().enumerate();
-        let here: Vec<(usize, Origin)> = origins
-            .filter_map(|(slot, origin)| Some((slot, origin.filter(|o| o.window == *window)?)))
+        let positions = self.positions_of(chunk).iter().enumerate();
+        let here: Vec<(usize, WindowPosition)> = positions
+            .filter_map(|(slot, position)| Some((slot, position.filter(|o| o.window == *window)?)))
             .collect();
         for run in here.chunk_by(|(_, a), (_, b)| a.variant + 1 == b.variant) {
             let first = run[0].1.variant as usize;
-            for (&(slot, origin), codes) in run.iter().zip(imputed.codes(first..first + run.len())?)
+            for (&(slot, position), codes) in
+                run.iter().zip(imputed.codes(first..first + run.len())?)
             {
-                variants[slot] = Some(dosages(codes, origin.swapped));
+                variants[slot] = Some(dosages(codes, position.swapped));
             }
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Dosages as a BGZF-compressed VCF.
+//! Writes imputed dosages as a BGZF-compressed VCF.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,14 +9,21 @@ use cofit_core::durable::is_stream;
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
-use super::window::{DENOMINATOR, Imputed, windows};
+use super::window::{DOSAGE_DENOMINATOR, ImputedWindow, windows};
 use crate::Error;
-use crate::model::{Locus, Model};
+use crate::model::{Model, ModelLocus};
 
 /// A thread formats and compresses about this many dosages at a time.
-const PIECE_DOSAGES: usize = 1 << 20;
+const DOSAGES_PER_SEGMENT: usize = 1 << 20;
 
-/// Returns the number of variants written. The file appears only once it is whole.
+/// Imputes every variant on the array's chromosomes into `out`, and returns how many were written.
+///
+/// A regular file gets its final name only when it is complete. A pipe or a device is written
+/// directly.
+///
+/// # Errors
+///
+/// Fails if the model is damaged, or if the output or a scratch file cannot be written.
 pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Result<u64, Error> {
     if is_stream(out) {
         return write(model, array, out);
@@ -44,15 +51,16 @@ fn write(model: &Model, array: &ArrayGenotypes, path: &Path) -> Result<u64, Erro
             continue;
         }
         let imputed = window.impute(model, array)?;
-        let lines = Lines { chromosome, imputed: &imputed, array, texts: &texts };
+        let lines = VcfFormatter { chromosome, imputed: &imputed, array, texts: &texts };
         let (variants, step) =
-            (imputed.loci.len(), PIECE_DOSAGES.div_ceil(array.people().len().max(64)));
-        let pieces: Vec<Range<usize>> =
+            (imputed.loci.len(), DOSAGES_PER_SEGMENT.div_ceil(array.people().len().max(64)));
+        let segments: Vec<Range<usize>> =
             (0..variants).step_by(step).map(|at| at..variants.min(at + step)).collect();
-        for batch in pieces.chunks(4 * rayon::current_num_threads()) {
-            let batch = batch.par_iter().map(|piece| Ok(compress(&lines.format(piece.clone())?)));
-            for piece in batch.collect::<Result<Vec<_>, Error>>()? {
-                append(piece).map_err(Error::io(path))?;
+        for batch in segments.chunks(4 * rayon::current_num_threads()) {
+            let batch =
+                batch.par_iter().map(|segment| Ok(compress(&lines.format(segment.clone())?)));
+            for segment in batch.collect::<Result<Vec<_>, Error>>()? {
+                append(segment).map_err(Error::io(path))?;
             }
         }
         written += variants as u64;
@@ -81,31 +89,33 @@ fn header(model: &Model, array: &ArrayGenotypes) -> String {
     )
 }
 
-/// By code: a tab and the dosage, with their length in the last byte.
+/// Returns each dosage code's text, preceded by a tab and padded to eight bytes. The last byte
+/// holds the length.
 fn dosage_texts() -> Vec<[u8; 8]> {
     let text = |code: u16| {
         let (text, mut padded) =
-            (format!("\t{}", f64::from(code) / f64::from(DENOMINATOR)), [0; 8]);
+            (format!("\t{}", f64::from(code) / f64::from(DOSAGE_DENOMINATOR)), [0; 8]);
         padded[..text.len()].copy_from_slice(text.as_bytes());
         padded[7] = text.len() as u8;
         padded
     };
-    (0..=2 * DENOMINATOR).map(text).collect()
+    (0..=2 * DOSAGE_DENOMINATOR).map(text).collect()
 }
 
-struct Lines<'a> {
+/// Formats a window's variants as VCF records.
+struct VcfFormatter<'a> {
     chromosome: &'a str,
-    imputed: &'a Imputed,
+    imputed: &'a ImputedWindow,
     array: &'a ArrayGenotypes,
     texts: &'a [[u8; 8]],
 }
 
-impl Lines<'_> {
+impl VcfFormatter<'_> {
     fn format(&self, variants: Range<usize>) -> Result<Vec<u8>, Error> {
         let Self { chromosome, imputed, array, texts } = self;
         let mut text = Vec::new();
         for (variant, codes) in variants.clone().zip(imputed.codes(variants)?) {
-            let Locus { position, id, reference, alternate } = &imputed.loci[variant];
+            let ModelLocus { position, id, reference, alternate } = &imputed.loci[variant];
             let (frequency, r2) = imputed.frequency_and_r2(variant);
             let number = imputed.variants.start + variant as u32;
             let origin =
@@ -131,7 +141,7 @@ impl Lines<'_> {
     }
 }
 
-/// Whole BGZF blocks, without the empty one that ends a file.
+/// Compresses text into complete BGZF blocks, without the end-of-file marker.
 fn compress(text: &[u8]) -> io::Result<Vec<u8>> {
     let level = noodles_bgzf::io::writer::CompressionLevel::new(2).expect("the level is in range");
     let mut writer = noodles_bgzf::io::writer::Builder::default()

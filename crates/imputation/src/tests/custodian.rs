@@ -1,13 +1,15 @@
+//! Tests of building and auditing a model, and of the release log.
+
 use super::*;
 use crate::audit::audit;
-use crate::model::{ChunkEntry, Count, Manifest, ModelWriter, Release};
+use crate::model::{ChunkEntry, Manifest, ModelWriter, PooledCount, Release};
 
 #[test]
 fn every_count_pools_people_and_not_haplotypes() {
-    let (folder, mut panel) = (Folder::new(), population(1, 150, 400, 3000));
+    let (folder, mut panel) = (TestFolder::new(), population(1, 150, 400, 3000));
     panel.iter_mut().flat_map(|record| &mut record.calls).for_each(|call| call[1] = call[0]);
     folder.build(&panel, 5).unwrap();
-    let mut counts: Vec<Count> = Vec::new();
+    let mut counts: Vec<PooledCount> = Vec::new();
     for block in folder.blocks() {
         counts.extend(block.states.iter().chain(block.edges.iter().map(|edge| &edge.count)));
         counts.extend(
@@ -16,14 +18,15 @@ fn every_count_pools_people_and_not_haplotypes() {
     }
     assert!(counts.len() > 1000);
     assert!(counts.iter().all(|count| count.people >= 5 && count.haplotypes == 2 * count.people));
-    let carriers = |record: &Record| record.calls.iter().filter(|call| call[0] == 1).count();
+    let carriers = |record: &TestVariant| record.calls.iter().filter(|call| call[0] == 1).count();
     let kept = panel.iter().filter(|record| (5..=145).contains(&carriers(record))).count();
     assert_eq!(audit(&folder.path("model"), Some(5)).unwrap().variants, kept as u64);
 }
 
 #[test]
-fn the_order_of_people_and_of_their_haplotypes_does_not_show() {
-    let (first, second, mut panel) = (Folder::new(), Folder::new(), population(2, 150, 600, 3000));
+fn the_model_does_not_depend_on_the_order_of_people_or_haplotypes() {
+    let (first, second, mut panel) =
+        (TestFolder::new(), TestFolder::new(), population(2, 150, 600, 3000));
     first.build(&panel, 5).unwrap();
     for record in &mut panel {
         record.calls = (0..150).map(|person| record.calls[person * 49 % 150]).collect();
@@ -37,7 +40,7 @@ fn the_order_of_people_and_of_their_haplotypes_does_not_show() {
 
 #[test]
 fn a_second_release_of_anyone_is_refused_unless_overridden() {
-    let (folder, everyone) = (Folder::new(), population(3, 240, 500, 30_000));
+    let (folder, everyone) = (TestFolder::new(), population(3, 240, 500, 30_000));
     let first = folder.build(&people(&everyone, 0..80), 5).unwrap();
     assert_eq!(folder.build(&people(&everyone, 0..80), 5).unwrap().digest, first.digest);
     assert_refused(folder.build(&people(&everyone, 0..80), 6), "second release");
@@ -54,15 +57,16 @@ fn a_second_release_of_anyone_is_refused_unless_overridden() {
     folder
         .build(&people(&everyone, 160..240), 5)
         .expect("other people, though their names are the same");
-    let elsewhere =
-        people(&everyone, 0..80).into_iter().map(|record| Record { chromosome: "2", ..record });
+    let elsewhere = people(&everyone, 0..80)
+        .into_iter()
+        .map(|record| TestVariant { chromosome: "2", ..record });
     folder.build(&elsewhere.collect::<Vec<_>>(), 5).expect("another chromosome");
     folder.build_text(&vcf_text(&overlapping), 5, true).unwrap();
 }
 
 #[test]
 fn the_audit_catches_each_planted_fault() {
-    let folder = Folder::new();
+    let folder = TestFolder::new();
     folder.build(&population(4, 150, 100, 3000), 5).unwrap();
     let audit_with = |plant: fn(&mut Block)| {
         let mut blocks = folder.blocks();
@@ -80,8 +84,12 @@ fn the_audit_catches_each_planted_fault() {
     assert_refused(audit_with(|block| block.edges[0].count.people = 4), "an edge has 4 people");
     assert_refused(audit_with(|block| block.edges.truncate(1)), "take no edge");
     let lone_carrier = |block: &mut Block| {
-        let minority = Count { haplotypes: 1, people: 1 };
-        block.variants[0].pools.push(crate::model::Pool { node: 0, mostly_alt: false, minority });
+        let minority = PooledCount { haplotypes: 1, people: 1 };
+        block.variants[0].pools.push(crate::model::AllelePool {
+            node: 0,
+            mostly_alt: false,
+            minority,
+        });
     };
     assert_refused(audit_with(lone_carrier), "an allele count has 1 people");
     assert_refused(audit(&folder.path("model"), Some(6)), "not 6");
@@ -89,7 +97,7 @@ fn the_audit_catches_each_planted_fault() {
 
 #[test]
 fn no_byte_of_a_model_can_change_unnoticed() {
-    let folder = Folder::new();
+    let folder = TestFolder::new();
     folder.build(&population(5, 60, 20, 3000), 5).unwrap();
     let bytes = std::fs::read(folder.path("model")).unwrap();
     for at in 0..bytes.len() {
@@ -101,8 +109,8 @@ fn no_byte_of_a_model_can_change_unnoticed() {
 }
 
 #[test]
-fn unfit_panels_are_refused_with_the_reason() {
-    let (folder, panel) = (Folder::new(), population(6, 60, 20, 3000));
+fn invalid_panels_are_rejected_with_the_reason() {
+    let (folder, panel) = (TestFolder::new(), population(6, 60, 20, 3000));
     let edited =
         |from: &str, to: &str| folder.build_text(&vcf_text(&panel).replacen(from, to, 1), 5, false);
     assert_refused(folder.build(&people(&panel, 0..20), 5), "too small");

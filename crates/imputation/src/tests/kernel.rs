@@ -1,7 +1,12 @@
-use super::*;
-use crate::hmm::{LANES, Lanes, Observed, Parameters, Sink, Stage, Workspace, reference};
+//! Tests of the SIMD kernel against the reference implementation.
 
-impl Sink for Vec<[f32; LANES]> {
+use super::*;
+use crate::hmm::{
+    DosageSink, HmmParameters, HmmWorkspace, LANES, Lanes, ObservedAlleles, PreparedBlock,
+    reference,
+};
+
+impl DosageSink for Vec<[f32; LANES]> {
     fn take(&mut self, alt: Lanes) {
         self.push(alt.0);
     }
@@ -12,13 +17,14 @@ fn compare(
     spacing: u32,
     step: usize,
     min_pool: u32,
-    allele: impl Fn(&Record, usize) -> u8,
+    allele: impl Fn(&TestVariant, usize) -> u8,
     tolerance: f64,
 ) {
-    let (folder, everyone) = (Folder::new(), population(7, 108, 400, spacing));
+    let (folder, everyone) = (TestFolder::new(), population(7, 108, 400, spacing));
     folder.build(&people(&everyone, 0..100), min_pool).unwrap();
-    let (blocks, parameters) = (folder.blocks(), Parameters { haplotypes: 200, min_pool });
-    let (mut stages, mut observed, mut calls) = (Vec::new(), Vec::new(), vec![Vec::new(); LANES]);
+    let (blocks, parameters) = (folder.blocks(), HmmParameters { haplotypes: 200, min_pool });
+    let (mut prepared_blocks, mut observed, mut calls) =
+        (Vec::new(), Vec::new(), vec![Vec::new(); LANES]);
     for (index, block) in blocks.iter().enumerate() {
         let mut typed = Vec::new();
         for (slot, variant) in block.variants.iter().enumerate() {
@@ -30,7 +36,7 @@ fn compare(
             };
             if is_typed {
                 typed.push(slot);
-                observed.push(Observed { reference: bits(0), alternate: bits(1) });
+                observed.push(ObservedAlleles { reference: bits(0), alternate: bits(1) });
             }
             for (lane, calls) in calls.iter_mut().enumerate() {
                 calls.push(
@@ -39,12 +45,19 @@ fn compare(
             }
         }
         let before = index.checked_sub(1).map(|index| &blocks[index]);
-        stages
-            .push(Stage::new(before, block, &typed, 0..block.variants.len(), parameters).unwrap());
+        prepared_blocks.push(
+            PreparedBlock::new(before, block, &typed, 0..block.variants.len(), parameters).unwrap(),
+        );
     }
     let (mut fast, mut scalar) = (Vec::new(), Vec::new());
-    Workspace::default().run(&stages, 200, &observed, &mut fast);
-    Workspace::default().run_on(pulp::Arch::Scalar, &stages, 200, &observed, &mut scalar);
+    HmmWorkspace::default().run(&prepared_blocks, 200, &observed, &mut fast);
+    HmmWorkspace::default().run_on(
+        pulp::Arch::Scalar,
+        &prepared_blocks,
+        200,
+        &observed,
+        &mut scalar,
+    );
     assert!(fast == scalar, "every instruction set must give the same bits");
     for (lane, expected) in reference::dosages(&blocks, parameters, &calls).iter().enumerate() {
         assert_eq!(expected.len(), fast.len());
@@ -59,12 +72,12 @@ fn compare(
 }
 
 #[test]
-fn the_lanes_agree_with_the_textbook() {
-    let allele = |record: &Record, lane: usize| match (record.position as usize / 3000 + lane) % 11
-    {
-        0 => 2,
-        _ => record.calls[100 + lane / 2][lane % 2],
-    };
+fn the_simd_kernel_agrees_with_the_reference_implementation() {
+    let allele =
+        |record: &TestVariant, lane: usize| match (record.position as usize / 3000 + lane) % 11 {
+            0 => 2,
+            _ => record.calls[100 + lane / 2][lane % 2],
+        };
     for min_pool in [1, 5] {
         compare(3000, 5, min_pool, allele, 2e-5);
     }

@@ -1,3 +1,5 @@
+//! A simulated population and other fixtures that the crate's tests share.
+
 mod custodian;
 mod kernel;
 mod site;
@@ -11,11 +13,11 @@ use tempfile::TempDir;
 
 use crate::Error;
 use crate::model::{Block, Model};
-use crate::panel::{Build, Built, ReleaseLog};
+use crate::panel::{Build, BuildSummary, ReleaseLog};
 
-struct Random(u64);
+struct Lcg(u64);
 
-impl Random {
+impl Lcg {
     fn below(&mut self, bound: usize) -> usize {
         self.0 =
             self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
@@ -24,17 +26,19 @@ impl Random {
 }
 
 #[derive(Clone)]
-struct Record {
+struct TestVariant {
     chromosome: &'static str,
     position: u32,
     alleles: [&'static str; 2],
     calls: Vec<[u8; 2]>,
 }
 
-/// Mosaics of a few founders with rare mutations. Every third person is homozygous throughout, which is where
-/// counting people and counting haplotypes part ways.
-fn population(seed: u64, people: usize, variants: u32, spacing: u32) -> Vec<Record> {
-    let mut random = Random(seed);
+/// Simulates haplotypes as mosaics of a few founders, with rare mutations.
+///
+/// Every third person is homozygous throughout, so that counting haplotypes instead of people would
+/// fail the tests.
+fn population(seed: u64, people: usize, variants: u32, spacing: u32) -> Vec<TestVariant> {
+    let mut random = Lcg(seed);
     let mut founder_of = vec![0; 2 * people];
     let record = |variant: u32| {
         let rarity = 2 + random.below(8);
@@ -48,7 +52,7 @@ fn population(seed: u64, people: usize, variants: u32, spacing: u32) -> Vec<Reco
         let calls = (0..people).map(|p| {
             if p % 3 == 0 { [allele(2 * p); 2] } else { [allele(2 * p), allele(2 * p + 1)] }
         });
-        Record {
+        TestVariant {
             chromosome: "1",
             position: 1000 + variant * spacing,
             alleles: ["A", "G"],
@@ -58,18 +62,21 @@ fn population(seed: u64, people: usize, variants: u32, spacing: u32) -> Vec<Reco
     (0..variants).map(record).collect()
 }
 
-fn people(records: &[Record], people: Range<usize>) -> Vec<Record> {
+fn people(records: &[TestVariant], people: Range<usize>) -> Vec<TestVariant> {
     records
         .iter()
-        .map(|record| Record { calls: record.calls[people.clone()].to_vec(), ..record.clone() })
+        .map(|record| TestVariant {
+            calls: record.calls[people.clone()].to_vec(),
+            ..record.clone()
+        })
         .collect()
 }
 
-fn vcf_text(records: &[Record]) -> String {
+fn vcf_text(records: &[TestVariant]) -> String {
     let mut text =
         "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT".to_owned();
     (0..records[0].calls.len()).for_each(|person| write!(text, "\tp{person}").unwrap());
-    for Record { chromosome, position, alleles: [reference, alternate], calls } in records {
+    for TestVariant { chromosome, position, alleles: [reference, alternate], calls } in records {
         write!(text, "\n{chromosome}\t{position}\t.\t{reference}\t{alternate}\t.\t.\t.\tGT")
             .unwrap();
         for call in calls {
@@ -80,9 +87,9 @@ fn vcf_text(records: &[Record]) -> String {
     text + "\n"
 }
 
-struct Folder(TempDir);
+struct TestFolder(TempDir);
 
-impl Folder {
+impl TestFolder {
     fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
@@ -101,7 +108,7 @@ impl Folder {
         panel: &str,
         min_pool: u32,
         allow_second_release: bool,
-    ) -> Result<Built, Error> {
+    ) -> Result<BuildSummary, Error> {
         Build {
             panel: &self.write("panel.vcf", panel),
             map: &self.write("map", "pos chr cM\n1 1 0\n1 2 0\n"),
@@ -114,7 +121,7 @@ impl Folder {
         .run()
     }
 
-    fn build(&self, panel: &[Record], min_pool: u32) -> Result<Built, Error> {
+    fn build(&self, panel: &[TestVariant], min_pool: u32) -> Result<BuildSummary, Error> {
         self.build_text(&vcf_text(panel), min_pool, false)
     }
 

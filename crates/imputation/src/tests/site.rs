@@ -1,3 +1,5 @@
+//! Tests of imputation at a site, from array genotypes to a VCF or a store.
+
 use std::io::Read;
 
 use cofit_genotypes::{Variant, VariantList};
@@ -6,21 +8,21 @@ use super::*;
 use crate::site::window::windows_of;
 use crate::site::{ArrayGenotypes, Imputer, impute_into_vcf};
 
-/// A model of 200 people over 12 cM, and 70 others, with their array.
-fn setting() -> (Folder, Vec<Record>, Vec<Record>) {
-    let (folder, everyone) = (Folder::new(), population(8, 270, 3000, 4000));
+/// Returns a model of 200 people over 12 cM, and the true and array genotypes of 70 others.
+fn fixture() -> (TestFolder, Vec<TestVariant>, Vec<TestVariant>) {
+    let (folder, everyone) = (TestFolder::new(), population(8, 270, 3000, 4000));
     folder.build(&people(&everyone, 0..200), 5).unwrap();
     let truth = people(&everyone, 200..270);
     let array = truth.iter().step_by(4).cloned().collect();
     (folder, truth, array)
 }
 
-fn read(folder: &Folder, text: &str) -> Result<ArrayGenotypes, Error> {
+fn read(folder: &TestFolder, text: &str) -> Result<ArrayGenotypes, Error> {
     ArrayGenotypes::read(&folder.write("array.vcf", text), &folder.model(), folder.0.path())
 }
 
 /// Each variant's position, R2 and dosages.
-fn impute(folder: &Folder, array: &[Record]) -> Vec<(u32, f64, Vec<f64>)> {
+fn impute(folder: &TestFolder, array: &[TestVariant]) -> Vec<(u32, f64, Vec<f64>)> {
     impute_into_vcf(&folder.model(), &read(folder, &vcf_text(array)).unwrap(), &folder.path("out"))
         .unwrap();
     let mut text = String::new();
@@ -39,14 +41,14 @@ fn impute(folder: &Folder, array: &[Record]) -> Vec<(u32, f64, Vec<f64>)> {
     text.lines().filter(|line| !line.starts_with('#')).map(parse).collect()
 }
 
-fn swapped(record: &Record) -> Record {
+fn swapped(record: &TestVariant) -> TestVariant {
     let calls = record.calls.iter().map(|call| call.map(|allele| 1 - allele)).collect();
-    Record { alleles: [record.alleles[1], record.alleles[0]], calls, ..record.clone() }
+    TestVariant { alleles: [record.alleles[1], record.alleles[0]], calls, ..record.clone() }
 }
 
 #[test]
 fn dosages_follow_the_truth_and_keep_what_was_typed() {
-    let (folder, truth, mut array) = setting();
+    let (folder, truth, mut array) = fixture();
     array.iter_mut().step_by(10).for_each(|record| record.calls[5] = [2, 2]);
     let (mut error, mut count) = (0.0, 0.0);
     for (position, r2, dosages) in impute(&folder, &array) {
@@ -63,15 +65,15 @@ fn dosages_follow_the_truth_and_keep_what_was_typed() {
 }
 
 #[test]
-fn dosages_do_not_depend_on_allele_order_threads_or_company() {
-    let (folder, _, array) = setting();
+fn dosages_do_not_depend_on_allele_order_threads_or_other_samples() {
+    let (folder, _, array) = fixture();
     let expected = impute(&folder, &array);
     let turned = array
         .iter()
         .enumerate()
         .map(|(index, r)| if index % 3 == 0 { swapped(r) } else { r.clone() });
-    let turned: Vec<Record> =
-        turned.map(|record| Record { chromosome: "chr1", ..record }).collect();
+    let turned: Vec<TestVariant> =
+        turned.map(|record| TestVariant { chromosome: "chr1", ..record }).collect();
     assert!(crate::with_threads(1, || impute(&folder, &turned)) == expected);
     let few = impute(&folder, &people(&array, 63..66));
     assert!(few.iter().zip(&expected).all(|(few, all)| few.2 == all.2[63..66]));
@@ -79,7 +81,7 @@ fn dosages_do_not_depend_on_allele_order_threads_or_company() {
 
 #[test]
 fn a_device_is_written_to_and_not_replaced() {
-    let (folder, _, array) = setting();
+    let (folder, _, array) = fixture();
     let (array, out) = (read(&folder, &vcf_text(&array)).unwrap(), folder.path("null"));
     std::os::unix::fs::symlink("/dev/null", &out).unwrap();
     impute_into_vcf(&folder.model(), &array, &out).unwrap();
@@ -89,7 +91,7 @@ fn a_device_is_written_to_and_not_replaced() {
 
 #[test]
 fn windows_give_a_store_the_dosages_of_the_whole_chromosome() {
-    let (folder, _, array) = setting();
+    let (folder, _, array) = fixture();
     let whole = impute(&folder, &array);
     let listed = |index: usize, position| {
         let (reference, alternate) = [("A", "G"), ("G", "A"), ("T", "C")][index % 7 % 3];
@@ -126,9 +128,9 @@ fn windows_give_a_store_the_dosages_of_the_whole_chromosome() {
 }
 
 #[test]
-fn unfit_arrays_are_refused_with_the_reason() {
-    let (folder, _, array) = setting();
-    let edited = |step: usize, edit: fn(&mut Record)| {
+fn invalid_arrays_are_rejected_with_the_reason() {
+    let (folder, _, array) = fixture();
+    let edited = |step: usize, edit: fn(&mut TestVariant)| {
         let mut array = array.clone();
         array.iter_mut().step_by(step).for_each(edit);
         read(&folder, &vcf_text(&array))
@@ -145,7 +147,7 @@ fn unfit_arrays_are_refused_with_the_reason() {
 
 #[test]
 fn a_flip_of_a_palindromic_marker_is_seen_in_its_frequency() {
-    let (folder, mut everyone) = (Folder::new(), population(9, 200, 300, 4000));
+    let (folder, mut everyone) = (TestFolder::new(), population(9, 200, 300, 4000));
     everyone.iter_mut().for_each(|record| record.alleles = ["A", "T"]);
     folder.build(&people(&everyone, 0..120), 5).unwrap();
     let mut array = people(&everyone, 120..200);

@@ -1,0 +1,88 @@
+//! Looks up a model's variants by position and alleles.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
+
+use super::matching::{Orientation, orient};
+use crate::Error;
+use crate::model::{Block, Model, ModelLocus};
+
+/// A cursor over a model's variants. It keeps one chunk decoded, so lookups in genome order are
+/// fast.
+pub(super) struct VariantFinder<'a> {
+    model: &'a Model,
+    chromosomes: BTreeMap<ChromosomeKey, Range<usize>>,
+    chunk: Option<usize>,
+    blocks: Vec<Block>,
+    /// The variants of the current chunk.
+    pub loci: Vec<ModelLocus>,
+    /// The model's index of the first of `loci`.
+    pub first: u32,
+}
+
+impl<'a> VariantFinder<'a> {
+    pub(super) fn new(model: &'a Model) -> Self {
+        let mut chromosomes = BTreeMap::new();
+        for (index, chunk) in model.manifest().chunks.iter().enumerate() {
+            chromosomes.entry(chromosome_key(&chunk.chromosome)).or_insert(index..index).end =
+                index + 1;
+        }
+        Self { model, chromosomes, chunk: None, blocks: Vec::new(), loci: Vec::new(), first: 0 }
+    }
+
+    /// Moves to the chunk that spans the variant's position. Returns `false` if there is none.
+    pub(super) fn seek(&mut self, variant: &Variant) -> Result<bool, Error> {
+        let Some(range) = self.chromosomes.get(&chromosome_key(variant.chromosome)) else {
+            return Ok(false);
+        };
+        let entries = &self.model.manifest().chunks[range.clone()];
+        let index = entries.partition_point(|entry| entry.positions[1] < variant.position);
+        if entries.get(index).is_none_or(|entry| variant.position < entry.positions[0]) {
+            return Ok(false);
+        }
+        let chunk = range.start + index;
+        if self.chunk != Some(chunk) {
+            self.blocks = self.model.blocks(chunk)?;
+            self.loci = self
+                .blocks
+                .iter()
+                .flat_map(|block| &block.variants)
+                .map(|v| v.locus.clone())
+                .collect();
+            (self.chunk, self.first) = (Some(chunk), self.model.variants_of(chunk..chunk).start);
+        }
+        Ok(true)
+    }
+
+    /// Returns the variant's index in the current chunk, and the orientation of its alleles.
+    pub(super) fn find(&self, variant: &Variant) -> Option<(usize, Orientation)> {
+        let start = self.loci.partition_point(|locus| locus.position < variant.position);
+        let end = self.loci.partition_point(|locus| locus.position <= variant.position);
+        let (index, orientation) =
+            orient(&self.loci[start..end], variant.reference, variant.alternate)?;
+        Some((start + index, orientation))
+    }
+
+    /// Estimates the panel's frequency of ALT from the pooled counts of a variant in the current
+    /// chunk.
+    pub(super) fn frequency(&self, index: usize) -> Result<f32, Error> {
+        let mut variants =
+            self.blocks.iter().flat_map(|block| block.variants.iter().map(move |v| (block, v)));
+        let (block, variant) = variants.nth(index).expect("the index came from these blocks");
+        let manifest = self.model.manifest();
+        let alt_probabilities =
+            block.tree().and_then(|tree| variant.alt_probabilities(&tree, manifest.min_pool));
+        let (mut start, mut alt) = (0, 0.0);
+        for step in alt_probabilities.map_err(|problem| self.model.damaged(problem))? {
+            alt += block.states[start..step.end as usize]
+                .iter()
+                .map(|s| s.haplotypes as f32)
+                .sum::<f32>()
+                * step.alt;
+            start = step.end as usize;
+        }
+        Ok(alt / manifest.haplotypes() as f32)
+    }
+}
