@@ -1,9 +1,9 @@
-//! Writes every export and figure of a made-up scan, and checks and times each.
+//! Writes every export and figure of a synthetic scan, and checks and times each.
 //!
 //!     cargo run --release -p cofit-report --example exports -- FOLDER [VARIANTS]
 
-#[path = "../tests/report/made_up.rs"]
-mod made_up;
+#[path = "../tests/report/synthetic.rs"]
+mod synthetic;
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or("give a folder")?);
     let variants = std::env::args().nth(2).map_or(Ok(9_000_000), |count| count.parse())?;
     std::fs::create_dir_all(&folder)?;
-    let results = timed("make up", || made_up::scan(variants));
+    let results = timed("simulate", || synthetic::scan(variants));
 
     let [tsv, ssf, parquet] = ["scan.tsv", "scan.tsv.gz", "scan.parquet"].map(|n| folder.join(n));
     timed("write TSV", || write_tsv(&results, &tsv))?;

@@ -1,8 +1,38 @@
-//! A scan's results: held compactly, exported, compared with an export, summarised and plotted.
+//! Holds a scan's results in memory, and exports, verifies, summarises and plots them.
+//!
+//! [`Results`] has one entry for each variant. It can be written as TSV, GWAS-SSF or Parquet, and
+//! [`compare()`] checks such a file against it. [`Report`] makes an HTML page with Manhattan and QQ
+//! plots. This crate checks no signatures: its caller inserts only rows that it has verified.
+//!
+//! # Example
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use cofit_core::{Outcome, Row, SiteSet};
+//! use cofit_genotypes::Variant;
+//! use cofit_report::{Provenance, Results, compare, write_tsv};
+//!
+//! let variant =
+//!     Variant { chromosome: "1", position: 100, id: "rs1", reference: "A", alternate: "G" };
+//! let list = Arc::new([variant].into_iter().collect());
+//! let mut results = Results::new(list, Provenance::default());
+//! let sites: SiteSet = ["north", "south"].map(Into::into).into_iter().collect();
+//! let site_set = results.add_site_set(sites, 5000);
+//! results.insert(site_set, Row { variant: 0, outcome: Outcome::Withheld })?;
+//!
+//! let folder = tempfile::tempdir()?;
+//! let path = folder.path().join("results.tsv");
+//! write_tsv(&results, &path)?;
+//! assert_eq!(compare(&results, &path)?.rows, 1);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod export;
 mod page;
-pub mod plot;
+mod plot;
 mod provenance;
 mod results;
 pub mod summary;
@@ -12,5 +42,6 @@ pub use export::{
     write_tsv,
 };
 pub use page::Report;
+pub use plot::Figure;
 pub use provenance::Provenance;
-pub use results::{Duplicate, Results, SiteSetId, SiteSetInfo, VariantStatus};
+pub use results::{DuplicateRow, Results, SiteSetId, SiteSetInfo, VariantStatus};

@@ -1,40 +1,24 @@
+//! The description of a scan that accompanies its exports.
+
 use serde::{Deserialize, Serialize};
 
-use crate::Results;
-
+/// The program's name and version, as exports and reports state them.
 pub(crate) const PROGRAM: &str = concat!("cofit ", env!("CARGO_PKG_VERSION"));
 
-/// Where a set of results came from. It travels with every export.
+/// A description of the scan that produced a set of results. Every export to a file includes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Provenance {
+    /// The scan's id.
     pub scan: String,
-    /// The model, the freeze and the like, in the order in which to show them.
+    /// Named values such as the model and the freeze, in display order. A name may occur more than
+    /// once.
     pub fields: Vec<(String, String)>,
 }
 
 impl Provenance {
+    /// Returns the value of the first field with this name.
     pub fn field(&self, name: &str) -> Option<&str> {
         self.fields.iter().find(|(field, _)| field == name).map(|(_, value)| value.as_str())
-    }
-}
-
-impl Results {
-    /// The provenance, with what the rows themselves say, as JSON.
-    pub(crate) fn provenance_json(&self) -> String {
-        let site_sets = self.site_sets().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
-            serde_json::json!({"sites": cohort.sites, "people": cohort.people, "rows": cohort.rows})
-        });
-        let json = serde_json::json!({
-            "program": PROGRAM,
-            "scan": self.provenance.scan,
-            "fields": self.provenance.fields,
-            "variant_list": self.list.digest().to_string(),
-            "variants": self.list.len(),
-            "published": self.published(),
-            "refused": self.refused(),
-            "site_sets": site_sets.collect::<Vec<_>>(),
-        });
-        format!("{json:#}\n")
     }
 }

@@ -1,66 +1,80 @@
+//! A compact in-memory table of a scan's results, indexed by variant.
+
 use std::sync::Arc;
 
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
 use cofit_genotypes::VariantList;
 
-use crate::Provenance;
+use crate::provenance::{PROGRAM, Provenance};
 
-/// What a scan has published so far, by variant, in 40 bytes each.
+/// The status and result of every variant of a scan, at 40 bytes for each variant.
 pub struct Results {
+    /// The variants of the scan's freeze.
     pub list: Arc<VariantList>,
+    /// The description of the scan.
     pub provenance: Provenance,
-    /// Whether an export, however old, can have `REFUSED` rows. Nobody signs those, so this is what
-    /// keeps one from standing in for an unwelcome result.
+    /// Whether the scan has ever refused a variant, so that an export can contain `REFUSED` rows.
+    ///
+    /// The sites do not sign those rows. Without this flag, anyone could replace an unwelcome
+    /// result with one and still pass verification.
     pub has_had_refusals: bool,
-    cohorts: Vec<SiteSetInfo>,
-    slots: Vec<Slot>,
-    /// Each variant's imputation quality or NaN, if the scan asked for them.
+    site_sets: Vec<SiteSetInfo>,
+    rows: Vec<StoredRow>,
+    /// Each variant's imputation quality, or NaN if it has none. `None` unless the scan asked for
+    /// it.
     infos: Option<Vec<f64>>,
     published: u64,
     refused: u64,
 }
 
-/// The people behind a row: its `SITES` and `N`.
+/// A site set on which rows were computed. It supplies their `SITES` and `N` columns.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SiteSetInfo {
+    /// The sites that contributed.
     pub sites: SiteSet,
+    /// The number of participants analysed at those sites.
     pub people: u32,
-    /// `sites`, comma-separated.
+    /// The sites' names, separated by commas.
     pub label: String,
-    /// How many rows were published on it.
+    /// The number of rows published on this site set.
     pub rows: u64,
 }
 
+/// Identifies a site set within the [`Results`] that issued it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SiteSetId(u16);
 
-/// Where a variant stands in a scan.
+/// The status of one variant in a scan.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum VariantStatus<'a> {
-    /// Outside the scan's regions or list of variants.
+    /// The variant is outside the scan's regions or list of variants.
     Unasked,
+    /// The variant has no result yet.
     Pending,
+    /// The variant was not fitted because a site was unavailable. Resuming the scan retries it.
     Refused,
+    /// The variant has this outcome, computed on this site set.
     Published(&'a SiteSetInfo, Outcome),
 }
 
+/// The error for a row whose variant is already published, or is not part of the scan.
 #[derive(Debug, PartialEq, thiserror::Error)]
 #[error("variant number {0} is published twice, or is not in the scan; the ledger is damaged")]
-pub struct Duplicate(pub VariantIndex);
+pub struct DuplicateRow(pub VariantIndex);
 
 #[derive(Clone, Copy, Default)]
-struct Slot {
+struct StoredRow {
     beta: f64,
     se: f64,
     log10p: f64,
     alt_frequency: f64,
     called: u32,
-    cohort: SiteSetId,
-    state: State,
+    site_set: SiteSetId,
+    state: RowState,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum State {
+enum RowState {
     #[default]
     Pending,
     Unasked,
@@ -72,144 +86,173 @@ enum State {
 }
 
 impl Results {
+    /// Creates a table in which every variant of `list` is pending.
     pub fn new(list: Arc<VariantList>, provenance: Provenance) -> Self {
-        let slots = vec![Slot::default(); list.len() as usize];
+        let rows = vec![StoredRow::default(); list.len() as usize];
         Self {
             list,
             provenance,
             has_had_refusals: false,
-            cohorts: Vec::new(),
-            slots,
+            site_sets: Vec::new(),
+            rows,
             infos: None,
             published: 0,
             refused: 0,
         }
     }
 
-    /// For a scan of part of the list: the other variants are then not waiting for a result.
+    /// Restricts the scan to the `asked` variants. All other pending variants become
+    /// [`VariantStatus::Unasked`].
     pub fn limit_to(&mut self, asked: impl IntoIterator<Item = VariantIndex>) {
-        for slot in self.slots.iter_mut().filter(|slot| slot.state == State::Pending) {
-            slot.state = State::Unasked;
+        for stored in self.rows.iter_mut().filter(|stored| stored.state == RowState::Pending) {
+            stored.state = RowState::Unasked;
         }
         for variant in asked {
-            let slot = self.slots.get_mut(variant as usize);
-            if let Some(slot) = slot.filter(|slot| slot.state == State::Unasked) {
-                slot.state = State::Pending;
+            let stored = self.rows.get_mut(variant as usize);
+            if let Some(stored) = stored.filter(|stored| stored.state == RowState::Unasked) {
+                stored.state = RowState::Pending;
             }
         }
     }
 
     /// Gives the exports an `INFO` column. Call it before inserting any row.
     pub fn keep_info(&mut self) {
-        self.infos = Some(vec![f64::NAN; self.slots.len()]);
+        self.infos = Some(vec![f64::NAN; self.rows.len()]);
     }
 
     pub(crate) fn has_info(&self) -> bool {
         self.infos.is_some()
     }
 
-    /// Adding the same cohort again gives the same id.
+    /// Registers a site set, and returns its id. The same arguments always give the same id.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there are more than 65,536 different site sets.
     pub fn add_site_set(&mut self, sites: SiteSet, people: u32) -> SiteSetId {
-        let known = self.cohorts.iter().position(|c| c.sites == sites && c.people == people);
+        let known = self.site_sets.iter().position(|c| c.sites == sites && c.people == people);
         let index = known.unwrap_or_else(|| {
-            self.cohorts.push(SiteSetInfo { label: sites.to_string(), sites, people, rows: 0 });
-            self.cohorts.len() - 1
+            self.site_sets.push(SiteSetInfo { label: sites.to_string(), sites, people, rows: 0 });
+            self.site_sets.len() - 1
         });
         SiteSetId(index.try_into().expect("a scan is admitted on few site sets"))
     }
 
-    /// A published row takes the place of a refusal.
-    pub fn insert(&mut self, cohort: SiteSetId, row: Row) -> Result<(), Duplicate> {
-        let slot = self.slots.get_mut(row.variant as usize).ok_or(Duplicate(row.variant))?;
-        match slot.state {
-            State::Pending => {}
-            State::Refused => self.refused -= 1,
-            _ => return Err(Duplicate(row.variant)),
+    /// Adds a published row, which replaces any refusal of its variant.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the variant is already published, or is not part of the scan.
+    ///
+    /// # Panics
+    ///
+    /// May panic if `site_set` was issued by another table.
+    pub fn insert(&mut self, site_set: SiteSetId, row: Row) -> Result<(), DuplicateRow> {
+        let stored = self.rows.get_mut(row.variant as usize).ok_or(DuplicateRow(row.variant))?;
+        match stored.state {
+            RowState::Pending => {}
+            RowState::Refused => self.refused -= 1,
+            _ => return Err(DuplicateRow(row.variant)),
         }
         let (state, calls) = match row.outcome {
-            Outcome::Withheld => (State::Withheld, None),
-            Outcome::Collinear(calls) => (State::Collinear, Some(calls)),
-            Outcome::NoConvergence(calls) => (State::NoConvergence, Some(calls)),
+            Outcome::Withheld => (RowState::Withheld, None),
+            Outcome::Collinear(calls) => (RowState::Collinear, Some(calls)),
+            Outcome::NoConvergence(calls) => (RowState::NoConvergence, Some(calls)),
             Outcome::Fitted(calls, Estimate { beta, se, log10p, method }) => {
-                (slot.beta, slot.se, slot.log10p) = (beta, se, log10p);
-                (State::Fitted(method), Some(calls))
+                (stored.beta, stored.se, stored.log10p) = (beta, se, log10p);
+                (RowState::Fitted(method), Some(calls))
             }
         };
         if let Some(calls) = calls {
-            (slot.called, slot.alt_frequency) = (calls.people, calls.alt_frequency);
+            (stored.called, stored.alt_frequency) = (calls.people, calls.alt_frequency);
             if let Some((infos, info)) = self.infos.as_mut().zip(calls.info) {
                 infos[row.variant as usize] = info;
             }
         }
-        (slot.state, slot.cohort) = (state, cohort);
-        self.cohorts[usize::from(cohort.0)].rows += 1;
+        (stored.state, stored.site_set) = (state, site_set);
+        self.site_sets[usize::from(site_set.0)].rows += 1;
         self.published += 1;
         Ok(())
     }
 
-    /// Does nothing to a variant that is published.
+    /// Marks a pending variant as refused. Any other variant is left as it is.
     pub fn mark_refused(&mut self, variant: VariantIndex) {
-        let slot = self.slots.get_mut(variant as usize);
-        if let Some(slot) = slot.filter(|slot| slot.state == State::Pending) {
-            slot.state = State::Refused;
+        let stored = self.rows.get_mut(variant as usize);
+        if let Some(stored) = stored.filter(|stored| stored.state == RowState::Pending) {
+            stored.state = RowState::Refused;
             self.refused += 1;
             self.has_had_refusals = true;
         }
     }
 
-    /// For a scan that was resumed.
+    /// Makes every refused variant pending again, as when the scan is resumed.
     pub fn forget_refusals(&mut self) {
         if std::mem::take(&mut self.refused) > 0 {
-            let refused = self.slots.iter_mut().filter(|slot| slot.state == State::Refused);
-            refused.for_each(|slot| slot.state = State::Pending);
+            let refused = self.rows.iter_mut().filter(|stored| stored.state == RowState::Refused);
+            refused.for_each(|stored| stored.state = RowState::Pending);
         }
     }
 
-    /// Panics beyond the end of the list.
+    /// Returns a variant's status.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `variant` is beyond the end of the list.
     pub fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
-        let Slot { beta, se, log10p, alt_frequency, called, cohort, state } =
-            self.slots[variant as usize];
+        let StoredRow { beta, se, log10p, alt_frequency, called, site_set, state } =
+            self.rows[variant as usize];
         let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
         let calls = CallStats { people: called, alt_frequency, info };
         let outcome = match state {
-            State::Unasked => return VariantStatus::Unasked,
-            State::Pending => return VariantStatus::Pending,
-            State::Refused => return VariantStatus::Refused,
-            State::Withheld => Outcome::Withheld,
-            State::Collinear => Outcome::Collinear(calls),
-            State::NoConvergence => Outcome::NoConvergence(calls),
-            State::Fitted(method) => Outcome::Fitted(calls, Estimate { beta, se, log10p, method }),
+            RowState::Unasked => return VariantStatus::Unasked,
+            RowState::Pending => return VariantStatus::Pending,
+            RowState::Refused => return VariantStatus::Refused,
+            RowState::Withheld => Outcome::Withheld,
+            RowState::Collinear => Outcome::Collinear(calls),
+            RowState::NoConvergence => Outcome::NoConvergence(calls),
+            RowState::Fitted(method) => {
+                Outcome::Fitted(calls, Estimate { beta, se, log10p, method })
+            }
         };
-        VariantStatus::Published(&self.cohorts[usize::from(cohort.0)], outcome)
+        VariantStatus::Published(&self.site_sets[usize::from(site_set.0)], outcome)
     }
 
+    /// Returns a variant's estimate, if it was fitted.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `variant` is beyond the end of the list.
     pub fn estimate(&self, variant: VariantIndex) -> Option<Estimate> {
-        let Slot { beta, se, log10p, state, .. } = self.slots[variant as usize];
-        let State::Fitted(method) = state else { return None };
+        let StoredRow { beta, se, log10p, state, .. } = self.rows[variant as usize];
+        let RowState::Fitted(method) = state else { return None };
         Some(Estimate { beta, se, log10p, method })
     }
 
+    /// Returns the registered site sets, in the order in which they were added.
     pub fn site_sets(&self) -> &[SiteSetInfo] {
-        &self.cohorts
+        &self.site_sets
     }
 
-    /// The cohort with the most sites, against which any other is a reduced one.
+    /// Returns the site set with the most sites. Rows on a smaller one are reported as run on fewer
+    /// sites.
     pub fn full_site_set(&self) -> Option<&SiteSetInfo> {
-        self.cohorts.iter().max_by_key(|cohort| cohort.sites.len())
+        self.site_sets.iter().max_by_key(|site_set| site_set.sites.len())
     }
 
+    /// Returns the number of published rows.
     pub fn published(&self) -> u64 {
         self.published
     }
 
+    /// Returns the number of variants that are currently refused.
     pub fn refused(&self) -> u64 {
         self.refused
     }
 }
 
 impl<'a> VariantStatus<'a> {
-    /// The `STATUS` column.
-    pub fn status(&self) -> &'static str {
+    /// Returns the text of the `STATUS` column.
+    pub fn label(&self) -> &'static str {
         match self {
             Self::Unasked => "UNASKED",
             Self::Pending => "PENDING",
@@ -221,13 +264,15 @@ impl<'a> VariantStatus<'a> {
         }
     }
 
-    pub fn cohort(&self) -> Option<&'a SiteSetInfo> {
+    /// Returns the site set of a published variant.
+    pub fn site_set(&self) -> Option<&'a SiteSetInfo> {
         match self {
-            Self::Published(cohort, _) => Some(cohort),
+            Self::Published(site_set, _) => Some(site_set),
             _ => None,
         }
     }
 
+    /// Returns the call count and allele frequency of a variant that is published and not withheld.
     pub fn calls(&self) -> Option<CallStats> {
         use Outcome::{Collinear, Fitted, NoConvergence};
         match *self {
@@ -238,10 +283,31 @@ impl<'a> VariantStatus<'a> {
         }
     }
 
+    /// Returns the estimate of a fitted variant.
     pub fn estimate(&self) -> Option<Estimate> {
         match *self {
             Self::Published(_, Outcome::Fitted(_, estimate)) => Some(estimate),
             _ => None,
         }
+    }
+}
+
+impl Results {
+    /// Returns the provenance as JSON, together with the row counts and the site sets.
+    pub(crate) fn provenance_json(&self) -> String {
+        let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
+            serde_json::json!({"sites": site_set.sites, "people": site_set.people, "rows": site_set.rows})
+        });
+        let json = serde_json::json!({
+            "program": PROGRAM,
+            "scan": self.provenance.scan,
+            "fields": self.provenance.fields,
+            "variant_list": self.list.digest().to_string(),
+            "variants": self.list.len(),
+            "published": self.published(),
+            "refused": self.refused(),
+            "site_sets": site_sets.collect::<Vec<_>>(),
+        });
+        format!("{json:#}\n")
     }
 }

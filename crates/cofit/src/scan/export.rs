@@ -140,6 +140,6 @@ pub(crate) async fn report(
             "significant loci: {loci}; genomic inflation: {inflation}; see {}",
             files.join(", ")
         ),
-        &json!({ "out": written, "loci": loci, "inflation": lambda, "variants": report.tally }),
+        &json!({ "out": written, "loci": loci, "inflation": lambda, "variants": report.status_counts }),
     )
 }

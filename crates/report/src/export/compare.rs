@@ -11,37 +11,46 @@ use cofit_core::VariantIndex;
 use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 
-use super::layout::{Cell, Layout, Native, WithInfo};
-use super::ssf::Ssf;
-use super::{parquet, text};
+use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
+use super::ssf::SsfLayout;
+use super::{parquet, text, unreadable};
 use crate::{Results, VariantStatus};
 
+/// Limits the memory that one line of an untrusted file can take.
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
-/// What a file that passed holds, and what it does not.
+/// The row counts of an export that passed [`compare()`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Checked {
-    /// Rows that are exactly what the sites signed.
+    /// The number of rows that are exactly what the sites signed.
     pub rows: u64,
-    /// `REFUSED` rows, which are no results and which nobody signs.
+    /// The number of `REFUSED` rows, which hold no result and are not signed.
     pub refused: u64,
-    /// Those of the `REFUSED` rows whose variant is now published.
+    /// The number of `REFUSED` rows whose variant has since been published.
     pub superseded: u64,
-    /// Published rows that its format could hold and the file lacks: it was exported while the scan
-    /// ran, or was filtered.
+    /// The number of published rows that the file omits although its format could hold them. The
+    /// file was then filtered, or exported while the scan ran.
     pub lacking: u64,
 }
 
+/// The reason why an export failed [`compare()`].
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", file.display())]
 pub struct Mismatch {
+    /// The file that was checked.
     pub file: PathBuf,
+    /// The first problem found, with its line or row number if it has one.
     pub problem: String,
-    /// How many rows before the problem were right.
+    /// The number of signed rows that matched before the problem.
     pub rows_matched: u64,
 }
 
-/// Passes a file only if each of its rows is in `results`, once and in genome order.
+/// Checks that each row of an export is in `results`, and that the rows are in genome order with no
+/// repeats.
+///
+/// # Errors
+///
+/// Fails at the first row that differs, or if the file cannot be read or is not an export.
 pub fn compare(results: &Results, file: &Path) -> Result<Checked, Mismatch> {
     let mut checked = Checked::default();
     match compare_file(results, file, &mut checked) {
@@ -50,31 +59,31 @@ pub fn compare(results: &Results, file: &Path) -> Result<Checked, Mismatch> {
     }
 }
 
-/// The content tells the format, whatever the file's name.
+/// Detects the format from the file's content, whatever its name, and checks its rows.
 fn compare_file(results: &Results, path: &Path, checked: &mut Checked) -> Result<(), String> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path).map_err(unreadable)?);
     let reader: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
         [b'P', b'A', b'R', b'1', ..] => {
             let compare = if results.has_info() {
-                compare_table::<WithInfo>
+                compare_table::<InfoLayout>
             } else {
-                compare_table::<Native>
+                compare_table::<NativeLayout>
             };
             return compare(results, file.into_inner(), checked);
         }
         [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(1 << 20, MultiGzDecoder::new(file))),
         _ => Box::new(file),
     };
-    let mut lines = Lines { reader, line: String::new() };
+    let mut lines = LineReader { reader, line: String::new() };
     match lines.next().map_err(unreadable)? {
-        Some(header) if header == text::header::<Native>().trim_end() => {
-            compare_lines(Checker::<Native>::new(results, checked), lines)
+        Some(header) if header == text::header::<NativeLayout>().trim_end() => {
+            compare_lines(RowChecker::<NativeLayout>::new(results, checked), lines)
         }
-        Some(header) if header == text::header::<WithInfo>().trim_end() => {
-            compare_lines(Checker::<WithInfo>::new(results, checked), lines)
+        Some(header) if header == text::header::<InfoLayout>().trim_end() => {
+            compare_lines(RowChecker::<InfoLayout>::new(results, checked), lines)
         }
-        Some(header) if header == text::header::<Ssf>().trim_end() => {
-            compare_lines(Checker::<Ssf>::new(results, checked), lines)
+        Some(header) if header == text::header::<SsfLayout>().trim_end() => {
+            compare_lines(RowChecker::<SsfLayout>::new(results, checked), lines)
         }
         _ => Err("line 1 is not the header of a cofit export; export the scan again".into()),
     }
@@ -85,22 +94,18 @@ fn compare_table<L: Layout>(
     file: File,
     checked: &mut Checked,
 ) -> Result<(), String> {
-    let mut checker = Checker::<L>::new(results, checked);
+    let mut checker = RowChecker::<L>::new(results, checked);
     parquet::for_each_row::<L>(file, |cells| checker.check(cells))?;
     checker.finish();
     Ok(())
 }
 
-pub(super) fn unreadable(error: impl std::fmt::Display) -> String {
-    format!("cannot be read: {error}")
-}
-
-struct Lines<R> {
+struct LineReader<R> {
     reader: R,
     line: String,
 }
 
-impl<R: BufRead> Lines<R> {
+impl<R: BufRead> LineReader<R> {
     fn next(&mut self) -> std::io::Result<Option<&str>> {
         self.line.clear();
         let bytes = self.reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut self.line)?;
@@ -109,8 +114,8 @@ impl<R: BufRead> Lines<R> {
 }
 
 fn compare_lines<L: Layout>(
-    mut checker: Checker<L>,
-    mut lines: Lines<impl BufRead>,
+    mut checker: RowChecker<L>,
+    mut lines: LineReader<impl BufRead>,
 ) -> Result<(), String> {
     for number in 2u64.. {
         let at = |problem| format!("line {number}: {problem}");
@@ -123,11 +128,11 @@ fn compare_lines<L: Layout>(
     Ok(())
 }
 
-/// Walks the variant list in step with a file's rows.
-struct Checker<'a, L> {
+/// Advances through the variant list in step with a file's rows, and checks each row.
+struct RowChecker<'a, L> {
     results: &'a Results,
     checked: &'a mut Checked,
-    /// By the layout's spelling of their names.
+    /// Each chromosome's variants, keyed by the layout's spelling of its name.
     chromosomes: BTreeMap<String, Range<u32>>,
     /// The first variant that the file may still name.
     next: VariantIndex,
@@ -135,11 +140,12 @@ struct Checker<'a, L> {
     layout: PhantomData<L>,
 }
 
-impl<'a, L: Layout> Checker<'a, L> {
+impl<'a, L: Layout> RowChecker<'a, L> {
     fn new(results: &'a Results, checked: &'a mut Checked) -> Self {
         let chromosomes = results.list.chromosomes().into_iter();
-        let chromosomes =
-            chromosomes.map(|(name, range)| (shown::<L>(&L::chromosome(&name)), range)).collect();
+        let chromosomes = chromosomes
+            .map(|(name, range)| (cell_text::<L>(&L::chromosome(&name)), range))
+            .collect();
         Self { results, checked, chromosomes, next: 0, expected: Vec::new(), layout: PhantomData }
     }
 
@@ -159,20 +165,21 @@ impl<'a, L: Layout> Checker<'a, L> {
             return Ok(());
         }
         L::fill(variant, self.results.get(index), &mut self.expected);
-        let column = self.expected.iter().zip(found).position(|(e, f)| !same::<L>(e, f));
-        let Some(column) = column.filter(|_| self.results.get(index).cohort().is_some()) else {
+        let column = self.expected.iter().zip(found).position(|(e, f)| !cells_equal::<L>(e, f));
+        let Some(column) = column.filter(|_| self.results.get(index).site_set().is_some()) else {
             return Err(format!("the sites have signed no such result for {variant}"));
         };
-        let [found, signed] = [&found[column], &self.expected[column]].map(shown::<L>);
+        let [found, signed] = [&found[column], &self.expected[column]].map(cell_text::<L>);
         let column = L::COLUMNS[column];
         Err(format!("{column} of {variant} is {found:.80}, but the sites signed {signed:.80}"))
     }
 
-    /// Counts the row if it is variant `index`'s published one, or a bare refusal of it.
+    /// Counts the row and returns `true` if it is the published row of variant `index`, or a
+    /// permitted `REFUSED` row for it.
     fn accept(&mut self, index: VariantIndex, found: &[Cell]) -> bool {
-        let standing = self.results.get(index);
-        let published = standing.cohort().is_some();
-        if published && self.matches(index, standing, found) {
+        let status = self.results.get(index);
+        let published = status.site_set().is_some();
+        if published && self.matches(index, status, found) {
             self.checked.rows += 1;
         } else if self.results.has_had_refusals
             && self.matches(index, VariantStatus::Refused, found)
@@ -186,21 +193,17 @@ impl<'a, L: Layout> Checker<'a, L> {
         true
     }
 
-    fn matches(
-        &mut self,
-        index: VariantIndex,
-        standing: VariantStatus<'a>,
-        found: &[Cell],
-    ) -> bool {
-        L::fill(self.results.list.get(index), standing, &mut self.expected);
-        !self.expected.is_empty() && self.expected.iter().zip(found).all(|(e, f)| same::<L>(e, f))
+    fn matches(&mut self, index: VariantIndex, status: VariantStatus<'a>, found: &[Cell]) -> bool {
+        L::fill(self.results.list.get(index), status, &mut self.expected);
+        !self.expected.is_empty()
+            && self.expected.iter().zip(found).all(|(e, f)| cells_equal::<L>(e, f))
     }
 
     fn locate(&self, found: &[Cell]) -> Option<VariantIndex> {
         let list = &self.results.list;
-        let chromosome = self.chromosomes.get(&shown::<L>(&found[0]))?;
-        let position: u32 = shown::<L>(&found[1]).parse().ok()?;
-        let [reference, alternate] = L::ALLELES.map(|column| shown::<L>(&found[column]));
+        let chromosome = self.chromosomes.get(&cell_text::<L>(&found[0]))?;
+        let position: u32 = cell_text::<L>(&found[1]).parse().ok()?;
+        let [reference, alternate] = L::ALLELES.map(|column| cell_text::<L>(&found[column]));
         list.at_position(chromosome, position).find(|&i| {
             let variant = list.get(i);
             variant.reference.eq_ignore_ascii_case(&reference)
@@ -210,15 +213,16 @@ impl<'a, L: Layout> Checker<'a, L> {
 
     fn finish(self) {
         let exportable = (0..self.results.list.len()).filter(|&index| {
-            let standing = self.results.get(index);
-            standing.cohort().is_some() && L::includes(&self.results.list.get(index), &standing)
+            let status = self.results.get(index);
+            status.site_set().is_some() && L::includes(&self.results.list.get(index), &status)
         });
         self.checked.lacking = exportable.count() as u64 - self.checked.rows;
     }
 }
 
-/// Numbers are compared by value, so a file that another program has written again still passes.
-fn same<L: Layout>(expected: &Cell, found: &Cell) -> bool {
+/// Compares two cells. Numbers are compared by value, so that a file still passes after another
+/// program has rewritten it.
+fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
     let equal = |a: f64, b: f64| a == b || (a.is_nan() && b.is_nan());
     match (expected, found) {
         (Cell::Missing, Cell::Text(text)) => text == L::MISSING,
@@ -229,7 +233,7 @@ fn same<L: Layout>(expected: &Cell, found: &Cell) -> bool {
     }
 }
 
-fn shown<L: Layout>(cell: &Cell) -> String {
+fn cell_text<L: Layout>(cell: &Cell) -> String {
     let mut bytes = Vec::new();
     text::print::<L>(cell, &mut bytes);
     String::from_utf8(bytes).expect("cells print as UTF-8")

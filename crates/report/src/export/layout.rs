@@ -1,4 +1,4 @@
-//! Which columns an export has, and what goes in them.
+//! Defines the columns of an export, and their values for a variant.
 
 use std::borrow::Cow;
 
@@ -7,8 +7,9 @@ use cofit_genotypes::Variant;
 
 use crate::VariantStatus;
 
+/// One value of an exported row, independent of the file format.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Cell<'a> {
+pub(super) enum Cell<'a> {
     Missing,
     Text(Cow<'a, str>),
     Count(u32),
@@ -39,37 +40,37 @@ impl<'a, T: Into<Cell<'a>>> From<Option<T>> for Cell<'a> {
     }
 }
 
-/// Every layout starts with the chromosome and the position.
-pub trait Layout {
+/// A set of columns for an export. The first two are always the chromosome and the position.
+pub(super) trait Layout {
     const COLUMNS: &[&str];
-    /// The columns of REF and ALT.
+    /// The indices of the REF and ALT columns.
     const ALLELES: [usize; 2];
-    /// How text spells a missing cell.
+    /// The text of a missing cell.
     const MISSING: &str;
 
     fn chromosome(name: &str) -> Cell<'_> {
         name.into()
     }
 
-    /// Whether the variant gets a row.
-    fn includes(variant: &Variant, standing: &VariantStatus) -> bool;
+    /// Returns whether the variant gets a row.
+    fn includes(variant: &Variant, status: &VariantStatus) -> bool;
 
     /// Adds the cells of a variant that is included.
-    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>);
+    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>);
 
     /// Replaces `row` with the variant's cells, or with none if this layout leaves it out.
-    fn fill<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+    fn fill<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         row.clear();
-        if Self::includes(&variant, &standing) {
-            Self::cells(variant, standing, row);
+        if Self::includes(&variant, &status) {
+            Self::cells(variant, status, row);
         }
     }
 }
 
-/// cofit's own columns, in TSV and Parquet.
-pub struct Native;
+/// The layout of cofit's own TSV and Parquet exports.
+pub(super) struct NativeLayout;
 
-impl Layout for Native {
+impl Layout for NativeLayout {
     const COLUMNS: &[&str] = &[
         "CHROM", "POS", "ID", "REF", "ALT", "N", "N_CALLED", "ALT_FREQ", "BETA", "SE", "Z",
         "LOG10P", "METHOD", "STATUS", "SITES",
@@ -77,19 +78,19 @@ impl Layout for Native {
     const ALLELES: [usize; 2] = [3, 4];
     const MISSING: &str = "NA";
 
-    fn includes(_: &Variant, standing: &VariantStatus) -> bool {
-        !matches!(standing, VariantStatus::Unasked | VariantStatus::Pending)
+    fn includes(_: &Variant, status: &VariantStatus) -> bool {
+        !matches!(status, VariantStatus::Unasked | VariantStatus::Pending)
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
-        let (cohort, calls, estimate) = (standing.cohort(), standing.calls(), standing.estimate());
+    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+        let (site_set, calls, estimate) = (status.site_set(), status.calls(), status.estimate());
         row.extend([
             variant.chromosome.into(),
             variant.position.into(),
             variant.id.into(),
             variant.reference.into(),
             variant.alternate.into(),
-            cohort.map(|cohort| cohort.people).into(),
+            site_set.map(|site_set| site_set.people).into(),
             calls.map(|calls| calls.people).into(),
             calls.map(|calls| calls.alt_frequency).filter(|frequency| !frequency.is_nan()).into(),
             estimate.map(|estimate| estimate.beta).into(),
@@ -97,35 +98,36 @@ impl Layout for Native {
             estimate.map(|estimate| estimate.beta / estimate.se).into(),
             estimate.map(|estimate| estimate.log10p).into(),
             estimate.map(|estimate| method_name(estimate.method)).into(),
-            standing.status().into(),
-            cohort.map(|cohort| cohort.label.as_str()).into(),
+            status.label().into(),
+            site_set.map(|site_set| site_set.label.as_str()).into(),
         ]);
     }
 }
 
-/// cofit's own columns, and the imputation quality last.
-pub struct WithInfo;
+/// [`NativeLayout`] followed by an `INFO` column, for the imputation quality.
+pub(super) struct InfoLayout;
 
-impl Layout for WithInfo {
+impl Layout for InfoLayout {
     const COLUMNS: &[&str] = &{
-        let mut columns = ["INFO"; Native::COLUMNS.len() + 1];
-        columns.split_at_mut(Native::COLUMNS.len()).0.copy_from_slice(Native::COLUMNS);
+        let mut columns = ["INFO"; NativeLayout::COLUMNS.len() + 1];
+        columns.split_at_mut(NativeLayout::COLUMNS.len()).0.copy_from_slice(NativeLayout::COLUMNS);
         columns
     };
-    const ALLELES: [usize; 2] = Native::ALLELES;
-    const MISSING: &str = Native::MISSING;
+    const ALLELES: [usize; 2] = NativeLayout::ALLELES;
+    const MISSING: &str = NativeLayout::MISSING;
 
-    fn includes(variant: &Variant, standing: &VariantStatus) -> bool {
-        Native::includes(variant, standing)
+    fn includes(variant: &Variant, status: &VariantStatus) -> bool {
+        NativeLayout::includes(variant, status)
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
-        Native::cells(variant, standing, row);
-        row.push(standing.calls().and_then(|calls| calls.info).into());
+    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+        NativeLayout::cells(variant, status, row);
+        row.push(status.calls().and_then(|calls| calls.info).into());
     }
 }
 
-pub fn method_name(method: Method) -> &'static str {
+/// Returns the text of the `METHOD` column.
+pub(crate) fn method_name(method: Method) -> &'static str {
     match method {
         Method::MaximumLikelihood => "ML",
         Method::Firth => "FIRTH",

@@ -1,5 +1,7 @@
-//! Exports. A [`Layout`] turns a variant's standing into cells, a format turns
-//! cells into bytes and back, and [`compare()`] checks a file's cells against the layout's own.
+//! Writes and verifies exports.
+//!
+//! A [`Layout`] turns a variant's status into cells, and a file format turns cells into bytes and
+//! back. [`compare()`] checks a file's cells against those that the layout produces.
 
 mod compare;
 mod layout;
@@ -17,29 +19,39 @@ use cofit_core::durable::is_stream;
 
 pub use compare::{Checked, Mismatch, compare};
 pub(crate) use layout::method_name;
-use layout::{Layout, Native, WithInfo};
+use layout::{InfoLayout, Layout, NativeLayout};
 use output::with_suffix;
-pub(crate) use output::write_whole;
+pub(crate) use output::write_atomically;
 pub use parquet::write_parquet;
 pub(crate) use ssf::p_value;
 pub use ssf::write_ssf;
 
 use crate::{Provenance, Results};
 
-const SIDECAR: &str = ".provenance.json";
+const PROVENANCE_SUFFIX: &str = ".provenance.json";
 
-/// Writes every published or refused variant, and the provenance to `FILE.provenance.json`.
-/// A name that ends in `.gz` gets a bgzipped file and its tabix index.
+/// Writes every published or refused variant as TSV, and the provenance to `FILE.provenance.json`.
+///
+/// If the name ends in `.gz`, the file is bgzipped and gets a tabix index.
+///
+/// # Errors
+///
+/// Fails if any of the files cannot be written.
 pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
-    let write = if results.has_info() { write_text::<WithInfo> } else { write_text::<Native> };
+    let write =
+        if results.has_info() { write_text::<InfoLayout> } else { write_text::<NativeLayout> };
     write(results, path)
 }
 
-/// The bytes that [`write_tsv`] would put in a `.gz` file.
+/// Writes to `out` the bytes that [`write_tsv`] would put in a `.gz` file.
+///
+/// # Errors
+///
+/// Fails if `out` does.
 pub fn stream_bgzipped_tsv(results: &Results, out: &mut impl Write) -> io::Result<()> {
     let written = match results.has_info() {
-        true => tabix::write_blocks::<WithInfo>(results, out),
-        false => tabix::write_blocks::<Native>(results, out),
+        true => tabix::write_blocks::<InfoLayout>(results, out),
+        false => tabix::write_blocks::<NativeLayout>(results, out),
     };
     written.map(drop)
 }
@@ -48,7 +60,7 @@ fn write_text<L: Layout>(results: &Results, path: &Path) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == "gz") {
         tabix::write::<L>(results, path)?;
     } else {
-        write_whole(path, |file| {
+        write_atomically(path, |file| {
             file.write_all(text::header::<L>().as_bytes())?;
             let variants = 0..results.list.len();
             text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))
@@ -62,12 +74,18 @@ fn write_sidecar(results: &Results, path: &Path) -> io::Result<()> {
         return Ok(());
     }
     let json = results.provenance_json();
-    write_whole(&with_suffix(path, SIDECAR), |file| file.write_all(json.as_bytes()))
+    write_atomically(&with_suffix(path, PROVENANCE_SUFFIX), |file| file.write_all(json.as_bytes()))
 }
 
-/// The provenance that came with an export, if it is still there. It says which scan to check the
-/// file against, and is no evidence in itself.
+/// Reads an export's provenance from its Parquet footer or its sidecar file, or returns `None` if
+/// there is none.
+///
+/// The provenance is not signed. It only says which scan to check the file against.
 pub fn read_provenance(path: &Path) -> Option<Provenance> {
-    let sidecar = || std::fs::read_to_string(with_suffix(path, SIDECAR)).ok();
+    let sidecar = || std::fs::read_to_string(with_suffix(path, PROVENANCE_SUFFIX)).ok();
     serde_json::from_str(&parquet::provenance(path).or_else(sidecar)?).ok()
+}
+
+fn unreadable(error: impl std::fmt::Display) -> String {
+    format!("cannot be read: {error}")
 }

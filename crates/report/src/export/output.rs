@@ -1,3 +1,5 @@
+//! Writes output files atomically.
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -5,8 +7,11 @@ use std::path::{Path, PathBuf};
 
 use cofit_core::durable::is_stream;
 
-/// Writes a file that is whole or absent: half an export would pass for a partial scan.
-pub fn write_whole<T>(
+/// Writes a temporary file and renames it to `path`, because a truncated export could be mistaken
+/// for a partial scan.
+///
+/// A pipe or a device is written directly.
+pub(crate) fn write_atomically<T>(
     path: &Path,
     write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<T>,
 ) -> io::Result<T> {
@@ -31,7 +36,7 @@ pub fn write_whole<T>(
     attempt().map_err(|e| io::Error::new(e.kind(), format!("cannot write {}: {e}", path.display())))
 }
 
-pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+pub(super) fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(suffix);
     name.into()

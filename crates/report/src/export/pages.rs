@@ -1,5 +1,7 @@
-//! The Parquet library allocates whatever a page claims to need. So it is told that the pages are
-//! not packed, and they are unpacked and checked here.
+//! Reads the pages of an untrusted Parquet file with bounded memory.
+//!
+//! The Parquet library allocates whatever size a page's header claims. It is therefore told that
+//! the pages are uncompressed, and they are decompressed and checked here.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -13,10 +15,11 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
-/// Writers make pages of about one megabyte.
+/// The maximum decompressed size of a page. Common writers make pages of about one megabyte.
 const MAX_PAGE_BYTES: usize = 64 << 20;
 
-pub fn column_reader(file: &Arc<File>, chunk: &ColumnChunkMetaData) -> Result<ColumnReader> {
+/// Opens a column chunk for reading, with every page checked.
+pub(super) fn column_reader(file: &Arc<File>, chunk: &ColumnChunkMetaData) -> Result<ColumnReader> {
     if chunk.byte_range().1 > file.metadata()?.len() {
         return Err(problem("a column claims to be longer than the file"));
     }
@@ -44,10 +47,10 @@ impl CheckedPages {
                 let levels = *def_levels_byte_len as usize + *rep_levels_byte_len as usize;
                 let (levels, values) =
                     buf.split_at_checked(levels).ok_or(problem("a page is cut short"))?;
-                *buf = [levels, &self.unpack(values)?].concat().into();
+                *buf = [levels, &self.decompress(values)?].concat().into();
             }
             Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => {
-                *buf = self.unpack(buf)?.into()
+                *buf = self.decompress(buf)?.into()
             }
         }
         // No value of our columns takes under four bytes.
@@ -61,27 +64,29 @@ impl CheckedPages {
         Ok(page)
     }
 
-    fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>> {
+    fn decompress(&self, compressed: &[u8]) -> Result<Vec<u8>> {
         let (mut plain, too_large) =
             (Vec::new(), || problem("a page is too large; write smaller ones"));
         match self.compression {
-            _ if packed.is_empty() => {}
-            Compression::UNCOMPRESSED => plain.extend(packed),
+            _ if compressed.is_empty() => {}
+            Compression::UNCOMPRESSED => plain.extend(compressed),
             Compression::ZSTD(_) => {
-                zstd::Decoder::with_buffer(packed)?
+                zstd::Decoder::with_buffer(compressed)?
                     .take(MAX_PAGE_BYTES as u64 + 1)
                     .read_to_end(&mut plain)?;
             }
             Compression::SNAPPY => {
-                if snap::raw::decompress_len(packed).map_err(io::Error::other)? > MAX_PAGE_BYTES {
+                if snap::raw::decompress_len(compressed).map_err(io::Error::other)? > MAX_PAGE_BYTES
+                {
                     return Err(too_large());
                 }
-                plain =
-                    snap::raw::Decoder::new().decompress_vec(packed).map_err(io::Error::other)?;
+                plain = snap::raw::Decoder::new()
+                    .decompress_vec(compressed)
+                    .map_err(io::Error::other)?;
             }
             _ => {
                 return Err(problem(
-                    "it is packed with neither zstd nor snappy; write it with one",
+                    "it is compressed with neither zstd nor snappy; write it with one",
                 ));
             }
         }
@@ -122,7 +127,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_other_writers_pack_is_read() {
+    fn pages_compressed_by_other_writers_are_read() {
         let schema = Arc::new(parse_message_type("message m { optional int64 N; }").unwrap());
         let values: Vec<i64> = (0..5000).map(|row| row % 7).collect();
         for compression in

@@ -1,4 +1,4 @@
-//! cofit's own columns as Parquet, with nulls for `NA` and the provenance in the footer.
+//! Writes and reads Parquet exports, which have nulls for `NA` and the provenance in their footer.
 
 use std::cell;
 use std::fs::File;
@@ -18,35 +18,37 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use super::compare::unreadable;
-use super::layout::{Cell, Layout, Native, WithInfo};
-use super::output::write_whole;
+use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
+use super::output::write_atomically;
 use super::pages::column_reader;
+use super::unreadable;
 use crate::Results;
 
 const PROVENANCE_KEY: &str = "cofit.provenance";
-const GROUP_VARIANTS: u32 = 262_144;
-const READ_ROWS: usize = 8192;
+const VARIANTS_PER_ROW_GROUP: u32 = 262_144;
+const ROWS_PER_READ: usize = 8192;
 
-/// Some rows of one column.
-struct Column {
+/// A buffer for consecutive rows of one column.
+struct ColumnBuffer {
     /// Parquet's definition levels: 1 for each row that has a value, else 0.
     present: Vec<i16>,
-    values: Values,
+    values: ColumnValues,
 }
 
-enum Values {
+enum ColumnValues {
     Texts(Vec<ByteArray>),
     Counts(Vec<i64>),
     Reals(Vec<f64>),
 }
 
-impl Column {
+impl ColumnBuffer {
     fn named(name: &str) -> Self {
         let values = match name {
-            "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => Values::Texts(vec![]),
-            "POS" | "N" | "N_CALLED" => Values::Counts(vec![]),
-            _ => Values::Reals(vec![]),
+            "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => {
+                ColumnValues::Texts(vec![])
+            }
+            "POS" | "N" | "N_CALLED" => ColumnValues::Counts(vec![]),
+            _ => ColumnValues::Reals(vec![]),
         };
         Self { present: Vec::new(), values }
     }
@@ -55,9 +57,9 @@ impl Column {
         self.present.push(i16::from(*cell != Cell::Missing));
         match (&mut self.values, cell) {
             (_, Cell::Missing) => {}
-            (Values::Counts(counts), Cell::Count(count)) => counts.push(i64::from(*count)),
-            (Values::Reals(reals), Cell::Real(real)) => reals.push(*real),
-            (Values::Texts(texts), Cell::Text(text)) => {
+            (ColumnValues::Counts(counts), Cell::Count(count)) => counts.push(i64::from(*count)),
+            (ColumnValues::Reals(reals), Cell::Real(real)) => reals.push(*real),
+            (ColumnValues::Texts(texts), Cell::Text(text)) => {
                 // Most text repeats the row above, and a clone shares its bytes.
                 let above = texts.last().filter(|above| above.data() == text.as_bytes()).cloned();
                 texts.push(above.unwrap_or_else(|| text.as_ref().into()));
@@ -71,17 +73,17 @@ impl Column {
         self.present.clear();
         let present = Some(&mut self.present);
         let (rows, ..) = match (reader, &mut self.values) {
-            (ColumnReader::ByteArrayColumnReader(reader), Values::Texts(texts)) => {
+            (ColumnReader::ByteArrayColumnReader(reader), ColumnValues::Texts(texts)) => {
                 texts.clear();
-                reader.read_records(READ_ROWS, present, None, texts)
+                reader.read_records(ROWS_PER_READ, present, None, texts)
             }
-            (ColumnReader::Int64ColumnReader(reader), Values::Counts(counts)) => {
+            (ColumnReader::Int64ColumnReader(reader), ColumnValues::Counts(counts)) => {
                 counts.clear();
-                reader.read_records(READ_ROWS, present, None, counts)
+                reader.read_records(ROWS_PER_READ, present, None, counts)
             }
-            (ColumnReader::DoubleColumnReader(reader), Values::Reals(reals)) => {
+            (ColumnReader::DoubleColumnReader(reader), ColumnValues::Reals(reals)) => {
                 reals.clear();
-                reader.read_records(READ_ROWS, present, None, reals)
+                reader.read_records(ROWS_PER_READ, present, None, reals)
             }
             _ => Err(ParquetError::General("a column is not of the type that cofit writes".into())),
         }?;
@@ -98,9 +100,11 @@ impl Column {
             }
             next += 1;
             match &self.values {
-                Values::Texts(texts) => Cell::Text(String::from_utf8_lossy(texts[next - 1].data())),
-                Values::Reals(reals) => Cell::Real(reals[next - 1]),
-                Values::Counts(counts) => {
+                ColumnValues::Texts(texts) => {
+                    Cell::Text(String::from_utf8_lossy(texts[next - 1].data()))
+                }
+                ColumnValues::Reals(reals) => Cell::Real(reals[next - 1]),
+                ColumnValues::Counts(counts) => {
                     let count = counts[next - 1];
                     count.try_into().map_or(Cell::Real(count as f64), Cell::Count)
                 }
@@ -109,16 +113,21 @@ impl Column {
     }
 }
 
-fn empty_columns<L: Layout>() -> Vec<Column> {
-    L::COLUMNS.iter().map(|name| Column::named(name)).collect()
+fn empty_columns<L: Layout>() -> Vec<ColumnBuffer> {
+    L::COLUMNS.iter().map(|name| ColumnBuffer::named(name)).collect()
 }
 
+/// Writes every published or refused variant as Parquet, with the columns of the TSV export.
+///
+/// # Errors
+///
+/// Fails if the file cannot be written.
 pub fn write_parquet(results: &Results, path: &Path) -> io::Result<()> {
-    write_whole(path, |file| {
+    write_atomically(path, |file| {
         let written = if results.has_info() {
-            write::<WithInfo>(results, file)
+            write::<InfoLayout>(results, file)
         } else {
-            write::<Native>(results, file)
+            write::<NativeLayout>(results, file)
         };
         written.map_err(io::Error::other)
     })
@@ -131,10 +140,10 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
         .set_key_value_metadata(Some(vec![provenance]));
     let mut fields = String::new();
     for &name in L::COLUMNS {
-        fields += &match Column::named(name).values {
-            Values::Texts(_) => format!("optional binary {name} (STRING);"),
-            Values::Counts(_) => format!("optional int64 {name};"),
-            Values::Reals(_) => {
+        fields += &match ColumnBuffer::named(name).values {
+            ColumnValues::Texts(_) => format!("optional binary {name} (STRING);"),
+            ColumnValues::Counts(_) => format!("optional int64 {name};"),
+            ColumnValues::Reals(_) => {
                 properties = properties.set_column_dictionary_enabled(name.into(), false);
                 format!("optional double {name};")
             }
@@ -143,9 +152,9 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
     let schema = Arc::new(parse_message_type(&format!("message results {{ {fields} }}"))?);
     let mut writer = SerializedFileWriter::new(file, schema, Arc::new(properties.build()))?;
     let (variants, mut row) = (results.list.len(), Vec::new());
-    for start in (0..variants).step_by(GROUP_VARIANTS as usize) {
+    for start in (0..variants).step_by(VARIANTS_PER_ROW_GROUP as usize) {
         let mut columns = empty_columns::<L>();
-        for index in start..variants.min(start + GROUP_VARIANTS) {
+        for index in start..variants.min(start + VARIANTS_PER_ROW_GROUP) {
             L::fill(results.list.get(index), results.get(index), &mut row);
             columns.iter_mut().zip(&row).for_each(|(column, cell)| column.push(cell));
         }
@@ -158,20 +167,20 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
 
 fn write_group(
     writer: &mut SerializedFileWriter<impl Write + Send>,
-    columns: Vec<Column>,
+    columns: Vec<ColumnBuffer>,
 ) -> Result<()> {
     let mut group = writer.next_row_group()?;
-    for Column { present, values } in columns {
+    for ColumnBuffer { present, values } in columns {
         let mut column = group.next_column()?.expect("the schema was made from these columns");
         let present = Some(present.as_slice());
         match (column.untyped(), values) {
-            (ColumnWriter::ByteArrayColumnWriter(column), Values::Texts(texts)) => {
+            (ColumnWriter::ByteArrayColumnWriter(column), ColumnValues::Texts(texts)) => {
                 column.write_batch(&texts, present, None)
             }
-            (ColumnWriter::Int64ColumnWriter(column), Values::Counts(counts)) => {
+            (ColumnWriter::Int64ColumnWriter(column), ColumnValues::Counts(counts)) => {
                 column.write_batch(&counts, present, None)
             }
-            (ColumnWriter::DoubleColumnWriter(column), Values::Reals(reals)) => {
+            (ColumnWriter::DoubleColumnWriter(column), ColumnValues::Reals(reals)) => {
                 column.write_batch(&reals, present, None)
             }
             _ => unreachable!("the schema was made from these columns"),
@@ -181,25 +190,28 @@ fn write_group(
     group.close().map(|_| ())
 }
 
-pub fn provenance(path: &Path) -> Option<String> {
-    // Opening a pipe here would eat what `compare` is about to read.
+/// Reads the provenance JSON from the footer, if `path` is a Parquet export.
+pub(super) fn provenance(path: &Path) -> Option<String> {
+    // Reading from a pipe here would consume the bytes that `compare` needs.
     let file = path.is_file().then(|| File::open(path))?.ok()?;
-    let reader = unless_damaged(|| SerializedFileReader::new(file))?.ok()?;
+    let reader = catch_decoder_panic(|| SerializedFileReader::new(file))?.ok()?;
     let pairs = reader.metadata().file_metadata().key_value_metadata()?;
     pairs.iter().find(|pair| pair.key == PROVENANCE_KEY)?.value.clone()
 }
 
-pub fn for_each_row<L: Layout>(
+pub(super) fn for_each_row<L: Layout>(
     file: File,
     take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
-    unless_damaged(|| read_rows::<L>(file, take))
+    catch_decoder_panic(|| read_rows::<L>(file, take))
         .unwrap_or_else(|| Err(unreadable("it is damaged")))
 }
 
-/// The library's decoders panic on some damaged files. That is the file's fault, so it is caught,
-/// and kept off standard error.
-fn unless_damaged<T>(read: impl FnOnce() -> T) -> Option<T> {
+/// Runs `read`, and returns `None` if it panics.
+///
+/// The Parquet library's decoders panic on some damaged files. The caller reports the damage, so
+/// the panic's message is suppressed.
+fn catch_decoder_panic<T>(read: impl FnOnce() -> T) -> Option<T> {
     thread_local!(static IS_READING: cell::Cell<bool> = const { cell::Cell::new(false) });
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
@@ -238,7 +250,7 @@ fn read_rows<L: Layout>(
             if rows == 0 {
                 break;
             }
-            let mut cells: Vec<_> = columns.iter().map(Column::cells).collect();
+            let mut cells: Vec<_> = columns.iter().map(ColumnBuffer::cells).collect();
             let mut row = Vec::new();
             for _ in 0..rows {
                 number += 1;

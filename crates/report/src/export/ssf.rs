@@ -1,4 +1,4 @@
-//! GWAS-SSF, the GWAS Catalog's format for summary statistics.
+//! Writes GWAS-SSF, the GWAS Catalog's format for summary statistics.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -8,28 +8,33 @@ use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 use serde_json::{Value, json};
 
 use super::layout::{Cell, Layout};
-use super::output::{with_suffix, write_whole};
+use super::output::{with_suffix, write_atomically};
 use super::{tabix, write_sidecar};
 use crate::{Results, VariantStatus};
 
-/// Writes a bgzipped file, its tabix index `FILE.tbi`, its metadata `FILE-meta.yaml` and its
-/// provenance, and returns the number of rows.
+/// Writes a bgzipped GWAS-SSF file, and returns its number of rows.
 ///
-/// The format has no place for rows without an estimate, for symbolic alleles or for unplaced
-/// contigs, so those are left out. The provenance's field `assembly` names the genome build.
+/// Beside it go the tabix index `FILE.tbi`, the metadata `FILE-meta.yaml` and the provenance. The
+/// format cannot hold rows without an estimate, symbolic alleles or unplaced contigs, so those are
+/// omitted. The provenance's field `assembly` names the genome build.
+///
+/// # Errors
+///
+/// Fails if any of the files cannot be written.
 pub fn write_ssf(results: &Results, path: &Path) -> io::Result<u64> {
-    let written = tabix::write::<Ssf>(results, path)?;
+    let written = tabix::write::<SsfLayout>(results, path)?;
     if !is_stream(path) {
         let yaml = metadata(results, path, &written.md5);
-        write_whole(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
+        write_atomically(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
     }
     write_sidecar(results, path)?;
     Ok(written.rows)
 }
 
-pub struct Ssf;
+/// The columns of GWAS-SSF version 1.0.
+pub(super) struct SsfLayout;
 
-impl Layout for Ssf {
+impl Layout for SsfLayout {
     const COLUMNS: &[&str] = &[
         "chromosome",
         "base_pair_location",
@@ -52,17 +57,17 @@ impl Layout for Ssf {
         chromosome_number(name).into()
     }
 
-    fn includes(variant: &Variant, standing: &VariantStatus) -> bool {
+    fn includes(variant: &Variant, status: &VariantStatus) -> bool {
         let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
-        standing.estimate().is_some()
+        status.estimate().is_some()
             && is_sequence(variant.reference)
             && is_sequence(variant.alternate)
             && chromosome_number(variant.chromosome).is_some()
     }
 
-    fn cells<'a>(variant: Variant<'a>, standing: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         let Variant { chromosome, position, id, reference, alternate } = variant;
-        let (chromosome, estimate) = (chromosome_number(chromosome), standing.estimate());
+        let (chromosome, estimate) = (chromosome_number(chromosome), status.estimate());
         let is_rsid = id.strip_prefix("rs").is_some_and(|digits| {
             !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit())
         });
@@ -74,13 +79,13 @@ impl Layout for Ssf {
             reference.into(),
             estimate.map(|estimate| estimate.beta).into(),
             estimate.map(|estimate| estimate.se).into(),
-            standing.calls().map(|calls| calls.alt_frequency).into(),
+            status.calls().map(|calls| calls.alt_frequency).into(),
             estimate.map(|estimate| p_cell(estimate.log10p)).into(),
             estimate.map(|estimate| estimate.log10p).into(),
             Cell::Text(name.into()),
             is_rsid.then_some(id).into(),
             "OA".into(),
-            standing.cohort().map(|cohort| cohort.people).into(),
+            status.site_set().map(|site_set| site_set.people).into(),
         ]);
     }
 }
@@ -98,7 +103,8 @@ fn chromosome_number(name: &str) -> Option<u32> {
     }
 }
 
-/// The Catalog rejects p = 0, and reads exponents that no float holds.
+/// Returns the p-value's cell. One that would underflow is written as text, because the Catalog
+/// rejects p = 0 but reads any exponent.
 fn p_cell(log10p: f64) -> Cell<'static> {
     if log10p < 300.0 {
         return libm::exp10(-log10p).min(1.0).into();
@@ -107,24 +113,25 @@ fn p_cell(log10p: f64) -> Cell<'static> {
     Cell::Text(format!("{mantissa:.9}e-{exponent}").into())
 }
 
-/// p as `mantissa * 10^-exponent`.
-pub fn p_value(log10p: f64) -> (f64, u64) {
+/// Returns the `(mantissa, exponent)` for which p is `mantissa * 10^-exponent`.
+pub(crate) fn p_value(log10p: f64) -> (f64, u64) {
     let log10p = log10p.min(1e15);
     (libm::exp10(log10p.ceil() - log10p), log10p.ceil() as u64)
 }
 
-/// Values are written as JSON, which YAML reads, so no name needs escaping by hand.
+/// Renders the metadata file. Values are written as JSON, which is valid YAML, so none needs
+/// escaping by hand.
 fn metadata(results: &Results, path: &Path, md5: &str) -> String {
     let provenance = &results.provenance;
     let list = |name| {
         let items = provenance.field(name).filter(|items| !items.is_empty())?;
         Some(items.split(',').collect::<Vec<_>>())
     };
-    let people = results.full_site_set().map(|cohort| cohort.people);
+    let people = results.full_site_set().map(|site_set| site_set.people);
     let is_case_control = provenance.field("model").map(|model| model == "logistic");
-    let notes = results.site_sets().iter().filter(|cohort| cohort.rows > 0);
-    let notes =
-        notes.map(|cohort| format!(" Rows with n = {}: sites {}.", cohort.people, cohort.label));
+    let notes = results.site_sets().iter().filter(|site_set| site_set.rows > 0);
+    let notes = notes
+        .map(|site_set| format!(" Rows with n = {}: sites {}.", site_set.people, site_set.label));
     let freeze = provenance.field("freeze").unwrap_or("unknown");
     let notes = format!("Scan {}, freeze {freeze}.{}", provenance.scan, notes.collect::<String>());
     let entries = [

@@ -1,4 +1,5 @@
-//! Lines as BGZF with a tabix index. Stretches of variants are printed and compressed in parallel.
+//! Writes lines as BGZF with a tabix index. Segments of the variant list are formatted and
+//! compressed in parallel.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -16,43 +17,50 @@ use noodles_tabix::index::Indexer;
 use rayon::prelude::*;
 
 use super::layout::Layout;
-use super::output::{with_suffix, write_whole};
+use super::output::{with_suffix, write_atomically};
 use super::text;
 use crate::Results;
 
-const STRETCH_VARIANTS: u32 = 16_384;
-const STRETCHES_AT_ONCE: usize = 32;
-/// Digits gain little from more effort.
-const LEVEL: u8 = 2;
-/// A tabix index ends here, far beyond any human chromosome.
-const INDEXABLE_POSITIONS: u32 = 1 << 29;
+const VARIANTS_PER_SEGMENT: u32 = 16_384;
+const MAX_PARALLEL_SEGMENTS: usize = 32;
+/// The DEFLATE level. It is low, because digits compress little better at higher levels.
+const COMPRESSION_LEVEL: u8 = 2;
+/// The tabix format indexes only positions below this, which is beyond the end of every human
+/// chromosome.
+const TABIX_POSITION_LIMIT: u32 = 1 << 29;
 
-pub struct Written {
+/// The row count, checksum and index of a BGZF file that has been written.
+pub(super) struct BgzfSummary {
     pub rows: u64,
     pub md5: String,
     /// The bytes of the `.tbi`, unless a position is too large for one.
     index: Option<Vec<u8>>,
 }
 
-/// Whole BGZF blocks, and where each line ends within them.
-struct Stretch {
+/// Consecutive lines as complete BGZF blocks, with the position at which each line ends.
+struct CompressedSegment {
     blocks: Vec<u8>,
     line_ends: Vec<(VariantIndex, VirtualPosition)>,
 }
 
 /// Writes `path` and its index, `path.tbi`.
-pub fn write<L: Layout>(results: &Results, path: &Path) -> io::Result<Written> {
-    let written = write_whole(path, |file| write_blocks::<L>(results, file))?;
+pub(super) fn write<L: Layout>(results: &Results, path: &Path) -> io::Result<BgzfSummary> {
+    let written = write_atomically(path, |file| write_blocks::<L>(results, file))?;
     let index = with_suffix(path, ".tbi");
     match &written.index {
         _ if is_stream(path) => {}
-        Some(bytes) => write_whole(&index, |file| file.write_all(bytes))?,
+        Some(bytes) => write_atomically(&index, |file| file.write_all(bytes))?,
         None => drop(std::fs::remove_file(index)),
     }
     Ok(written)
 }
 
-pub fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::Result<Written> {
+/// Writes the header, the rows and the end-of-file marker to `file`, and builds the index in
+/// memory.
+pub(super) fn write_blocks<L: Layout>(
+    results: &Results,
+    file: &mut impl Write,
+) -> io::Result<BgzfSummary> {
     let mut header = noodles_bgzf::io::Writer::new(Vec::new());
     header.write_all(text::header::<L>().as_bytes())?;
     header.flush()?;
@@ -65,14 +73,15 @@ pub fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::
 
     let mut indexer = Some(new_indexer());
     let variants = results.list.len();
-    let starts: Vec<u32> = (0..variants).step_by(STRETCH_VARIANTS as usize).collect();
-    for starts in starts.chunks(STRETCHES_AT_ONCE) {
-        let ranges = starts.par_iter().map(|&start| start..variants.min(start + STRETCH_VARIANTS));
-        let stretches: io::Result<Vec<_>> = ranges.map(|r| compress::<L>(results, r)).collect();
-        for stretch in stretches? {
-            indexer = indexer.and_then(|indexer| index::<L>(indexer, results, &stretch, offset));
-            offset += put(&stretch.blocks)?;
-            rows += stretch.line_ends.len() as u64;
+    let starts: Vec<u32> = (0..variants).step_by(VARIANTS_PER_SEGMENT as usize).collect();
+    for starts in starts.chunks(MAX_PARALLEL_SEGMENTS) {
+        let ranges =
+            starts.par_iter().map(|&start| start..variants.min(start + VARIANTS_PER_SEGMENT));
+        let segments: io::Result<Vec<_>> = ranges.map(|r| compress::<L>(results, r)).collect();
+        for segment in segments? {
+            indexer = indexer.and_then(|indexer| index::<L>(indexer, results, &segment, offset));
+            offset += put(&segment.blocks)?;
+            rows += segment.line_ends.len() as u64;
         }
     }
     put(&noodles_bgzf::io::Writer::new(Vec::new()).finish()?)?;
@@ -83,11 +92,14 @@ pub fn write_blocks<L: Layout>(results: &Results, file: &mut impl Write) -> io::
         writer.into_inner().finish()
     });
     let md5 = md5.finalize().iter().map(|byte| format!("{byte:02x}")).collect();
-    Ok(Written { rows, md5, index: index.transpose()? })
+    Ok(BgzfSummary { rows, md5, index: index.transpose()? })
 }
 
-fn compress<L: Layout>(results: &Results, variants: Range<VariantIndex>) -> io::Result<Stretch> {
-    let level = CompressionLevel::new(LEVEL).expect("a valid level");
+fn compress<L: Layout>(
+    results: &Results,
+    variants: Range<VariantIndex>,
+) -> io::Result<CompressedSegment> {
+    let level = CompressionLevel::new(COMPRESSION_LEVEL).expect("a valid level");
     let mut writer = Builder::default().set_compression_level(level).build_from_writer(Vec::new());
     let mut line_ends = Vec::new();
     text::for_each_line::<L>(results, variants, |variant, line| {
@@ -96,10 +108,10 @@ fn compress<L: Layout>(results: &Results, variants: Range<VariantIndex>) -> io::
         Ok(())
     })?;
     writer.flush()?;
-    Ok(Stretch { blocks: writer.into_inner(), line_ends })
+    Ok(CompressedSegment { blocks: writer.into_inner(), line_ends })
 }
 
-/// As `tabix -s 1 -b 2 -e 2 -S 1` would.
+/// Creates an indexer with the settings of `tabix -s 1 -b 2 -e 2 -S 1`.
 fn new_indexer() -> Indexer {
     let header = Header::builder()
         .set_reference_sequence_name_index(0)
@@ -111,17 +123,18 @@ fn new_indexer() -> Indexer {
     indexer
 }
 
-/// Adds a stretch that starts at byte `offset` of the file.
+/// Indexes a segment that starts at byte `offset` of the file. Returns `None` if a line cannot be
+/// indexed.
 fn index<L: Layout>(
     mut indexer: Indexer,
     results: &Results,
-    stretch: &Stretch,
+    segment: &CompressedSegment,
     offset: u64,
 ) -> Option<Indexer> {
     let (mut start, mut name) = (VirtualPosition::new(offset, 0)?, Vec::new());
-    for &(variant, end) in &stretch.line_ends {
+    for &(variant, end) in &segment.line_ends {
         let variant = results.list.get(variant);
-        let position = Some(variant.position.max(1)).filter(|&at| at < INDEXABLE_POSITIONS)?;
+        let position = Some(variant.position.max(1)).filter(|&at| at < TABIX_POSITION_LIMIT)?;
         let position = Position::new(position as usize)?;
         let end = VirtualPosition::new(offset + end.compressed(), end.uncompressed())?;
         name.clear();

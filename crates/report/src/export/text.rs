@@ -1,4 +1,5 @@
-//! Cells as tab-separated lines. Reals get the fewest digits that read back exactly.
+//! Formats cells as tab-separated lines. A real number gets the fewest digits that read back
+//! exactly.
 
 use std::io;
 use std::ops::Range;
@@ -8,12 +9,13 @@ use cofit_core::VariantIndex;
 use super::layout::{Cell, Layout};
 use crate::Results;
 
-pub fn header<L: Layout>() -> String {
+pub(super) fn header<L: Layout>() -> String {
     L::COLUMNS.join("\t") + "\n"
 }
 
-/// Gives `take` each line of these variants, with its newline, in genome order.
-pub fn for_each_line<L: Layout>(
+/// Calls `take` with the line of each included variant, in genome order. A line includes its
+/// newline.
+pub(super) fn for_each_line<L: Layout>(
     results: &Results,
     variants: Range<VariantIndex>,
     mut take: impl FnMut(VariantIndex, &[u8]) -> io::Result<()>,
@@ -34,7 +36,7 @@ pub fn for_each_line<L: Layout>(
     Ok(())
 }
 
-pub fn print<L: Layout>(cell: &Cell, line: &mut Vec<u8>) {
+pub(super) fn print<L: Layout>(cell: &Cell, line: &mut Vec<u8>) {
     match cell {
         Cell::Missing => line.extend(L::MISSING.as_bytes()),
         Cell::Text(text) => line.extend(text.as_bytes()),

@@ -1,4 +1,4 @@
-//! A scan's report: one HTML file that needs no script and loads nothing.
+//! A scan's report, as one self-contained HTML file with no scripts.
 
 mod html;
 mod sections;
@@ -7,30 +7,43 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use crate::Results;
-use crate::export::write_whole;
+use crate::export::write_atomically;
 use crate::plot::{Figure, escape, manhattan, qq};
-use crate::summary::{GENOME_WIDE, Inflation, Locus, StatusCounts, inflation, loci};
+use crate::summary::{GENOME_WIDE_LOG10P, Inflation, Locus, StatusCounts, inflation, loci};
 
+/// The summaries and plots of a scan, which can be rendered as an HTML page.
 pub struct Report<'a> {
     results: &'a Results,
-    pub tally: StatusCounts,
+    /// The number of variants with each status.
+    pub status_counts: StatusCounts,
+    /// The genomic inflation, or `None` if no variant was fitted.
     pub inflation: Option<Inflation>,
+    /// The genome-wide significant loci, the most significant first.
     pub loci: Vec<Locus>,
+    /// The Manhattan plot.
     pub manhattan: Figure,
+    /// The quantile-quantile plot.
     pub qq: Figure,
 }
 
 impl<'a> Report<'a> {
+    /// Computes the summaries and draws the plots.
     pub fn new(results: &'a Results) -> Self {
-        let (loci, inflation) = (loci(results, GENOME_WIDE), inflation(results));
+        let (loci, inflation) = (loci(results, GENOME_WIDE_LOG10P), inflation(results));
         let (manhattan, qq) = (manhattan(results, &loci), qq(results, inflation));
-        Self { results, tally: StatusCounts::of(results), inflation, loci, manhattan, qq }
+        Self { results, status_counts: StatusCounts::of(results), inflation, loci, manhattan, qq }
     }
 
+    /// Writes the page to `path` atomically.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written.
     pub fn write_html(&self, path: &Path) -> io::Result<()> {
-        write_whole(path, |file| file.write_all(self.html().as_bytes()))
+        write_atomically(path, |file| file.write_all(self.html().as_bytes()))
     }
 
+    /// Renders the page.
     pub fn html(&self) -> String {
         let title = escape(self.results.provenance.field("phenotype").unwrap_or("Scan"));
         let sections = [

@@ -1,3 +1,5 @@
+//! The sections of the HTML report, each rendered by one method.
+
 use cofit_core::Method;
 
 use super::Report;
@@ -5,11 +7,12 @@ use super::html::{grouped, note, rounded, scientific_p, table};
 use crate::export::method_name;
 use crate::plot::escape;
 use crate::provenance::PROGRAM;
-use crate::summary::{LOCUS_GAP, Locus, inflation_by_frequency, stretches};
+use crate::summary::{Locus, MAX_LOCUS_GAP_BASES, caveat_regions, inflation_by_frequency};
 
-/// The strongest loci are in plain view, and the next ones folded away.
-const LOCI_SHOWN: usize = 25;
-const LOCI_LISTED: usize = 2000;
+/// The number of loci shown at first. Further ones are in a collapsed table.
+const MAX_EXPANDED_LOCI: usize = 25;
+/// The number of loci in both tables together, which bounds the page's size.
+const MAX_LISTED_LOCI: usize = 2000;
 
 impl Report<'_> {
     pub(super) fn overview(&self) -> String {
@@ -18,9 +21,9 @@ impl Report<'_> {
         words.extend(provenance.field("model").map(|model| format!("{model} regression")));
         words.extend(provenance.field("consortium").map(String::from));
         let figures = [
-            (full.map(|cohort| grouped(cohort.people)), "people"),
-            (full.map(|cohort| cohort.sites.len().to_string()), "sites"),
-            (Some(grouped(self.tally.fitted())), "variants fitted"),
+            (full.map(|site_set| grouped(site_set.people)), "people"),
+            (full.map(|site_set| site_set.sites.len().to_string()), "sites"),
+            (Some(grouped(self.status_counts.fitted())), "variants fitted"),
             (Some(grouped(self.loci.len() as u64)), "significant loci"),
             (self.inflation.map(|found| format!("{:.3}", found.lambda)), "genomic inflation"),
         ];
@@ -34,17 +37,17 @@ impl Report<'_> {
     }
 
     pub(super) fn warnings(&self) -> String {
-        let (results, tally) = (self.results, &self.tally);
-        let full = results.full_site_set().map_or(0, |cohort| cohort.sites.len());
-        let reduced = results.site_sets().iter().filter(|cohort| cohort.sites.len() < full);
+        let (results, status_counts) = (self.results, &self.status_counts);
+        let full = results.full_site_set().map_or(0, |site_set| site_set.sites.len());
+        let reduced = results.site_sets().iter().filter(|site_set| site_set.sites.len() < full);
         let counted = [
-            (tally.pending, "have no result yet, so this report is partial"),
+            (status_counts.pending, "have no result yet, so this report is partial"),
             (
-                tally.refused,
+                status_counts.refused,
                 "were refused because a site was lost; <code>cofit scan resume</code> runs them again",
             ),
             (
-                reduced.map(|cohort| cohort.rows).sum(),
+                reduced.map(|site_set| site_set.rows).sum(),
                 "were run on fewer sites, and so with less power",
             ),
         ];
@@ -70,13 +73,13 @@ impl Report<'_> {
         html += &note(&format!(
             "Significant variants within {} kb of each other are one locus, whatever their linkage. \
              Effects and frequencies are those of ALT.",
-            LOCUS_GAP / 1000
+            MAX_LOCUS_GAP_BASES / 1000
         ));
-        let listed = &self.loci[..self.loci.len().min(LOCI_LISTED)];
-        let (shown, folded) = listed.split_at(listed.len().min(LOCI_SHOWN));
+        let listed = &self.loci[..self.loci.len().min(MAX_LISTED_LOCI)];
+        let (shown, collapsed) = listed.split_at(listed.len().min(MAX_EXPANDED_LOCI));
         html += &self.lead_table(shown);
-        if !folded.is_empty() {
-            let (count, rest) = (grouped(folded.len() as u64), self.lead_table(folded));
+        if !collapsed.is_empty() {
+            let (count, rest) = (grouped(collapsed.len() as u64), self.lead_table(collapsed));
             html += &format!("<details><summary>The next {count} loci</summary>{rest}</details>");
         }
         html
@@ -84,20 +87,20 @@ impl Report<'_> {
 
     fn lead_table(&self, loci: &[Locus]) -> String {
         let row = |locus: &Locus| {
-            let (variant, standing) =
+            let (variant, status) =
                 (self.results.list.get(locus.lead), self.results.get(locus.lead));
-            let estimate = standing.estimate()?;
+            let estimate = status.estimate()?;
             let is_linear = estimate.method == Method::LeastSquares;
             Some([
                 escape(&format!("{:.30}", variant.id)),
                 escape(&format!("{}:{}", variant.chromosome, variant.position)),
                 escape(&format!("{:.10}/{:.10}", variant.reference, variant.alternate)),
-                rounded(standing.calls()?.alt_frequency),
+                rounded(status.calls()?.alt_frequency),
                 rounded(estimate.beta),
                 rounded(estimate.se),
                 if is_linear { "–".into() } else { rounded(estimate.beta.exp()) },
                 scientific_p(estimate.log10p),
-                grouped(standing.cohort()?.people),
+                grouped(status.site_set()?.people),
                 method_name(estimate.method).into(),
                 grouped(locus.significant),
                 grouped((locus.end - locus.start).div_ceil(1000)),
@@ -139,16 +142,24 @@ impl Report<'_> {
     }
 
     pub(super) fn outcomes(&self) -> String {
-        let tally = &self.tally;
+        let status_counts = &self.status_counts;
         let outcomes = [
-            (tally.maximum_likelihood, "OK", "Fitted by maximum likelihood"),
-            (tally.firth, "OK", "Fitted with Firth's penalty"),
-            (tally.least_squares, "OK", "Fitted by least squares"),
-            (tally.withheld, "WITHHELD", "Kept closed by the disclosure rules: too few carriers"),
-            (tally.collinear, "COLLINEAR", "Explained by the covariates"),
-            (tally.no_convergence, "NO_CONVERGENCE", "No estimate to the promised precision"),
-            (tally.refused, "REFUSED", "A site was lost"),
-            (tally.pending, "–", "Not run yet"),
+            (status_counts.maximum_likelihood, "OK", "Fitted by maximum likelihood"),
+            (status_counts.firth, "OK", "Fitted with Firth's penalty"),
+            (status_counts.least_squares, "OK", "Fitted by least squares"),
+            (
+                status_counts.withheld,
+                "WITHHELD",
+                "Withheld by the disclosure rules: too few carriers",
+            ),
+            (status_counts.collinear, "COLLINEAR", "Explained by the covariates"),
+            (
+                status_counts.no_convergence,
+                "NO_CONVERGENCE",
+                "No estimate to the promised precision",
+            ),
+            (status_counts.refused, "REFUSED", "A site was lost"),
+            (status_counts.pending, "–", "Not run yet"),
         ];
         let total = outcomes.iter().map(|(count, ..)| count).sum::<u64>() as f64;
         let rows =
@@ -157,30 +168,31 @@ impl Report<'_> {
                 [status.into(), what.into(), grouped(count), share]
             });
         let table = table(["Status", "Meaning", "#Variants", "#Share"], rows);
-        format!("<h2>What became of each variant</h2>\n{table}")
+        format!("<h2>Variants by status</h2>\n{table}")
     }
 
     pub(super) fn site_sets(&self) -> String {
         let results = self.results;
-        let rows = results.site_sets().iter().filter(|cohort| cohort.rows > 0).map(|cohort| {
-            let full = results.full_site_set().unwrap_or(cohort);
-            let without: Vec<_> =
-                full.sites.difference(&cohort.sites).map(|s| s.as_str()).collect();
-            let sites = match without.as_slice() {
-                [] => cohort.label.replace(',', ", "),
-                without => format!("All but {}", without.join(", ")),
-            };
-            [escape(&sites), grouped(cohort.people), grouped(cohort.rows)]
-        });
+        let rows =
+            results.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
+                let full = results.full_site_set().unwrap_or(site_set);
+                let without: Vec<_> =
+                    full.sites.difference(&site_set.sites).map(|s| s.as_str()).collect();
+                let sites = match without.as_slice() {
+                    [] => site_set.label.replace(',', ", "),
+                    without => format!("All but {}", without.join(", ")),
+                };
+                [escape(&sites), grouped(site_set.people), grouped(site_set.rows)]
+            });
         let mut html =
             "<h2>Site sets</h2>\n".to_owned() + &table(["Sites", "#People", "#Variants"], rows);
-        let stretches = stretches(results);
-        if !stretches.is_empty() {
-            let rows = stretches.iter().map(|stretch| {
-                let [first, last] = [stretch.first, stretch.last].map(|at| results.list.get(at));
+        let regions = caveat_regions(results);
+        if !regions.is_empty() {
+            let rows = regions.iter().map(|region| {
+                let [first, last] = [region.first, region.last].map(|at| results.list.get(at));
                 let (from, to) = (grouped(first.position), grouped(last.position));
-                let what = stretch.caveat.label().into();
-                [what, escape(first.chromosome), from, to, grouped(stretch.variants)]
+                let what = region.caveat.label().into();
+                [what, escape(first.chromosome), from, to, grouped(region.variants)]
             });
             html += &table(
                 ["Not on the full site set", "Chromosome", "#From", "#To", "#Variants"],

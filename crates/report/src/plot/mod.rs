@@ -1,4 +1,4 @@
-//! Manhattan and QQ plots. Each is drawn once, as SVG, and the PNG is rendered from that.
+//! Draws Manhattan and QQ plots as SVG, and renders PNG files from the SVG.
 
 mod canvas;
 mod manhattan;
@@ -11,24 +11,38 @@ use std::path::Path;
 use resvg::{tiny_skia, usvg};
 
 pub(crate) use canvas::escape;
-pub use manhattan::manhattan;
-pub use qq::qq;
+pub(crate) use manhattan::manhattan;
+pub(crate) use qq::qq;
 
-use crate::export::write_whole;
+use crate::export::write_atomically;
 
-/// Pixels per SVG unit. A Manhattan plot then has 3,300, which is 460 dpi across a journal's page.
+/// The number of pixels for each SVG unit. A Manhattan plot is then 3,300 pixels wide, or 460 dpi
+/// across a journal's page.
 const PNG_SCALE: f32 = 3.0;
 
+/// A finished plot.
 pub struct Figure {
+    /// The plot as an SVG document.
     pub svg: String,
 }
 
 impl Figure {
+    /// Writes the plot to `path` as SVG, atomically.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written.
     pub fn write_svg(&self, path: &Path) -> io::Result<()> {
-        write_whole(path, |file| file.write_all(self.svg.as_bytes()))
+        write_atomically(path, |file| file.write_all(self.svg.as_bytes()))
     }
 
-    /// The font is built in, so the picture is the same on a server that has none.
+    /// Writes the plot to `path` as PNG, atomically.
+    ///
+    /// The font is built in, so the image is the same on a server that has no fonts.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the SVG cannot be rendered, or the file cannot be written.
     pub fn write_png(&self, path: &Path) -> io::Result<()> {
         let font = usvg::FontdbResolver::new(|| {
             let mut fonts = usvg::fontdb::Database::new();
@@ -41,10 +55,11 @@ impl Figure {
         let tree = tree.map_err(io::Error::other)?;
         let size =
             tree.size().to_int_size().scale_by(PNG_SCALE).expect("figures have a fixed size");
-        let mut pixels = tiny_skia::Pixmap::new(size.width(), size.height()).expect("likewise");
+        let mut pixels =
+            tiny_skia::Pixmap::new(size.width(), size.height()).expect("figures are not empty");
         let transform = tiny_skia::Transform::from_scale(PNG_SCALE, PNG_SCALE);
         resvg::render(&tree, transform, &mut pixels.as_mut());
         let png = pixels.encode_png().map_err(io::Error::other)?;
-        write_whole(path, |file| file.write_all(&png))
+        write_atomically(path, |file| file.write_all(&png))
     }
 }

@@ -1,44 +1,49 @@
-//! The axis of -log10 p.
+//! The vertical axis of -log10 p, which becomes logarithmic above a break if the values are large.
 
-/// Beyond this, one strong locus would flatten all the others.
-const LINEAR_LIMIT: f64 = 40.0;
-/// A compressed axis is linear up to this value, at this share of its height.
-const KNEE: f64 = 20.0;
-const KNEE_HEIGHT: f64 = 0.6;
+/// An axis that reaches higher gets a break, or one strong locus would flatten all the others.
+const MAX_LINEAR_AXIS_LOG10P: f64 = 40.0;
+/// The value up to which a broken axis is linear.
+const BREAK_LOG10P: f64 = 20.0;
+/// The share of a broken axis's height that is linear.
+const BREAK_HEIGHT_SHARE: f64 = 0.6;
 
+/// An axis from 0 to `top`, in -log10 p.
 #[derive(Clone, Copy)]
-pub struct Scale {
+pub(super) struct PValueAxis {
     pub top: f64,
 }
 
-impl Scale {
-    /// The shortest axis that holds `largest` and ends on a tick.
-    pub fn reaching(largest: f64) -> Self {
+impl PValueAxis {
+    /// Returns the shortest axis that includes `largest` and ends on a tick.
+    pub(super) fn covering(largest: f64) -> Self {
         let largest = largest.max(1.0);
         let top = match step(largest) {
-            step if largest <= LINEAR_LIMIT => (largest / step).ceil() * step,
+            step if largest <= MAX_LINEAR_AXIS_LOG10P => (largest / step).ceil() * step,
             _ => round_numbers().find(|&round| round >= largest).unwrap_or(1e9),
         };
         Self { top }
     }
 
-    /// Where a compressed axis turns logarithmic.
-    pub fn knee(self) -> Option<f64> {
-        (self.top > LINEAR_LIMIT).then_some(KNEE)
+    /// Returns the value at which the axis becomes logarithmic, if it does.
+    pub(super) fn axis_break(self) -> Option<f64> {
+        (self.top > MAX_LINEAR_AXIS_LOG10P).then_some(BREAK_LOG10P)
     }
 
-    /// From 0 at the foot to 1 at the top.
-    pub fn height(self, value: f64) -> f64 {
+    /// Maps a value to its share of the axis's height, from 0 to 1.
+    pub(super) fn height(self, value: f64) -> f64 {
         let value = value.clamp(0.0, self.top);
-        match self.knee() {
+        match self.axis_break() {
             None => value / self.top,
-            Some(knee) if value <= knee => KNEE_HEIGHT * value / knee,
-            Some(knee) => KNEE_HEIGHT + (1.0 - KNEE_HEIGHT) * (value / knee).log(self.top / knee),
+            Some(axis_break) if value <= axis_break => BREAK_HEIGHT_SHARE * value / axis_break,
+            Some(axis_break) => {
+                BREAK_HEIGHT_SHARE
+                    + (1.0 - BREAK_HEIGHT_SHARE) * (value / axis_break).log(self.top / axis_break)
+            }
         }
     }
 
-    pub fn ticks(self) -> Vec<f64> {
-        let linear = self.knee().unwrap_or(self.top);
+    pub(super) fn ticks(self) -> Vec<f64> {
+        let linear = self.axis_break().unwrap_or(self.top);
         let step = step(linear);
         let mut ticks: Vec<f64> =
             (0..=(linear / step) as u32).map(|n| f64::from(n) * step).collect();

@@ -1,31 +1,36 @@
-//! How the p-values compare with uniform ones.
+//! Compares a scan's p-values with the uniform distribution: genomic inflation and QQ plot points.
 
 use std::ops::Range;
 
 use crate::Results;
 
+/// The genomic inflation factor of a set of variants (Devlin and Roeder 1999, Biometrics 55:997).
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
 pub struct Inflation {
+    /// The number of variants from which it was computed.
     pub variants: u64,
-    /// The median chi-square over its expectation, λ of genomic control.
+    /// The median chi-square statistic divided by its median under the null hypothesis.
     pub lambda: f64,
 }
 
-/// One point of a QQ plot, with the 95% band for its rank, all as -log10 p.
+/// One point of a QQ plot. All values are -log10 p.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
 pub struct Quantile {
+    /// The value expected at this rank under the null hypothesis.
     pub expected: f64,
+    /// The value observed at this rank.
     pub observed: f64,
+    /// The lower and upper ends of the pointwise 95% band, for independent tests.
     pub band: [f64; 2],
 }
 
-/// Over every fitted variant; none if there is none.
+/// Computes the inflation over all fitted variants, or returns `None` if there are none.
 pub fn inflation(results: &Results) -> Option<Inflation> {
     inflation_by_frequency(results, 0.0..1.0)
 }
 
-/// Over the fitted variants whose minor allele frequency lies in `minor`.
-pub fn inflation_by_frequency(results: &Results, minor: Range<f64>) -> Option<Inflation> {
+/// Computes the inflation over the fitted variants whose minor allele frequency lies in `minor`.
+pub(crate) fn inflation_by_frequency(results: &Results, minor: Range<f64>) -> Option<Inflation> {
     let mut values = log10ps(results, minor);
     let count = values.len();
     let middles = [count.checked_sub(1)? / 2, count / 2];
@@ -35,7 +40,9 @@ pub fn inflation_by_frequency(results: &Results, minor: Range<f64>) -> Option<In
     Some(Inflation { variants: count as u64, lambda })
 }
 
-/// From the smallest p-value down, leaving out points within `resolution` of the last on both axes.
+/// Returns the points of a QQ plot, starting with the smallest p-value.
+///
+/// A point is omitted if it lies within `resolution` of the previous one on both axes.
 pub fn quantiles(results: &Results, resolution: f64) -> Vec<Quantile> {
     let mut values = log10ps(results, 0.0..1.0);
     values.sort_unstable_by(|a, b| b.total_cmp(a));
@@ -44,7 +51,7 @@ pub fn quantiles(results: &Results, resolution: f64) -> Vec<Quantile> {
     for (rank, &observed) in (1u32..).map(f64::from).zip(&values) {
         let expected = ((count + 1.0) / rank).log10();
         let is_apart = |last: &Quantile| {
-            // Large values are drawn on a logarithmic scale, so they need less.
+            // Large values are drawn on a logarithmic scale, so their resolution is relative.
             last.expected - expected > resolution
                 || last.observed - observed > resolution * observed.max(1.0)
         };
@@ -59,15 +66,17 @@ pub fn quantiles(results: &Results, resolution: f64) -> Vec<Quantile> {
 
 fn log10ps(results: &Results, minor: Range<f64>) -> Vec<f64> {
     let chosen = (0..results.list.len()).filter_map(|variant| {
-        let standing = results.get(variant);
-        let (frequency, log10p) = (standing.calls()?.alt_frequency, standing.estimate()?.log10p);
+        let status = results.get(variant);
+        let (frequency, log10p) = (status.calls()?.alt_frequency, status.estimate()?.log10p);
         let frequency = frequency.min(1.0 - frequency).max(0.0);
         (minor.contains(&frequency) && !log10p.is_nan()).then_some(log10p)
     });
     chosen.collect()
 }
 
-/// The chi-square on one degree of freedom with this p-value, so that t-tests count alike.
+/// Finds, by bisection, the chi-square statistic on one degree of freedom that has this p-value.
+///
+/// Starting from the p-value puts t-tests and z-tests on the same scale.
 fn chi_square(log10p: f64) -> f64 {
     let (p, mut low, mut high) = (libm::exp10(-log10p), 0.0f64, 40.0);
     for _ in 0..60 {
@@ -77,8 +86,10 @@ fn chi_square(log10p: f64) -> f64 {
     low * low
 }
 
-/// A quantile (`level`, or `z` of the normal) of the `rank`th smallest of `count` uniforms: exact
-/// for the smallest, and by Wilson and Hilferty's cube for the others.
+/// Returns the `level` quantile of the `rank`th smallest of `count` uniform variables. `z` is the
+/// same quantile of the standard normal.
+///
+/// It is exact for the smallest, and uses the Wilson-Hilferty approximation (1931) for the others.
 fn order_statistic(rank: f64, count: f64, z: f64, level: f64) -> f64 {
     if rank == 1.0 {
         return -((-level).ln_1p() / count).exp_m1();

@@ -1,14 +1,16 @@
-//! What a reader wants to know of a scan, without its millions of rows.
+//! Summaries of a scan: counts by status, significant loci, genomic inflation, and points thinned
+//! for plotting.
 
 mod inflation;
 mod loci;
-mod tally;
+mod status;
 mod thin;
 
-pub use inflation::{Inflation, Quantile, inflation, inflation_by_frequency, quantiles};
-pub use loci::{LOCUS_GAP, Locus, loci};
-pub use tally::{Caveat, StatusCounts, Stretch, caveat, stretches};
-pub use thin::{Point, thin, thin_points};
+pub(crate) use inflation::inflation_by_frequency;
+pub use inflation::{Inflation, Quantile, inflation, quantiles};
+pub use loci::{Locus, MAX_LOCUS_GAP_BASES, loci};
+pub use status::{Caveat, CaveatRegion, StatusCounts, caveat, caveat_regions};
+pub use thin::{PlotPoint, thin, thin_points};
 
-/// -log10 of 5e-8.
-pub const GENOME_WIDE: f64 = 7.301029995663981;
+/// The conventional threshold for genome-wide significance, p = 5e-8, as -log10 p.
+pub const GENOME_WIDE_LOG10P: f64 = 7.301029995663981;

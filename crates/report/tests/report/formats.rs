@@ -1,3 +1,5 @@
+//! Tests that every export format verifies, and that altered or damaged files do not.
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -5,7 +7,7 @@ use std::process::Command;
 use cofit_core::{Outcome, Row};
 use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
 
-use crate::made_up;
+use crate::synthetic;
 
 type Write = fn(&Results, &Path);
 
@@ -20,19 +22,19 @@ fn with(results: &Results, changed: u32, change: impl Fn(Outcome) -> Option<Outc
     let mut copy = Results::new(results.list.clone(), results.provenance.clone());
     copy.has_had_refusals = results.has_had_refusals;
     for variant in 0..results.list.len() {
-        if let cofit_report::VariantStatus::Published(cohort, outcome) = results.get(variant)
+        if let cofit_report::VariantStatus::Published(site_set, outcome) = results.get(variant)
             && let Some(outcome) = if variant == changed { change(outcome) } else { Some(outcome) }
         {
-            let cohort = copy.add_site_set(cohort.sites.clone(), cohort.people);
-            copy.insert(cohort, Row { variant, outcome }).unwrap();
+            let site_set = copy.add_site_set(site_set.sites.clone(), site_set.people);
+            copy.insert(site_set, Row { variant, outcome }).unwrap();
         }
     }
     copy
 }
 
 #[test]
-fn each_format_passes_whole_and_fails_one_bit_out() {
-    let (results, folder) = (made_up::scan(300_000), tempfile::tempdir().unwrap());
+fn each_format_verifies_and_a_one_bit_change_fails() {
+    let (results, folder) = (synthetic::scan(300_000), tempfile::tempdir().unwrap());
     let late = (290_000..).find(|&variant| results.estimate(variant).is_some()).unwrap();
     let without = with(&results, late, |_| None);
     let altered = with(&results, late, |outcome| {
@@ -54,7 +56,7 @@ fn each_format_passes_whole_and_fails_one_bit_out() {
 
 #[test]
 fn damaged_files_fail_without_a_panic() {
-    let (results, folder) = (made_up::scan(200), tempfile::tempdir().unwrap());
+    let (results, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
     let path = folder.path().join("export");
     for write in WRITERS {
         write(&results, &path);
@@ -73,7 +75,7 @@ fn damaged_files_fail_without_a_panic() {
 
 #[test]
 fn tabix_finds_exactly_the_rows_of_a_region() {
-    let (results, folder) = (made_up::scan(100_000), tempfile::tempdir().unwrap());
+    let (results, folder) = (synthetic::scan(100_000), tempfile::tempdir().unwrap());
     let path = folder.path().join("scan.tsv.gz");
     write_ssf(&results, &path).unwrap();
     let run = |program, arguments: &[&str]| {

@@ -1,4 +1,6 @@
+//! Tests of the exports, summaries and plots, through the crate's public interface.
+
 mod formats;
-mod made_up;
 mod summary;
+mod synthetic;
 mod tsv;

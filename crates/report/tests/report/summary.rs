@@ -1,12 +1,14 @@
+//! Tests of loci, inflation, thinning and the HTML report.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
-use cofit_report::summary::{self, Caveat, GENOME_WIDE, Point, StatusCounts};
+use cofit_report::summary::{self, Caveat, GENOME_WIDE_LOG10P, PlotPoint, StatusCounts};
 use cofit_report::{Provenance, Report, Results};
 
-use crate::made_up;
+use crate::synthetic;
 
 /// Each row is a chromosome, a position and a -log10 p.
 fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
@@ -18,12 +20,12 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
         alternate: "C",
     });
     let mut results = Results::new(Arc::new(variants.collect()), Provenance::default());
-    let cohort = results.add_site_set(Default::default(), 10);
+    let site_set = results.add_site_set(Default::default(), 10);
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
         let estimate = Estimate { beta: 1.0, se: 1.0, log10p, method: Method::LeastSquares };
         let outcome =
             Outcome::Fitted(CallStats { people: 10, alt_frequency: 0.3, info: None }, estimate);
-        results.insert(cohort, Row { variant, outcome }).unwrap();
+        results.insert(site_set, Row { variant, outcome }).unwrap();
     }
     results
 }
@@ -37,7 +39,7 @@ fn loci_chain_by_distance_within_a_chromosome() {
         ("1", 1_000_101, 9.0),
         ("2", 1_000_102, 30.0),
     ];
-    let loci = summary::loci(&scan_of(".", &rows), GENOME_WIDE);
+    let loci = summary::loci(&scan_of(".", &rows), GENOME_WIDE_LOG10P);
     let found: Vec<_> = loci.iter().map(|l| (l.lead, l.start, l.significant)).collect();
     assert_eq!(found, [(4, 1_000_102, 1), (1, 100, 2), (3, 1_000_101, 1)]);
 }
@@ -52,32 +54,32 @@ fn inflation_is_the_median_chi_square_over_its_expectation() {
 
 #[test]
 fn a_null_scan_lies_in_its_band_and_the_planted_loci_are_found() {
-    let results = made_up::scan(200_000);
+    let results = synthetic::scan(200_000);
     assert!((summary::inflation(&results).unwrap().lambda - 1.0).abs() < 0.02);
     let quantiles = summary::quantiles(&results, 0.01);
     let bulk = quantiles.iter().filter(|point| point.expected < 1.0);
     assert!(bulk.clone().all(|point| (point.observed - point.expected).abs() < 0.02));
     assert!(quantiles.iter().all(|q| q.band[0] <= q.expected && q.expected <= q.band[1]));
-    assert_eq!(summary::loci(&results, GENOME_WIDE).len(), made_up::LOCI.len());
+    assert_eq!(summary::loci(&results, GENOME_WIDE_LOG10P).len(), synthetic::LOCI.len());
 
-    let tally = StatusCounts::of(&results);
-    assert_eq!(tally.fitted() + tally.withheld + tally.refused, 200_000);
-    let stretches = summary::stretches(&results);
-    let fewer = stretches.iter().filter(|stretch| stretch.caveat == Caveat::FewerSites);
-    assert_eq!(fewer.map(|stretch| stretch.variants).sum::<u64>(), results.site_sets()[1].rows);
+    let status_counts = StatusCounts::of(&results);
+    assert_eq!(status_counts.fitted() + status_counts.withheld + status_counts.refused, 200_000);
+    let regions = summary::caveat_regions(&results);
+    let fewer = regions.iter().filter(|region| region.caveat == Caveat::FewerSites);
+    assert_eq!(fewer.map(|region| region.variants).sum::<u64>(), results.site_sets()[1].rows);
 }
 
 #[test]
 fn thinning_keeps_the_best_of_every_cell() {
-    let results = made_up::scan(200_000);
+    let results = synthetic::scan(200_000);
     let (_, variants) = results.list.chromosomes().swap_remove(0);
-    let cell = |point: &Point| (point.position / 10_000_000, (point.log10p * 4.0) as u16);
+    let cell = |point: &PlotPoint| (point.position / 10_000_000, (point.log10p * 4.0) as u16);
     let mut best = BTreeMap::new();
     for point in summary::thin(&results, variants.clone(), |point| (point.variant, 0)) {
         let kept = best.entry(cell(&point)).or_insert(point);
         *kept = if point.log10p > kept.log10p { point } else { *kept };
     }
-    let mut expected: Vec<Point> = best.into_values().collect();
+    let mut expected: Vec<PlotPoint> = best.into_values().collect();
     expected.sort_by_key(|point| point.variant);
     assert!(expected.len() * 10 < variants.len());
     assert_eq!(summary::thin(&results, variants, cell), expected);
@@ -86,7 +88,7 @@ fn thinning_keeps_the_best_of_every_cell() {
 #[test]
 fn any_scan_can_be_reported_and_no_name_becomes_markup() {
     let folder = tempfile::tempdir().unwrap();
-    let pending = Results::new(made_up::scan(100).list, Provenance::default());
+    let pending = Results::new(synthetic::scan(100).list, Provenance::default());
     let odd = [("<b>", 1, f64::INFINITY), ("<b>", 2, f64::NAN), ("<b>", u32::MAX, 0.0)];
     let mut hostile = scan_of("<script>", &odd);
     hostile.provenance.fields =
@@ -102,14 +104,17 @@ fn any_scan_can_be_reported_and_no_name_becomes_markup() {
 }
 
 #[test]
-fn a_scan_of_one_region_is_whole_and_drawn_by_position() {
-    let mut results = Results::new(made_up::scan(10_000).list, Provenance::default());
+fn a_scan_of_one_region_counts_only_its_variants_and_is_drawn_by_position() {
+    let mut results = Results::new(synthetic::scan(10_000).list, Provenance::default());
     results.limit_to(900..950);
-    let cohort = results.add_site_set(Default::default(), 10);
+    let site_set = results.add_site_set(Default::default(), 10);
     for variant in 900..949 {
-        results.insert(cohort, Row { variant, outcome: Outcome::Withheld }).unwrap();
+        results.insert(site_set, Row { variant, outcome: Outcome::Withheld }).unwrap();
     }
     let report = Report::new(&results);
-    assert_eq!(report.tally, StatusCounts { withheld: 49, pending: 1, ..Default::default() });
+    assert_eq!(
+        report.status_counts,
+        StatusCounts { withheld: 49, pending: 1, ..Default::default() }
+    );
     assert!(report.manhattan.svg.contains("Position on chromosome 2"));
 }

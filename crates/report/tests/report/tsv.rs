@@ -1,9 +1,13 @@
+//! Tests of the TSV export's exact text, and of its verification cell by cell.
+
 use std::fs;
 use std::sync::Arc;
 
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
-use cofit_report::{Checked, Duplicate, Provenance, Results, compare, read_provenance, write_tsv};
+use cofit_report::{
+    Checked, DuplicateRow, Provenance, Results, compare, read_provenance, write_tsv,
+};
 
 const EXPECTED: &str = "\
 CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES
@@ -41,15 +45,15 @@ fn results() -> Results {
         |beta, method| Outcome::Fitted(calls, Estimate { beta, se: 0.5, log10p: 1234.5, method });
     results.mark_refused(3);
     results.mark_refused(5);
-    for (cohort, variant, outcome) in [
+    for (site_set, variant, outcome) in [
         (full, 5, fitted(-1e-9, Method::Firth)),
         (full, 0, fitted(0.1 + 0.2, Method::MaximumLikelihood)),
         (full, 1, Outcome::Withheld),
         (reduced, 2, Outcome::Collinear(calls)),
         (full, 6, Outcome::NoConvergence(calls)),
     ] {
-        results.insert(cohort, Row { variant, outcome }).unwrap();
-        assert_eq!(results.insert(cohort, Row { variant, outcome }), Err(Duplicate(variant)));
+        results.insert(site_set, Row { variant, outcome }).unwrap();
+        assert_eq!(results.insert(site_set, Row { variant, outcome }), Err(DuplicateRow(variant)));
     }
     results
 }

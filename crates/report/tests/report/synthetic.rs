@@ -1,5 +1,7 @@
-//! A genome's worth of results that no one had to fit: mostly null, with some loci, some variants
-//! withheld, and a site lost during chromosome 17.
+//! Simulates a genome-wide scan's results without fitting anything.
+//!
+//! Most variants are null, some loci are planted, some variants are withheld, and sites are lost
+//! during chromosome 17.
 
 use std::sync::Arc;
 
@@ -12,7 +14,7 @@ const MEGABASES: [u32; 23] = [
     46, 50, 156,
 ];
 /// Where each locus lies, as a share of the variants, and its z.
-pub const LOCI: [(f64, f64); 9] = [
+pub(crate) const LOCI: [(f64, f64); 9] = [
     (0.03, 9.0),
     (0.034, 7.5),
     (0.19, 12.0),
@@ -32,7 +34,7 @@ fn uniform(variant: u32, stream: u64) -> f64 {
     (((bits ^ bits >> 31) >> 11) as f64 + 0.5) / (1u64 << 53) as f64
 }
 
-pub fn scan(variants: u32) -> Results {
+pub(crate) fn scan(variants: u32) -> Results {
     let mut list = VariantListBuilder::default();
     let spacing = f64::from(MEGABASES.iter().sum::<u32>()) * 1e6 / f64::from(variants);
     let (mut chromosome, mut position) = (0, 0.0);
