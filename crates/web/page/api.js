@@ -1,12 +1,13 @@
-// Talks to the coordinator. The pass lives in localStorage, which unlike a cookie is kept from the
-// host's other ports, and goes only where this script sends it.
+// Calls the coordinator's HTTP API. The session token is kept in localStorage. Unlike a cookie,
+// that is hidden from the host's other ports, and is sent only where this script sends it.
 
-export class Denied extends Error {}
+/** Thrown when the session token is missing or invalid, or has expired. */
+export class Unauthorised extends Error {}
 
 async function request(path, { method = "GET", secret = localStorage.getItem("pass") } = {}) {
   const headers = secret ? { Authorization: `Bearer ${secret}` } : {};
   const response = await fetch(`api/${path}`, { method, headers, signal: AbortSignal.timeout(20_000) });
-  if (response.status === 401) throw new Denied();
+  if (response.status === 401) throw new Unauthorised();
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -14,8 +15,9 @@ async function request(path, { method = "GET", secret = localStorage.getItem("pa
 const ofScan = (id, path = "", query = {}) =>
   request(`scans/${encodeURIComponent(id)}${path}?${new URLSearchParams(query)}`);
 
-export async function signIn(ticket) {
-  const response = await request("pass", { method: "POST", secret: ticket });
+/** Exchanges the one-time token of a link for a session token. */
+export async function signIn(token) {
+  const response = await request("pass", { method: "POST", secret: token });
   localStorage.setItem("pass", await response.text());
 }
 
@@ -26,8 +28,9 @@ export const variant = async (id, number) => (await ofScan(id, "/variant", { num
 export const search = async (id, query) => (await ofScan(id, "/search", { query })).json();
 export const points = async (id, view) => (await ofScan(id, "/points", view)).arrayBuffer();
 
+/** Starts a download, with a one-time token because a navigation cannot carry the session token. */
 export async function download(id, file) {
-  const ticket = await (await request("ticket", { method: "POST" })).text();
-  const href = `download/${encodeURIComponent(id)}/${file}?ticket=${ticket}`;
+  const token = await (await request("ticket", { method: "POST" })).text();
+  const href = `download/${encodeURIComponent(id)}/${file}?ticket=${token}`;
   Object.assign(document.createElement("a"), { href, download: "" }).click();
 }

@@ -1,14 +1,14 @@
-// The queue and the sites.
+// Shows the queue of scans and the table of sites.
 
 import { badge, bytes, count, duration, element, fill, table } from "./text.js";
 
-/** Rates and shares are over this many refreshes. */
-const SAMPLES = 10;
+/** The number of recent refreshes over which rates and shares are computed. */
+const MAX_SAMPLES = 10;
 const samples = [];
 
 export const isOpen = (scan) => ["running", "queued"].includes(scan.state);
 
-/** Running scans, then those that wait in the order they will start, then the rest, newest first. */
+/** Sorts scans: running, then queued in the order in which they will start, then the rest, newest first. */
 export function inQueueOrder(scans) {
   const byPriority = scans.toSorted((a, b) => b.priority - a.priority);
   const inState = (state) => byPriority.filter((scan) => scan.state === state);
@@ -43,40 +43,40 @@ function fault(site) {
   return site.worker_threads ? null : "no workers";
 }
 
-/** A site's share of the rounds that were waiting for anybody. */
-function waitShare(place) {
-  const sum = (owed) => samples.reduce((total, { sites }) => total + owed(sites), 0);
+/** Returns a site's share of all sites' pending rounds, over the recent samples. */
+function waitShare(index) {
+  const sum = (pending) => samples.reduce((total, { sites }) => total + pending(sites), 0);
   const all = sum((sites) => sites.reduce((total, site) => total + site.owed_rounds, 0));
-  return all && sum((sites) => sites[place]?.owed_rounds ?? 0) / all;
+  return all && sum((sites) => sites[index]?.owed_rounds ?? 0) / all;
 }
 
-function rate(place, counter) {
+function rate(index, counter) {
   const [first, last] = [samples[0], samples.at(-1)];
-  const gain = last.sites[place][counter] - first.sites[place]?.[counter];
+  const gain = last.sites[index][counter] - first.sites[index]?.[counter];
   return gain > 0 ? (1000 * gain) / (last.at - first.at) : 0;
 }
 
-/** Which site holds a scan up, and why: one in trouble, or else the slowest of late. */
-export function holdUp(scan) {
-  const sites = samples.at(-1).sites.map((site, place) => ({ ...site, share: waitShare(place) }));
-  const troubled = sites.find((site) => site.name === scan.waiting_for && fault(site));
-  if (troubled) return ["Waiting for", `${troubled.name}, ${fault(troubled)}`];
+/** Returns a label and the site that delays a scan: one with a fault, or else the slowest recently. */
+export function bottleneck(scan) {
+  const sites = samples.at(-1).sites.map((site, index) => ({ ...site, share: waitShare(index) }));
+  const faulty = sites.find((site) => site.name === scan.waiting_for && fault(site));
+  if (faulty) return ["Waiting for", `${faulty.name}, ${fault(faulty)}`];
   const [slowest] = sites.filter((site) => site.name in scan.bytes_up).sort((a, b) => b.share - a.share);
   return scan.state === "running" && slowest?.share ? ["Slowest site", slowest.name] : null;
 }
 
 export function showSites(sites) {
   samples.push({ at: performance.now(), sites });
-  if (samples.length > SAMPLES) samples.shift();
+  if (samples.length > MAX_SAMPLES) samples.shift();
   const health = (site) => (fault(site) ? badge(fault(site), "bad") : badge("ready", "good"));
   const share = (value) => element("progress", { value, title: `${count(100 * value)}% of the waiting` });
   const columns = [
-    ["Site", (place) => sites[place].name],
-    ["Health", (place) => health(sites[place])],
-    ["Threads", (place) => sites[place].worker_threads, "number"],
-    ["Rounds/s", (place) => count(rate(place, "useful_uploads")), "number"],
-    ["Upload", (place) => `${bytes(rate(place, "bytes_up"))}/s`, "number"],
-    ["Waited for", (place) => share(waitShare(place))],
+    ["Site", (index) => sites[index].name],
+    ["Health", (index) => health(sites[index])],
+    ["Threads", (index) => sites[index].worker_threads, "number"],
+    ["Rounds/s", (index) => count(rate(index, "useful_uploads")), "number"],
+    ["Upload", (index) => `${bytes(rate(index, "bytes_up"))}/s`, "number"],
+    ["Waited for", (index) => share(waitShare(index))],
   ];
   fill("site-note", `${sites.filter((site) => !fault(site)).length} of ${sites.length} ready`);
   fill("sites", table(columns, [...sites.keys()]));

@@ -1,4 +1,4 @@
-// Signs in, and refreshes the page every second while it is in sight.
+// Signs in, and refreshes the page every second while it is visible.
 
 import * as api from "./api.js";
 import { inQueueOrder, showScans, showSites } from "./consortium.js";
@@ -8,17 +8,17 @@ import { byId, fill } from "./text.js";
 const REFRESH_MS = 1000;
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
-const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 let scans = [];
 
-async function redeemTicket() {
+async function redeemToken() {
   const given = fragment();
-  const ticket = given.get("ticket");
-  if (!ticket) return;
+  const token = given.get("ticket");
+  if (!token) return;
   given.delete("ticket");
   history.replaceState(null, "", `#${given}`);
-  // A used link still opens the page in a browser that has its pass.
-  await api.signIn(ticket).catch(() => {});
+  // A link that was already used still opens the page in a browser that has a session token.
+  await api.signIn(token).catch(() => {});
 }
 
 function showAccess(isGranted) {
@@ -37,19 +37,19 @@ function showChosenScan() {
 async function refresh() {
   let outage = "";
   try {
-    await redeemTicket();
+    await redeemToken();
     const consortium = await api.consortium();
     showAccess(true);
     fill("consortium", consortium.name);
     fill("analyst", consortium.analyst);
     showSites(consortium.sites);
     scans = inQueueOrder(consortium.scans);
-    // A link may have been pasted meanwhile, and its ticket must not be lost.
+    // A new link may have been pasted meanwhile. Showing a scan would overwrite its token.
     if (!fragment().has("ticket")) await showChosenScan();
   } catch (error) {
-    const isSilent = error.name === "TimeoutError" || error instanceof TypeError;
-    if (error instanceof api.Denied) showAccess(false);
-    else outage = `Not up to date: ${isSilent ? "the coordinator does not answer" : error.message}. Still trying.`;
+    const isUnreachable = error.name === "TimeoutError" || error instanceof TypeError;
+    if (error instanceof api.Unauthorised) showAccess(false);
+    else outage = `Not up to date: ${isUnreachable ? "the coordinator does not answer" : error.message}. Still trying.`;
   }
   byId("outage").hidden = !outage;
   fill("outage", outage);

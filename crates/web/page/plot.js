@@ -1,16 +1,17 @@
-// The Manhattan plot's view and gestures. A gesture redraws the dots at hand at once, while the
-// coordinator thins the new view. Places are bases along the chromosomes, laid end to end.
+// The Manhattan plot's viewport and mouse gestures. A gesture at once redraws the dots already
+// loaded, while the coordinator thins the new viewport. A `place` is a coordinate in bases along
+// the chromosomes laid end to end, and a `height` is a -log10 p.
 
-import { GENOME_WIDE, draw, frameOf } from "./drawing.js";
+import { GENOME_WIDE_LOG10P, draw, frameOf } from "./drawing.js";
 import { count } from "./text.js";
 
 const COLUMN_PX = 2;
-const NARROWEST_BASES = 200;
-const REACH_PX = 8;
+const MIN_SPAN_BASES = 200;
+const HIT_RADIUS_PX = 8;
 const RETRY_MS = 1000;
 
 export class Plot {
-  /** `host` gives `points(view)`, and hears `onMove`, `onHover` and `onPick`. */
+  /** `host` supplies `points(view)`, and the callbacks `onMove`, `onHover` and `onPick`. */
   constructor(canvas, host) {
     Object.assign(this, { canvas, host });
     this.clear();
@@ -43,14 +44,14 @@ export class Plot {
 
   get extent() {
     const end = this.genome.at(-1).to;
-    const margin = Math.max(end * 0.006, NARROWEST_BASES);
+    const margin = Math.max(end * 0.006, MIN_SPAN_BASES);
     return [-margin, end + margin];
   }
 
   moveTo(from, to) {
     if (!this.genome) return;
     const [start, end] = this.extent;
-    const span = Math.max(to - from, NARROWEST_BASES);
+    const span = Math.max(to - from, MIN_SPAN_BASES);
     const left = Math.max(start, Math.min((from + to - span) / 2, end - span));
     [this.from, this.to] = span >= end - start ? [start, end] : [left, left + span];
     this.host.onMove(this.describe());
@@ -59,7 +60,7 @@ export class Plot {
   }
 
   zoom(factor, about = (this.from + this.to) / 2) {
-    const limited = Math.max(factor, NARROWEST_BASES / (this.to - this.from));
+    const limited = Math.max(factor, MIN_SPAN_BASES / (this.to - this.from));
     this.moveTo(about + (this.from - about) * limited, about + (this.to - about) * limited);
   }
 
@@ -73,7 +74,7 @@ export class Plot {
     return `${name}:${count(Math.max(0, this.from - offset))}–${count(this.to - offset)}`;
   }
 
-  /** The view whose dots are missing, if any. */
+  /** Returns the layer and view whose dots must be fetched next, if any. */
   wanted() {
     if (!this.genome || !this.canvas.clientWidth) return null;
     const columns = Math.ceil(frameOf(this).width / COLUMN_PX);
@@ -84,7 +85,7 @@ export class Plot {
     return lacking && { layer: lacking[0], view: lacking[1], key: key(lacking[1]) };
   }
 
-  /** One request at a time: views that were passed meanwhile are never asked for. */
+  /** Fetches missing dots one request at a time, which skips the views that a gesture only passes through. */
   async fetch() {
     if (this.isFetching) return;
     this.isFetching = true;
@@ -93,11 +94,11 @@ export class Plot {
       let dots = [this.whole, this.detail].find((layer) => layer?.key === wanted.key);
       if (!dots) {
         const bytes = await this.host.points(wanted.view).catch(() => null);
-        if (!bytes) await new Promise((wake) => setTimeout(wake, RETRY_MS));
+        if (!bytes) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
         if (!bytes || genome !== this.genome) continue;
-        dots = { ...wanted.view, key: wanted.key, ...unpack(bytes, genome) };
+        dots = { ...wanted.view, key: wanted.key, ...decodePoints(bytes, genome) };
       }
-      // The first dots start at their own height.
+      // The first dots set the axis's height without animation.
       if (!this.detail) this.top = null;
       this[wanted.layer] = dots;
       this.redraw();
@@ -106,7 +107,7 @@ export class Plot {
     this.redraw();
   }
 
-  /** Calls `visit(layer, index)` for each dot in view, from the detail wherever that reaches. */
+  /** Calls `visit(layer, index)` for each dot in view, preferring the detail layer where it has coverage. */
   eachDot(visit) {
     const { from, to, whole, detail } = this;
     const within = ({ places }, index) => places[index] >= from && places[index] <= to;
@@ -119,12 +120,12 @@ export class Plot {
     }
   }
 
-  /** The canvas is busy until it has all its dots, and they have come to rest. */
+  /** Schedules a frame. The canvas is marked busy until all dots are loaded and the animation has ended. */
   redraw() {
     this.canvas.ariaBusy = true;
     this.frame ??= requestAnimationFrame(() => {
       this.frame = null;
-      let highest = GENOME_WIDE;
+      let highest = GENOME_WIDE_LOG10P;
       if (this.genome) this.eachDot((layer, index) => (highest = Math.max(highest, layer.heights[index])));
       // The height eases to its goal, so that a peak that comes into view does not jolt the rest.
       const goal = Math.max(10, highest * 1.12);
@@ -138,11 +139,11 @@ export class Plot {
 
   dotAt(x, y) {
     const frame = frameOf(this);
-    let [nearest, reach] = [null, REACH_PX ** 2];
+    let [nearest, bestDistance] = [null, HIT_RADIUS_PX ** 2];
     this.eachDot((layer, index) => {
       const [dotX, dotY] = [frame.x(layer.places[index]), frame.y(layer.heights[index])];
       const distance = (dotX - x) ** 2 + (dotY - y) ** 2;
-      if (distance < reach) [nearest, reach] = [{ number: layer.numbers[index], x: dotX, y: dotY }, distance];
+      if (distance < bestDistance) [nearest, bestDistance] = [{ number: layer.numbers[index], x: dotX, y: dotY }, distance];
     });
     return nearest;
   }
@@ -158,7 +159,7 @@ export class Plot {
   listen() {
     const { canvas, host } = this;
     const on = (name, handle) => canvas.addEventListener(name, (event) => this.genome && handle(event), { passive: false });
-    let grip = null;
+    let drag = null;
     on("wheel", (event) => {
       event.preventDefault();
       host.onHover(null);
@@ -168,24 +169,27 @@ export class Plot {
     on("dblclick", (event) => this.zoom(1 / 4, frameOf(this).place(event.offsetX)));
     on("pointerdown", (event) => {
       canvas.setPointerCapture(event.pointerId);
-      grip = { x: event.offsetX, place: frameOf(this).place(event.offsetX), hasMoved: false };
+      drag = { x: event.offsetX, place: frameOf(this).place(event.offsetX), hasMoved: false };
     });
     on("pointermove", ({ offsetX: x, offsetY: y }) => {
-      const dot = grip ? null : this.dotAt(x, y);
+      const dot = drag ? null : this.dotAt(x, y);
       host.onHover(dot);
-      canvas.style.cursor = grip ? "grabbing" : dot || y > frameOf(this).bottom ? "pointer" : "grab";
-      if (!grip || !(grip.hasMoved ||= Math.abs(x - grip.x) > 3)) return;
-      const shift = grip.place - frameOf(this).place(x);
+      canvas.style.cursor = drag ? "grabbing" : dot || y > frameOf(this).bottom ? "pointer" : "grab";
+      if (!drag || !(drag.hasMoved ||= Math.abs(x - drag.x) > 3)) return;
+      const shift = drag.place - frameOf(this).place(x);
       this.moveTo(this.from + shift, this.to + shift);
     });
-    on("pointerup", (event) => grip && !grip.hasMoved && this.click(event));
-    on("lostpointercapture", () => (grip = null));
+    on("pointerup", (event) => drag && !drag.hasMoved && this.click(event));
+    on("lostpointercapture", () => (drag = null));
     on("pointerleave", () => host.onHover(null));
   }
 }
 
-/** Points come in genome order, as three words: the variant's number, its position and -log10 p. */
-function unpack(bytes, genome) {
+/**
+ * Decodes points in genome order. Each is three 32-bit words: the variant's index, its position and
+ * -log10 p.
+ */
+function decodePoints(bytes, genome) {
   const [words, reals] = [new Uint32Array(bytes), new Float32Array(bytes)];
   const length = words.length / 3;
   const [places, heights] = [new Float64Array(length), new Float32Array(length)];

@@ -1,15 +1,15 @@
-// The chosen scan: its progress, its plot, search and downloads.
+// Shows the selected scan: its progress, plot, search box and downloads.
 
 import * as api from "./api.js";
-import { holdUp, isOpen } from "./consortium.js";
+import { bottleneck, isOpen } from "./consortium.js";
 import { Plot } from "./plot.js";
 import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
 
 const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
 /** How much to show on either side of a variant, in bases. */
-const FLANK = 500_000;
+const FLANK_BASES = 500_000;
 
-/** The scan on show: its `id`, and its `results` once the coordinator has begun to load them. */
+/** The displayed scan: its `id`, and its `results` once the coordinator has begun to load them. */
 let shown = {};
 
 const plot = new Plot(byId("plot"), {
@@ -35,7 +35,7 @@ export async function showScan(status) {
 }
 
 function showStatus(status) {
-  const { results, trouble } = shown;
+  const { results, trouble: staleReason } = shown;
   const hasRows = status.published + status.refused > 0;
   document.title = `${status.phenotype} · cofit`;
   byId("scan").hidden = false;
@@ -47,7 +47,7 @@ function showStatus(status) {
   Object.assign(byId("progress"), { max: status.variants || 1, value: status.published });
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
   fill("figures", figures(status, results).filter(Boolean).map(figure));
-  const notices = [status.reason, trouble && `The plot is not up to date: ${trouble}`, ...status.notices];
+  const notices = [status.reason, staleReason && `The plot is not up to date: ${staleReason}`, ...status.notices];
   fill("notices", notices.filter(Boolean).map((notice) => element("p", {}, notice)));
 
   // A running scan is always a little ahead of its plot.
@@ -73,7 +73,7 @@ function figures(status, results) {
     ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
     seconds_left != null && ["Time left", duration(seconds_left)],
     variants_per_second && ["Variants a second", count(variants_per_second)],
-    isOpen(status) && holdUp(status),
+    isOpen(status) && bottleneck(status),
     refused && ["Refused", count(refused)],
     results?.people && ["People", count(results.people)],
     results?.tally.pending === 0 && results.tally.withheld && ["Withheld", count(results.tally.withheld)],
@@ -121,7 +121,7 @@ function choose(row) {
 
 function goTo(row) {
   choose(row);
-  plot.moveTo(plot.placeOf(row) - FLANK, plot.placeOf(row) + FLANK);
+  plot.moveTo(plot.placeOf(row) - FLANK_BASES, plot.placeOf(row) + FLANK_BASES);
   byId("plot").scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 

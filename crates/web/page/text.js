@@ -1,4 +1,5 @@
-// Elements and numbers. Names come from sites and analysts, so nothing is ever parsed as HTML.
+// Builds DOM elements and formats numbers. Names come from sites and analysts, so no text is ever
+// parsed as HTML.
 
 export const byId = (id) => document.getElementById(id);
 
@@ -10,7 +11,7 @@ export function element(tag, properties, ...children) {
 
 export const fill = (id, ...children) => patch(byId(id), element("div", {}, ...children));
 
-/** Replaces only what has changed, so that a refresh takes no click, focus or selection away. */
+/** Replaces only the nodes that have changed, so that a refresh preserves clicks, focus and selection. */
 function patch(parent, freshParent) {
   const [olds, freshes] = [[...parent.childNodes], [...freshParent.childNodes]];
   olds.slice(freshes.length).forEach((old) => old.remove());
@@ -23,7 +24,7 @@ function patch(parent, freshParent) {
   });
 }
 
-/** `columns` are [heading, item => cell, className]. */
+/** Builds a table. Each of `columns` is [heading, item => cell, className]. */
 export function table(columns, items, rowProperties = () => ({})) {
   const cells = (tag, content) =>
     columns.map((column) => element(tag, { className: column[2] ?? "" }, content(column)));
@@ -47,7 +48,7 @@ export function bytes(number) {
   return `${scaled.toFixed(power && scaled < 10 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
-/** From -log10 p, so that it is right where p itself underflows. */
+/** Formats a p-value from its -log10, which stays correct where p itself would underflow. */
 export function pValue(log10p) {
   if (log10p == null) return "NA";
   if (log10p < 3) return (10 ** -log10p).toPrecision(2);

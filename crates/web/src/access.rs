@@ -1,7 +1,11 @@
-//! Who may look. An analyst's client gets a ticket over its own authenticated link, and the browser
-//! exchanges that, once, for a pass that it shows with every request.
+//! Authenticates browsers.
 //!
-//! A pass is not a cookie: browsers send cookies unasked, and to every port of a host.
+//! An analyst's client gets a one-time token over its own authenticated connection. The browser
+//! exchanges that for a session token, which it sends with every request. URLs call the former a
+//! `ticket` and the latter a `pass`.
+//!
+//! The session token is not a cookie, because browsers send cookies automatically, and to every
+//! port of a host.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -15,68 +19,78 @@ use tokio::time::Instant;
 
 use crate::lock;
 
-const TICKET_LIFE: Duration = Duration::from_secs(10 * 60);
-const PASS_LIFE: Duration = Duration::from_secs(12 * 60 * 60);
-const MAX_TICKETS: usize = 1024;
+const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 60);
+const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 60 * 60);
+/// Beyond this many unused one-time tokens, the oldest is dropped.
+const MAX_UNUSED_TOKENS: usize = 1024;
 
+/// What a one-time token may be used for.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Purpose {
+pub(crate) enum TokenPurpose {
     SignIn,
-    /// A browser saves a file by going to its address, and cannot show a pass on the way.
+    /// The token authorises one download. A browser saves a file by navigating to it, and cannot
+    /// add the session token as a header.
     Download,
 }
 
-pub struct Access {
+/// Issues and verifies one-time tokens and session tokens.
+pub(crate) struct AccessControl {
     charter: Arc<Charter>,
-    sealing_key: [u8; 32],
-    tickets: Mutex<VecDeque<Ticket>>,
+    mac_key: [u8; 32],
+    tokens: Mutex<VecDeque<OneTimeToken>>,
 }
 
-struct Ticket {
-    /// Hashes compare in constant time.
+struct OneTimeToken {
+    /// The token's hash. `blake3::Hash` compares in constant time.
     secret: blake3::Hash,
     analyst: PublicKey,
-    purpose: Purpose,
+    purpose: TokenPurpose,
     issued: Instant,
 }
 
-impl Access {
-    pub fn new(charter: Arc<Charter>, identity: Identity) -> Self {
-        // A signature is the same every time, and this one is never shown. A keyed digest would
-        // outlast a rotation, and whoever had the old key file could go on making passes.
+impl AccessControl {
+    pub(crate) fn new(charter: Arc<Charter>, identity: Identity) -> Self {
+        // The key is derived from a signature, which is deterministic and never revealed. A digest
+        // keyed by the long-term secret would survive a key rotation, so whoever had the old key
+        // file could still issue session tokens.
         let signature = identity.sign(&Digest::of("cofit web passes", &()));
-        let sealing_key = Digest::of("cofit web sealing key", &signature).0;
-        Self { charter, sealing_key, tickets: Mutex::default() }
+        let mac_key = Digest::of("cofit web sealing key", &signature).0;
+        Self { charter, mac_key, tokens: Mutex::default() }
     }
 
-    pub fn ticket(&self, analyst: PublicKey, purpose: Purpose) -> String {
-        let (text, mut tickets) = (hex::encode(fresh_nonce()), lock(&self.tickets));
-        if tickets.len() == MAX_TICKETS {
-            tickets.pop_front();
+    /// Issues a one-time token for an analyst.
+    pub(crate) fn issue_token(&self, analyst: PublicKey, purpose: TokenPurpose) -> String {
+        let (text, mut tokens) = (hex::encode(fresh_nonce()), lock(&self.tokens));
+        if tokens.len() == MAX_UNUSED_TOKENS {
+            tokens.pop_front();
         }
         let secret = blake3::hash(text.as_bytes());
-        tickets.push_back(Ticket { secret, analyst, purpose, issued: Instant::now() });
+        tokens.push_back(OneTimeToken { secret, analyst, purpose, issued: Instant::now() });
         text
     }
 
-    pub fn redeem(&self, text: &str, purpose: Purpose) -> Option<PublicKey> {
-        let (secret, mut tickets) = (blake3::hash(text.as_bytes()), lock(&self.tickets));
-        let place = tickets.iter().position(|ticket| ticket.secret == secret)?;
-        let ticket = tickets.remove(place)?;
-        (ticket.purpose == purpose && ticket.issued.elapsed() < TICKET_LIFE)
-            .then_some(ticket.analyst)
+    /// Consumes a one-time token, and returns its analyst if it is valid for `purpose` and has not
+    /// expired.
+    pub(crate) fn redeem(&self, text: &str, purpose: TokenPurpose) -> Option<PublicKey> {
+        let (secret, mut tokens) = (blake3::hash(text.as_bytes()), lock(&self.tokens));
+        let index = tokens.iter().position(|token| token.secret == secret)?;
+        let token = tokens.remove(index)?;
+        (token.purpose == purpose && token.issued.elapsed() < TOKEN_LIFETIME)
+            .then_some(token.analyst)
     }
 
-    /// Sealed with the coordinator's key instead of remembered, so that it outlasts a restart.
-    pub fn pass(&self, analyst: PublicKey, now: SystemTime) -> String {
-        let claim = format!("{analyst} {}", unix_seconds(now + PASS_LIFE));
-        format!("{claim} {}", self.seal(&claim))
+    /// Issues a session token. It carries a message authentication code and is not stored, so it
+    /// survives a restart.
+    pub(crate) fn issue_session(&self, analyst: PublicKey, now: SystemTime) -> String {
+        let claim = format!("{analyst} {}", unix_seconds(now + SESSION_LIFETIME));
+        format!("{claim} {}", self.mac(&claim))
     }
 
-    /// The pass's analyst, whose key must still be in the charter.
-    pub fn holder(&self, pass: &str, now: SystemTime) -> Option<PublicKey> {
-        let (claim, seal) = pass.rsplit_once(' ')?;
-        if blake3::Hash::from_hex(seal).ok()? != self.seal(claim) {
+    /// Returns a session token's analyst, if the token is valid and the analyst's key is still in
+    /// the charter.
+    pub(crate) fn session_analyst(&self, session: &str, now: SystemTime) -> Option<PublicKey> {
+        let (claim, mac) = session.rsplit_once(' ')?;
+        if blake3::Hash::from_hex(mac).ok()? != self.mac(claim) {
             return None;
         }
         let (analyst, expiry) = claim.split_once(' ')?;
@@ -84,8 +98,8 @@ impl Access {
         (unix_seconds(now) < expiry.parse().ok()?).then_some(analyst.key)
     }
 
-    fn seal(&self, claim: &str) -> blake3::Hash {
-        blake3::keyed_hash(&self.sealing_key, claim.as_bytes())
+    fn mac(&self, claim: &str) -> blake3::Hash {
+        blake3::keyed_hash(&self.mac_key, claim.as_bytes())
     }
 }
 
@@ -103,7 +117,7 @@ mod tests {
         Identity::from_seed([seed; 32]).public()
     }
 
-    fn access(coordinator: u8, analysts: Vec<Member>) -> Access {
+    fn access(coordinator: u8, analysts: Vec<Member>) -> AccessControl {
         let charter = Charter {
             name: "test".into(),
             groups: Vec::new(),
@@ -113,42 +127,42 @@ mod tests {
             coordinators: Vec::new(),
             custodian: None,
         };
-        Access::new(Arc::new(charter), Identity::from_seed([coordinator; 32]))
+        AccessControl::new(Arc::new(charter), Identity::from_seed([coordinator; 32]))
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_ticket_works_once_briefly_and_for_its_purpose() {
+    async fn a_token_works_once_briefly_and_for_its_purpose() {
         let access = access(0, Vec::new());
-        let [used, late] = [(); 2].map(|()| access.ticket(key(1), Purpose::SignIn));
-        assert_eq!(access.redeem(&used, Purpose::SignIn), Some(key(1)));
-        assert_eq!(access.redeem(&used, Purpose::SignIn), None);
-        let download = access.ticket(key(1), Purpose::Download);
-        assert_eq!(access.redeem(&download, Purpose::SignIn), None);
-        tokio::time::advance(TICKET_LIFE).await;
-        assert_eq!(access.redeem(&late, Purpose::SignIn), None);
+        let [used, late] = [(); 2].map(|()| access.issue_token(key(1), TokenPurpose::SignIn));
+        assert_eq!(access.redeem(&used, TokenPurpose::SignIn), Some(key(1)));
+        assert_eq!(access.redeem(&used, TokenPurpose::SignIn), None);
+        let download = access.issue_token(key(1), TokenPurpose::Download);
+        assert_eq!(access.redeem(&download, TokenPurpose::SignIn), None);
+        tokio::time::advance(TOKEN_LIFETIME).await;
+        assert_eq!(access.redeem(&late, TokenPurpose::SignIn), None);
     }
 
     #[test]
-    fn a_pass_outlasts_a_restart_but_not_its_time_or_its_key() {
+    fn a_session_survives_a_restart_but_not_expiry_or_a_key_change() {
         let members = || vec![Member::new("ann", key(1)), Member::new("bob", key(2))];
         let now = SystemTime::now();
-        let pass = access(0, members()).pass(key(1), now);
+        let session = access(0, members()).issue_session(key(1), now);
         let restarted = access(0, members());
-        assert_eq!(restarted.holder(&pass, now), Some(key(1)));
-        assert_eq!(restarted.holder(&pass, now + PASS_LIFE), None);
-        let forged = pass.replace(&key(1).to_string(), &key(2).to_string());
-        assert_eq!(restarted.holder(&forged, now), None);
-        assert_eq!(access(9, members()).holder(&pass, now), None);
+        assert_eq!(restarted.session_analyst(&session, now), Some(key(1)));
+        assert_eq!(restarted.session_analyst(&session, now + SESSION_LIFETIME), None);
+        let forged = session.replace(&key(1).to_string(), &key(2).to_string());
+        assert_eq!(restarted.session_analyst(&forged, now), None);
+        assert_eq!(access(9, members()).session_analyst(&session, now), None);
 
         let rotated = Member { former_keys: vec![key(1)], ..Member::new("ann", key(3)) };
-        assert_eq!(access(0, vec![rotated]).holder(&pass, now), None);
+        assert_eq!(access(0, vec![rotated]).session_analyst(&session, now), None);
     }
 
     #[test]
-    fn a_coordinators_old_key_makes_no_pass_after_a_rotation() {
+    fn a_coordinators_old_key_cannot_issue_sessions_after_a_rotation() {
         let (old, now) = (access(0, vec![Member::new("ann", key(1))]), SystemTime::now());
-        let new = Access::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated());
-        assert_eq!(new.holder(&old.pass(key(1), now), now), None);
-        assert_eq!(new.holder(&new.pass(key(1), now), now), Some(key(1)));
+        let new = AccessControl::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated());
+        assert_eq!(new.session_analyst(&old.issue_session(key(1), now), now), None);
+        assert_eq!(new.session_analyst(&new.issue_session(key(1), now), now), Some(key(1)));
     }
 }

@@ -1,39 +1,39 @@
-//! What the page asks for. A handler that takes a [`Desk`] or [`Rows`] runs only for a valid pass.
+//! The HTTP API that the page calls.
+//!
+//! A handler that takes a [`LocalClient`] or [`ScanRows`] runs only if the request has a valid
+//! session token.
 
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, header};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use cofit_client::Error;
 use cofit_core::VariantIndex;
-use cofit_masking::PublicKey;
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::access::Purpose;
-use crate::desk::Desk;
-use crate::mirror::{Contents, Mirror};
-use crate::search::{Found, search};
-use crate::sketch::View;
-use crate::{Web, download, lock};
+use crate::access::TokenPurpose;
+use crate::error::HttpError;
+use crate::local_client::LocalClient;
+use crate::plot_index::Viewport;
+use crate::replica::{ReplicaContents, ScanReplica};
+use crate::search::{SearchResult, search};
+use crate::{AppState, download, lock};
 
+/// The number of loci that the page lists.
 const MAX_LOCI: usize = 100;
 
-pub struct Refusal(pub StatusCode, pub String);
+type ApiResult<T = Json<Value>> = Result<T, HttpError>;
 
-type Answer<T = Json<Value>> = Result<T, Refusal>;
-
-pub fn routes() -> Router<Arc<Web>> {
+pub(crate) fn routes() -> Router<Arc<AppState>> {
     Router::new()
         .route("/api/pass", post(sign_in))
-        .route("/api/ticket", post(download_ticket))
+        .route("/api/ticket", post(download_token))
         .route("/api/consortium", get(consortium))
         .route("/api/scans/{id}", get(scan))
         .route("/api/scans/{id}/points", get(points))
@@ -42,129 +42,99 @@ pub fn routes() -> Router<Arc<Web>> {
         .route("/download/{id}/{file}", get(download::send))
 }
 
-impl Refusal {
-    pub fn stranger() -> Self {
-        Self(StatusCode::UNAUTHORIZED, "run `cofit web` for a new link".into())
-    }
-
-    pub fn not_found(what: impl ToString) -> Self {
-        Self(StatusCode::NOT_FOUND, what.to_string())
-    }
-
-    pub fn not_yet(why: impl ToString) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, why.to_string())
-    }
-}
-
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Unavailable(reason) => Self::not_yet(reason),
-            error => Self(StatusCode::CONFLICT, error.to_string()),
-        }
-    }
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        (self.0, self.1).into_response()
-    }
-}
-
-impl Web {
-    pub fn desk(&self, analyst: PublicKey) -> Desk {
-        Desk { coordinator: self.coordinator.clone(), charter: self.charter.clone(), analyst }
-    }
-}
-
 fn bearer(headers: &HeaderMap) -> &str {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     value.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default()
 }
 
-impl FromRequestParts<Arc<Web>> for Desk {
-    type Rejection = Refusal;
+impl FromRequestParts<Arc<AppState>> for LocalClient {
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, web: &Arc<Web>) -> Answer<Self> {
-        let analyst = web.access.holder(bearer(&parts.headers), SystemTime::now());
-        Ok(web.desk(analyst.ok_or_else(Refusal::stranger)?))
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<AppState>) -> ApiResult<Self> {
+        let analyst = state.access.session_analyst(bearer(&parts.headers), SystemTime::now());
+        Ok(state.client(analyst.ok_or_else(HttpError::unauthorised)?))
     }
 }
 
-/// The rows of the scan that the path names.
-struct Rows(Arc<Web>, Arc<Mirror>);
+/// An extractor for the replica of the scan that the request's path names.
+struct ScanRows(Arc<AppState>, Arc<ScanReplica>);
 
-impl FromRequestParts<Arc<Web>> for Rows {
-    type Rejection = Refusal;
+impl FromRequestParts<Arc<AppState>> for ScanRows {
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, web: &Arc<Web>) -> Answer<Self> {
-        let desk = Desk::from_request_parts(parts, web).await?;
-        let Path(id) = Path::from_request_parts(parts, web).await.map_err(Refusal::not_found)?;
-        Ok(Self(web.clone(), web.shelf.look_at(ScanId(id), desk).await?))
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<AppState>) -> ApiResult<Self> {
+        let client = LocalClient::from_request_parts(parts, state).await?;
+        let Path(id) =
+            Path::from_request_parts(parts, state).await.map_err(HttpError::not_found)?;
+        Ok(Self(state.clone(), state.cache.get_or_load(ScanId(id), client).await?))
     }
 }
 
-impl Rows {
-    /// Computes away from the threads that run the scans.
+impl ScanRows {
+    /// Runs `query` on a blocking thread, so that it cannot delay the tasks that run scans.
     async fn read<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&Contents) -> T + Send + 'static,
-    ) -> Answer<T> {
-        let contents = self.1.contents.get().ok_or_else(|| Refusal::not_yet("still loading"))?;
-        let turn = self.0.queries.clone().acquire_owned().await;
+        query: impl FnOnce(&ReplicaContents) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let contents =
+            self.1.contents.get().ok_or_else(|| HttpError::unavailable("still loading"))?;
+        let permit = self.0.queries.clone().acquire_owned().await;
         let contents = contents.clone().read_owned().await;
-        let answer = tokio::task::spawn_blocking(move || (query(&contents), drop(turn)).0);
-        answer.await.map_err(Refusal::not_yet)
+        let answer = tokio::task::spawn_blocking(move || (query(&contents), drop(permit)).0);
+        answer.await.map_err(HttpError::unavailable)
     }
 }
 
-async fn sign_in(State(web): State<Arc<Web>>, headers: HeaderMap) -> Answer<String> {
-    let analyst = web.access.redeem(bearer(&headers), Purpose::SignIn);
-    let analyst = analyst.ok_or_else(Refusal::stranger)?;
+async fn sign_in(State(state): State<Arc<AppState>>, headers: HeaderMap) -> ApiResult<String> {
+    let analyst = state.access.redeem(bearer(&headers), TokenPurpose::SignIn);
+    let analyst = analyst.ok_or_else(HttpError::unauthorised)?;
     tracing::info!(%analyst, "signed in to the web page");
-    Ok(web.access.pass(analyst, SystemTime::now()))
+    Ok(state.access.issue_session(analyst, SystemTime::now()))
 }
 
-async fn download_ticket(State(web): State<Arc<Web>>, desk: Desk) -> String {
-    web.access.ticket(desk.analyst, Purpose::Download)
+async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient) -> String {
+    state.access.issue_token(client.analyst, TokenPurpose::Download)
 }
 
-async fn consortium(mut desk: Desk) -> Answer {
-    let (overview, scans) = (desk.overview().await?, desk.list().await?);
+async fn consortium(mut client: LocalClient) -> ApiResult {
+    let (overview, scans) = (client.overview().await?, client.list().await?);
     Ok(Json(json!({
-        "name": desk.charter.name,
-        "analyst": desk.charter.analyst_with_key(&desk.analyst).map(|analyst| &analyst.name),
+        "name": client.charter.name,
+        "analyst": client.charter.analyst_with_key(&client.analyst).map(|analyst| &analyst.name),
         "sites": overview.sites,
         "scans": scans,
     })))
 }
 
-async fn scan(rows: Rows) -> Answer {
-    let describe = |Contents { results, genome, sketch, summary, is_whole, .. }: &Contents| {
+async fn scan(rows: ScanRows) -> ApiResult {
+    let describe = |ReplicaContents {
+                        results, genome, plot_index, summary, is_complete, ..
+                    }: &ReplicaContents| {
         let loci = summary.loci.iter().take(MAX_LOCI).map(
             |locus| json!({ "lead": row(results, locus.lead), "significant": locus.significant }),
         );
         json!({
             "loaded": results.published(),
-            "is_whole": is_whole,
+            "is_whole": is_complete,
             "provenance": results.provenance.fields,
-            "people": results.full_site_set().map(|cohort| cohort.people),
+            "people": results.full_site_set().map(|site_set| site_set.people),
             "genome": genome,
-            "bands": sketch.bands(),
-            "tally": summary.tally,
+            "bands": plot_index.bands(),
+            "tally": summary.status_counts,
             "inflation": summary.inflation,
             "locus_count": summary.loci.len(),
             "loci": loci.collect::<Vec<_>>(),
         })
     };
-    let trouble = lock(&rows.1.trouble).clone();
-    Ok(Json(json!({ "trouble": trouble, "results": rows.read(describe).await.ok() })))
+    let stale_reason = lock(&rows.1.stale_reason).clone();
+    Ok(Json(json!({ "trouble": stale_reason, "results": rows.read(describe).await.ok() })))
 }
 
-/// Each point as its variant's number, its position and -log10 p: u32, u32 and f32, little-endian.
-async fn points(rows: Rows, Query(view): Query<View>) -> Answer<Vec<u8>> {
-    rows.read(move |Contents { results, genome, sketch, .. }| {
-        let points = sketch.points(genome, results, view).into_iter();
+/// Returns each point as its variant's index, its position and its -log10 p: a little-endian `u32`,
+/// `u32` and `f32`.
+async fn points(rows: ScanRows, Query(view): Query<Viewport>) -> ApiResult<Vec<u8>> {
+    rows.read(move |ReplicaContents { results, genome, plot_index, .. }| {
+        let points = plot_index.points(genome, results, view).into_iter();
         let words = points.flat_map(|at| [at.variant, at.position, (at.log10p as f32).to_bits()]);
         words.flat_map(u32::to_le_bytes).collect()
     })
@@ -172,27 +142,27 @@ async fn points(rows: Rows, Query(view): Query<View>) -> Answer<Vec<u8>> {
 }
 
 #[derive(Deserialize)]
-struct Number {
+struct VariantQuery {
     number: VariantIndex,
 }
 
-async fn variant(rows: Rows, Query(Number { number }): Query<Number>) -> Answer {
-    let found = rows.read(move |Contents { results, .. }| {
+async fn variant(rows: ScanRows, Query(VariantQuery { number }): Query<VariantQuery>) -> ApiResult {
+    let found = rows.read(move |ReplicaContents { results, .. }| {
         (number < results.list.len()).then(|| Json(row(results, number)))
     });
-    found.await?.ok_or_else(|| Refusal::not_found("there is no such variant"))
+    found.await?.ok_or_else(|| HttpError::not_found("there is no such variant"))
 }
 
 #[derive(Deserialize)]
-struct Search {
+struct SearchQuery {
     query: String,
 }
 
-async fn find(rows: Rows, Query(Search { query }): Query<Search>) -> Answer {
-    let found = rows.read(move |Contents { results, genome, .. }| {
+async fn find(rows: ScanRows, Query(SearchQuery { query }): Query<SearchQuery>) -> ApiResult {
+    let found = rows.read(move |ReplicaContents { results, genome, .. }| {
         Json(match search(&results.list, genome, &query) {
-            Some(Found::Variant(variant)) => json!({ "variant": row(results, variant) }),
-            Some(Found::Region { from, to }) => json!({ "region": [from, to] }),
+            Some(SearchResult::Variant(variant)) => json!({ "variant": row(results, variant) }),
+            Some(SearchResult::Region { from, to }) => json!({ "region": [from, to] }),
             None => json!({}),
         })
     });
@@ -200,7 +170,7 @@ async fn find(rows: Rows, Query(Search { query }): Query<Search>) -> Answer {
 }
 
 fn row(results: &Results, number: VariantIndex) -> Value {
-    let (variant, standing) = (results.list.get(number), results.get(number));
+    let (variant, status) = (results.list.get(number), results.get(number));
     json!({
         "number": number,
         "chromosome": variant.chromosome,
@@ -208,9 +178,9 @@ fn row(results: &Results, number: VariantIndex) -> Value {
         "id": variant.id,
         "reference": variant.reference,
         "alternate": variant.alternate,
-        "status": standing.status(),
-        "sites": standing.cohort().map(|cohort| &cohort.sites),
-        "calls": standing.calls(),
-        "estimate": standing.estimate(),
+        "status": status.label(),
+        "sites": status.site_set().map(|site_set| &site_set.sites),
+        "calls": status.calls(),
+        "estimate": status.estimate(),
     })
 }

@@ -1,4 +1,4 @@
-//! The page's own files, which hold no data and are open to anyone.
+//! Serves the page's static files. They hold no data, so they need no authentication.
 
 use axum::Router;
 use axum::http::{HeaderValue, header};
@@ -25,21 +25,22 @@ const FILES: [(&str, &str, &str); 10] = [
     file!("text.js", "text/javascript"),
 ];
 
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
 
-pub fn with_page<S: Clone + Send + Sync + 'static>(mut router: Router<S>) -> Router<S> {
+/// Adds the static files to `router`, and the security headers to all its responses.
+pub(crate) fn with_page<S: Clone + Send + Sync + 'static>(mut router: Router<S>) -> Router<S> {
     for (path, kind, text) in FILES {
         let kind = [(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"))];
         router = router.route(path, get((kind, text)));
     }
-    router.layer(map_response(confine))
+    router.layer(map_response(add_security_headers))
 }
 
-async fn confine(mut response: Response) -> Response {
+async fn add_security_headers(mut response: Response) -> Response {
     for (name, value) in [
-        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CONTENT_SECURITY_POLICY, SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
         (header::CACHE_CONTROL, "no-store"),

@@ -1,4 +1,5 @@
-//! Exports, streamed as they are made, so that they take neither disk nor much memory.
+//! Streams exports to the browser as they are produced, so that they need no disk space and little
+//! memory.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -15,51 +16,55 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 use tokio::time::{sleep, timeout};
 
-use crate::Web;
-use crate::access::Purpose;
-use crate::api::Refusal;
-use crate::desk::Desk;
-use crate::mirror::Contents;
+use crate::AppState;
+use crate::access::TokenPurpose;
+use crate::error::HttpError;
+use crate::local_client::LocalClient;
+use crate::replica::ReplicaContents;
 
-/// For the rows to be ready, and for the browser to take each piece.
-const PATIENCE: Duration = Duration::from_secs(120);
-const PIECE_BYTES: usize = 256 << 10;
+/// How long to wait for the rows to load, and for the browser to accept each part of the body.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize)]
-pub struct Ticket {
+pub(crate) struct DownloadQuery {
     #[serde(default)]
     ticket: String,
 }
 
-pub async fn send(
-    State(web): State<Arc<Web>>,
+/// Sends `results.tsv.gz` or `report.html` to a browser that presents a one-time download token.
+pub(crate) async fn send(
+    State(state): State<Arc<AppState>>,
     Path((id, file)): Path<(String, String)>,
-    Query(Ticket { ticket }): Query<Ticket>,
-) -> Result<Response, Refusal> {
-    let analyst = web.access.redeem(&ticket, Purpose::Download).ok_or_else(Refusal::stranger)?;
-    let write: fn(&Results, &mut Pipe) -> io::Result<()> = match file.as_str() {
-        "results.tsv.gz" => |results, pipe| stream_bgzipped_tsv(results, pipe),
-        "report.html" => |results, pipe| pipe.write_all(Report::new(results).html().as_bytes()),
-        _ => return Err(Refusal::not_found("ask for results.tsv.gz or report.html")),
+    Query(DownloadQuery { ticket }): Query<DownloadQuery>,
+) -> Result<Response, HttpError> {
+    let analyst =
+        state.access.redeem(&ticket, TokenPurpose::Download).ok_or_else(HttpError::unauthorised)?;
+    let write: fn(&Results, &mut BodyWriter) -> io::Result<()> = match file.as_str() {
+        "results.tsv.gz" => |results, writer| stream_bgzipped_tsv(results, writer),
+        "report.html" => |results, writer| writer.write_all(Report::new(results).html().as_bytes()),
+        _ => return Err(HttpError::not_found("ask for results.tsv.gz or report.html")),
     };
-    let turn = web.downloads.clone().acquire_owned().await;
-    let contents = timeout(PATIENCE, whole(&web, ScanId(id.clone()), web.desk(analyst))).await;
-    let contents = contents.map_err(|_| Refusal::not_yet("the rows are still loading"))??;
+    let permit = state.downloads.clone().acquire_owned().await;
+    let contents =
+        timeout(DOWNLOAD_TIMEOUT, wait_for_rows(&state, ScanId(id.clone()), state.client(analyst)))
+            .await;
+    let contents = contents.map_err(|_| HttpError::unavailable("the rows are still loading"))??;
 
-    let (sender, pieces) = mpsc::channel(4);
+    let (sender, messages) = mpsc::channel(4);
     tokio::task::spawn_blocking(move || {
-        let mut pipe = Pipe(sender);
-        if write(&contents.results, &mut pipe).is_ok() {
-            pipe.send(Piece::End).ok();
+        let mut writer = BodyWriter(sender);
+        if write(&contents.results, &mut writer).is_ok() {
+            writer.send(BodyMessage::End).ok();
         }
-        drop(turn);
+        drop(permit);
     });
-    // Without its end the response breaks off, so that half an export never passes for a whole one.
-    let body = futures::stream::unfold(pieces, |mut pieces| async {
-        match pieces.recv().await {
-            Some(Piece::Bytes(bytes)) => Some((Ok(bytes), pieces)),
-            Some(Piece::End) => None,
-            None => Some((Err(io::Error::other("the export broke off")), pieces)),
+    // If `End` never arrives the response is aborted, so a truncated export cannot look complete.
+    let body = futures::stream::unfold(messages, |mut messages| async {
+        match messages.recv().await {
+            Some(BodyMessage::Bytes(bytes)) => Some((Ok(bytes), messages)),
+            Some(BodyMessage::End) => None,
+            None => Some((Err(io::Error::other("the export stopped before its end")), messages)),
         }
     });
     let headers = [
@@ -69,21 +74,21 @@ pub async fn send(
     Ok((headers, Body::from_stream(body)).into_response())
 }
 
-/// Waits for all the rows that are published by now.
-async fn whole(
-    web: &Web,
+/// Waits until the replica has every row that was published when the call began.
+async fn wait_for_rows(
+    state: &AppState,
     id: ScanId,
-    mut desk: Desk,
-) -> Result<OwnedRwLockReadGuard<Contents>, Refusal> {
-    let status = desk.status(&id).await?;
+    mut client: LocalClient,
+) -> Result<OwnedRwLockReadGuard<ReplicaContents>, HttpError> {
+    let status = client.status(&id).await?;
     loop {
-        let mirror = web.shelf.look_at(id.clone(), desk.clone()).await?;
-        if let Some(contents) = mirror.contents.get() {
+        let replica = state.cache.get_or_load(id.clone(), client.clone()).await?;
+        if let Some(contents) = replica.contents.get() {
             let contents = contents.clone().read_owned().await;
             let results = &contents.results;
             let has_all = results.published() >= status.published
                 && results.published() + results.refused() >= status.published + status.refused;
-            if contents.is_whole && has_all {
+            if contents.is_complete && has_all {
                 return Ok(contents);
             }
         }
@@ -91,24 +96,25 @@ async fn whole(
     }
 }
 
-enum Piece {
+enum BodyMessage {
     Bytes(Vec<u8>),
     End,
 }
 
-struct Pipe(mpsc::Sender<Piece>);
+/// Passes bytes from a blocking thread to the response's body.
+struct BodyWriter(mpsc::Sender<BodyMessage>);
 
-impl Pipe {
-    fn send(&self, piece: Piece) -> io::Result<()> {
-        let sent = Handle::current().block_on(self.0.send_timeout(piece, PATIENCE));
+impl BodyWriter {
+    fn send(&self, message: BodyMessage) -> io::Result<()> {
+        let sent = Handle::current().block_on(self.0.send_timeout(message, DOWNLOAD_TIMEOUT));
         sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
 
-impl Write for Pipe {
+impl Write for BodyWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
-        self.send(Piece::Bytes(piece.to_vec())).map(|()| piece.len())
+        let message = &bytes[..bytes.len().min(MAX_MESSAGE_BYTES)];
+        self.send(BodyMessage::Bytes(message.to_vec())).map(|()| message.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

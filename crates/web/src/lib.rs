@@ -1,48 +1,88 @@
-//! The analysts' web page. It asks its coordinator what an analyst's own client would, checks the
-//! same signatures, and changes nothing. While nobody looks, it holds no results and does no work.
+//! The analysts' read-only web page, which runs inside the coordinator's process.
 //!
-//! A request passes the [`listener`] and [`access`] to the [`api`]. Rows come from a [`mirror`] of
-//! the scan on the [`shelf`], thinned for the screen by its [`sketch`]. The browser's part is in
-//! `page/`.
+//! It makes the same requests as an analyst's client, and verifies the same signatures. While no
+//! browser is viewing a scan, it holds no results and does no work.
+//!
+//! A request passes through `listener` and `access` to a handler in `api`. Rows come from the
+//! scan's `replica` in the `scan_cache`, and `plot_index` thins them for the screen. The browser's
+//! code is in `page/`.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_web::{Listener, SettingsError};
+//!
+//! // The coordinator validates its settings at start-up, and passes the listener to `serve`.
+//! assert!(Listener::new("127.0.0.1:8080", None, None).is_ok());
+//!
+//! // Results never cross a network unencrypted.
+//! let public = Listener::new("0.0.0.0:8080", None, None);
+//! assert!(matches!(public, Err(SettingsError::Unencrypted(_))));
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod access;
 mod api;
 mod assets;
-mod desk;
+mod cache_budget;
 mod download;
+mod error;
 mod genome;
 mod listener;
-mod mirror;
+mod local_client;
+mod plot_index;
+mod replica;
+mod scan_cache;
 mod search;
-mod shelf;
-mod sketch;
 
 use std::sync::Arc;
 
 use cofit_coordinator::Coordinator;
-use cofit_masking::Identity;
+use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::Charter;
 use tokio::sync::Semaphore;
 
-use access::{Access, Purpose};
+use access::{AccessControl, TokenPurpose};
 pub use listener::{Certificate, Listener, SettingsError};
-use shelf::Shelf;
+use local_client::LocalClient;
+use scan_cache::ScanCache;
 
-/// For checking signatures, searching and compressing. The scans come first.
+/// The maximum number of threads for verifying signatures, searching and compressing. It leaves the
+/// other cores to running scans.
 const MAX_THREADS: usize = 4;
-const MAX_QUERIES: usize = 2;
+/// The number of requests that may read a scan's rows at once.
+const MAX_CONCURRENT_QUERIES: usize = 2;
 
-struct Web {
+/// The state that all request handlers share.
+struct AppState {
     coordinator: Arc<Coordinator>,
     charter: Arc<Charter>,
-    access: Access,
-    shelf: Arc<Shelf>,
+    access: AccessControl,
+    cache: Arc<ScanCache>,
     queries: Arc<Semaphore>,
-    /// One at a time, since each takes some 100 MB.
+    /// Allows one download at a time, because each takes about 100 MB.
     downloads: Arc<Semaphore>,
 }
 
-/// Serves the page for ever. `identity` is the coordinator's.
+impl AppState {
+    /// Returns a client that makes requests in this analyst's name.
+    fn client(&self, analyst: PublicKey) -> LocalClient {
+        LocalClient {
+            coordinator: self.coordinator.clone(),
+            charter: self.charter.clone(),
+            analyst,
+        }
+    }
+}
+
+/// Serves the page, and never returns. `identity` is the coordinator's.
+///
+/// It also sizes Rayon's global thread pool, unless that has already been started.
+///
+/// # Cancel safety
+///
+/// Dropping the future closes the port. Connections that are already open continue.
 pub async fn serve(
     listener: Listener,
     coordinator: Arc<Coordinator>,
@@ -53,22 +93,22 @@ pub async fn serve(
     let threads = (cores / 2).clamp(1, MAX_THREADS);
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global().ok();
 
-    let web = Arc::new(Web {
-        access: Access::new(charter.clone(), identity),
-        shelf: Arc::default(),
-        queries: Arc::new(Semaphore::new(MAX_QUERIES)),
+    let state = Arc::new(AppState {
+        access: AccessControl::new(charter.clone(), identity),
+        cache: Arc::default(),
+        queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),
         coordinator,
         charter,
     });
-    // Links are given out only once the port is ours, so that none leads to another program.
+    // Offer links only once the port is bound, so that no token is sent to another program.
     let socket = listener.bind().await;
-    let (inviting, url) = (web.clone(), listener.url.clone());
-    web.coordinator.set_web_login(Box::new(move |analyst| {
-        // In the fragment, which browsers send to no server and no proxy's log.
-        format!("{url}/#ticket={}", inviting.access.ticket(*analyst, Purpose::SignIn))
+    let (shared, url) = (state.clone(), listener.url.clone());
+    state.coordinator.set_web_login(Box::new(move |analyst| {
+        // The token is in the URL's fragment, which browsers do not send to servers or proxies.
+        format!("{url}/#ticket={}", shared.access.issue_token(*analyst, TokenPurpose::SignIn))
     }));
-    listener.run(socket, assets::with_page(api::routes()).with_state(web)).await
+    listener.run(socket, assets::with_page(api::routes()).with_state(state)).await
 }
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

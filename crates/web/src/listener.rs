@@ -1,4 +1,5 @@
-//! The page's port: plain HTTP on loopback, and TLS anywhere else.
+//! Accepts the page's connections. Plain HTTP is allowed only on loopback, and any other address
+//! needs TLS.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -17,40 +18,57 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// With these bounds strangers can crowd the page, but not take what the sites' links need.
+/// This limit and the next two bound what unauthenticated clients can use. They can make the page
+/// unavailable, but cannot exhaust what the sites' connections need.
 const MAX_CONNECTIONS: usize = 128;
 const MAX_HEAD_BYTES: usize = 64 << 10;
-const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a client may take over the TLS handshake, and over each request's headers.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-/// PEM files.
+/// The PEM files of the page's TLS certificate.
 pub struct Certificate {
+    /// The certificate chain, with the server's own certificate first.
     pub chain: PathBuf,
+    /// The certificate's private key.
     pub key: PathBuf,
 }
 
+/// Validated settings for the page's address, URL and TLS. The port is bound only by
+/// [`serve`](crate::serve).
 pub struct Listener {
     address: SocketAddr,
     pub(crate) url: String,
     tls: Option<TlsAcceptor>,
 }
 
+/// A problem with the coordinator's settings for the web page.
 #[derive(Debug, thiserror::Error)]
 pub enum SettingsError {
-    #[error("web = {0:?} is no address of this machine; write it as host:port")]
+    /// The address does not resolve, or its port is 0.
+    #[error("web = {0:?} is not an address of this machine; write it as host:port")]
     Address(String),
+    /// The address is not on loopback, and there is no certificate.
     #[error(
         "web = {0:?} would send results over the network unencrypted; set `web_certificate` and \
          `web_key`, or listen on 127.0.0.1 behind an SSH tunnel or a proxy"
     )]
     Unencrypted(String),
+    /// The URL does not use HTTPS, or is missing and cannot be derived from the address.
     #[error("set `web_url` to the https:// address at which analysts reach the page")]
     Url,
+    /// The certificate or the key in this file cannot be used, for this reason.
     #[error("cannot use {0} for the web page: {1}; check `web_certificate` and `web_key`")]
     Certificate(PathBuf, String),
 }
 
 impl Listener {
+    /// Validates the settings. `url` is where analysts reach the page, if that differs from
+    /// `address`.
+    ///
+    /// # Errors
+    ///
+    /// Fails in the cases that [`SettingsError`] lists.
     pub fn new(
         address: &str,
         url: Option<&str>,
@@ -71,7 +89,8 @@ impl Listener {
         Ok(Self { address: resolved, url, tls: certificate.map(acceptor).transpose()? })
     }
 
-    /// A port that is taken costs the page, and not the coordinator.
+    /// Binds the port, and retries until it succeeds. A port in use thus disables the page, but not
+    /// the coordinator.
     pub(crate) async fn bind(&self) -> TcpListener {
         let mut has_warned = false;
         loop {
@@ -87,48 +106,50 @@ impl Listener {
 
     pub(crate) async fn run(self, socket: TcpListener, router: Router) {
         tracing::info!(url = self.url, "serving the web page");
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(place) = places.clone().acquire_owned().await {
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        while let Ok(permit) = permits.clone().acquire_owned().await {
             let Ok((stream, _)) = socket.accept().await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
             let (tls, router) = (self.tls.clone(), router.clone());
             tokio::spawn(async move {
-                attend(stream, tls, router).await;
-                drop(place);
+                serve_connection(stream, tls, router).await;
+                drop(permit);
             });
         }
     }
 }
 
-async fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+async fn serve_connection(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
     stream.set_nodelay(true).ok();
-    let Some(tls) = tls else { return speak_http(stream, router).await };
-    if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(stream)).await {
-        speak_http(stream, router).await
+    let Some(tls) = tls else { return serve_http(stream, router).await };
+    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+        serve_http(stream, router).await
     }
 }
 
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    http.timer(TokioTimer::new())
+        .header_read_timeout(HANDSHAKE_TIMEOUT)
+        .max_buf_size(MAX_HEAD_BYTES);
     http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await.ok();
 }
 
 fn acceptor(Certificate { chain, key }: Certificate) -> Result<TlsAcceptor, SettingsError> {
-    fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> SettingsError {
+    fn certificate_error<E: ToString>(path: &Path) -> impl FnOnce(E) -> SettingsError {
         |error| SettingsError::Certificate(path.to_owned(), error.to_string())
     }
     let certificates = CertificateDer::pem_file_iter(&chain).and_then(Iterator::collect);
-    let certificates = certificates.map_err(blame(&chain))?;
-    let secret = PrivateKeyDer::from_pem_file(&key).map_err(blame(&key))?;
+    let certificates = certificates.map_err(certificate_error(&chain))?;
+    let secret = PrivateKeyDer::from_pem_file(&key).map_err(certificate_error(&key))?;
     #[allow(deprecated, reason = "it has no post-quantum exchange, and nor have the other links")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
-    Ok(Arc::new(config.map_err(blame(&chain))?).into())
+    Ok(Arc::new(config.map_err(certificate_error(&chain))?).into())
 }
 
 #[cfg(test)]
@@ -142,8 +163,8 @@ mod tests {
         assert_eq!(url("[::1]:80", Some("https://a.org/gwas/")).unwrap(), "https://a.org/gwas");
         assert!(matches!(url("127.0.0.1:80", Some("http://a.org")), Err(SettingsError::Url)));
         for address in ["0.0.0.0:80", "[::]:80", "192.0.2.1:80"] {
-            let refusal = url(address, Some("https://a.org"));
-            assert!(matches!(refusal, Err(SettingsError::Unencrypted(_))));
+            let result = url(address, Some("https://a.org"));
+            assert!(matches!(result, Err(SettingsError::Unencrypted(_))));
         }
     }
 }

@@ -1,47 +1,53 @@
-//! Finds a variant by its ID or place, or a region.
+//! Finds a variant by its ID or position, or a region by its range of positions.
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{VariantList, chromosome_key};
 use rayon::prelude::*;
 
-use crate::genome::Chromosome;
+use crate::genome::AxisChromosome;
 
+/// What a query refers to.
 #[derive(Debug, PartialEq)]
-pub enum Found {
+pub(crate) enum SearchResult {
     Variant(VariantIndex),
-    /// Places on the axis.
+    /// A range of coordinates on the plot's axis.
     Region {
         from: f64,
         to: f64,
     },
 }
 
-/// `rs123`, `6`, `chr6:25,000,000-35,000,000`, `6:31000000` or `6:31000000:A:G`.
-pub fn search(list: &VariantList, genome: &[Chromosome], query: &str) -> Option<Found> {
+/// Resolves a query such as `rs123`, `6`, `chr6:25,000,000-35,000,000`, `6:31000000` or
+/// `6:31000000:A:G`.
+pub(crate) fn search(
+    list: &VariantList,
+    genome: &[AxisChromosome],
+    query: &str,
+) -> Option<SearchResult> {
     let query = query.trim();
-    by_place(list, genome, query).or_else(|| {
+    by_position(list, genome, query).or_else(|| {
         let is_named = |&variant: &VariantIndex| list.get(variant).id.eq_ignore_ascii_case(query);
-        (0..list.len()).into_par_iter().find_first(is_named).map(Found::Variant)
+        (0..list.len()).into_par_iter().find_first(is_named).map(SearchResult::Variant)
     })
 }
 
-fn by_place(list: &VariantList, genome: &[Chromosome], query: &str) -> Option<Found> {
+fn by_position(list: &VariantList, genome: &[AxisChromosome], query: &str) -> Option<SearchResult> {
     let mut parts = query.split(':');
     let key = chromosome_key(parts.next()?);
     let chromosome = genome.iter().find(|chromosome| chromosome_key(&chromosome.name) == key)?;
     let position = |text: &str| text.trim().replace(',', "").parse::<u32>().ok().map(f64::from);
-    let region = |first: f64, last: f64| Found::Region {
+    let region = |first: f64, last: f64| SearchResult::Region {
         from: chromosome.offset + first.min(last),
         to: chromosome.offset + first.max(last),
     };
     match parts.collect::<Vec<_>>()[..] {
-        [] => Some(Found::Region { from: chromosome.from, to: chromosome.to }),
+        [] => Some(SearchResult::Region { from: chromosome.from, to: chromosome.to }),
         [span] => match span.split_once(['-', '–']) {
             Some((first, last)) => Some(region(position(first)?, position(last)?)),
             None => {
                 let at = position(span)?;
                 let variant = chromosome.between(list, at, at).next();
-                Some(variant.map_or(region(at, at), Found::Variant))
+                Some(variant.map_or(region(at, at), SearchResult::Variant))
             }
         },
         [at, one, other] => {
@@ -53,7 +59,7 @@ fn by_place(list: &VariantList, genome: &[Chromosome], query: &str) -> Option<Fo
                 })
             };
             let at = position(at)?;
-            chromosome.between(list, at, at).find(has_alleles).map(Found::Variant)
+            chromosome.between(list, at, at).find(has_alleles).map(SearchResult::Variant)
         }
         _ => None,
     }
@@ -67,7 +73,7 @@ mod tests {
     use crate::genome::lay_out;
 
     #[test]
-    fn names_places_and_regions_are_found() {
+    fn ids_positions_and_regions_are_found() {
         let variants = [
             ("1", 100, "rs1", "C"),
             ("1", 1100, "rs2", "C"),
@@ -86,10 +92,10 @@ mod tests {
         for (query, variant) in
             [(" RS2", 1), ("1:x", 2), ("chr1:1,100", 1), ("1:1100:t:a", 2), ("X:5", 3)]
         {
-            assert_eq!(find(query), Some(Found::Variant(variant)), "{query}");
+            assert_eq!(find(query), Some(SearchResult::Variant(variant)), "{query}");
         }
-        assert_eq!(find("chr1"), Some(Found::Region { from: 0.0, to: 1000.0 }));
-        assert_eq!(find("1:700-200"), Some(Found::Region { from: 100.0, to: 600.0 }));
+        assert_eq!(find("chr1"), Some(SearchResult::Region { from: 0.0, to: 1000.0 }));
+        assert_eq!(find("1:700-200"), Some(SearchResult::Region { from: 100.0, to: 600.0 }));
         for query in ["", "rs9", "2:5", "1:1100:A:G", ":::", "1:-", "chr", "é", "chré"] {
             assert_eq!(find(query), None, "{query}");
         }

@@ -1,61 +1,66 @@
-//! Thins a scan to what a screen can show, in a time that hardly depends on the zoom.
+//! Thins a scan to the points that a screen can show, in a time that hardly depends on the zoom.
 //!
-//! Each block of variants keeps its best point at each height. A block that is narrower than a
-//! column of the view is drawn from those few; any other, of which a view has few, from its rows.
+//! For each block of variants, the index keeps the most significant point in each row of the plot.
+//! A block that is narrower than a column of the viewport is drawn from those points. The few wider
+//! or partly visible blocks are drawn from their results.
 
 use std::ops::Range;
 
 use cofit_core::VariantIndex;
 use cofit_report::Results;
-use cofit_report::summary::{Caveat, Point, caveat, thin, thin_points};
+use cofit_report::summary::{Caveat, PlotPoint, caveat, thin, thin_points};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::genome::Chromosome;
+use crate::genome::AxisChromosome;
 
 const BLOCK_VARIANTS: u32 = 512;
 const MAX_COLUMNS: u32 = 2000;
-/// The plot is always at least this high, in -log10 p. Above it, rows grow with the value.
-const KNEE: f64 = 10.0;
-const ROWS_TO_KNEE: f64 = 140.0;
+/// The plot's minimum height. Rows are evenly spaced up to this value, and logarithmically above
+/// it.
+const LINEAR_LIMIT_LOG10P: f64 = 10.0;
+/// The number of rows in the evenly spaced part.
+const LINEAR_ROWS: f64 = 140.0;
 
-pub struct Sketch {
-    blocks: Vec<Block>,
+/// Precomputed points and caveats for each block of a scan's variants.
+pub(crate) struct PlotIndex {
+    blocks: Vec<IndexBlock>,
 }
 
-struct Block {
-    /// On one chromosome.
+struct IndexBlock {
+    /// The block's variants, which all lie on one chromosome.
     variants: Range<VariantIndex>,
     offset: f64,
     is_stale: bool,
-    points: Vec<Point>,
-    bands: Vec<Band>,
+    points: Vec<PlotPoint>,
+    bands: Vec<CaveatBand>,
 }
 
-/// A stretch of the axis that is not to be read like the rest.
+/// A range of the axis to which a caveat applies.
 #[derive(Clone, Copy, Serialize)]
-pub struct Band {
+pub(crate) struct CaveatBand {
     caveat: Caveat,
     from: f64,
     to: f64,
 }
 
+/// The visible range of the axis, and the number of columns into which to thin it.
 #[derive(Clone, Copy, Deserialize)]
-pub struct View {
+pub(crate) struct Viewport {
     pub from: f64,
     pub to: f64,
     pub columns: u32,
 }
 
 fn row(log10p: f64) -> u16 {
-    let height = log10p / KNEE;
-    (ROWS_TO_KNEE * if height > 1.0 { 1.0 + height.ln().min(20.0) } else { height }) as u16
+    let height = log10p / LINEAR_LIMIT_LOG10P;
+    (LINEAR_ROWS * if height > 1.0 { 1.0 + height.ln().min(20.0) } else { height }) as u16
 }
 
-impl Sketch {
-    pub fn new(genome: &[Chromosome], results: &Results) -> Self {
-        let blocks = genome.iter().flat_map(|Chromosome { variants, offset, .. }| {
-            variants.clone().step_by(BLOCK_VARIANTS as usize).map(|start| Block {
+impl PlotIndex {
+    pub(crate) fn new(genome: &[AxisChromosome], results: &Results) -> Self {
+        let blocks = genome.iter().flat_map(|AxisChromosome { variants, offset, .. }| {
+            variants.clone().step_by(BLOCK_VARIANTS as usize).map(|start| IndexBlock {
                 variants: start..variants.end.min(start.saturating_add(BLOCK_VARIANTS)),
                 offset: *offset,
                 is_stale: true,
@@ -63,32 +68,40 @@ impl Sketch {
                 bands: Vec::new(),
             })
         });
-        let mut sketch = Self { blocks: blocks.collect() };
-        sketch.redraw(results);
-        sketch
+        let mut plot_index = Self { blocks: blocks.collect() };
+        plot_index.refresh(results);
+        plot_index
     }
 
-    /// Says that this variant has changed.
-    pub fn touch(&mut self, variant: VariantIndex) {
+    /// Records that a variant's result has changed.
+    pub(crate) fn mark_stale(&mut self, variant: VariantIndex) {
         let block = self.block_of(variant);
         self.blocks[block].is_stale = true;
     }
 
-    pub fn touch_all(&mut self) {
+    pub(crate) fn mark_all_stale(&mut self) {
         self.blocks.iter_mut().for_each(|block| block.is_stale = true);
     }
 
-    pub fn redraw(&mut self, results: &Results) {
+    /// Recomputes the blocks that are marked as stale.
+    pub(crate) fn refresh(&mut self, results: &Results) {
         let stale = self.blocks.par_iter_mut().filter(|block| block.is_stale);
-        stale.for_each(|block| block.redraw(results));
+        stale.for_each(|block| block.refresh(results));
     }
 
-    /// In genome order. Every point is a real variant, and every variant lies within two columns
-    /// and a row of a point that is at least as significant.
-    pub fn points(&self, genome: &[Chromosome], results: &Results, view: View) -> Vec<Point> {
+    /// Returns the points to draw, in genome order.
+    ///
+    /// Every point is a real variant. Every fitted variant in view lies within two columns and one
+    /// row of a point that is at least as significant.
+    pub(crate) fn points(
+        &self,
+        genome: &[AxisChromosome],
+        results: &Results,
+        view: Viewport,
+    ) -> Vec<PlotPoint> {
         let width =
             ((view.to - view.from) / f64::from(view.columns.clamp(1, MAX_COLUMNS))).max(1.0);
-        let of_chromosome = |chromosome: &Chromosome| {
+        let of_chromosome = |chromosome: &AxisChromosome| {
             let [first, last] = [view.from, view.to].map(|place| place - chromosome.offset);
             let shown = chromosome.between(&results.list, first, last);
             let blocks = self.blocks[self.block_of(shown.start)..].iter();
@@ -101,9 +114,9 @@ impl Sketch {
         genome.iter().flat_map(of_chromosome).collect()
     }
 
-    /// Bands in neighbouring blocks are joined.
-    pub fn bands(&self) -> Vec<Band> {
-        let mut bands: Vec<Band> = Vec::new();
+    /// Returns the caveat bands, with those of adjacent blocks merged.
+    pub(crate) fn bands(&self) -> Vec<CaveatBand> {
+        let mut bands: Vec<CaveatBand> = Vec::new();
         for caveat in Caveat::ALL {
             let mut is_open = false;
             for block in &self.blocks {
@@ -123,8 +136,8 @@ impl Sketch {
     }
 }
 
-impl Block {
-    fn redraw(&mut self, results: &Results) {
+impl IndexBlock {
+    fn refresh(&mut self, results: &Results) {
         self.points = thin(results, self.variants.clone(), |point| (0, row(point.log10p)));
         self.points.shrink_to_fit();
         self.bands.clear();
@@ -133,10 +146,11 @@ impl Block {
             let place = self.offset + f64::from(results.list.position(variant));
             match self.bands.iter_mut().find(|band| band.caveat == caveat) {
                 Some(band) => band.to = place,
-                None => self.bands.push(Band { caveat, from: place, to: place }),
+                None => self.bands.push(CaveatBand { caveat, from: place, to: place }),
             }
         }
-        // Hard variants come late in most blocks, which is no reason to grey those out.
+        // Deferred variants arrive late in most blocks, so a block is pending only if it has no
+        // points.
         self.bands.retain(|band| band.caveat != Caveat::Pending || self.points.is_empty());
         self.is_stale = false;
     }
@@ -146,7 +160,7 @@ impl Block {
         results: &Results,
         shown: &Range<VariantIndex>,
         column_width: f64,
-    ) -> impl Iterator<Item = Point> {
+    ) -> impl Iterator<Item = PlotPoint> {
         let visible = self.variants.start.max(shown.start)..self.variants.end.min(shown.end);
         let bases = results.list.position(self.variants.end - 1)
             - results.list.position(self.variants.start);
@@ -154,7 +168,7 @@ impl Block {
             true => (&self.points[..], 0..0),
             false => (&[][..], visible),
         };
-        kept.iter().copied().chain(rows.filter_map(|variant| Point::of(results, variant)))
+        kept.iter().copied().chain(rows.filter_map(|variant| PlotPoint::of(results, variant)))
     }
 }
 
@@ -171,8 +185,8 @@ mod tests {
 
     const VARIANTS: u32 = 60_000;
 
-    /// Two chromosomes with uneven gaps. Only the first half has its results when it is sketched.
-    fn scan_in_two_halves() -> (Vec<Chromosome>, Results, Sketch) {
+    /// Builds two chromosomes with uneven gaps, and adds their results to the index in two halves.
+    fn scan_in_two_halves() -> (Vec<AxisChromosome>, Results, PlotIndex) {
         let variant = |index: u32| Variant {
             chromosome: if index < 41_000 { "1" } else { "2" },
             position: 7 + index * 10 + index / 9000 * 200_000,
@@ -182,39 +196,39 @@ mod tests {
         };
         let list = Arc::new((0..VARIANTS).map(variant).collect());
         let mut results = Results::new(list, Provenance { scan: "s".into(), fields: Vec::new() });
-        let (genome, cohort) =
+        let (genome, site_set) =
             (lay_out(&results.list), results.add_site_set(SiteSet::default(), 9));
-        let mut sketch = Sketch::new(&genome, &results);
+        let mut plot_index = PlotIndex::new(&genome, &results);
         for half in [0..VARIANTS / 2, VARIANTS / 2..VARIANTS] {
-            assert_eq!(sketch.bands().len(), 1, "what is left is one pending stretch");
+            assert_eq!(plot_index.bands().len(), 1, "what is left is one pending stretch");
             for variant in half {
                 let uniform = (f64::from(variant.wrapping_mul(0x9e37_79b9)) + 1.0) / 2f64.powi(32);
                 let log10p = -uniform.log10() * if variant % 7001 == 5 { 500.0 } else { 1.0 };
                 let estimate = Estimate { beta: 0.0, se: 1.0, log10p, method: Method::Firth };
                 let calls = CallStats { people: 9, alt_frequency: 0.5, info: None };
                 let outcome = Outcome::Fitted(calls, estimate);
-                results.insert(cohort, Row { variant, outcome }).unwrap();
-                sketch.touch(variant);
+                results.insert(site_set, Row { variant, outcome }).unwrap();
+                plot_index.mark_stale(variant);
             }
-            sketch.redraw(&results);
+            plot_index.refresh(&results);
         }
-        assert!(sketch.bands().is_empty());
-        (genome, results, sketch)
+        assert!(plot_index.bands().is_empty());
+        (genome, results, plot_index)
     }
 
     #[test]
     fn every_variant_in_view_has_a_point_near_it_at_any_zoom() {
-        let (genome, results, sketch) = scan_in_two_halves();
-        let place = |point: &Point| {
+        let (genome, results, plot_index) = scan_in_two_halves();
+        let place = |point: &PlotPoint| {
             genome[usize::from(point.variant >= 41_000)].offset + f64::from(point.position)
         };
         for (from, to) in [(-1e5, 2e6), (1e4, 1.3e6), (3e4, 9e4), (500.0, 800.0)] {
-            let points = sketch.points(&genome, &results, View { from, to, columns: 50 });
+            let points = plot_index.points(&genome, &results, Viewport { from, to, columns: 50 });
             assert!(points.len() < 52 * 100 && points.is_sorted_by_key(|point| point.variant));
             assert!(points.iter().all(|point| (from..=to).contains(&place(point))));
-            let all = (0..VARIANTS).filter_map(|variant| Point::of(&results, variant));
+            let all = (0..VARIANTS).filter_map(|variant| PlotPoint::of(&results, variant));
             for hidden in all.filter(|point| (from..=to).contains(&place(point))) {
-                let stands_in = |point: &Point| {
+                let stands_in = |point: &PlotPoint| {
                     point.log10p >= hidden.log10p
                         && row(point.log10p) == row(hidden.log10p)
                         && (place(point) - place(&hidden)).abs() <= 2.0 * (to - from) / 50.0
@@ -225,12 +239,12 @@ mod tests {
     }
 
     #[test]
-    fn no_view_can_bring_the_coordinator_down() {
-        let (genome, results, sketch) = scan_in_two_halves();
+    fn no_viewport_causes_a_panic() {
+        let (genome, results, plot_index) = scan_in_two_halves();
         let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, 0.0, 5e5, 1e300];
         for (from, to) in odd.into_iter().flat_map(|from| odd.map(|to| (from, to))) {
             for columns in [0, u32::MAX] {
-                sketch.points(&genome, &results, View { from, to, columns });
+                plot_index.points(&genome, &results, Viewport { from, to, columns });
             }
         }
     }

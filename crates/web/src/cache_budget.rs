@@ -1,0 +1,130 @@
+//! Limits the memory that cached scans take, and shares each freeze's variant list among its scans.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
+
+use cofit_client::{Error, FrozenVariants, freeze, frozen};
+use cofit_protocol::analyst::Snapshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::local_client::LocalClient;
+use crate::lock;
+
+/// The total budget. A variant list and a scan each take about 40 bytes for each variant, so this
+/// is 1.1 GB: one list of nine million variants and two of its scans.
+const CAPACITY_VARIANTS: u32 = 28_000_000;
+/// The largest freeze that the page loads. A larger list and one of its scans would take the
+/// coordinator to 2 GB.
+const MAX_FREEZE_VARIANTS: u32 = 18_000_000;
+/// A smaller scan or list is charged for this many variants, because each scan also has a thread.
+const MIN_CHARGED_VARIANTS: u32 = 1_500_000;
+
+/// The memory budget of the scan cache, counted in variants.
+pub(crate) struct CacheBudget {
+    /// The loaded variant lists. The lock is held throughout a reservation, so that two scans
+    /// cannot deadlock with half of what each needs.
+    lists: tokio::sync::Mutex<Vec<Weak<SharedList>>>,
+    capacity: Arc<Semaphore>,
+    waiting: AtomicUsize,
+}
+
+struct SharedList {
+    frozen: FrozenVariants,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// A reservation for the rows of one scan, with a share in its variant list.
+/// The list is freed with its last permit.
+pub(crate) struct CachePermit {
+    list: Arc<SharedList>,
+    _rows: OwnedSemaphorePermit,
+}
+
+impl CachePermit {
+    pub(crate) fn frozen(&self) -> &FrozenVariants {
+        &self.list.frozen
+    }
+}
+
+impl Default for CacheBudget {
+    fn default() -> Self {
+        Self {
+            lists: tokio::sync::Mutex::default(),
+            capacity: Arc::new(Semaphore::new(CAPACITY_VARIANTS as usize)),
+            waiting: AtomicUsize::new(0),
+        }
+    }
+}
+
+impl CacheBudget {
+    /// Returns whether some scan is waiting for memory.
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
+    }
+
+    /// Reserves memory for a scan, and loads its variant list unless another scan has. While it
+    /// waits, it says so in `stale_reason`.
+    pub(crate) async fn reserve(
+        &self,
+        client: &mut LocalClient,
+        scan: &Snapshot,
+        stale_reason: &Mutex<Option<String>>,
+    ) -> Result<CachePermit, Error> {
+        let (digest, mut lists) = (scan.request.body.freeze, self.lists.lock().await);
+        lists.retain(|list| list.strong_count() > 0);
+        let known = lists.iter().filter_map(Weak::upgrade).find(|l| l.frozen.digest == digest);
+        let list = match known {
+            Some(list) => list,
+            None => {
+                let variants = freeze(client, digest).await?.census.variants();
+                if variants > MAX_FREEZE_VARIANTS {
+                    return Err(Error::Rejected(format!(
+                        "a freeze of over {MAX_FREEZE_VARIANTS} variants would take too much of the \
+                         coordinator's memory; run `cofit scan report` instead"
+                    )));
+                }
+                let permit = self.acquire(variants, stale_reason).await;
+                let list =
+                    Arc::new(SharedList { frozen: frozen(client, digest).await?, _permit: permit });
+                lists.push(Arc::downgrade(&list));
+                list
+            }
+        };
+        Ok(CachePermit { _rows: self.acquire(list.frozen.list.len(), stale_reason).await, list })
+    }
+
+    /// Waits for part of the budget. At most half is charged, so that one list and one scan always
+    /// fit.
+    async fn acquire(
+        &self,
+        variants: u32,
+        stale_reason: &Mutex<Option<String>>,
+    ) -> OwnedSemaphorePermit {
+        let size = variants.clamp(MIN_CHARGED_VARIANTS, CAPACITY_VARIANTS / 2);
+        if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(size) {
+            return permit;
+        }
+        *lock(stale_reason) =
+            Some("waiting for memory, which other open scans have for now".into());
+        let _waiting = WaiterGuard::new(&self.waiting);
+        let permit = self.capacity.clone().acquire_many_owned(size).await;
+        *lock(stale_reason) = None;
+        permit.expect("the semaphore is never closed")
+    }
+}
+
+/// Counts one waiting scan until it is dropped, so that a cancelled wait is uncounted too.
+struct WaiterGuard<'a>(&'a AtomicUsize);
+
+impl<'a> WaiterGuard<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

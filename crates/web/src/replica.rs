@@ -1,0 +1,203 @@
+//! Keeps a verified copy of one scan's rows up to date while a browser is viewing it.
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use cofit_client::{Error, ScanReader, snapshot};
+use cofit_protocol::ScanId;
+use cofit_report::Results;
+use cofit_report::summary::{GENOME_WIDE_LOG10P, Locus, StatusCounts, inflation, loci};
+use tokio::sync::{RwLock, RwLockWriteGuard};
+use tokio::time::{Instant, sleep};
+
+use crate::cache_budget::{CacheBudget, CachePermit};
+use crate::genome::{AxisChromosome, lay_out};
+use crate::local_client::LocalClient;
+use crate::lock;
+use crate::plot_index::PlotIndex;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after summarising a running scan, as a multiple of the time that it took. A summary
+/// reads every row, and this limits it to about 5% of a core.
+const SUMMARY_PAUSE_FACTOR: u32 = 20;
+
+/// An in-memory copy of one scan's results.
+pub(crate) struct ScanReplica {
+    pub id: ScanId,
+    pub last_access: Mutex<Instant>,
+    /// Why the replica is not up to date, if it is not.
+    pub stale_reason: Mutex<Option<String>>,
+    /// The rows, which are set once memory is reserved and the variant list is loaded.
+    pub contents: OnceLock<Arc<RwLock<ReplicaContents>>>,
+}
+
+/// A replica's rows, and everything that is derived from them.
+pub(crate) struct ReplicaContents {
+    pub results: Results,
+    pub genome: Vec<AxisChromosome>,
+    pub plot_index: PlotIndex,
+    pub summary: ScanSummary,
+    /// Whether the rows are exactly those of one snapshot, as an export requires.
+    pub is_complete: bool,
+    _permit: CachePermit,
+}
+
+#[derive(Default)]
+pub(crate) struct ScanSummary {
+    pub status_counts: StatusCounts,
+    pub inflation: Option<f64>,
+    pub loci: Vec<Locus>,
+}
+
+/// Reads a scan's new rows from the ledger into its replica. It computes between awaits, so it
+/// needs its own thread.
+struct ReplicaUpdater {
+    client: LocalClient,
+    reader: ScanReader,
+    contents: Arc<RwLock<ReplicaContents>>,
+    /// The earliest time at which to summarise a running scan again.
+    summary_due: Instant,
+    is_summary_stale: bool,
+}
+
+impl ScanReplica {
+    pub(crate) fn new(id: ScanId) -> Self {
+        let last_access = Mutex::new(Instant::now());
+        Self { id, last_access, stale_reason: Mutex::default(), contents: OnceLock::new() }
+    }
+
+    /// Loads the scan, and then polls for changes. It never returns: drop the future to stop it.
+    pub(crate) async fn keep_updated(&self, budget: &CacheBudget, client: LocalClient) {
+        let mut updater = loop {
+            match self.open(budget, client.clone()).await {
+                Ok(updater) => break updater,
+                Err(error) => *lock(&self.stale_reason) = Some(error.to_string()),
+            }
+            sleep(POLL_INTERVAL).await;
+        };
+        *lock(&self.stale_reason) = None;
+        loop {
+            let outcome = updater.catch_up(&self.id).await;
+            *lock(&self.stale_reason) = outcome.as_ref().err().map(Error::to_string);
+            if matches!(outcome, Err(Error::Untrusted(_))) {
+                // A record failed verification, and continuing would leave a gap in the rows.
+                return std::future::pending().await;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn open(
+        &self,
+        budget: &CacheBudget,
+        mut client: LocalClient,
+    ) -> Result<ReplicaUpdater, Error> {
+        let snapshot = snapshot(&mut client, &self.id).await?;
+        let permit = budget.reserve(&mut client, &snapshot, &self.stale_reason).await?;
+        let (reader, results) = ScanReader::open(&mut client, snapshot, permit.frozen()).await?;
+        let genome = lay_out(&results.list);
+        let (plot_index, summary) = (PlotIndex::new(&genome, &results), ScanSummary::default());
+        let contents = ReplicaContents {
+            results,
+            genome,
+            plot_index,
+            summary,
+            is_complete: false,
+            _permit: permit,
+        };
+        let contents = self.contents.get_or_init(|| Arc::new(RwLock::new(contents))).clone();
+        Ok(ReplicaUpdater {
+            client,
+            reader,
+            contents,
+            summary_due: Instant::now(),
+            is_summary_stale: true,
+        })
+    }
+}
+
+/// Polls for the write lock. A queued writer would block every new reader until a long download
+/// ended.
+async fn write(contents: &RwLock<ReplicaContents>) -> RwLockWriteGuard<'_, ReplicaContents> {
+    loop {
+        match contents.try_write() {
+            Ok(contents) => return contents,
+            Err(_) => sleep(Duration::from_millis(5)).await,
+        }
+    }
+}
+
+impl ReplicaUpdater {
+    async fn catch_up(&mut self, id: &ScanId) -> Result<(), Error> {
+        if self.contents.read().await.is_complete {
+            self.check_for_updates(id).await?;
+        }
+        if !self.contents.read().await.is_complete {
+            self.read_rows().await?;
+        }
+        let is_due = self.reader.status().state.has_ended() || self.summary_due <= Instant::now();
+        if self.is_summary_stale && is_due {
+            let began = Instant::now();
+            let summary = ScanSummary::of(&self.contents.read().await.results);
+            self.summary_due = Instant::now() + began.elapsed() * SUMMARY_PAUSE_FACTOR;
+            write(&self.contents).await.summary = summary;
+            self.is_summary_stale = false;
+        }
+        Ok(())
+    }
+
+    /// Takes a new snapshot if the scan's status has changed. The status is checked first, because
+    /// a snapshot costs a ledger write.
+    async fn check_for_updates(&mut self, id: &ScanId) -> Result<(), Error> {
+        let (now, before) = (self.client.status(id).await?, self.reader.status());
+        if (now.state, now.published) == (before.state, before.published) {
+            return Ok(());
+        }
+        let snapshot = snapshot(&mut self.client, id).await?;
+        let mut contents = write(&self.contents).await;
+        if contents.results.refused() > 0 {
+            contents.plot_index.mark_all_stale();
+        }
+        contents.is_complete = false;
+        self.reader.advance(snapshot, &mut contents.results);
+        Ok(())
+    }
+
+    async fn read_rows(&mut self) -> Result<(), Error> {
+        self.is_summary_stale = true;
+        if self.reader.lacks_plans() {
+            let mut contents = write(&self.contents).await;
+            contents.plot_index.mark_all_stale();
+            self.reader.read_plans(&mut self.client, &mut contents.results).await?;
+        }
+        while self.reader.is_behind(&self.contents.read().await.results) {
+            let batches = self.reader.next_batches(&mut self.client).await?;
+            let ReplicaContents { results, plot_index, .. } = &mut *write(&self.contents).await;
+            for batch in batches {
+                batch.add_to(results)?;
+                batch.rows.iter().for_each(|row| plot_index.mark_stale(row.variant));
+            }
+            plot_index.refresh(results);
+        }
+        let ReplicaContents { results, plot_index, is_complete, .. } =
+            &mut *write(&self.contents).await;
+        self.reader.conclude(results)?;
+        if results.refused() > 0 {
+            plot_index.mark_all_stale();
+        }
+        plot_index.refresh(results);
+        *is_complete = true;
+        Ok(())
+    }
+}
+
+impl ScanSummary {
+    fn of(results: &Results) -> Self {
+        let inflation = inflation(results).map(|inflation| inflation.lambda);
+        Self {
+            status_counts: StatusCounts::of(results),
+            inflation,
+            loci: loci(results, GENOME_WIDE_LOG10P),
+        }
+    }
+}
