@@ -52,7 +52,7 @@ impl Real for f64 {
 }
 
 /// A SIMD vector, which holds one number for each of `COUNT` samples.
-pub(crate) trait Lanes:
+pub(crate) trait SimdVector:
     Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
 {
     type Real: Real;
@@ -183,7 +183,7 @@ pub(crate) fn join(single: f32, rest: i32) -> f64 {
 }
 
 /// A vector of float64 lanes.
-pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
+pub(crate) trait Doubles: SimdVector<Real = f64, Wide = Self> {
     /// Moves the exponent into the lowest bits.
     fn shift_from_exponent(self) -> Self;
 
@@ -198,13 +198,13 @@ pub(crate) trait Doubles: Lanes<Real = f64, Wide = Self> {
 
 /// Views vectors as a slice of their lanes.
 #[inline(always)]
-pub(crate) fn reals<V: Lanes>(vectors: &[V]) -> &[V::Real] {
+pub(crate) fn reals<V: SimdVector>(vectors: &[V]) -> &[V::Real] {
     bytemuck::cast_slice(vectors)
 }
 
 /// Views vectors as a mutable slice of their lanes.
 #[inline(always)]
-pub(crate) fn reals_mut<V: Lanes>(vectors: &mut [V]) -> &mut [V::Real] {
+pub(crate) fn reals_mut<V: SimdVector>(vectors: &mut [V]) -> &mut [V::Real] {
     bytemuck::cast_slice_mut(vectors)
 }
 
@@ -222,7 +222,7 @@ pub(crate) fn prefetch<T>(items: &[T], words: usize) {
 /// run time.
 pub(crate) trait Vectorised {
     type Output;
-    fn run<V: Lanes<Real = f32>>(self) -> Self::Output;
+    fn run<V: SimdVector<Real = f32>>(self) -> Self::Output;
 }
 
 /// Returns the widest level at which this CPU has every extension that the kernels use.
@@ -253,7 +253,7 @@ mod tests {
 
     struct WorstExp;
 
-    fn worst_exp<V: Lanes>() -> f64 {
+    fn worst_exp<V: SimdVector>() -> f64 {
         let error = |step: i32| {
             let x = V::Real::of(f64::from(step).powi(3) * 7e-8);
             let (exp, less_one) = V::splat(x).exp();
@@ -266,7 +266,7 @@ mod tests {
     impl Vectorised for WorstExp {
         type Output = [f64; 2];
 
-        fn run<V: Lanes<Real = f32>>(self) -> [f64; 2] {
+        fn run<V: SimdVector<Real = f32>>(self) -> [f64; 2] {
             [worst_exp::<V>(), worst_exp::<V::Wide>()]
         }
     }

@@ -6,7 +6,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, Lanes, MAX_LANES, Real, join};
+use super::{Doubles, MAX_LANES, Real, SimdVector, join};
 
 macro_rules! lanes {
     ($name:ident, $real:ident, $count:literal) => {
@@ -26,7 +26,7 @@ macro_rules! lanes {
         lanes!(@operator $name, Mul, mul);
         lanes!(@operator $name, Div, div);
 
-        impl Lanes for $name {
+        impl SimdVector for $name {
             type Real = $real;
             type Wide = F64x2;
             const COUNT: usize = $count;

@@ -9,7 +9,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-use super::{Doubles, Lanes, MAX_LANES};
+use super::{Doubles, MAX_LANES, SimdVector};
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -78,7 +78,7 @@ macro_rules! lanes {
             }
         })*
 
-        impl Lanes for $name {
+        impl SimdVector for $name {
             type Real = $real;
             type Wide = $wide;
             const COUNT: usize = $count;

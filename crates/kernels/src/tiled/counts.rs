@@ -10,11 +10,11 @@ use super::products::MAX_TILE_SAMPLES;
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{Lanes, Real, reals};
+use crate::simd::{Real, SimdVector, reals};
 
 /// Adds a visitor to `fused` that only counts: over all analysed samples, or over the males among
 /// them if `MALES` is true.
-pub(super) fn plan<'a, V: Lanes, const MALES: bool>(
+pub(super) fn plan<'a, V: SimdVector, const MALES: bool>(
     design: &'a RowMajorDesign,
     requests: Vec<VariantRequest<'a, ()>>,
     fused: &mut FusedRun<'a, '_>,
@@ -33,7 +33,7 @@ pub(super) fn plan<'a, V: Lanes, const MALES: bool>(
 
 struct CountKernel<const MALES: bool>(Box<SampleMask>);
 
-impl<V: Lanes, const MALES: bool> Kernel<V> for CountKernel<MALES> {
+impl<V: SimdVector, const MALES: bool> Kernel<V> for CountKernel<MALES> {
     type Item = (usize, VariantSlot, CallCounter);
 
     /// Returns one although no accumulator is used, because the tile loop needs at least one for
@@ -79,7 +79,7 @@ impl SampleMask {
     }
 
     /// Sets the mask from one flag for each sample of the tile.
-    pub(crate) fn set<V: Lanes>(&mut self, who: impl Iterator<Item = bool>) {
+    pub(crate) fn set<V: SimdVector>(&mut self, who: impl Iterator<Item = bool>) {
         V::enabled(
             #[inline(always)]
             move || {

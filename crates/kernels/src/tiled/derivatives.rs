@@ -14,7 +14,7 @@ use super::products::{TILE_VECTORS, TileColumn, add_each, add_products, combine}
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{Lanes, MAX_SMALL_EXPONENT, Real, reals};
+use crate::simd::{MAX_SMALL_EXPONENT, Real, SimdVector, reals};
 
 /// The number of variants that are processed together. More would not fit the L1 cache.
 const PAIR_VARIANTS: usize = 2;
@@ -39,7 +39,7 @@ const CHANGE_BOUND: usize = 8;
 const SCALARS: usize = 9;
 
 /// Answers the requests on rare variants at once, and adds a visitor to `fused` for the others.
-pub(super) fn plan<'a, V: Lanes>(
+pub(super) fn plan<'a, V: SimdVector>(
     design: &'a RowMajorDesign,
     requests: Vec<VariantRequest<'a, ProfilePoint>>,
     fused: &mut FusedRun<'a, '_>,
@@ -71,7 +71,7 @@ pub(super) fn plan<'a, V: Lanes>(
 
 /// Takes the sums as if every sample were a major homozygote, and corrects them for the carriers.
 /// Returns `None` if the non-carrier expansion does not apply.
-fn rare<'a, V: Lanes>(
+fn rare<'a, V: SimdVector>(
     tile_loop: &mut TileLoop<'a, V, DerivativesKernel<'a, V>>,
     design: &RowMajorDesign,
     carriers: &CarrierList,
@@ -105,13 +105,13 @@ fn derivatives(sums: &[f64]) -> Derivatives {
 }
 
 /// One or two variants, with the points at which their derivatives are taken.
-struct VariantPair<V: Lanes> {
+struct VariantPair<V: SimdVector> {
     genotypes: GenotypeGroup<V, PAIR_VARIANTS>,
     betas: Vec<f64>,
     covariate_changes: Vec<[V::Real; PAIR_VARIANTS]>,
 }
 
-impl<V: Lanes> VariantPair<V> {
+impl<V: SimdVector> VariantPair<V> {
     fn of(requests: &[VariantRequest<ProfilePoint>]) -> Self {
         Self {
             genotypes: GenotypeGroup::new(requests, |point| &point.genotype),
@@ -146,7 +146,7 @@ struct DerivativeColumns<'a, V> {
     information_terms: &'a mut TileColumn<V>,
 }
 
-impl<V: Lanes> DerivativeColumns<'_, V> {
+impl<V: SimdVector> DerivativeColumns<'_, V> {
     /// Returns the change in the log odds against each sample's outcome.
     #[inline(always)]
     fn exponent(&self, tile: &DesignTile<V>, beta: V, step: usize) -> V {
@@ -243,7 +243,7 @@ impl<V: Lanes> DerivativeColumns<'_, V> {
     }
 }
 
-impl<V: Lanes> Kernel<V> for DerivativesKernel<'_, V> {
+impl<V: SimdVector> Kernel<V> for DerivativesKernel<'_, V> {
     type Item = VariantPair<V>;
 
     fn sums(&self) -> usize {

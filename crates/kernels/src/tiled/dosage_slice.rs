@@ -3,7 +3,7 @@
 use cofit_genotypes::MISSING;
 
 use super::products::TileColumn;
-use crate::simd::{Lanes, Real, reals_mut};
+use crate::simd::{Real, SimdVector, reals_mut};
 
 /// One variant's dosages for one tile. They fill whole vectors, and those beyond the tile's samples
 /// are unspecified.
@@ -37,7 +37,11 @@ impl<'a> DosageSlice<'a> {
 
     /// Writes `dosage - centre`, and zero where the dosage is missing.
     #[inline(always)]
-    pub(crate) fn centre<V: Lanes>(self, centre: &mut Centre<V::Real>, to: &mut TileColumn<V>) {
+    pub(crate) fn centre<V: SimdVector>(
+        self,
+        centre: &mut Centre<V::Real>,
+        to: &mut TileColumn<V>,
+    ) {
         match self.values {
             DosageValues::Codes { codes, denominator } => {
                 let centring = centre.quantised::<V>(denominator);
@@ -63,7 +67,7 @@ impl<'a> DosageSlice<'a> {
 
     /// Writes one where the dosage is missing, and zero elsewhere.
     #[inline(always)]
-    pub(crate) fn mark_missing<V: Lanes>(self, to: &mut TileColumn<V>) {
+    pub(crate) fn mark_missing<V: SimdVector>(self, to: &mut TileColumn<V>) {
         match self.values {
             DosageValues::Codes { codes, .. } => {
                 for (slot, codes) in to.iter_mut().zip(codes.chunks_exact(V::COUNT)) {
@@ -81,7 +85,7 @@ impl<'a> DosageSlice<'a> {
 
 /// Returns one in the lanes that hold the missing code, and zero in the others.
 #[inline(always)]
-fn is_missing<V: Lanes>(codes: V) -> V {
+fn is_missing<V: SimdVector>(codes: V) -> V {
     (codes - V::of(f64::from(MISSING - 1))).max(V::of(0.0))
 }
 
@@ -104,7 +108,7 @@ impl<R: Real> Centre<R> {
 
     /// Returns the map from codes with this denominator to centred dosages.
     #[inline(always)]
-    pub(crate) fn quantised<V: Lanes<Real = R>>(&mut self, denominator: u16) -> Centring<V> {
+    pub(crate) fn quantised<V: SimdVector<Real = R>>(&mut self, denominator: u16) -> Centring<V> {
         if self.cached.0 != denominator {
             let one = f64::from(denominator);
             let nearest = (self.dosage * one + 0.5).floor();
@@ -124,7 +128,7 @@ pub(super) struct Centring<V> {
     shift: V,
 }
 
-impl<V: Lanes> Centring<V> {
+impl<V: SimdVector> Centring<V> {
     #[inline(always)]
     pub(crate) fn apply(self, codes: V) -> V {
         (codes - self.nearest).mul_add(self.scale, self.shift)

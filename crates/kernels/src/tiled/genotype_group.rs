@@ -8,11 +8,11 @@ use super::decoder::{DosageSource, VariantSlot};
 use super::dosage_slice::Centre;
 use super::products::{TileColumn, combine};
 use super::tile::{DesignTile, TileParts};
-use crate::simd::{Lanes, Real};
+use crate::simd::{Real, SimdVector};
 
 /// Up to `G` variants whose columns are built together, so that each load of a design column serves
 /// all of them.
-pub(super) struct GenotypeGroup<V: Lanes, const G: usize> {
+pub(super) struct GenotypeGroup<V: SimdVector, const G: usize> {
     /// Each variant's index in the results, the slot of its dosages, and their mean.
     variants: Vec<(usize, VariantSlot, Centre<V::Real>)>,
     /// For each design column, the variants' projection coefficients, negated.
@@ -36,7 +36,7 @@ pub(super) fn interleave_coefficients<'a, R: Real, const G: usize>(
     factors
 }
 
-impl<V: Lanes, const G: usize> GenotypeGroup<V, G> {
+impl<V: SimdVector, const G: usize> GenotypeGroup<V, G> {
     pub(crate) fn new<T>(
         requests: &[VariantRequest<T>],
         genotype: impl Fn(&T) -> &GenotypeCoding,
@@ -74,7 +74,7 @@ impl<V: Lanes, const G: usize> GenotypeGroup<V, G> {
     }
 }
 
-impl<V: Lanes> GenotypeGroup<V, 1> {
+impl<V: SimdVector> GenotypeGroup<V, 1> {
     /// Fills the tile's own genotype column.
     #[inline(always)]
     pub(crate) fn write_into(

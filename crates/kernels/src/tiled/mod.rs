@@ -43,7 +43,7 @@ pub(crate) use self::decoder::SampleBlock;
 use self::decoder::{BLOCK_SAMPLES, DosageSource, SharedDecoder, VariantSlot};
 pub(crate) use self::design::RowMajorDesign;
 use self::tile_loop::BlockVisitor;
-use crate::simd::{Lanes, Vectorised, dispatch};
+use crate::simd::{SimdVector, Vectorised, dispatch};
 
 /// The approximate limit on the accumulators of one fused run. Further variants go into the next
 /// run.
@@ -160,7 +160,7 @@ impl<'a> RequestsByKind<'a> {
     }
 
     /// Answers the requests on rare variants at once, and adds visitors to `fused` for the others.
-    fn plan<V: Lanes>(
+    fn plan<V: SimdVector>(
         self,
         design: &'a RowMajorDesign,
         fused: &mut FusedRun<'a, '_>,
@@ -208,7 +208,7 @@ struct TiledTasks<'a> {
 impl Vectorised for TiledTasks<'_> {
     type Output = Option<VariantResults>;
 
-    fn run<V: Lanes<Real = f32>>(self) -> Option<VariantResults> {
+    fn run<V: SimdVector<Real = f32>>(self) -> Option<VariantResults> {
         let indices = self
             .tasks
             .iter()

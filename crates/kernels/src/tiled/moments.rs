@@ -6,7 +6,7 @@ use super::non_carriers::NonCarrierExpansion;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, multiply};
 use super::tile::{DesignTile, SampleSelection};
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
-use crate::simd::Lanes;
+use crate::simd::SimdVector;
 
 /// The largest number of column pairs for which moments are computed. The fourth moments take the
 /// square of this many numbers, which is 8 MB.
@@ -18,7 +18,7 @@ impl NonCarrierExpansion {
     /// Returns `None` if the design has too many columns, if the site is so small that visiting
     /// every sample is cheaper, or if males' dosages are halved, since the non-carriers' column
     /// then differs by sex.
-    pub(crate) fn of<V: Lanes>(design: &RowMajorDesign) -> Option<&Self> {
+    pub(crate) fn of<V: SimdVector>(design: &RowMajorDesign) -> Option<&Self> {
         let pairs = design.columns * (design.columns + 1) / 2;
         (design.males.is_none()
             && pairs <= MAX_COLUMN_PAIRS
@@ -26,7 +26,7 @@ impl NonCarrierExpansion {
             .then(|| design.non_carriers.get_or_init(|| Self::new::<V::Wide>(design, pairs)))
     }
 
-    fn new<V: Lanes>(design: &RowMajorDesign, pairs: usize) -> Self {
+    fn new<V: SimdVector>(design: &RowMajorDesign, pairs: usize) -> Self {
         let columns = design.columns;
         let kernel = MomentsKernel::<V> {
             columns,
@@ -76,7 +76,7 @@ struct MomentsKernel<V> {
     pair: Box<[TileColumn<V>; 2]>,
 }
 
-impl<V: Lanes> Kernel<V> for MomentsKernel<V> {
+impl<V: SimdVector> Kernel<V> for MomentsKernel<V> {
     type Item = ();
 
     fn sums(&self) -> usize {

@@ -12,7 +12,7 @@
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{Derivatives, Evaluation, GenotypeCoding, NewtonPoint, ProfilePoint};
 
-use crate::simd::Lanes;
+use crate::simd::SimdVector;
 
 /// The moments of a design over all of a site's analysed samples.
 ///
@@ -57,7 +57,7 @@ impl NonCarrierExpansion {
 
     /// Computes the derivatives at `point` as if every sample had the dosage `base`. Returns `None`
     /// if the Taylor remainder could exceed the point's tolerance.
-    pub(crate) fn derivatives<V: Lanes>(
+    pub(crate) fn derivatives<V: SimdVector>(
         &self,
         base: f64,
         point: &ProfilePoint,
@@ -119,7 +119,11 @@ impl NonCarrierExpansion {
     ///
     /// Firth's hat values enter the score but not the information. There they would only affect the
     /// direction of a step, and not the solution.
-    pub(crate) fn evaluate<V: Lanes>(&self, base: f64, point: &NewtonPoint) -> Option<Evaluation> {
+    pub(crate) fn evaluate<V: SimdVector>(
+        &self,
+        base: f64,
+        point: &NewtonPoint,
+    ) -> Option<Evaluation> {
         let columns = self.score.len();
         let genotype = self.combination(base, &point.genotype);
         let without_genotype = |coefficients: &[f64]| {
@@ -160,7 +164,7 @@ impl NonCarrierExpansion {
         Some(Evaluation { loss, score, information: PackedTriangle::try_from(packed).ok()? })
     }
 
-    fn series<V: Lanes>(&self, predictor_change: &[f64]) -> SeriesTerms {
+    fn series<V: SimdVector>(&self, predictor_change: &[f64]) -> SeriesTerms {
         SeriesTerms {
             third: contract::<V>(&self.third, predictor_change),
             fourth: contract::<V>(&self.fourth, &outer(predictor_change)),
@@ -211,7 +215,7 @@ fn times(mut packed: &[f64], vector: &[f64]) -> Vec<f64> {
 }
 
 /// Contracts a tensor's first index with a vector: `Σ factors[i] rows[i]`.
-fn contract<V: Lanes>(rows: &[f64], factors: &[f64]) -> Vec<f64> {
+fn contract<V: SimdVector>(rows: &[f64], factors: &[f64]) -> Vec<f64> {
     let mut sums = vec![0.0; rows.len() / factors.len()];
     V::enabled(
         #[inline(always)]

@@ -12,7 +12,7 @@ use super::products::{GROUP_VARIANTS, TILE_VECTORS, TileColumn, add_each, add_pr
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::Lanes;
+use crate::simd::SimdVector;
 
 /// The number of scalar accumulators of a variant: the score in two parts, four derivatives and the
 /// remainder bound. A group has these for each variant in turn, and then the variants' Σ w' h² x
@@ -23,7 +23,7 @@ use crate::simd::Lanes;
 const SCALARS: usize = 7;
 
 /// Adds a visitor for the requests to `fused`. Rare variants get no special treatment.
-pub(super) fn plan<'a, V: Lanes>(
+pub(super) fn plan<'a, V: SimdVector>(
     design: &'a RowMajorDesign,
     mut requests: Vec<VariantRequest<'a, GenotypeCoding>>,
     fused: &mut FusedRun<'a, '_>,
@@ -44,7 +44,7 @@ pub(super) fn plan<'a, V: Lanes>(
     Some(())
 }
 
-fn answer<V: Lanes>(
+fn answer<V: SimdVector>(
     group: &GenotypeGroup<V, GROUP_VARIANTS>,
     totals: &[f64],
     results: &mut VariantResults,
@@ -74,7 +74,7 @@ struct NullDerivativesKernel<'a, V> {
 
 /// Returns one tile's scalar sums, and replaces the genotype h with w' h².
 #[inline(always)]
-fn powers<V: Lanes>(
+fn powers<V: SimdVector>(
     tile: &DesignTile<V>,
     factors: &[TileColumn<V>; 5],
     genotype: &mut TileColumn<V>,
@@ -99,7 +99,7 @@ fn powers<V: Lanes>(
     sums
 }
 
-impl<V: Lanes> Kernel<V> for NullDerivativesKernel<'_, V> {
+impl<V: SimdVector> Kernel<V> for NullDerivativesKernel<'_, V> {
     type Item = GenotypeGroup<V, GROUP_VARIANTS>;
 
     fn sums(&self) -> usize {

@@ -13,7 +13,7 @@ use super::products::{GROUP_VARIANTS, TILE_VECTORS, TileColumn, add_each, add_pr
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{Lanes, Real};
+use crate::simd::{Real, SimdVector};
 
 /// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
 /// it is roughly the cost of a carrier relative to a sample that is read in order.
@@ -27,7 +27,7 @@ const SCALARS: usize = 3;
 
 /// Answers the requests on rare and absent variants at once, and adds a visitor to `fused` for the
 /// others. Each request gives the number beyond which carriers need not be counted.
-pub(super) fn plan<'a, V: Lanes>(
+pub(super) fn plan<'a, V: SimdVector>(
     design: &'a RowMajorDesign,
     requests: Vec<VariantRequest<'a, u32>>,
     fused: &mut FusedRun<'a, '_>,
@@ -84,7 +84,7 @@ fn absent(design: &RowMajorDesign) -> NullStats {
 }
 
 /// Sums over the carriers only, and adds the other analysed samples to the counts.
-fn rare<'a, V: Lanes>(
+fn rare<'a, V: SimdVector>(
     tile_loop: &mut TileLoop<'a, V, NullStatsKernel<'a, V, 1>>,
     design: &RowMajorDesign,
     carriers: &CarrierList,
@@ -135,7 +135,7 @@ fn null_stats<const G: usize>(
     }
 }
 
-struct NullStatsVariant<V: Lanes> {
+struct NullStatsVariant<V: SimdVector> {
     id: usize,
     slot: VariantSlot,
     major_homozygote: Centre<V::Real>,
@@ -150,7 +150,7 @@ struct NullStatsKernel<'a, V, const G: usize> {
     sample_mask: Box<SampleMask>,
 }
 
-impl<'a, V: Lanes, const G: usize> NullStatsKernel<'a, V, G> {
+impl<'a, V: SimdVector, const G: usize> NullStatsKernel<'a, V, G> {
     fn new(design: &'a RowMajorDesign) -> Self {
         let sample_mask = Box::new(SampleMask::new());
         Self { design, genotypes: zeroed_columns(), columns: zeroed_columns(), sample_mask }
@@ -162,7 +162,7 @@ impl<'a, V: Lanes, const G: usize> NullStatsKernel<'a, V, G> {
 /// `at` gives the column's value at a step, from the step and what the column holds there. This
 /// lets the caller convert codes in the same loop.
 #[inline(always)]
-fn weigh<V: Lanes>(
+fn weigh<V: SimdVector>(
     tile: &DesignTile<V>,
     slopes: &TileColumn<V>,
     column: &mut TileColumn<V>,
@@ -189,7 +189,7 @@ fn weigh<V: Lanes>(
     add_each(sums, partial);
 }
 
-impl<V: Lanes, const G: usize> Kernel<V> for NullStatsKernel<'_, V, G> {
+impl<V: SimdVector, const G: usize> Kernel<V> for NullStatsKernel<'_, V, G> {
     type Item = Vec<NullStatsVariant<V>>;
 
     fn sums(&self) -> usize {

@@ -2,7 +2,7 @@
 //! columns, and dot products between columns. Both use register blocking on columns that are in the
 //! L1 cache.
 
-use crate::simd::{Lanes, MAX_LANES};
+use crate::simd::{MAX_LANES, SimdVector};
 
 /// The number of vectors in a tile's column. It is small enough that a tile fits the L1 cache, and
 /// that a float32 sum over a column keeps nearly all its precision.
@@ -15,7 +15,7 @@ pub(super) const MAX_TILE_SAMPLES: usize = MAX_LANES * TILE_VECTORS;
 pub(super) type TileColumn<V> = [V; TILE_VECTORS];
 
 /// Sets `target = Σ coefficients[j] columns[j]`, on the first `steps` vectors.
-pub(super) fn write_combination<V: Lanes>(
+pub(super) fn write_combination<V: SimdVector>(
     target: &mut TileColumn<V>,
     coefficients: &[V::Real],
     columns: &[TileColumn<V>],
@@ -34,7 +34,7 @@ pub(super) fn write_combination<V: Lanes>(
 pub(super) const GROUP_VARIANTS: usize = 4;
 
 /// Sets `targets[a] = Σ coefficients[j][a] columns[j]`, or adds that sum if `ADDS` is true.
-pub(super) fn combine<V: Lanes, const G: usize, const ADDS: bool>(
+pub(super) fn combine<V: SimdVector, const G: usize, const ADDS: bool>(
     targets: &mut [TileColumn<V>; G],
     coefficients: &[[V::Real; G]],
     columns: &[TileColumn<V>],
@@ -55,7 +55,7 @@ pub(super) fn combine<V: Lanes, const G: usize, const ADDS: bool>(
 
 /// Columns are used in runs of `R` vectors, which keeps `G R` additions in flight.
 #[inline(always)]
-fn combine_in_runs<V: Lanes, const G: usize, const R: usize, const ADDS: bool>(
+fn combine_in_runs<V: SimdVector, const G: usize, const R: usize, const ADDS: bool>(
     targets: &mut [TileColumn<V>; G],
     coefficients: &[[V::Real; G]],
     columns: &[TileColumn<V>],
@@ -81,7 +81,7 @@ fn combine_in_runs<V: Lanes, const G: usize, const R: usize, const ADDS: bool>(
 }
 
 /// Adds the dot product of `left[a]` and `right[j]` to `sums[j * A + a]`, keeping the lanes apart.
-pub(super) fn add_products<V: Lanes, const A: usize>(
+pub(super) fn add_products<V: SimdVector, const A: usize>(
     sums: &mut [V],
     left: [&TileColumn<V>; A],
     mut right: &[TileColumn<V>],
@@ -106,7 +106,7 @@ pub(super) fn add_products<V: Lanes, const A: usize>(
 
 /// Computes `A` by `B` dot products, with all their accumulators in registers.
 #[inline(always)]
-fn block<V: Lanes, const A: usize, const B: usize>(
+fn block<V: SimdVector, const A: usize, const B: usize>(
     sums: &mut [[V; A]],
     left: [&TileColumn<V>; A],
     right: &[TileColumn<V>],
@@ -144,14 +144,14 @@ fn block<V: Lanes, const A: usize, const B: usize>(
 
 /// Adds `partial` to the first `N` accumulators.
 #[inline(always)]
-pub(super) fn add_each<V: Lanes, const N: usize>(sums: &mut [V], partial: [V; N]) {
+pub(super) fn add_each<V: SimdVector, const N: usize>(sums: &mut [V], partial: [V; N]) {
     for (sum, partial) in sums[..N].iter_mut().zip(partial) {
         *sum = *sum + partial;
     }
 }
 
 /// Sets `to` to the elementwise product of `a` and `b`.
-pub(super) fn multiply<V: Lanes>(
+pub(super) fn multiply<V: SimdVector>(
     to: &mut TileColumn<V>,
     a: &TileColumn<V>,
     b: &TileColumn<V>,
@@ -191,7 +191,7 @@ impl WeightedGram {
     }
 
     /// Adds one tile's terms. `upper` and `lower` are temporary columns.
-    pub(crate) fn add<V: Lanes>(
+    pub(crate) fn add<V: SimdVector>(
         sums: &mut [V],
         columns: &[TileColumn<V>],
         weights: &TileColumn<V>,

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::simd::{Lanes, MAX_LANES, Real, join, prefetch, split};
+use crate::simd::{MAX_LANES, Real, SimdVector, join, prefetch, split};
 
 /// Maps this many zeroed 32-bit words. It asks for huge pages, because carriers' rows are read at
 /// random and would otherwise miss the TLB.
@@ -80,7 +80,7 @@ impl SplitRows {
 
     /// Loads a sample's numbers from column `from` on. Lanes beyond the row's end are unspecified.
     #[inline(always)]
-    pub(crate) fn vector<V: Lanes>(&self, sample: usize, from: usize) -> V {
+    pub(crate) fn vector<V: SimdVector>(&self, sample: usize, from: usize) -> V {
         let corrections = if V::Real::IS_SINGLE {
             &[]
         } else {
@@ -91,7 +91,12 @@ impl SplitRows {
 
     /// Does what [`Self::vector`] does for `V::COUNT` consecutive samples, which must all exist.
     #[inline(always)]
-    pub(crate) fn vectors<V: Lanes>(&self, first: usize, from: usize, to: &mut [V; MAX_LANES]) {
+    pub(crate) fn vectors<V: SimdVector>(
+        &self,
+        first: usize,
+        from: usize,
+        to: &mut [V; MAX_LANES],
+    ) {
         let (mut singles, mut corrections) =
             (&self.singles()[first * self.stride + from..], &[][..]);
         if !V::Real::IS_SINGLE {
@@ -108,7 +113,7 @@ impl SplitRows {
 
     /// Prefetches the rows of a range of samples.
     #[inline(always)]
-    pub(crate) fn prefetch_all<V: Lanes>(&self, samples: Range<usize>) {
+    pub(crate) fn prefetch_all<V: SimdVector>(&self, samples: Range<usize>) {
         for word in (samples.start * self.stride..samples.end * self.stride).step_by(16) {
             prefetch(&self.singles, word);
         }
@@ -121,7 +126,7 @@ impl SplitRows {
 
     /// Prefetches what [`Self::vector`] will read of one sample.
     #[inline(always)]
-    pub(crate) fn prefetch<V: Lanes>(&self, sample: usize) {
+    pub(crate) fn prefetch<V: SimdVector>(&self, sample: usize) {
         let mut index = 0;
         while index < self.width {
             prefetch(&self.singles, sample * self.stride + index);

@@ -10,7 +10,7 @@ use super::design::{COVARIATES, PREDICTOR, RESIDUAL, RowMajorDesign};
 use super::dosage_slice::DosageSlice;
 use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn};
 use super::rows::SplitRows;
-use crate::simd::{Lanes, MAX_LANES, Real, reals};
+use crate::simd::{MAX_LANES, Real, SimdVector, reals};
 
 /// How many samples ahead rows are prefetched, so as to hide the memory latency.
 const PREFETCH_DISTANCE_SAMPLES: usize = 32;
@@ -70,7 +70,7 @@ pub(super) struct DesignTile<V> {
     pub steps: usize,
 }
 
-impl<V: Lanes> DesignTile<V> {
+impl<V: SimdVector> DesignTile<V> {
     pub(crate) const SAMPLES: usize = TILE_VECTORS * V::COUNT;
 
     pub(crate) fn new(design: &RowMajorDesign) -> Self {
@@ -241,7 +241,7 @@ pub(super) struct TileParts<'a, V> {
     pub steps: usize,
 }
 
-impl<V: Lanes> TileParts<'_, V> {
+impl<V: SimdVector> TileParts<'_, V> {
     #[inline(always)]
     pub(crate) fn slice<'a>(
         self,
@@ -270,7 +270,7 @@ impl<V: Lanes> TileParts<'_, V> {
 
 /// Fills the given `steps` of the tile's columns from the rows' entries at `from` and after. `read`
 /// loads one step's rows.
-fn transpose<V: Lanes>(
+fn transpose<V: SimdVector>(
     store: &mut [TileColumn<V>],
     from: usize,
     steps: Range<usize>,

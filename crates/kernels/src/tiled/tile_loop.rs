@@ -7,7 +7,7 @@ use super::decoder::{CarrierList, DosageSource};
 use super::design::RowMajorDesign;
 use super::products::{TILE_VECTORS, TileColumn};
 use super::tile::{DesignTile, SampleSelection};
-use crate::simd::Lanes;
+use crate::simd::SimdVector;
 
 /// Returns the number of tiles after which the accumulators are added to float64 totals, so that
 /// rounding error does not grow with the site.
@@ -19,7 +19,7 @@ fn tiles_between_totals(design: &RowMajorDesign) -> usize {
 }
 
 /// The arithmetic that a [`TileLoop`] applies to each tile and item.
-pub(super) trait Kernel<V: Lanes> {
+pub(super) trait Kernel<V: SimdVector> {
     /// A variant or a group of variants, with what is asked about them.
     type Item;
 
@@ -33,7 +33,7 @@ pub(super) trait Kernel<V: Lanes> {
     /// dosages.
     ///
     /// An implementation must be `#[inline(always)]`, and so must what it calls outside
-    /// [`Lanes::enabled`]. Otherwise it is not compiled for the instruction set.
+    /// [`SimdVector::enabled`]. Otherwise it is not compiled for the instruction set.
     fn add(
         &mut self,
         tile: &mut DesignTile<V>,
@@ -64,7 +64,7 @@ pub(super) struct TileLoop<'a, V, K> {
     totals: Vec<f64>,
 }
 
-impl<'a, V: Lanes, K: Kernel<V> + 'a> TileLoop<'a, V, K> {
+impl<'a, V: SimdVector, K: Kernel<V> + 'a> TileLoop<'a, V, K> {
     pub(crate) fn new(design: &'a RowMajorDesign, kernel: K) -> Self {
         Self { design, tile: DesignTile::new(design), kernel, sums: Vec::new(), totals: Vec::new() }
     }
@@ -160,7 +160,7 @@ impl<'a, V: Lanes, K: Kernel<V> + 'a> TileLoop<'a, V, K> {
 }
 
 /// A [`TileLoop`] with its items, in the form that a fused run can hold beside other kernels.
-struct KernelVisitor<'a, V: Lanes, K: Kernel<V>, F> {
+struct KernelVisitor<'a, V: SimdVector, K: Kernel<V>, F> {
     tile_loop: TileLoop<'a, V, K>,
     items: Vec<K::Item>,
     answer: F,
@@ -168,7 +168,7 @@ struct KernelVisitor<'a, V: Lanes, K: Kernel<V>, F> {
 
 impl<'a, V, K, F> BlockVisitor for KernelVisitor<'a, V, K, F>
 where
-    V: Lanes,
+    V: SimdVector,
     K: Kernel<V> + 'a,
     F: Fn(&K::Item, &[f64], &mut VariantResults),
 {
@@ -185,6 +185,6 @@ where
 }
 
 /// Allocates zeroed columns for a kernel's own use.
-pub(super) fn zeroed_columns<V: Lanes, const N: usize>() -> Box<[TileColumn<V>; N]> {
+pub(super) fn zeroed_columns<V: SimdVector, const N: usize>() -> Box<[TileColumn<V>; N]> {
     Box::new([[V::zeroed(); TILE_VECTORS]; N])
 }
