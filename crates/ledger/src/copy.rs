@@ -1,27 +1,43 @@
-//! Backup and restore. The chain depends on the entries alone, so appending one ledger's entries
-//! to another gives the same positions, whichever back ends the two are.
+//! Backs up and restores a ledger by copying its entries.
+//!
+//! The hash chain depends only on the entries, so appending one ledger's entries to another gives
+//! the same positions, whichever back ends the two use.
 
 use cofit_core::LedgerPosition;
 use std::path::Path;
 
 use crate::{Ledger, LedgerError, LedgerRecord, RecordFilter, Result, SqliteLedger};
 
-const PAGE_BYTES: usize = 16 << 20;
+/// The most bytes of entry bodies that one step of a copy holds in memory.
+const MAX_PAGE_BYTES: usize = 16 << 20;
 
-/// Copies a live ledger into an embedded one in `directory`, checking every hash on the way.
-/// If an earlier backup is there, only what is new is copied.
+/// Copies a live ledger into a SQLite ledger in `directory`, and returns the copy's head.
+///
+/// Every hash is verified. If the directory holds an earlier backup, only new entries are copied.
+///
+/// # Errors
+///
+/// Returns [`LedgerError::Corrupt`] if the source's chain is broken, or if the destination has
+/// entries that the source lacks. Errors of either back end are passed on.
 pub async fn backup(ledger: &dyn Ledger, directory: &Path) -> Result<LedgerPosition> {
     copy(ledger, &SqliteLedger::open(directory).await?).await
 }
 
-/// Copies the backup in `directory` into a ledger that is empty, or an older state of the same one.
+/// Copies the backup in `directory` into `ledger`, and returns the new head.
+///
+/// The ledger must be empty, or an older state of the one that was backed up.
+///
+/// # Errors
+///
+/// Fails as [`backup`] does, and if `directory` holds no ledger.
 pub async fn restore(directory: &Path, ledger: &dyn Ledger) -> Result<LedgerPosition> {
     copy(&SqliteLedger::open_existing(directory).await?, ledger).await
 }
 
 async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<LedgerPosition> {
     let confirmed = match source.confirm(0).await {
-        // A full disk is just when one wants a copy, and what it shows is what it holds.
+        // A ledger on a full disk cannot confirm, but it must still be possible to move it
+        // elsewhere. Its reads show only what it has stored.
         Err(LedgerError::DiskFull(_)) => {
             let witnessed = source.witnessed().await?;
             crate::Confirmed { witnessed, head: source.head().await? }
@@ -38,8 +54,8 @@ async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<LedgerPosition
     }
     while reached.sequence < confirmed.head.sequence {
         let (after, upto) = (reached.sequence, confirmed.head.sequence);
-        let page = source.records(RecordFilter::Everything, after, upto, PAGE_BYTES).await?;
-        let end = end_of_unbroken(reached, &page)?;
+        let page = source.records(RecordFilter::Everything, after, upto, MAX_PAGE_BYTES).await?;
+        let end = verify_chain(reached, &page)?;
         reached =
             target.append(None, page.into_iter().map(LedgerRecord::into_entry).collect()).await?;
         if reached != end {
@@ -53,7 +69,8 @@ async fn copy(source: &dyn Ledger, target: &dyn Ledger) -> Result<LedgerPosition
     Ok(target.confirm(confirmed.witnessed).await?.head)
 }
 
-fn end_of_unbroken(start: LedgerPosition, page: &[LedgerRecord]) -> Result<LedgerPosition> {
+/// Checks that `page` is not empty and continues the chain from `start`, and returns its end.
+fn verify_chain(start: LedgerPosition, page: &[LedgerRecord]) -> Result<LedgerPosition> {
     let mut end = start;
     for record in page {
         if record.previous != end.hash || record.position.sequence != end.sequence + 1 {

@@ -1,28 +1,37 @@
+//! The errors of every back end, classified by what the caller should do next.
+
 use cofit_core::LedgerPosition;
 use serde::{Deserialize, Serialize};
 
+/// The result of a ledger operation.
 pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
 
+/// The reason that a ledger operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum LedgerError {
+    /// The write's lease was released or taken by another holder. Nothing was written.
     #[error("another coordinator has taken the lease")]
     Fenced,
+    /// A batch has a variant that its scan has already published. Nothing was written.
     #[error("a variant of this batch is already published in its scan")]
     AlreadyPublished,
-    #[error("the ledger's disk is full ({0}); free some space there, and work will go on")]
+    /// The database has no space to write. The text is the back end's own description.
+    #[error("the ledger's disk is full ({0}); free disk space there, and work will continue")]
     DiskFull(String),
-    /// A write that ends this way may or may not have happened.
+    /// The database could not be used, and a retry may succeed. A write that fails in this way may
+    /// or may not have happened.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
-    /// Damaged or gone back in time. Trying again will not help.
+    /// The ledger is damaged, was rolled back, or has a format that this release cannot read. A
+    /// retry will not help.
     #[error("the ledger cannot be trusted: {0}")]
     Corrupt(String),
 }
 
 impl LedgerError {
-    pub(crate) fn gone_back(acknowledged: LedgerPosition) -> Self {
+    pub(crate) fn rolled_back(acknowledged: LedgerPosition) -> Self {
         Self::Corrupt(format!(
-            "it has gone back in time and lacks entry {}, which it had acknowledged; put the \
+            "it was rolled back and lacks entry {}, which it had acknowledged; put the \
              current ledger back",
             acknowledged.sequence
         ))
@@ -30,12 +39,12 @@ impl LedgerError {
 
     pub(crate) fn behind_witnesses(witnessed: u64) -> Self {
         Self::Corrupt(format!(
-            "it has gone back in time and lacks entry {witnessed}, which the sites remember; put \
+            "it was rolled back and lacks entry {witnessed}, which the sites remember; put \
              the current ledger back"
         ))
     }
 
-    pub(crate) fn other_version(found: i64, ours: i64) -> Self {
+    pub(crate) fn unsupported_version(found: i64, ours: i64) -> Self {
         Self::Corrupt(format!(
             "its schema is version {found} and this program knows version {ours}; run the release \
              of cofit that wrote it"

@@ -1,6 +1,29 @@
-//! The ledger: one global, hash-chained, insert-only log, and the leases that fence its writers.
+//! The ledger is the consortium's durable record: one insert-only, hash-chained log, and the leases
+//! that decide who may write to it.
 //!
-//! Bodies are opaque here. `docs/ledger.md` has the data model and what each back end survives.
+//! Coordinators keep no other state, so any of them can take over from another. The hash chain lets
+//! a site that remembers one [`LedgerPosition`] detect a ledger that was rolled back. Entry bodies are
+//! opaque bytes to this crate.
+//!
+//! [`Ledger`] has three back ends: [`SqliteLedger`] for one machine, [`PostgresLedger`] for a
+//! replicated database, and [`MemoryLedger`] for simulations. `docs/ledger.md` describes the data
+//! model and the failures that each back end survives.
+//!
+//! ```
+//! use cofit_ledger::{Entry, Ledger, MemoryLedger};
+//!
+//! # tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+//! let ledger = MemoryLedger::new();
+//! let entry = Entry::Document { key: "plan".into(), body: vec![1, 2, 3] };
+//! let head = ledger.append(None, vec![entry.clone()]).await?;
+//!
+//! // A retry is harmless, because each key is written only once.
+//! assert_eq!(ledger.append(None, vec![entry]).await?, head);
+//! assert_eq!(ledger.document("plan").await?, Some(vec![1, 2, 3]));
+//! # cofit_ledger::Result::<()>::Ok(()) }).unwrap();
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod copy;
 mod error;
@@ -24,48 +47,83 @@ pub use postgres::{PostgresLedger, check_url};
 pub use record::{Entry, LedgerRecord, RecordFilter};
 pub use sqlite::{SqliteLedger, run_helper_if_asked};
 
-/// The right to write under a name, until someone else takes it or it is released.
+/// A lease is the right to write under a name, until it is released or another holder takes it.
+///
+/// Expiry alone does not end that right: it only allows another holder to take the lease. Safety
+/// therefore does not depend on clocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
+    /// The name of what the lease protects, such as `scan/ID`.
     pub name: String,
+    /// The fencing token, which rises with each new holder. A write with an older token fails.
     pub token: u64,
 }
 
-/// A head that is known to be durable, and how far the sites have acknowledged the ledger.
+/// The state of the ledger that [`Ledger::confirm`] has made durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmed {
+    /// The position of the newest entry.
     pub head: LedgerPosition,
+    /// The watermark: the sequence number up to which enough sites have witnessed the ledger.
     pub witnessed: u64,
 }
 
-/// How many variants a scan has published, and the note of its newest batch.
+/// The number of variants that a scan has published, with the note of its newest batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublishedCount {
+    /// The number of variants in all of the scan's batches.
     pub published: u64,
+    /// The note of the newest batch. It is empty if the scan has no batch.
     pub note: Vec<u8>,
 }
 
-/// Ranges are `after < sequence <= upto`. Dropping a call's future leaves its outcome unknown.
+/// The operations that every back end provides. All ranges are `after < sequence <= upto`.
+///
+/// # Errors
+///
+/// Every method can fail with [`LedgerError::Unavailable`] or [`LedgerError::Corrupt`], and one
+/// that writes also with [`LedgerError::DiskFull`].
+///
+/// # Cancel safety
+///
+/// If a call's future is dropped, its write may or may not happen, but never happens in part.
 #[async_trait]
 pub trait Ledger: Send + Sync {
-    /// Appends all of `entries` or none, and returns the durable head. It makes a real write even
-    /// if every key was there already.
+    /// Appends all of `entries` or none of them, and returns the durable head.
+    ///
+    /// It commits a write even if every key already exists, so that success always means that the
+    /// entries are durable.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LedgerError::Fenced`] if `fence` has been released or taken by another holder, and
+    /// [`LedgerError::AlreadyPublished`] if a batch repeats a variant of its scan.
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition>;
 
-    /// The newest entry. Unlike [`Ledger::confirm`], this need not write.
+    /// Returns the position of the newest entry. Unlike [`Ledger::confirm`], it need not write.
     async fn head(&self) -> Result<LedgerPosition>;
 
-    /// Raises the watermark to `witnessed` with a real write, so that all that was visible before
-    /// the call is durable after it. A watermark beyond the head is [`LedgerError::Corrupt`].
+    /// Raises the watermark to at least `witnessed`, and returns the durable state.
+    ///
+    /// It always commits a write, so everything that was visible before the call is durable after
+    /// it, and a database primary that has been replaced cannot answer.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LedgerError::Corrupt`] if `witnessed` is beyond the head, which means that the
+    /// ledger was rolled back.
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed>;
 
+    /// Returns the watermark: the sequence number up to which enough sites have witnessed the
+    /// ledger.
     async fn witnessed(&self) -> Result<u64>;
 
-    /// Whether this ledger's history passes through `position`.
+    /// Returns whether this ledger has an entry with the sequence number and hash of `position`.
     async fn contains(&self, position: LedgerPosition) -> Result<bool>;
 
-    /// Records in order, checked against their hashes, for as long as their bodies fit in
-    /// `max_bytes`; but at least one if there is any.
+    /// Returns the selected records of a range in order, each verified against its hash.
+    ///
+    /// It stops before the bodies would exceed `max_bytes`, but always includes the first record.
     async fn records(
         &self,
         selection: RecordFilter,
@@ -74,30 +132,38 @@ pub trait Ledger: Send + Sync {
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>>;
 
+    /// Returns how many variants `scan` has published in the entries up to `upto`.
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount>;
 
-    /// Variant `v` is bit `v % 64` of word `v / 64`. Trailing zero words are left off.
+    /// Returns the published variants of `scan` as a bitmap.
+    ///
+    /// Variant `v` is bit `v % 64` of word `v / 64`. Trailing zero words are omitted.
     async fn published(&self, scan: &str) -> Result<Vec<u64>>;
 
-    /// Renews the holder's own lease with the same token, or takes a free or expired one with a
-    /// higher token.
+    /// Takes or renews the lease `name` for `ttl`, or returns `None` if another holder has it.
+    ///
+    /// A renewal keeps the token. Taking a free or expired lease gives a higher token.
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>>;
 
-    /// Frees the lease and voids its token. A stale lease is ignored.
+    /// Frees the lease and invalidates its token. A lease with an outdated token is ignored.
     async fn release(&self, lease: &Lease) -> Result<()>;
 
-    /// The names and holders of unexpired leases, by name.
+    /// Returns the name and holder of every unexpired lease, sorted by name.
     async fn leases(&self) -> Result<Vec<(String, String)>>;
 
+    /// Returns the sequence number and body of every event in a range.
     async fn events(&self, after: u64, upto: u64) -> Result<Vec<(u64, Vec<u8>)>> {
         Ok(bodies(self.records(RecordFilter::Events, after, upto, usize::MAX).await?))
     }
 
+    /// Returns the body of the document with this key, if there is one.
     async fn document(&self, key: &str) -> Result<Option<Vec<u8>>> {
         let records = self.records(RecordFilter::Document(key.into()), 0, u64::MAX, 0).await?;
         Ok(bodies(records).pop().map(|(_, body)| body))
     }
 
+    /// Returns the sequence numbers and bodies of a scan's batches in a range, limited to
+    /// `max_bytes` as in [`Ledger::records`].
     async fn batches(
         &self,
         scan: &str,
@@ -113,7 +179,11 @@ fn bodies(records: Vec<LedgerRecord>) -> Vec<(u64, Vec<u8>)> {
     records.into_iter().map(|record| (record.position.sequence, record.content.body)).collect()
 }
 
-/// As [`open`], but a directory must hold a ledger already.
+/// Opens a ledger as [`open`] does, but does not create one in a directory.
+///
+/// # Errors
+///
+/// Fails as [`open`] does, and with [`LedgerError::Unavailable`] if the directory has no ledger.
 pub async fn open_existing(url: &str) -> Result<Arc<dyn Ledger>> {
     if url.contains("://") {
         return open(url).await;
@@ -121,13 +191,19 @@ pub async fn open_existing(url: &str) -> Result<Arc<dyn Ledger>> {
     Ok(Arc::new(SqliteLedger::open_existing(Path::new(url)).await?))
 }
 
-/// Opens, or creates, the ledger in a directory or at `postgres://user@h1,h2,h3/database`.
+/// Opens or creates the ledger at `url`, which is a directory or has the form
+/// `postgres://user@h1,h2,h3/database`.
+///
+/// # Errors
+///
+/// Fails if the URL is invalid, or if the database is unreachable, damaged or has another schema
+/// version.
 pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
     match url.split_once("://") {
         None => Ok(Arc::new(SqliteLedger::open(Path::new(url)).await?)),
         Some(("postgres" | "postgresql", _)) => Ok(Arc::new(PostgresLedger::open(url).await?)),
         Some((scheme, _)) => Err(LedgerError::Unavailable(format!(
-            "{scheme}:// is no kind of ledger; give a directory or a postgres:// URL"
+            "{scheme}:// is not a supported kind of ledger; give a directory or a postgres:// URL"
         ))),
     }
 }

@@ -1,4 +1,6 @@
-//! A ledger in memory, on tokio's clock, for simulations.
+//! A back end that keeps the ledger in memory, for simulations.
+//!
+//! Leases expire by tokio's clock, so that a simulation can run in virtual time.
 
 use cofit_core::LedgerPosition;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,58 +10,64 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::time::Instant;
 
-use crate::record::{BATCH, Content, HashChain, bitmap, take_fitting};
+use crate::record::{BATCH, EntryColumns, HashChain, bitmap, take_within_bytes};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
 
-/// Clones share one ledger.
+/// A ledger in memory, whose disk failures can be simulated. Clones share one ledger.
 #[derive(Clone, Default)]
-pub struct MemoryLedger(Arc<Mutex<Shared>>);
+pub struct MemoryLedger(Arc<Mutex<MemoryState>>);
 
 #[derive(Default)]
-struct Shared {
+struct MemoryState {
     disk: MemorySnapshot,
     full: bool,
 }
 
-/// A copy of a [`MemoryLedger`]'s disk. The default is an empty one.
+/// A copy of everything that a [`MemoryLedger`] stores. The default is an empty ledger.
 #[derive(Clone, Default)]
 pub struct MemorySnapshot {
     records: Vec<Arc<LedgerRecord>>,
+    /// The kind and key of every event and document that has a key.
     keys: BTreeSet<(String, String)>,
+    /// The published variants, as 64-bit bitmap words by scan and word index.
     claims: BTreeMap<(String, u32), i64>,
     witnessed: u64,
-    leases: BTreeMap<String, Tenure>,
+    leases: BTreeMap<String, LeaseState>,
 }
 
+/// The state of one lease name. The token is kept after a release, so that it only ever rises.
 #[derive(Clone, Default)]
-struct Tenure {
+struct LeaseState {
     token: u64,
+    /// The holder and the time of expiry, or `None` after a release.
     held: Option<(String, Instant)>,
 }
 
 impl MemoryLedger {
+    /// Creates an empty ledger.
     pub fn new() -> Self {
         Self::default()
     }
 
+    /// Returns a copy of the ledger's present state.
     pub fn snapshot(&self) -> MemorySnapshot {
         self.lock().disk.clone()
     }
 
-    /// Goes back in time without a word, as a machine does that boots from an old disk.
+    /// Silently replaces the ledger's state, as when a machine boots from an old disk.
     pub fn restore(&self, snapshot: MemorySnapshot) {
         self.lock().disk = snapshot;
     }
 
-    /// While the disk is full, writes fail and reads work.
+    /// Sets whether the simulated disk is full. While it is, writes fail and reads succeed.
     pub fn set_disk_full(&self, full: bool) {
         self.lock().full = full;
     }
 
-    fn lock(&self) -> MutexGuard<'_, Shared> {
+    fn lock(&self) -> MutexGuard<'_, MemoryState> {
         self.0.lock().expect("no panic under this lock")
     }
 
@@ -78,12 +86,12 @@ impl MemorySnapshot {
     }
 
     fn holds(&self, lease: &Lease) -> bool {
-        let tenure = self.leases.get(&lease.name);
-        tenure.is_some_and(|tenure| tenure.token == lease.token && tenure.held.is_some())
+        let state = self.leases.get(&lease.name);
+        state.is_some_and(|state| state.token == lease.token && state.held.is_some())
     }
 
-    /// Claims all the variants of `contents`, or none.
-    fn claim(&mut self, contents: &[Content]) -> Result<()> {
+    /// Marks all the variants of `contents` as published, or none if one already is.
+    fn claim(&mut self, contents: &[EntryColumns]) -> Result<()> {
         let mut staged = BTreeMap::new();
         for content in contents {
             for (word, bits) in content.words() {
@@ -118,7 +126,7 @@ impl MemorySnapshot {
 #[async_trait]
 impl Ledger for MemoryLedger {
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
-        let contents = Content::all(entries)?;
+        let contents = EntryColumns::all(entries)?;
         self.write(|disk| {
             if fence.is_some_and(|lease| !disk.holds(lease)) {
                 return Err(LedgerError::Fenced);
@@ -172,7 +180,10 @@ impl Ledger for MemoryLedger {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
-        take_fitting(self.lock().disk.select(&selection, after, upto).cloned().map(Ok), max_bytes)
+        take_within_bytes(
+            self.lock().disk.select(&selection, after, upto).cloned().map(Ok),
+            max_bytes,
+        )
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
@@ -192,21 +203,22 @@ impl Ledger for MemoryLedger {
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
         self.write(|disk| {
-            let (tenure, now) = (disk.leases.entry(name.into()).or_default(), Instant::now());
-            match &tenure.held {
+            let (state, now) = (disk.leases.entry(name.into()).or_default(), Instant::now());
+            match &state.held {
                 Some((current, _)) if current == holder => {}
                 Some((_, expiry)) if *expiry > now => return Ok(None),
-                _ => tenure.token += 1,
+                _ => state.token += 1,
             }
-            tenure.held = Some((holder.into(), now + ttl));
-            Ok(Some(Lease { name: name.into(), token: tenure.token }))
+            state.held = Some((holder.into(), now + ttl));
+            Ok(Some(Lease { name: name.into(), token: state.token }))
         })
     }
 
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.write(|disk| {
             if disk.holds(lease) {
-                disk.leases.insert(lease.name.clone(), Tenure { token: lease.token, held: None });
+                disk.leases
+                    .insert(lease.name.clone(), LeaseState { token: lease.token, held: None });
             }
             Ok(())
         })
@@ -214,8 +226,8 @@ impl Ledger for MemoryLedger {
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
         let (shared, now) = (self.lock(), Instant::now());
-        let unexpired = shared.disk.leases.iter().filter_map(|(name, tenure)| {
-            let (holder, expiry) = tenure.held.as_ref()?;
+        let unexpired = shared.disk.leases.iter().filter_map(|(name, state)| {
+            let (holder, expiry) = state.held.as_ref()?;
             (*expiry > now).then(|| (name.clone(), holder.clone()))
         });
         Ok(unexpired.collect())

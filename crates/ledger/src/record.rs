@@ -1,4 +1,4 @@
-//! Entries, the form in which every back end stores them, and the hash chain.
+//! Defines entries, the columns in which every back end stores them, and the hash chain.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -9,27 +9,51 @@ use sha2::{Digest as _, Sha256};
 
 use crate::{LedgerError, Result};
 
+/// An entry is one item to append to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
-    /// Small; every coordinator tails these. Appending a key again is a no-op.
-    Event { key: Option<String>, body: Vec<u8> },
-    /// Large, and fetched by key. Appending a key again is a no-op.
-    Document { key: String, body: Vec<u8> },
-    /// Published rows. No variant can be in two batches of a scan.
-    Batch { scan: String, variants: Vec<u32>, body: Vec<u8>, note: Vec<u8> },
+    /// A small entry that every coordinator reads in order.
+    Event {
+        /// If an event with this key already exists, appending this one does nothing.
+        key: Option<String>,
+        /// The encoded event.
+        body: Vec<u8>,
+    },
+    /// A large entry that is fetched by its key.
+    Document {
+        /// If a document with this key already exists, appending this one does nothing.
+        key: String,
+        /// The encoded document.
+        body: Vec<u8>,
+    },
+    /// Published rows of a scan. No variant can be in two batches of the same scan.
+    Batch {
+        /// The id of the scan.
+        scan: String,
+        /// The indices of the variants that have a row in `body`.
+        variants: Vec<u32>,
+        /// The encoded rows and their signatures.
+        body: Vec<u8>,
+        /// The writer's statistics. [`Ledger::progress`](crate::Ledger::progress) returns the newest.
+        note: Vec<u8>,
+    },
 }
 
-/// Which records to read.
+/// A filter that selects which records [`Ledger::records`](crate::Ledger::records) returns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordFilter {
+    /// Selects all records.
     Everything,
+    /// Selects all events.
     Events,
+    /// Selects the document with this key.
     Document(String),
+    /// Selects the batches of the scan with this id.
     Batches(String),
 }
 
 impl RecordFilter {
-    /// The `kind` and `name` that a record must have, where it matters.
+    /// Returns the `kind` and `name` that a record must have. `None` matches any value.
     pub(crate) fn filter(&self) -> (Option<&'static str>, Option<&str>) {
         match self {
             Self::Everything => (None, None),
@@ -44,13 +68,14 @@ pub(crate) const EVENT: &str = "event";
 pub(crate) const DOCUMENT: &str = "document";
 pub(crate) const BATCH: &str = "batch";
 
-/// An entry as the columns of the `entries` table.
+/// An entry in the form of the columns of the `entries` table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Content {
+pub(crate) struct EntryColumns {
     pub kind: String,
-    /// The key, or a batch's scan.
+    /// The key of an event or document, or the scan of a batch.
     pub name: Option<String>,
-    /// JSON `[[word, bits], ...]`, from which a trigger fills the `claims` table.
+    /// A batch's variants as JSON `[[word, bits], ...]`, from which a trigger fills the `claims`
+    /// table.
     pub variants: String,
     #[serde(with = "serde_bytes")]
     pub note: Vec<u8>,
@@ -58,8 +83,9 @@ pub(crate) struct Content {
     pub body: Vec<u8>,
 }
 
-impl Content {
-    pub fn all(entries: Vec<Entry>) -> Result<Vec<Self>> {
+impl EntryColumns {
+    /// Converts entries to columns. It fails if a batch names a variant twice.
+    pub(crate) fn all(entries: Vec<Entry>) -> Result<Vec<Self>> {
         entries.into_iter().map(Self::of).collect()
     }
 
@@ -83,16 +109,16 @@ impl Content {
         Ok(Self { kind: kind.into(), name, variants, note, body })
     }
 
-    /// The batch's variants, as 64-bit words of a bitmap.
-    pub fn words(&self) -> Vec<(u32, i64)> {
+    /// Returns a batch's variants as the indices and values of 64-bit bitmap words.
+    pub(crate) fn words(&self) -> Vec<(u32, i64)> {
         serde_json::from_str(&self.variants).unwrap_or_default()
     }
 
-    pub fn variant_count(&self) -> u64 {
+    pub(crate) fn variant_count(&self) -> u64 {
         self.words().iter().map(|(_, bits)| u64::from(bits.count_ones())).sum()
     }
 
-    pub fn digest(&self) -> Digest {
+    pub(crate) fn digest(&self) -> Digest {
         let body = Digest::of_bytes("cofit ledger body", &self.body);
         Digest::of(
             "cofit ledger entry",
@@ -116,17 +142,19 @@ impl HashChain for LedgerPosition {
     }
 }
 
-/// An entry in its place in the chain.
+/// A stored entry, with its position in the hash chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerRecord {
+    /// The sequence number and hash of this entry.
     pub position: LedgerPosition,
-    /// The hash of the position before.
+    /// The hash of the preceding position.
     pub previous: Digest,
-    pub(crate) content: Content,
+    pub(crate) content: EntryColumns,
 }
 
 impl LedgerRecord {
-    pub(crate) fn checked(self) -> Result<Self> {
+    /// Returns the record if its hash matches its content and the preceding hash.
+    pub(crate) fn verified(self) -> Result<Self> {
         let sequence = self.position.sequence;
         let before = LedgerPosition { sequence: sequence.saturating_sub(1), hash: self.previous };
         if before.followed_by(self.content.digest()) != self.position {
@@ -135,9 +163,10 @@ impl LedgerRecord {
         Ok(self)
     }
 
+    /// Returns the entry that was appended to make this record.
     pub fn into_entry(self) -> Entry {
         let words = self.content.words();
-        let Content { kind, name, note, body, .. } = self.content;
+        let EntryColumns { kind, name, note, body, .. } = self.content;
         match kind.as_str() {
             EVENT => Entry::Event { key: name, body },
             DOCUMENT => Entry::Document { key: name.unwrap_or_default(), body },
@@ -152,8 +181,9 @@ impl LedgerRecord {
     }
 }
 
-/// Takes records for as long as their bodies fit in `max_bytes`, and always the first.
-pub(crate) fn take_fitting(
+/// Verifies and collects records until their bodies would exceed `max_bytes`. The first record is
+/// always included.
+pub(crate) fn take_within_bytes(
     records: impl Iterator<Item = Result<LedgerRecord>>,
     max_bytes: usize,
 ) -> Result<Vec<LedgerRecord>> {
@@ -164,12 +194,12 @@ pub(crate) fn take_fitting(
         if bytes > max_bytes && !taken.is_empty() {
             break;
         }
-        taken.push(record.checked()?);
+        taken.push(record.verified()?);
     }
     Ok(taken)
 }
 
-/// Lays rows of the `claims` table out as one bitmap.
+/// Assembles rows of the `claims` table into one bitmap.
 pub(crate) fn bitmap(claims: impl IntoIterator<Item = (u32, i64)>) -> Result<Vec<u64>> {
     let mut words = Vec::new();
     for (word, bits) in claims {
@@ -183,22 +213,24 @@ pub(crate) fn bitmap(claims: impl IntoIterator<Item = (u32, i64)>) -> Result<Vec
     Ok(words)
 }
 
-/// SQL integers are signed, and callers say "no limit" with `u64::MAX`.
-pub(crate) fn signed(value: u64) -> i64 {
+/// Converts to SQL's signed integer. It saturates, because callers pass `u64::MAX` for "no limit".
+pub(crate) fn to_sql_integer(value: u64) -> i64 {
     value.try_into().unwrap_or(i64::MAX)
 }
 
-/// The newest position that a handle has been told is durable. Every later call checks that the
-/// database still has it, which notices one that was replaced under a running process.
+/// The newest position that the database has reported as durable to one handle.
+///
+/// Every later call checks that the database still contains it. This detects a database that was
+/// replaced by an older copy while the process was running.
 #[derive(Default)]
-pub(crate) struct Acknowledged(Mutex<LedgerPosition>);
+pub(crate) struct AcknowledgedPosition(Mutex<LedgerPosition>);
 
-impl Acknowledged {
-    pub fn get(&self) -> LedgerPosition {
+impl AcknowledgedPosition {
+    pub(crate) fn get(&self) -> LedgerPosition {
         *self.0.lock().expect("no panic under this lock")
     }
 
-    pub fn raise(&self, position: LedgerPosition) {
+    pub(crate) fn raise(&self, position: LedgerPosition) {
         let mut newest = self.0.lock().expect("no panic under this lock");
         if position.sequence > newest.sequence {
             *newest = position;

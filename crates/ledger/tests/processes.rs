@@ -1,4 +1,4 @@
-//! The embedded ledger among real processes: paused, killed, and on a full disk.
+//! Tests the SQLite back end with real processes that are paused, killed, or out of disk space.
 
 use std::io::{BufRead, BufReader, Lines};
 use std::path::Path;
@@ -12,20 +12,20 @@ const PAUSES: usize = 100;
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
-    if arguments.first() != Some(&"write-without-keepers") {
+    if arguments.first() != Some(&"write-without-helpers") {
         cofit_ledger::run_helper_if_asked();
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         match arguments[..] {
-            ["write" | "write-without-keepers", directory] => write(Path::new(directory)).await,
+            ["write" | "write-without-helpers", directory] => write(Path::new(directory)).await,
             ["fill", directory] => fill(Path::new(directory)).await,
             ["--list", ..] => {}
             _ => {
                 a_paused_writer_blocks_nobody().await;
-                without_keepers_it_would().await;
+                a_paused_writer_without_helpers_blocks_others().await;
                 a_killed_writer_loses_nothing_acknowledged().await;
-                a_full_disk_is_named_and_passes();
+                a_full_disk_is_reported_and_recovered_from();
             }
         }
     });
@@ -84,9 +84,9 @@ async fn a_paused_writer_blocks_nobody() {
 }
 
 /// Shows that the pauses above do land in the middle of commits.
-async fn without_keepers_it_would() {
+async fn a_paused_writer_without_helpers_blocks_others() {
     let directory = tempfile::tempdir().unwrap();
-    let mut writer = Writer::start("write-without-keepers", directory.path());
+    let mut writer = Writer::start("write-without-helpers", directory.path());
     SqliteLedger::open(directory.path()).await.unwrap();
     let probe = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
     probe.busy_timeout(Duration::from_millis(500)).unwrap();
@@ -96,7 +96,10 @@ async fn without_keepers_it_would() {
         writer.signal("CONT");
         blocked
     });
-    println!("test without_keepers_it_would ... ok (at pause {})", blocked.unwrap() + 1);
+    println!(
+        "test a_paused_writer_without_helpers_blocks_others ... ok (at pause {})",
+        blocked.unwrap() + 1
+    );
 }
 
 async fn a_killed_writer_loses_nothing_acknowledged() {
@@ -113,7 +116,7 @@ async fn a_killed_writer_loses_nothing_acknowledged() {
     println!("test a_killed_writer_loses_nothing_acknowledged ... ok");
 }
 
-fn a_full_disk_is_named_and_passes() {
+fn a_full_disk_is_reported_and_recovered_from() {
     let directory = tempfile::tempdir().unwrap();
     let on_a_small_disk = |then: &str| {
         let script = format!(r#"mount -t tmpfs -o size=4m tmpfs "$1" && {then}"#);
@@ -122,17 +125,19 @@ fn a_full_disk_is_named_and_passes() {
         command.arg(directory.path()).status().is_ok_and(|status| status.success())
     };
     if !on_a_small_disk("true") {
-        return println!("test a_full_disk_is_named_and_passes ... NOT RUN: cannot mount a tmpfs");
+        return println!(
+            "test a_full_disk_is_reported_and_recovered_from ... NOT RUN: cannot mount a tmpfs"
+        );
     }
     assert!(on_a_small_disk(r#""$0" fill "$1""#));
-    println!("test a_full_disk_is_named_and_passes ... ok");
+    println!("test a_full_disk_is_reported_and_recovered_from ... ok");
 }
 
 async fn fill(directory: &Path) {
     let ledger = SqliteLedger::open(directory).await.unwrap();
     let head = ledger.append(None, entry()).await.unwrap();
-    let ballast = directory.join("ballast");
-    std::fs::write(&ballast, vec![0; 8 << 20]).unwrap_err();
+    let filler = directory.join("ballast");
+    std::fs::write(&filler, vec![0; 8 << 20]).unwrap_err();
 
     let restarted = SqliteLedger::open(directory).await.unwrap();
     for ledger in [&ledger, &restarted] {
@@ -140,6 +145,6 @@ async fn fill(directory: &Path) {
         assert!(matches!(outcome, Err(LedgerError::DiskFull(_))), "{outcome:?}");
         assert_eq!(ledger.head().await, Ok(head));
     }
-    std::fs::remove_file(ballast).unwrap();
+    std::fs::remove_file(filler).unwrap();
     assert_eq!(ledger.append(None, entry()).await.unwrap().sequence, head.sequence + 1);
 }

@@ -1,7 +1,7 @@
-//! The ledger on PostgreSQL, following its primary from host to host.
+//! The back end on PostgreSQL, which finds the primary again after a failover.
 
+mod connection;
 mod queries;
-mod session;
 mod tls;
 mod url;
 
@@ -14,56 +14,74 @@ use async_trait::async_trait;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::record::{Acknowledged, Content};
+use crate::record::{AcknowledgedPosition, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
+use connection::PrimaryConnection;
 use queries::Queries;
-use session::Session;
 
-const LONGEST_FAILOVER: Duration = Duration::from_secs(60);
+/// How long [`PostgresLedger::open`] waits for one of several hosts to become the primary.
+const MAX_FAILOVER_WAIT: Duration = Duration::from_secs(60);
 
-/// An idle session, and the count of failures when it was opened.
-type Lane = Mutex<Option<(Session, u64)>>;
+/// Holds an idle connection, with the ledger's count of failures when it was opened.
+type ConnectionSlot = Mutex<Option<(PrimaryConnection, u64)>>;
 
+/// A ledger in a PostgreSQL database, which coordinators on several machines can share.
+///
+/// Reads and writes use separate connections, so that a read does not queue behind a commit.
 pub struct PostgresLedger {
-    hosts: Vec<url::Host>,
-    writes: Lane,
-    reads: Lane,
-    /// A failure on either lane sends both to look for the primary again.
+    hosts: Vec<url::PostgresHost>,
+    writes: ConnectionSlot,
+    reads: ConnectionSlot,
+    /// Counts failed calls. A failure on either connection makes both look for the primary again.
     failures: AtomicU64,
-    acknowledged: Acknowledged,
+    acknowledged: AcknowledgedPosition,
 }
 
-/// The use of a lane for one call. If the call is dropped halfway, so is its session.
-struct Turn<'a> {
+/// Exclusive use of a connection for one call.
+///
+/// Only `finish` puts the connection back, so a cancelled call closes it instead of leaving it in
+/// the middle of a statement.
+struct ConnectionGuard<'a> {
     ledger: &'a PostgresLedger,
-    lane: MutexGuard<'a, Option<(Session, u64)>>,
-    session: Session,
+    slot: MutexGuard<'a, Option<(PrimaryConnection, u64)>>,
+    connection: PrimaryConnection,
     failures: u64,
 }
 
-/// Reads a URL as [`PostgresLedger::open`] does, and connects to nothing.
+/// Parses a URL as [`PostgresLedger::open`] does, without connecting.
+///
+/// # Errors
+///
+/// Returns [`LedgerError::Unavailable`] if the URL or the TLS files that it names are invalid.
 pub fn check_url(url: &str) -> Result<()> {
     url::hosts(url).map(drop)
 }
 
 impl PostgresLedger {
-    /// Opens the ledger in the URL's database, creating the schema `cofit` if need be.
-    /// With several hosts, it waits out a failover.
+    /// Opens the ledger in the URL's database, and creates the schema `cofit` if it is missing.
+    ///
+    /// If the URL has several hosts, it retries for a minute in case a failover is in progress.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the URL is invalid, no host is a reachable primary, or the schema is damaged or has
+    /// another version.
     pub async fn open(url: &str) -> Result<Self> {
         let ledger = Self {
             hosts: url::hosts(url)?,
-            writes: Lane::default(),
-            reads: Lane::default(),
+            writes: ConnectionSlot::default(),
+            reads: ConnectionSlot::default(),
             failures: AtomicU64::new(0),
-            acknowledged: Acknowledged::default(),
+            acknowledged: AcknowledgedPosition::default(),
         };
-        let (deadline, mut warned) = (Instant::now() + LONGEST_FAILOVER, false);
+        let (deadline, mut warned) = (Instant::now() + MAX_FAILOVER_WAIT, false);
         while let Err(error) = ledger.prepare().await {
-            let passing = matches!(error, LedgerError::Unavailable(_)) && ledger.hosts.len() > 1;
-            if !passing || Instant::now() > deadline {
+            let may_be_failover =
+                matches!(error, LedgerError::Unavailable(_)) && ledger.hosts.len() > 1;
+            if !may_be_failover || Instant::now() > deadline {
                 return Err(error);
             }
             if !std::mem::replace(&mut warned, true) {
@@ -75,73 +93,77 @@ impl PostgresLedger {
     }
 
     async fn prepare(&self) -> Result<()> {
-        let turn = self.turn(&self.writes).await?;
-        turn.queries().create().await?;
-        if self.hosts.len() > 1 && !turn.queries().is_replicated().await? {
+        let guard = self.acquire(&self.writes).await?;
+        guard.queries().create().await?;
+        if self.hosts.len() > 1 && !guard.queries().is_replicated().await? {
             tracing::warn!(
                 "the ledger's primary waits for no replica, so a failover can lose published \
                  results; set synchronous_standby_names"
             );
         }
-        turn.end(Ok(()))
+        guard.finish(Ok(()))
     }
 
-    async fn turn<'a>(&'a self, lane: &'a Lane) -> Result<Turn<'a>> {
-        let mut lane = lane.lock().await;
+    async fn acquire<'a>(&'a self, slot: &'a ConnectionSlot) -> Result<ConnectionGuard<'a>> {
+        let mut slot = slot.lock().await;
         let failures = self.failures.load(Ordering::Relaxed);
-        let session = match lane.take() {
-            Some((session, opened)) if opened == failures && !session.is_closed() => session,
-            _ => Session::to_primary(&self.hosts).await?,
+        let connection = match slot.take() {
+            Some((connection, opened)) if opened == failures && !connection.is_closed() => {
+                connection
+            }
+            _ => PrimaryConnection::to_primary(&self.hosts).await?,
         };
-        Ok(Turn { ledger: self, lane, session, failures })
+        Ok(ConnectionGuard { ledger: self, slot, connection, failures })
     }
 }
 
-impl Turn<'_> {
+impl ConnectionGuard<'_> {
     fn queries(&self) -> Queries<'_> {
-        Queries { session: &self.session, acknowledged: &self.ledger.acknowledged }
+        Queries { connection: &self.connection, acknowledged: &self.ledger.acknowledged }
     }
 
-    fn end<T>(mut self, result: Result<T>) -> Result<T> {
+    /// Puts the connection back in its slot, unless `result` suggests that the primary has changed.
+    fn finish<T>(mut self, result: Result<T>) -> Result<T> {
         if matches!(result, Err(LedgerError::Unavailable(_) | LedgerError::Corrupt(_))) {
             self.ledger.failures.fetch_add(1, Ordering::Relaxed);
         } else {
-            *self.lane = Some((self.session, self.failures));
+            *self.slot = Some((self.connection, self.failures));
         }
         result
     }
 }
 
-/// Runs one of [`Queries`]' methods on a lane. (A closure would do, if its future could be `Send`.)
-macro_rules! on_lane {
-    ($ledger:ident.$lane:ident, $method:ident($($argument:expr),*)) => {{
-        let turn = $ledger.turn(&$ledger.$lane).await?;
-        let result = turn.queries().$method($($argument),*).await;
-        turn.end(result)
+/// Runs a method of [`Queries`] on the connection in a slot. This is a macro because the future of
+/// an async closure cannot be required to be `Send`.
+macro_rules! with_connection {
+    ($ledger:ident.$slot:ident, $method:ident($($argument:expr),*)) => {{
+        let guard = $ledger.acquire(&$ledger.$slot).await?;
+        let result = guard.queries().$method($($argument),*).await;
+        guard.finish(result)
     }};
 }
 
 #[async_trait]
 impl Ledger for PostgresLedger {
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
-        let contents = Content::all(entries)?;
-        on_lane!(self.writes, append(fence, &contents))
+        let contents = EntryColumns::all(entries)?;
+        with_connection!(self.writes, append(fence, &contents))
     }
 
     async fn head(&self) -> Result<LedgerPosition> {
-        on_lane!(self.reads, durable(u64::MAX))
+        with_connection!(self.reads, durable(u64::MAX))
     }
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
-        on_lane!(self.writes, confirm(witnessed))
+        with_connection!(self.writes, confirm(witnessed))
     }
 
     async fn witnessed(&self) -> Result<u64> {
-        on_lane!(self.reads, witnessed())
+        with_connection!(self.reads, witnessed())
     }
 
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
-        on_lane!(self.reads, contains(position))
+        with_connection!(self.reads, contains(position))
     }
 
     async fn records(
@@ -151,34 +173,34 @@ impl Ledger for PostgresLedger {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
-        on_lane!(self.reads, records(&selection, after, upto, max_bytes))
+        with_connection!(self.reads, records(&selection, after, upto, max_bytes))
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        on_lane!(self.reads, progress(scan, upto))
+        with_connection!(self.reads, progress(scan, upto))
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
-        on_lane!(self.reads, published(scan))
+        with_connection!(self.reads, published(scan))
     }
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
-        on_lane!(self.writes, lease(name, holder, ttl))
+        with_connection!(self.writes, lease(name, holder, ttl))
     }
 
     async fn release(&self, lease: &Lease) -> Result<()> {
-        on_lane!(self.writes, release(lease))
+        with_connection!(self.writes, release(lease))
     }
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
-        on_lane!(self.reads, leases())
+        with_connection!(self.reads, leases())
     }
 }
 
-/// The driver keeps what is useful in an error's source.
-fn explain(error: &tokio_postgres::Error) -> String {
+/// Describes a driver error, including its source, where the driver keeps the useful detail.
+fn describe_error(error: &tokio_postgres::Error) -> String {
     match (error.as_db_error(), error.source()) {
-        (Some(refusal), _) => refusal.message().into(),
+        (Some(database_error), _) => database_error.message().into(),
         (None, Some(source)) => format!("{error}: {source}"),
         (None, None) => error.to_string(),
     }

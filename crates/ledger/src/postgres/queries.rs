@@ -1,5 +1,8 @@
-//! The SQL. Every write names the newest position that this handle knows to be durable, and every
-//! read stops at such a position, so no caller ever sees an entry that a failover could take back.
+//! The SQL statements of the PostgreSQL back end.
+//!
+//! Every write passes the newest position that this handle knows to be durable, so that the server
+//! can detect a rollback. Every read stops at a durable position, so that no caller sees an entry
+//! that a failover could lose.
 
 use std::time::Duration;
 
@@ -7,23 +10,24 @@ use cofit_core::{Digest, LedgerPosition};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
-use super::session::{Parameter, Session};
-use crate::record::{Acknowledged, Content, bitmap, signed};
+use super::connection::{PrimaryConnection, SqlParameter};
+use crate::record::{AcknowledgedPosition, EntryColumns, bitmap, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
 const SCHEMA_VERSION: i64 = 1;
-const RECORD: &str = "sequence, hash, previous, kind, name, variants, note, body";
-/// One statement's rows; a longer read takes several.
-const PAGE_ROWS: usize = 1000;
+const RECORD_COLUMNS: &str = "sequence, hash, previous, kind, name, variants, note, body";
+/// The most rows that one statement returns. A longer read uses several statements.
+const MAX_PAGE_ROWS: usize = 1000;
 
+/// The ledger's operations on one connection.
 #[derive(Clone, Copy)]
-pub struct Queries<'a> {
-    pub session: &'a Session,
-    pub acknowledged: &'a Acknowledged,
+pub(super) struct Queries<'a> {
+    pub connection: &'a PrimaryConnection,
+    pub acknowledged: &'a AcknowledgedPosition,
 }
 
 impl Queries<'_> {
-    pub async fn create(self) -> Result<()> {
+    pub(super) async fn create(self) -> Result<()> {
         let create = concat!(
             "SELECT pg_advisory_xact_lock(hashtext('cofit'));
              DO $create$ BEGIN IF NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'cofit')
@@ -31,37 +35,40 @@ impl Queries<'_> {
             include_str!("schema.sql"),
             "$schema$; END IF; END $create$"
         );
-        self.session.script(create).await?;
-        let row = self.session.row("SELECT version FROM cofit.watermark", &[], 0).await?;
+        self.connection.script(create).await?;
+        let row = self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await?;
         match column(&row, 0)? {
             SCHEMA_VERSION => Ok(()),
-            version => Err(LedgerError::other_version(version, SCHEMA_VERSION)),
+            version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
         }
     }
 
-    pub async fn is_replicated(self) -> Result<bool> {
+    pub(super) async fn is_replicated(self) -> Result<bool> {
         let sql = "SELECT current_setting('synchronous_standby_names') <> ''";
-        column(&self.session.row(sql, &[], 0).await?, 0)
+        column(&self.connection.row(sql, &[], 0).await?, 0)
     }
 
-    /// CallStats one of the schema's writing functions, and gives the durable head and its value.
+    /// Calls one of the schema's writing functions, and returns the durable head and the function's
+    /// value. `bytes` is the approximate size of the arguments.
     async fn write(
         self,
         function: &str,
-        arguments: &[Parameter<'_>],
+        arguments: &[SqlParameter<'_>],
         bytes: usize,
     ) -> Result<(LedgerPosition, Option<u64>)> {
         let known = self.acknowledged.get();
-        let (sequence, hash) = (signed(known.sequence), known.hash.0);
-        let mut given: Vec<Parameter> = vec![(&sequence, Type::INT8), (&hash, Type::BYTEA)];
-        given.extend_from_slice(arguments);
-        let places = (1..=given.len()).map(|n| format!("${n}")).collect::<Vec<_>>().join(", ");
-        let sql = format!("SELECT sequence, hash, outcome, value FROM cofit.{function}({places})");
-        let row = self.session.row(&sql, &given, bytes).await?;
+        let (sequence, hash) = (to_sql_integer(known.sequence), known.hash.0);
+        let mut parameters: Vec<SqlParameter> = vec![(&sequence, Type::INT8), (&hash, Type::BYTEA)];
+        parameters.extend_from_slice(arguments);
+        let placeholders =
+            (1..=parameters.len()).map(|n| format!("${n}")).collect::<Vec<_>>().join(", ");
+        let sql =
+            format!("SELECT sequence, hash, outcome, value FROM cofit.{function}({placeholders})");
+        let row = self.connection.row(&sql, &parameters, bytes).await?;
         let (head, outcome) = (position(&row)?, column(&row, 2)?);
         let value = column::<Option<i64>>(&row, 3)?.map(|value| value as u64);
         if outcome == "gone back" {
-            return Err(LedgerError::gone_back(known));
+            return Err(LedgerError::rolled_back(known));
         }
         self.acknowledged.raise(head);
         match outcome {
@@ -72,21 +79,24 @@ impl Queries<'_> {
         }
     }
 
-    pub async fn append(
+    pub(super) async fn append(
         self,
         fence: Option<&Lease>,
-        contents: &[Content],
+        contents: &[EntryColumns],
     ) -> Result<LedgerPosition> {
-        fn each<'a, T>(contents: &'a [Content], field: impl Fn(&'a Content) -> T) -> Vec<T> {
+        fn each<'a, T>(
+            contents: &'a [EntryColumns],
+            field: impl Fn(&'a EntryColumns) -> T,
+        ) -> Vec<T> {
             contents.iter().map(field).collect()
         }
-        let arguments: [Parameter; 9] = [
+        let arguments: [SqlParameter; 9] = [
             (&fence.map(|lease| &lease.name), Type::TEXT),
-            (&fence.map(|lease| signed(lease.token)), Type::INT8),
+            (&fence.map(|lease| to_sql_integer(lease.token)), Type::INT8),
             (&each(contents, |c| &c.kind), Type::TEXT_ARRAY),
             (&each(contents, |c| &c.name), Type::TEXT_ARRAY),
             (&each(contents, |c| &c.variants), Type::TEXT_ARRAY),
-            (&each(contents, |c| signed(c.variant_count())), Type::INT8_ARRAY),
+            (&each(contents, |c| to_sql_integer(c.variant_count())), Type::INT8_ARRAY),
             (&each(contents, |c| c.digest().0), Type::BYTEA_ARRAY),
             (&each(contents, |c| &c.note), Type::BYTEA_ARRAY),
             (&each(contents, |c| &c.body), Type::BYTEA_ARRAY),
@@ -95,59 +105,69 @@ impl Queries<'_> {
         Ok(self.write("append", &arguments, bytes).await?.0)
     }
 
-    pub async fn confirm(self, mark: u64) -> Result<Confirmed> {
-        let (head, witnessed) = self.write("confirm", &[(&signed(mark), Type::INT8)], 0).await?;
+    pub(super) async fn confirm(self, watermark: u64) -> Result<Confirmed> {
+        let (head, witnessed) =
+            self.write("confirm", &[(&to_sql_integer(watermark), Type::INT8)], 0).await?;
         Ok(Confirmed { head, witnessed: witnessed.unwrap_or_default() })
     }
 
-    pub async fn lease(self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
-        let arguments: [Parameter; 3] =
+    pub(super) async fn lease(
+        self,
+        name: &str,
+        holder: &str,
+        ttl: Duration,
+    ) -> Result<Option<Lease>> {
+        let arguments: [SqlParameter; 3] =
             [(&name, Type::TEXT), (&holder, Type::TEXT), (&ttl.as_secs_f64(), Type::FLOAT8)];
         let (_, token) = self.write("lease", &arguments, 0).await?;
         Ok(token.map(|token| Lease { name: name.into(), token }))
     }
 
-    pub async fn release(self, lease: &Lease) -> Result<()> {
-        let arguments: [Parameter; 2] =
-            [(&lease.name, Type::TEXT), (&signed(lease.token), Type::INT8)];
+    pub(super) async fn release(self, lease: &Lease) -> Result<()> {
+        let arguments: [SqlParameter; 2] =
+            [(&lease.name, Type::TEXT), (&to_sql_integer(lease.token), Type::INT8)];
         self.write("release", &arguments, 0).await.map(|_| ())
     }
 
-    /// A durable position on this server: its head, or any that is at least `enough`.
-    pub async fn durable(self, enough: u64) -> Result<LedgerPosition> {
+    /// Returns a durable position on this server: its head, or one whose sequence number is at
+    /// least `enough`.
+    pub(super) async fn durable(self, enough: u64) -> Result<LedgerPosition> {
         let known = self.acknowledged.get();
-        let (head, has_known) = self.look_for(known).await?;
+        let (head, has_known) = self.head_and_contains(known).await?;
         if has_known && (head == known || known.sequence >= enough) {
             return Ok(known);
         }
-        // Only the true primary can commit, so a deposed one is never taken for a ledger gone back.
+        // Only the current primary can commit, so a former primary that lacks entries is never
+        // mistaken for a ledger that was rolled back.
         Ok(self.confirm(0).await?.head)
     }
 
-    async fn look_for(self, sought: LedgerPosition) -> Result<(LedgerPosition, bool)> {
+    /// Returns the server's head, which may not be durable yet, and whether the server has
+    /// `sought`.
+    async fn head_and_contains(self, sought: LedgerPosition) -> Result<(LedgerPosition, bool)> {
         let sql = "SELECT sequence, hash, cofit.contains($1, $2) FROM cofit.head()";
-        let given: [Parameter; 2] =
-            [(&signed(sought.sequence), Type::INT8), (&sought.hash.0, Type::BYTEA)];
-        let row = self.session.row(sql, &given, 0).await?;
+        let parameters: [SqlParameter; 2] =
+            [(&to_sql_integer(sought.sequence), Type::INT8), (&sought.hash.0, Type::BYTEA)];
+        let row = self.connection.row(sql, &parameters, 0).await?;
         Ok((position(&row)?, column(&row, 2)?))
     }
 
-    pub async fn contains(self, sought: LedgerPosition) -> Result<bool> {
+    pub(super) async fn contains(self, sought: LedgerPosition) -> Result<bool> {
         let durable = self.durable(sought.sequence).await?;
         if sought.sequence > durable.sequence
             && sought.sequence > self.confirm(0).await?.head.sequence
         {
             return Ok(false);
         }
-        Ok(self.look_for(sought).await?.1)
+        Ok(self.head_and_contains(sought).await?.1)
     }
 
-    pub async fn witnessed(self) -> Result<u64> {
+    pub(super) async fn witnessed(self) -> Result<u64> {
         self.durable(0).await?;
-        count(&self.session.row("SELECT witnessed FROM cofit.watermark", &[], 0).await?, 0)
+        count(&self.connection.row("SELECT witnessed FROM cofit.watermark", &[], 0).await?, 0)
     }
 
-    pub async fn records(
+    pub(super) async fn records(
         self,
         selection: &RecordFilter,
         mut after: u64,
@@ -157,7 +177,8 @@ impl Queries<'_> {
         let upto = upto.min(self.durable(upto).await?.sequence);
         let (mut records, mut taken_bytes) = (Vec::new(), 0);
         loop {
-            // Sizes come first, so that neither the answer nor its deadline is a guess.
+            // The sizes are read first, to choose the rows that fit and the timeout for reading
+            // them.
             let sizes =
                 self.page("sequence, length(body)::bigint", selection, after, upto, 0).await?;
             let (mut rows, mut bytes, mut last) = (0, 0, after);
@@ -169,11 +190,11 @@ impl Queries<'_> {
                 (rows, bytes, last) = (rows + 1, bytes + size, count(row, 0)?);
             }
             if rows > 0 {
-                for row in self.page(RECORD, selection, after, last, bytes).await? {
+                for row in self.page(RECORD_COLUMNS, selection, after, last, bytes).await? {
                     records.push(record(&row)?);
                 }
             }
-            if rows < PAGE_ROWS {
+            if rows < MAX_PAGE_ROWS {
                 return Ok(records);
             }
             (after, taken_bytes) = (last, taken_bytes + bytes);
@@ -192,24 +213,29 @@ impl Queries<'_> {
         let sql = format!(
             "SELECT {columns} FROM cofit.entries
              WHERE ($1 IS NULL OR kind = $1) AND ($2 IS NULL OR name = $2)
-                AND sequence > $3 AND sequence <= $4 ORDER BY sequence LIMIT {PAGE_ROWS}"
+                AND sequence > $3 AND sequence <= $4 ORDER BY sequence LIMIT {MAX_PAGE_ROWS}"
         );
-        let given: [Parameter; 4] = [
+        let parameters: [SqlParameter; 4] = [
             (&kind, Type::TEXT),
             (&name, Type::TEXT),
-            (&signed(after), Type::INT8),
-            (&signed(upto), Type::INT8),
+            (&to_sql_integer(after), Type::INT8),
+            (&to_sql_integer(upto), Type::INT8),
         ];
-        self.session.rows(&sql, &given, bytes).await
+        self.connection.rows(&sql, &parameters, bytes).await
     }
 
-    pub async fn progress(self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        let upto = signed(upto.min(self.durable(upto).await?.sequence));
+    pub(super) async fn progress(self, scan: &str, upto: u64) -> Result<PublishedCount> {
+        let upto = to_sql_integer(upto.min(self.durable(upto).await?.sequence));
         let sql = format!(
-            "SELECT {RECORD}, published FROM cofit.entries
+            "SELECT {RECORD_COLUMNS}, published FROM cofit.entries
              WHERE kind = 'batch' AND name = $1 AND sequence <= $2 ORDER BY sequence DESC LIMIT 1"
         );
-        match self.session.rows(&sql, &[(&scan, Type::TEXT), (&upto, Type::INT8)], 0).await?.pop() {
+        match self
+            .connection
+            .rows(&sql, &[(&scan, Type::TEXT), (&upto, Type::INT8)], 0)
+            .await?
+            .pop()
+        {
             Some(row) => {
                 Ok(PublishedCount { published: count(&row, 8)?, note: record(&row)?.content.note })
             }
@@ -217,20 +243,20 @@ impl Queries<'_> {
         }
     }
 
-    pub async fn published(self, scan: &str) -> Result<Vec<u64>> {
-        let upto = signed(self.durable(u64::MAX).await?.sequence);
+    pub(super) async fn published(self, scan: &str) -> Result<Vec<u64>> {
+        let upto = to_sql_integer(self.durable(u64::MAX).await?.sequence);
         let sql = "SELECT word::bigint, bits FROM cofit.claims WHERE scan = $1 AND sequence <= $2";
-        let given: [Parameter; 2] = [(&scan, Type::TEXT), (&upto, Type::INT8)];
-        let rows = self.session.rows(sql, &given, 16 << 20).await?;
+        let parameters: [SqlParameter; 2] = [(&scan, Type::TEXT), (&upto, Type::INT8)];
+        let rows = self.connection.rows(sql, &parameters, 16 << 20).await?;
         let claims = rows.iter().map(|row| Ok((count(row, 0)? as u32, column(row, 1)?)));
         bitmap(claims.collect::<Result<Vec<_>>>()?)
     }
 
-    pub async fn leases(self) -> Result<Vec<(String, String)>> {
+    pub(super) async fn leases(self) -> Result<Vec<(String, String)>> {
         self.durable(0).await?;
         let sql = "SELECT name, holder FROM cofit.leases WHERE holder IS NOT NULL
                    AND renewed <= clock_timestamp() AND expires > clock_timestamp() ORDER BY name";
-        let rows = self.session.rows(sql, &[], 0).await?;
+        let rows = self.connection.rows(sql, &[], 0).await?;
         rows.iter().map(|row| Ok((column(row, 0)?, column(row, 1)?))).collect()
     }
 }
@@ -252,12 +278,12 @@ fn position(row: &Row) -> Result<LedgerPosition> {
 }
 
 fn record(row: &Row) -> Result<LedgerRecord> {
-    let content = Content {
+    let content = EntryColumns {
         kind: column(row, 3)?,
         name: column(row, 4)?,
         variants: column(row, 5)?,
         note: column(row, 6)?,
         body: column(row, 7)?,
     };
-    LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content }.checked()
+    LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content }.verified()
 }

@@ -1,4 +1,4 @@
-//! libpq's `sslmode`s on rustls.
+//! Implements libpq's `sslmode` settings with rustls.
 
 use std::sync::Arc;
 
@@ -12,8 +12,9 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, Signatur
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+/// The URL parameters `sslmode`, `sslrootcert`, `sslcert` and `sslkey`.
 #[derive(Default)]
-pub struct TlsOptions {
+pub(super) struct TlsOptions {
     pub mode: Option<String>,
     pub roots: Option<String>,
     pub certificate: Option<String>,
@@ -21,7 +22,7 @@ pub struct TlsOptions {
 }
 
 impl TlsOptions {
-    pub fn connector(&self) -> Result<(SslMode, MakeRustlsConnect), String> {
+    pub(super) fn connector(&self) -> Result<(SslMode, MakeRustlsConnect), String> {
         let default = if self.roots.is_some() { "verify-full" } else { "prefer" };
         let asked = self.mode.as_deref().unwrap_or(default);
         let mode = match asked {
@@ -37,7 +38,7 @@ impl TlsOptions {
         };
         #[allow(deprecated, reason = "one provider for the whole program, as in the transport")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier = Verifier {
+        let verifier = LibpqVerifier {
             roots,
             check_name: asked == "verify-full",
             algorithms: provider.signature_verification_algorithms,
@@ -65,16 +66,18 @@ fn certificates(path: &str) -> Result<Vec<CertificateDer<'static>>, String> {
     read.map_err(|error| format!("{path}: {error}"))
 }
 
-/// Without roots the certificate is not checked, as in libpq; `channel_binding=require` then
-/// authenticates the server by the password.
+/// Verifies a server's certificate as libpq does.
+///
+/// Without root certificates, any certificate is accepted. `channel_binding=require` can then
+/// authenticate the server through the password.
 #[derive(Debug)]
-struct Verifier {
+struct LibpqVerifier {
     roots: Option<Vec<CertificateDer<'static>>>,
     check_name: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl ServerCertVerifier for Verifier {
+impl ServerCertVerifier for LibpqVerifier {
     fn verify_server_cert(
         &self,
         leaf: &CertificateDer,
@@ -85,7 +88,7 @@ impl ServerCertVerifier for Verifier {
     ) -> Result<ServerCertVerified, Error> {
         let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
         let parsed = ParsedCertificate::try_from(leaf)?;
-        // PostgreSQL's manual has a self-signed certificate serve as its own root.
+        // PostgreSQL's manual allows a self-signed certificate to be its own root.
         if !roots.iter().any(|root| root == leaf) {
             let mut store = RootCertStore::empty();
             store.add_parsable_certificates(roots.iter().cloned());

@@ -1,4 +1,5 @@
-//! `postgres://user:password@h1:port,h2:port/database?sslmode=...`, as libpq reads it.
+//! Parses libpq's URLs, such as
+//! `postgres://user:password@h1:port,h2:port/database?sslmode=require`.
 
 use std::fmt;
 
@@ -11,15 +12,16 @@ use super::tls::TlsOptions;
 use crate::{LedgerError, Result};
 
 /// One of the servers that may be the primary.
-pub struct Host {
+pub(super) struct PostgresHost {
     pub name: String,
     pub config: Config,
     pub tls: MakeRustlsConnect,
 }
 
-/// Errors never quote the URL, which holds a password.
-pub fn hosts(url: &str) -> Result<Vec<Host>> {
-    let (scheme, rest) = url.split_once("://").ok_or_else(|| bad("it has no scheme"))?;
+/// Returns the connection settings for each host in `url`. Errors never quote the URL, because it
+/// may contain a password.
+pub(super) fn hosts(url: &str) -> Result<Vec<PostgresHost>> {
+    let (scheme, rest) = url.split_once("://").ok_or_else(|| invalid_url("it has no scheme"))?;
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (login, rest) = rest.split_at(rest.rfind('@').map_or(0, |at| at + 1));
     let (names, database) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
@@ -37,21 +39,22 @@ pub fn hosts(url: &str) -> Result<Vec<Host>> {
             _ => passed_on.push(parameter),
         }
     }
-    let (mode, tls) = options.connector().map_err(bad)?;
+    let (mode, tls) = options.connector().map_err(invalid_url)?;
 
     let host = |name: &str| {
         let url = format!("{scheme}://{login}{name}{database}?{}", passed_on.join("&"));
-        let mut config: Config = url.parse().map_err(|error| bad(super::explain(&error)))?;
+        let mut config: Config =
+            url.parse().map_err(|error| invalid_url(super::describe_error(&error)))?;
         config.ssl_mode(mode).target_session_attrs(TargetSessionAttrs::Any);
         config.application_name("cofit");
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
-        Ok(Host { name: name.into(), config, tls: tls.clone() })
+        Ok(PostgresHost { name: name.into(), config, tls: tls.clone() })
     };
     names.split(',').map(host).collect()
 }
 
-fn bad(problem: impl fmt::Display) -> LedgerError {
-    LedgerError::Unavailable(format!("its URL needs mending: {problem}"))
+fn invalid_url(problem: impl fmt::Display) -> LedgerError {
+    LedgerError::Unavailable(format!("its URL is invalid: {problem}"))
 }

@@ -1,4 +1,4 @@
-//! The connection: opening it, noticing that its files were replaced, and one transaction a call.
+//! Opens the SQLite database, runs each request in one transaction, and detects replaced files.
 
 use cofit_core::LedgerPosition;
 use std::fs::{self, File};
@@ -11,33 +11,39 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
-use super::helper::encode;
-use super::{Request, queries};
+use super::{SqliteRequest, encode, queries};
 use crate::{LedgerError, Result};
 
-pub const FILE: &str = "ledger.sqlite";
+pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
 const SCHEMA_VERSION: i64 = 1;
-/// Short, equal pauses: with SQLite's growing ones, a busy writer starves those who wait.
-const LOCK_PAUSE: Duration = Duration::from_millis(1);
-const LOCK_ATTEMPTS: i32 = 10_000;
+/// The pause between attempts to take SQLite's lock. It is short and constant, because with
+/// SQLite's own growing pauses a busy writer starves those that wait.
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_LOCK_ATTEMPTS: i32 = 10_000;
 
-pub struct Database {
+/// A connection that is opened on demand, and again after a failure or a change of its files.
+pub(super) struct SqliteDatabase {
     directory: PathBuf,
-    open: Option<(Connection, Files)>,
+    open: Option<(Connection, FileIdentities)>,
 }
 
 /// The device and inode of the database, of its write-ahead log and of that log's index.
-type Files = [Option<(u64, u64)>; 3];
+type FileIdentities = [Option<(u64, u64)>; 3];
 
-impl Database {
-    pub fn new(directory: PathBuf) -> Self {
+impl SqliteDatabase {
+    pub(super) fn new(directory: PathBuf) -> Self {
         Self { directory, open: None }
     }
 
-    /// Runs a request, provided that the ledger still has `acknowledged`, and encodes its `Result`.
-    pub fn answer(&mut self, acknowledged: LedgerPosition, request: Request) -> Vec<u8> {
+    /// Runs a request if the ledger still contains `acknowledged`, and returns the encoded
+    /// `Result`.
+    pub(super) fn answer(
+        &mut self,
+        acknowledged: LedgerPosition,
+        request: SqliteRequest,
+    ) -> Vec<u8> {
         let result = match request {
-            Request::Create => self.create().map(|()| done(())),
+            SqliteRequest::Create => self.create().map(|()| encode_ok(())),
             request => self.transact(acknowledged, request),
         };
         result.unwrap_or_else(|mut error| {
@@ -52,9 +58,10 @@ impl Database {
         })
     }
 
-    fn files(&self) -> Files {
+    fn files(&self) -> FileIdentities {
         ["", "-wal", "-shm"].map(|suffix| {
-            let file = fs::metadata(self.directory.join(format!("{FILE}{suffix}"))).ok()?;
+            let file =
+                fs::metadata(self.directory.join(format!("{DATABASE_FILE}{suffix}"))).ok()?;
             Some((file.dev(), file.ino()))
         })
     }
@@ -62,13 +69,13 @@ impl Database {
     fn connection(&mut self) -> Result<&mut Connection> {
         let files = self.files();
         if files[0].is_none() {
-            return Err(LedgerError::Corrupt(format!("{FILE} has vanished; put it back")));
+            return Err(LedgerError::Corrupt(format!("{DATABASE_FILE} has vanished; put it back")));
         }
         // The stale connection must close first, or the two would share its locks.
         let open = match self.open.take().filter(|(_, opened)| *opened == files) {
             Some(open) => open,
             None => {
-                let connection = connect(&self.directory.join(FILE))?;
+                let connection = connect(&self.directory.join(DATABASE_FILE))?;
                 let [_, log, index] = self.files();
                 (connection, [files[0], log, index])
             }
@@ -76,7 +83,11 @@ impl Database {
         Ok(&mut self.open.insert(open).0)
     }
 
-    fn transact(&mut self, acknowledged: LedgerPosition, request: Request) -> Result<Vec<u8>> {
+    fn transact(
+        &mut self,
+        acknowledged: LedgerPosition,
+        request: SqliteRequest,
+    ) -> Result<Vec<u8>> {
         let writes = request.writes();
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.
@@ -86,7 +97,7 @@ impl Database {
             false => TransactionBehavior::Deferred,
         })?;
         if !queries::contains(&transaction, acknowledged)? {
-            return Err(LedgerError::gone_back(acknowledged));
+            return Err(LedgerError::rolled_back(acknowledged));
         }
         let answer = run(&transaction, request)?;
         if writes {
@@ -99,9 +110,10 @@ impl Database {
         Ok(answer)
     }
 
-    /// Builds the file under another name, so that a `ledger.sqlite` is always a whole one.
+    /// Creates the database if it is missing. The file is built under a temporary name and then
+    /// renamed, so that `ledger.sqlite` is never incomplete.
     fn create(&mut self) -> Result<()> {
-        let path = self.directory.join(FILE);
+        let path = self.directory.join(DATABASE_FILE);
         if !path.exists() {
             fs::create_dir_all(&self.directory)?;
             let directory = File::open(&self.directory)?;
@@ -135,11 +147,12 @@ impl Database {
 fn connect(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
-    // Closing must leave the log alone: by then its name may belong to another ledger.
+    // Closing must not checkpoint the write-ahead log, because by then its file name may belong to
+    // another ledger.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.busy_handler(Some(|attempts| {
-        std::thread::sleep(LOCK_PAUSE);
-        attempts < LOCK_ATTEMPTS
+        std::thread::sleep(LOCK_RETRY_INTERVAL);
+        attempts < MAX_LOCK_ATTEMPTS
     }))?;
     connection.execute_batch(
         "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA recursive_triggers = ON;
@@ -147,38 +160,44 @@ fn connect(path: &Path) -> Result<Connection> {
     )?;
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
         SCHEMA_VERSION => Ok(connection),
-        0 => Err(LedgerError::damaged(format!("{FILE} is not a ledger"))),
-        version => Err(LedgerError::other_version(version, SCHEMA_VERSION)),
+        0 => Err(LedgerError::damaged(format!("{DATABASE_FILE} is not a ledger"))),
+        version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
     }
 }
 
-fn run(db: &Connection, request: Request) -> Result<Vec<u8>> {
+fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
     Ok(match request {
-        Request::Create => done(()),
-        Request::Append { fence, contents } => done(queries::append(db, fence, contents)?),
-        Request::Confirm { witnessed } => done(queries::confirm(db, witnessed)?),
-        Request::Lease { name, holder, ttl } => done(queries::lease(db, name, &holder, ttl)?),
-        Request::Release(lease) => queries::release(db, &lease).map(done)?,
-        Request::Head => done(queries::head(db)?),
-        Request::Witnessed => done(queries::witnessed(db)?),
-        Request::Contains(position) => done(queries::contains(db, position)?),
-        Request::Records { selection, after, upto, max_bytes } => {
-            done(queries::records(db, &selection, after, upto, max_bytes)?)
+        SqliteRequest::Create => encode_ok(()),
+        SqliteRequest::Append { fence, contents } => {
+            encode_ok(queries::append(db, fence, contents)?)
         }
-        Request::PublishedCount { scan, upto } => done(queries::progress(db, &scan, upto)?),
-        Request::Published { scan } => done(queries::published(db, &scan)?),
-        Request::Leases => done(queries::leases(db)?),
+        SqliteRequest::Confirm { witnessed } => encode_ok(queries::confirm(db, witnessed)?),
+        SqliteRequest::Lease { name, holder, ttl } => {
+            encode_ok(queries::lease(db, name, &holder, ttl)?)
+        }
+        SqliteRequest::Release(lease) => queries::release(db, &lease).map(encode_ok)?,
+        SqliteRequest::Head => encode_ok(queries::head(db)?),
+        SqliteRequest::Witnessed => encode_ok(queries::witnessed(db)?),
+        SqliteRequest::Contains(position) => encode_ok(queries::contains(db, position)?),
+        SqliteRequest::Records { selection, after, upto, max_bytes } => {
+            encode_ok(queries::records(db, &selection, after, upto, max_bytes)?)
+        }
+        SqliteRequest::PublishedCount { scan, upto } => {
+            encode_ok(queries::progress(db, &scan, upto)?)
+        }
+        SqliteRequest::Published { scan } => encode_ok(queries::published(db, &scan)?),
+        SqliteRequest::Leases => encode_ok(queries::leases(db)?),
     })
 }
 
-fn done(value: impl Serialize) -> Vec<u8> {
+fn encode_ok(value: impl Serialize) -> Vec<u8> {
     encode(&Ok::<_, LedgerError>(value))
 }
 
 impl From<rusqlite::Error> for LedgerError {
     fn from(error: rusqlite::Error) -> Self {
         let reason = error.to_string();
-        // Anything else is a column that does not hold what we wrote to it.
+        // An error that is not SQLite's own means that a column does not hold what was written.
         let Some(failure) = error.sqlite_error() else { return Self::damaged(reason) };
         match failure.code {
             ErrorCode::ConstraintViolation if reason == "already published" => {

@@ -1,8 +1,9 @@
-//! Keepers: child processes that hold SQLite's locks on a coordinator's behalf.
+//! Runs SQLite in helper processes, which hold its file locks on a coordinator's behalf.
 //!
-//! Nothing can take a file lock from a paused process, so a coordinator stopped in the middle of a
-//! commit would stop all the others. A keeper reads a whole request before it takes a lock and
-//! lets go before it answers, so it is never waiting for its coordinator while it holds one.
+//! A file lock cannot be taken from a paused process, so a coordinator that was paused in the
+//! middle of a commit would block all the others. A helper reads a whole request before it takes a
+//! lock, and releases the lock before it answers. It therefore never holds a lock while it waits
+//! for its coordinator.
 
 use cofit_core::LedgerPosition;
 use std::io::{self, Read, Write};
@@ -12,36 +13,39 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Request;
-use super::database::Database;
+use super::database::SqliteDatabase;
+use super::{SqliteRequest, decode, encode};
 use crate::{LedgerError, Result};
 
-const KEEPER_ARGUMENT: &str = "--keep-ledger";
-const QUEUED_CALLS: usize = 256;
-/// Longer than a call may wait for the lock, so it only ends calls to a disk that hangs.
-const CALL_DEADLINE: Duration = Duration::from_secs(120);
+const HELPER_ARGUMENT: &str = "--keep-ledger";
+const MAX_QUEUED_CALLS: usize = 256;
+/// The time allowed for one call. It exceeds the longest wait for SQLite's lock, so that it only
+/// ends calls to a disk that hangs.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-static PROGRAM_CAN_KEEP: AtomicBool = AtomicBool::new(false);
+/// Whether this program has called [`run_helper_if_asked`], and so can be started as a helper.
+static CAN_START_HELPERS: AtomicBool = AtomicBool::new(false);
 
-/// Call this first in `main`. In a keeper it never returns. Anywhere else it lets the embedded
-/// ledger start keepers from this program; without it, the calling process holds the locks itself.
+/// Serves ledger requests and exits, if this process was started as a SQLite helper.
+///
+/// Call it first in `main`. In any other process it returns, and lets
+/// [`SqliteLedger`](crate::SqliteLedger) start copies of this program as helpers. Without it, the
+/// calling process holds SQLite's locks itself, and blocks other writers while it is paused.
 pub fn run_helper_if_asked() {
     let mut arguments = std::env::args_os().skip(1);
     if let (Some(first), Some(directory)) = (arguments.next(), arguments.next())
-        && first == KEEPER_ARGUMENT
+        && first == HELPER_ARGUMENT
     {
-        // The only way out is a broken pipe, which means that the coordinator has gone.
-        let _ = keep(Database::new(directory.into()));
+        // This returns when a pipe breaks, which means that the coordinator has exited.
+        let _ = serve_requests(SqliteDatabase::new(directory.into()));
         std::process::exit(0);
     }
-    PROGRAM_CAN_KEEP.store(true, Ordering::Relaxed);
+    CAN_START_HELPERS.store(true, Ordering::Relaxed);
 }
 
-fn keep(mut database: Database) -> io::Result<()> {
+fn serve_requests(mut database: SqliteDatabase) -> io::Result<()> {
     let (mut requests, mut answers) = (io::stdin().lock(), io::stdout().lock());
     loop {
         let frame = read_frame(&mut requests)?;
@@ -50,26 +54,26 @@ fn keep(mut database: Database) -> io::Result<()> {
     }
 }
 
-struct Call {
+struct QueuedCall {
     acknowledged: LedgerPosition,
-    request: Request,
+    request: SqliteRequest,
     reply: oneshot::Sender<Vec<u8>>,
 }
 
-/// A thread that runs requests one at a time.
-pub struct Lane(mpsc::Sender<Call>);
+/// A queue of requests that one thread runs in order, in a helper process if possible.
+pub(super) struct RequestQueue(mpsc::Sender<QueuedCall>);
 
-impl Lane {
-    pub fn start(directory: PathBuf) -> io::Result<Self> {
-        let (sender, mut calls) = mpsc::channel::<Call>(QUEUED_CALLS);
-        let mut database = Database::new(directory.clone());
+impl RequestQueue {
+    pub(super) fn start(directory: PathBuf) -> io::Result<Self> {
+        let (sender, mut calls) = mpsc::channel::<QueuedCall>(MAX_QUEUED_CALLS);
+        let mut database = SqliteDatabase::new(directory.clone());
         let mut helper = None;
         std::thread::Builder::new().name("ledger".into()).spawn(move || {
-            while let Some(Call { acknowledged, request, reply }) = calls.blocking_recv() {
+            while let Some(QueuedCall { acknowledged, request, reply }) = calls.blocking_recv() {
                 if reply.is_closed() {
                     continue;
                 }
-                let _ = reply.send(if PROGRAM_CAN_KEEP.load(Ordering::Relaxed) {
+                let _ = reply.send(if CAN_START_HELPERS.load(Ordering::Relaxed) {
                     forward(&mut helper, &directory, &encode(&(acknowledged, request)))
                 } else {
                     database.answer(acknowledged, request)
@@ -79,19 +83,24 @@ impl Lane {
         Ok(Self(sender))
     }
 
-    /// The answer is an encoded `Result`.
-    pub async fn call(&self, acknowledged: LedgerPosition, request: Request) -> Result<Vec<u8>> {
+    /// Runs a request, and returns its postcard-encoded `Result`.
+    pub(super) async fn call(
+        &self,
+        acknowledged: LedgerPosition,
+        request: SqliteRequest,
+    ) -> Result<Vec<u8>> {
         let (reply, answer) = oneshot::channel();
         let call = async {
-            self.0.send(Call { acknowledged, request, reply }).await.ok()?;
+            self.0.send(QueuedCall { acknowledged, request, reply }).await.ok()?;
             answer.await.ok()
         };
-        let answer = tokio::time::timeout(CALL_DEADLINE, call).await.ok().flatten();
+        let answer = tokio::time::timeout(CALL_TIMEOUT, call).await.ok().flatten();
         answer.ok_or_else(|| LedgerError::Unavailable("its disk does not answer".into()))
     }
 }
 
-/// A keeper that fails is dropped, and the next call starts another.
+/// Sends a request to the helper in `slot`, starting one if necessary. A helper that fails is
+/// dropped, so that the next call starts another.
 fn forward(slot: &mut Option<HelperProcess>, directory: &Path, request: &[u8]) -> Vec<u8> {
     let answer =
         slot.take().map_or_else(|| HelperProcess::start(directory), Ok).and_then(|mut helper| {
@@ -100,11 +109,12 @@ fn forward(slot: &mut Option<HelperProcess>, directory: &Path, request: &[u8]) -
             Ok(answer)
         });
     answer.unwrap_or_else(|error| {
-        let reason = format!("the process that keeps {} failed: {error}", directory.display());
+        let reason = format!("the helper process for {} failed: {error}", directory.display());
         encode(&Err::<(), _>(LedgerError::Unavailable(reason)))
     })
 }
 
+/// A child process that runs requests on the database. Dropping this kills it.
 struct HelperProcess(Child);
 
 impl HelperProcess {
@@ -113,12 +123,12 @@ impl HelperProcess {
         let running = PathBuf::from("/proc/self/exe");
         let program = if running.exists() { running } else { std::env::current_exe()? };
         Command::new(program)
-            .arg0("cofit-ledger-keeper")
-            .arg(KEEPER_ARGUMENT)
+            .arg0("cofit-ledger-helper")
+            .arg(HELPER_ARGUMENT)
             .arg(directory)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
-            .process_group(0) // Ctrl-Z stops a whole group.
+            .process_group(0) // Ctrl-Z stops the parent's whole process group.
             .spawn()
             .map(Self)
     }
@@ -150,13 +160,4 @@ fn read_frame(pipe: &mut impl Read) -> io::Result<Vec<u8>> {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(frame)
-}
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our own types serialise")
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| LedgerError::Unavailable(format!("a garbled message: {error}")))
 }

@@ -1,6 +1,7 @@
-//! The embedded ledger: one SQLite file, which several processes on a machine may share.
+//! The embedded back end: one SQLite file, which several processes on a machine may share.
 //!
-//! CallStats become [`Request`]s, which go down one of two lanes so that reads never wait for a sync.
+//! Each call becomes a [`SqliteRequest`]. Reads and writes go through separate queues, so that a
+//! read never waits for a write to be synchronised to disk.
 
 mod database;
 mod helper;
@@ -14,18 +15,19 @@ use async_trait::async_trait;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Acknowledged, Content};
+use crate::record::{AcknowledgedPosition, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
-use helper::Lane;
+use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 
+/// One call to the ledger, in a form that can be sent to a helper process.
 #[derive(Serialize, Deserialize)]
-enum Request {
+enum SqliteRequest {
     Create,
-    Append { fence: Option<Lease>, contents: Vec<Content> },
+    Append { fence: Option<Lease>, contents: Vec<EntryColumns> },
     Confirm { witnessed: u64 },
     Lease { name: String, holder: String, ttl: Duration },
     Release(Lease),
@@ -38,29 +40,42 @@ enum Request {
     Leases,
 }
 
-impl Request {
+impl SqliteRequest {
     fn writes(&self) -> bool {
-        use Request::*;
+        use SqliteRequest::*;
         matches!(self, Create | Append { .. } | Confirm { .. } | Lease { .. } | Release(_))
     }
 }
 
+/// A ledger in a SQLite file, for coordinators that run on one machine.
+///
+/// A program that shares the file with other processes should call [`run_helper_if_asked`].
 pub struct SqliteLedger {
-    writes: Lane,
-    reads: Lane,
-    acknowledged: Acknowledged,
+    writes: RequestQueue,
+    reads: RequestQueue,
+    acknowledged: AcknowledgedPosition,
 }
 
 impl SqliteLedger {
-    /// Opens the ledger in `directory`, creating both if need be.
+    /// Opens the ledger in `directory`, and creates the directory and the ledger if they are
+    /// missing.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the files cannot be created or read, are damaged, or have another schema version.
     pub async fn open(directory: &Path) -> Result<Self> {
         let ledger = Self::start(directory)?;
-        ledger.call::<()>(Request::Create).await?;
+        ledger.call::<()>(SqliteRequest::Create).await?;
         Ok(ledger)
     }
 
+    /// Opens the ledger in `directory` without creating one.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`SqliteLedger::open`] does, and if the directory holds no ledger.
     pub async fn open_existing(directory: &Path) -> Result<Self> {
-        if !directory.join(database::FILE).exists() {
+        if !directory.join(database::DATABASE_FILE).exists() {
             let directory = directory.display();
             return Err(LedgerError::Unavailable(format!("{directory} holds no ledger")));
         }
@@ -71,44 +86,44 @@ impl SqliteLedger {
         let unavailable = |e| LedgerError::Unavailable(format!("{}: {e}", directory.display()));
         let directory: PathBuf = std::path::absolute(directory).map_err(unavailable)?;
         Ok(Self {
-            writes: Lane::start(directory.clone()).map_err(unavailable)?,
-            reads: Lane::start(directory).map_err(unavailable)?,
-            acknowledged: Acknowledged::default(),
+            writes: RequestQueue::start(directory.clone()).map_err(unavailable)?,
+            reads: RequestQueue::start(directory).map_err(unavailable)?,
+            acknowledged: AcknowledgedPosition::default(),
         })
     }
 
-    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let lane = if request.writes() { &self.writes } else { &self.reads };
-        let answer = lane.call(self.acknowledged.get(), request).await?;
-        helper::decode::<Result<T>>(&answer)?
+    async fn call<T: DeserializeOwned>(&self, request: SqliteRequest) -> Result<T> {
+        let queue = if request.writes() { &self.writes } else { &self.reads };
+        let answer = queue.call(self.acknowledged.get(), request).await?;
+        decode::<Result<T>>(&answer)?
     }
 }
 
 #[async_trait]
 impl Ledger for SqliteLedger {
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
-        let contents = Content::all(entries)?;
-        let head = self.call(Request::Append { fence: fence.cloned(), contents }).await?;
+        let contents = EntryColumns::all(entries)?;
+        let head = self.call(SqliteRequest::Append { fence: fence.cloned(), contents }).await?;
         self.acknowledged.raise(head);
         Ok(head)
     }
 
     async fn head(&self) -> Result<LedgerPosition> {
-        self.call(Request::Head).await
+        self.call(SqliteRequest::Head).await
     }
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
-        let confirmed: Confirmed = self.call(Request::Confirm { witnessed }).await?;
+        let confirmed: Confirmed = self.call(SqliteRequest::Confirm { witnessed }).await?;
         self.acknowledged.raise(confirmed.head);
         Ok(confirmed)
     }
 
     async fn witnessed(&self) -> Result<u64> {
-        self.call(Request::Witnessed).await
+        self.call(SqliteRequest::Witnessed).await
     }
 
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
-        self.call(Request::Contains(position)).await
+        self.call(SqliteRequest::Contains(position)).await
     }
 
     async fn records(
@@ -118,26 +133,36 @@ impl Ledger for SqliteLedger {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
-        self.call(Request::Records { selection, after, upto, max_bytes }).await
+        self.call(SqliteRequest::Records { selection, after, upto, max_bytes }).await
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        self.call(Request::PublishedCount { scan: scan.into(), upto }).await
+        self.call(SqliteRequest::PublishedCount { scan: scan.into(), upto }).await
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
-        self.call(Request::Published { scan: scan.into() }).await
+        self.call(SqliteRequest::Published { scan: scan.into() }).await
     }
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
-        self.call(Request::Lease { name: name.into(), holder: holder.into(), ttl }).await
+        self.call(SqliteRequest::Lease { name: name.into(), holder: holder.into(), ttl }).await
     }
 
     async fn release(&self, lease: &Lease) -> Result<()> {
-        self.call(Request::Release(lease.clone())).await
+        self.call(SqliteRequest::Release(lease.clone())).await
     }
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
-        self.call(Request::Leases).await
+        self.call(SqliteRequest::Leases).await
     }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types serialise")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        LedgerError::Unavailable(format!("cannot decode a helper process's message: {error}"))
+    })
 }

@@ -1,21 +1,21 @@
-//! The SQL. Each function runs inside a transaction that its caller holds.
+//! The SQL statements of the embedded back end. Each function runs in its caller's transaction.
 
 use std::time::{Duration, SystemTime};
 
 use cofit_core::{Digest, LedgerPosition};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use crate::record::{BATCH, Content, HashChain, bitmap, signed, take_fitting};
+use crate::record::{BATCH, EntryColumns, HashChain, bitmap, take_within_bytes, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
-pub fn append(
+pub(super) fn append(
     db: &Connection,
     fence: Option<Lease>,
-    contents: Vec<Content>,
+    contents: Vec<EntryColumns>,
 ) -> Result<LedgerPosition> {
     if let Some(Lease { name, token }) = fence {
         let sql = "SELECT 1 FROM leases WHERE name = ?1 AND token = ?2 AND holder IS NOT NULL";
-        if !db.prepare_cached(sql)?.exists(params![name, signed(token)])? {
+        if !db.prepare_cached(sql)?.exists(params![name, to_sql_integer(token)])? {
             return Err(LedgerError::Fenced);
         }
     }
@@ -26,45 +26,45 @@ pub fn append(
         db.prepare_cached("INSERT INTO entries VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)")?;
     let mut head = head(db)?;
     for content in contents {
-        let Content { kind, name, variants, note, body } = &content;
+        let EntryColumns { kind, name, variants, note, body } = &content;
         let earlier: Option<i64> = newest.query_row((kind, name), |row| row.get(0)).optional()?;
         if kind != BATCH && earlier.is_some() {
             continue;
         }
-        let published = earlier.unwrap_or(0) + signed(content.variant_count());
+        let published = earlier.unwrap_or(0) + to_sql_integer(content.variant_count());
         let previous = head.hash.0;
         head = head.followed_by(content.digest());
-        let (sequence, hash) = (signed(head.sequence), head.hash.0);
+        let (sequence, hash) = (to_sql_integer(head.sequence), head.hash.0);
         insert.execute((sequence, hash, previous, kind, name, published, variants, note, body))?;
     }
     Ok(head)
 }
 
-pub fn head(db: &Connection) -> Result<LedgerPosition> {
+pub(super) fn head(db: &Connection) -> Result<LedgerPosition> {
     let sql = "SELECT sequence, hash FROM entries ORDER BY sequence DESC LIMIT 1";
     Ok(db.prepare_cached(sql)?.query_row([], position).optional()?.unwrap_or_default())
 }
 
-pub fn confirm(db: &Connection, mark: u64) -> Result<Confirmed> {
+pub(super) fn confirm(db: &Connection, watermark: u64) -> Result<Confirmed> {
     let head = head(db)?;
-    if mark > head.sequence {
-        return Err(LedgerError::behind_witnesses(mark));
+    if watermark > head.sequence {
+        return Err(LedgerError::behind_witnesses(watermark));
     }
-    db.execute("UPDATE watermark SET witnessed = max(witnessed, ?1)", [signed(mark)])?;
+    db.execute("UPDATE watermark SET witnessed = max(witnessed, ?1)", [to_sql_integer(watermark)])?;
     Ok(Confirmed { head, witnessed: witnessed(db)? })
 }
 
-pub fn witnessed(db: &Connection) -> Result<u64> {
+pub(super) fn witnessed(db: &Connection) -> Result<u64> {
     Ok(db.query_row("SELECT witnessed FROM watermark", [], |row| row.get(0))?)
 }
 
-pub fn contains(db: &Connection, position: LedgerPosition) -> Result<bool> {
+pub(super) fn contains(db: &Connection, position: LedgerPosition) -> Result<bool> {
     let mut find = db.prepare_cached("SELECT 1 FROM entries WHERE sequence = ?1 AND hash = ?2")?;
     Ok(position == LedgerPosition::default()
-        || find.exists((signed(position.sequence), position.hash.0))?)
+        || find.exists((to_sql_integer(position.sequence), position.hash.0))?)
 }
 
-pub fn records(
+pub(super) fn records(
     db: &Connection,
     selection: &RecordFilter,
     after: u64,
@@ -78,31 +78,40 @@ pub fn records(
         if kind.is_some() { "kind = ?1" } else { "?1 IS NULL" },
         if name.is_some() { "name = ?2" } else { "?2 IS NULL" },
     ))?;
-    let rows = select.query_map((kind, name, signed(after), signed(upto)), record)?;
-    take_fitting(rows.map(|row| Ok(row?)), max_bytes)
+    let rows =
+        select.query_map((kind, name, to_sql_integer(after), to_sql_integer(upto)), record)?;
+    take_within_bytes(rows.map(|row| Ok(row?)), max_bytes)
 }
 
-pub fn progress(db: &Connection, scan: &str, upto: u64) -> Result<PublishedCount> {
+pub(super) fn progress(db: &Connection, scan: &str, upto: u64) -> Result<PublishedCount> {
     let mut select = db.prepare_cached(
         "SELECT sequence, hash, previous, kind, name, variants, note, body, published FROM entries
          WHERE kind = ?1 AND name = ?2 AND sequence <= ?3 ORDER BY sequence DESC LIMIT 1",
     )?;
-    let newest = select.query_row((BATCH, scan, signed(upto)), |r| Ok((record(r)?, r.get(8)?)));
+    let newest =
+        select.query_row((BATCH, scan, to_sql_integer(upto)), |r| Ok((record(r)?, r.get(8)?)));
     let Some((record, published)) = newest.optional()? else {
         return Ok(PublishedCount::default());
     };
-    Ok(PublishedCount { published, note: record.checked()?.content.note })
+    Ok(PublishedCount { published, note: record.verified()?.content.note })
 }
 
-pub fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
+pub(super) fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
     let mut select = db.prepare_cached("SELECT word, bits FROM claims WHERE scan = ?1")?;
     let claims = select.query_map([scan], |row| row.try_into())?;
     bitmap(claims.collect::<Result<Vec<_>, _>>()?)
 }
 
-/// A lease renewed in the future counts as expired, so that setting the clock back cannot leave a
-/// scan with a dead holder. Safety rests on the token, never on the clock.
-pub fn lease(db: &Connection, name: String, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
+/// Takes or renews a lease.
+///
+/// A lease that was renewed in the future counts as expired, so that setting the clock back cannot
+/// leave a scan with a dead holder. Safety depends on the fencing token, not on the clock.
+pub(super) fn lease(
+    db: &Connection,
+    name: String,
+    holder: &str,
+    ttl: Duration,
+) -> Result<Option<Lease>> {
     let mut take = db.prepare_cached(
         "INSERT INTO leases VALUES (?1, 1, ?2, ?3, ?4)
          ON CONFLICT (name) DO UPDATE
@@ -116,13 +125,13 @@ pub fn lease(db: &Connection, name: String, holder: &str, ttl: Duration) -> Resu
     Ok(token.map(|token| Lease { name, token }))
 }
 
-pub fn release(db: &Connection, lease: &Lease) -> Result<()> {
+pub(super) fn release(db: &Connection, lease: &Lease) -> Result<()> {
     let sql = "UPDATE leases SET holder = NULL WHERE name = ?1 AND token = ?2";
-    db.execute(sql, (&lease.name, signed(lease.token)))?;
+    db.execute(sql, (&lease.name, to_sql_integer(lease.token)))?;
     Ok(())
 }
 
-pub fn leases(db: &Connection) -> Result<Vec<(String, String)>> {
+pub(super) fn leases(db: &Connection) -> Result<Vec<(String, String)>> {
     let mut select = db.prepare_cached(
         "SELECT name, holder FROM leases
          WHERE holder IS NOT NULL AND renewed_ms <= ?1 AND expires_ms > ?1 ORDER BY name",
@@ -139,7 +148,7 @@ fn position(row: &Row) -> rusqlite::Result<LedgerPosition> {
 }
 
 fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {
-    let content = Content {
+    let content = EntryColumns {
         kind: row.get(3)?,
         name: row.get(4)?,
         variants: row.get(5)?,

@@ -24,18 +24,18 @@ macro_rules! conformance {
 
 type Handles = [Arc<dyn Ledger>; 2];
 
-pub const ALL: u64 = u64::MAX;
-pub const LONG: Duration = Duration::from_secs(3600);
+pub(crate) const ALL: u64 = u64::MAX;
+pub(crate) const LONG: Duration = Duration::from_secs(3600);
 
-pub fn event(key: Option<&str>, body: &str) -> Entry {
+pub(crate) fn event(key: Option<&str>, body: &str) -> Entry {
     Entry::Event { key: key.map(Into::into), body: body.into() }
 }
 
-pub fn document(key: &str, body: &str) -> Entry {
+pub(crate) fn document(key: &str, body: &str) -> Entry {
     Entry::Document { key: key.into(), body: body.into() }
 }
 
-pub fn batch(scan: &str, variants: impl IntoIterator<Item = u32>, body: &str) -> Entry {
+pub(crate) fn batch(scan: &str, variants: impl IntoIterator<Item = u32>, body: &str) -> Entry {
     let variants = variants.into_iter().collect();
     Entry::Batch { scan: scan.into(), variants, body: body.into(), note: body.into() }
 }
@@ -44,7 +44,7 @@ fn numbered(bodies: &[(u64, &str)]) -> Vec<(u64, Vec<u8>)> {
     bodies.iter().map(|&(sequence, body)| (sequence, body.into())).collect()
 }
 
-fn a_bit_of_everything() -> Vec<Entry> {
+fn entries_of_every_kind() -> Vec<Entry> {
     vec![
         event(None, "e1"),
         batch("a", [0, 63, 64], "a1"),
@@ -56,7 +56,7 @@ fn a_bit_of_everything() -> Vec<Entry> {
     ]
 }
 
-pub async fn starts_empty([ledger, _]: Handles) {
+pub(crate) async fn starts_empty([ledger, _]: Handles) {
     assert_eq!(ledger.head().await, Ok(LedgerPosition::default()));
     assert_eq!(ledger.append(None, vec![]).await, Ok(LedgerPosition::default()));
     assert_eq!(ledger.contains(LedgerPosition::default()).await, Ok(true));
@@ -68,8 +68,8 @@ pub async fn starts_empty([ledger, _]: Handles) {
     assert_eq!(ledger.leases().await, Ok(vec![]));
 }
 
-pub async fn reads_back_ranges([writer, ledger]: Handles) {
-    let head = writer.append(None, a_bit_of_everything()).await.unwrap();
+pub(crate) async fn reads_back_ranges([writer, ledger]: Handles) {
+    let head = writer.append(None, entries_of_every_kind()).await.unwrap();
     assert_eq!((head.sequence, ledger.head().await), (7, Ok(head)));
     assert_eq!(ledger.contains(head).await, Ok(true));
     for sequence in [0, 6, 8, ALL] {
@@ -91,7 +91,7 @@ pub async fn reads_back_ranges([writer, ledger]: Handles) {
     assert_eq!(ledger.published("a").await, Ok(vec![1 << 63 | 3, 1, 0, 1 << 8]));
 }
 
-pub async fn a_key_is_written_once([one, two]: Handles) {
+pub(crate) async fn a_key_is_written_once([one, two]: Handles) {
     let first = vec![event(Some("k"), "e1"), event(Some("k"), "e2"), document("k", "d1")];
     let head = one.append(None, first).await.unwrap();
     assert_eq!(two.append(None, vec![event(Some("k"), "e3"), document("k", "d2")]).await, Ok(head));
@@ -100,7 +100,7 @@ pub async fn a_key_is_written_once([one, two]: Handles) {
     assert_eq!(one.document("k").await, Ok(Some("d1".into())));
 }
 
-pub async fn a_variant_is_published_once([one, two]: Handles) {
+pub(crate) async fn a_variant_is_published_once([one, two]: Handles) {
     let head = one.append(None, vec![batch("a", (0..512).filter(|v| *v != 70), "")]).await.unwrap();
     for entries in [
         vec![event(None, ""), batch("a", [600], ""), batch("a", [63, 70], "")],
@@ -114,7 +114,7 @@ pub async fn a_variant_is_published_once([one, two]: Handles) {
     assert_eq!(one.progress("a", ALL).await.unwrap().published, 513);
 }
 
-pub async fn racing_writers_publish_each_variant_once(handles: Handles) {
+pub(crate) async fn racing_writers_publish_each_variant_once(handles: Handles) {
     let races = (0..40).map(|n| {
         let ledger = &handles[n as usize % 2];
         ledger.append(None, vec![batch("a", n / 2 * 50..n / 2 * 50 + 50, "")])
@@ -126,7 +126,7 @@ pub async fn racing_writers_publish_each_variant_once(handles: Handles) {
     assert_eq!(handles[0].progress("a", ALL).await.unwrap().published, 1000);
 }
 
-pub async fn pages_are_bounded([ledger, _]: Handles) {
+pub(crate) async fn pages_are_bounded([ledger, _]: Handles) {
     ledger.append(None, (0..1200).map(|v| batch("a", [v], "0123456789")).collect()).await.unwrap();
     for (max_bytes, expected) in [(0, 1), (29, 2), (30, 3), (usize::MAX, 1199)] {
         let page = ledger.batches("a", 1, ALL, max_bytes).await.unwrap();
@@ -134,7 +134,7 @@ pub async fn pages_are_bounded([ledger, _]: Handles) {
     }
 }
 
-pub async fn leases_fence([one, two]: Handles) {
+pub(crate) async fn leases_fence([one, two]: Handles) {
     let first = one.lease("a", "one", LONG).await.unwrap().unwrap();
     assert_eq!(two.lease("a", "two", LONG).await, Ok(None));
     assert_eq!(two.leases().await, Ok(vec![("a".into(), "one".into())]));
@@ -154,26 +154,26 @@ pub async fn leases_fence([one, two]: Handles) {
     assert!(two.lease("a", "two", LONG).await.unwrap().unwrap().token > second.token);
 }
 
-pub async fn the_watermark_only_rises([one, two]: Handles) {
-    let head = one.append(None, a_bit_of_everything()).await.unwrap();
+pub(crate) async fn the_watermark_only_rises([one, two]: Handles) {
+    let head = one.append(None, entries_of_every_kind()).await.unwrap();
     assert_eq!(one.confirm(5).await.unwrap().head, head);
     assert_eq!(two.confirm(3).await.unwrap().witnessed, 5);
     assert!(matches!(two.confirm(8).await, Err(LedgerError::Corrupt(_))));
     assert_eq!(two.witnessed().await, Ok(5));
 }
 
-pub async fn positions_depend_on_the_entries_alone([ledger, _]: Handles) {
+pub(crate) async fn positions_depend_on_the_entries_alone([ledger, _]: Handles) {
     let reference = MemoryLedger::new();
-    for entry in a_bit_of_everything() {
+    for entry in entries_of_every_kind() {
         let expected = reference.append(None, vec![entry.clone()]).await;
         assert_eq!(ledger.append(None, vec![entry]).await, expected);
     }
 }
 
-pub async fn a_backup_restores_the_same_chain([ledger, _]: Handles) {
+pub(crate) async fn a_backup_restores_the_same_chain([ledger, _]: Handles) {
     let (original, directory) = (MemoryLedger::new(), tempfile::tempdir().unwrap());
     assert!(cofit_ledger::restore(directory.path(), &*ledger).await.is_err());
-    let head = original.append(None, a_bit_of_everything()).await.unwrap();
+    let head = original.append(None, entries_of_every_kind()).await.unwrap();
     original.confirm(4).await.unwrap();
     assert_eq!(cofit_ledger::backup(&original, directory.path()).await, Ok(head));
     assert_eq!(cofit_ledger::restore(directory.path(), &*ledger).await, Ok(head));

@@ -11,7 +11,7 @@ use crate::conformance::{ALL, batch};
 use crate::{free_ports, shell};
 
 /// Only there to end a test that would otherwise hang.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 struct Members(TempDir);
 
@@ -22,7 +22,7 @@ impl Members {
         shell(&format!("{prelude}\n{script}"), &[&self.0.path(), &deploy])
     }
 
-    fn wait_until_whole(&self) {
+    fn wait_until_healthy(&self) {
         self.run("ledger up");
     }
 }
@@ -42,19 +42,19 @@ impl Drop for Members {
 }
 
 /// What one client was told: for each batch in turn, its position, if it learnt that.
-type Told = Arc<Mutex<Vec<Option<LedgerPosition>>>>;
+type Acknowledgements = Arc<Mutex<Vec<Option<LedgerPosition>>>>;
 
 fn body(number: usize) -> String {
     format!("{number:8}").repeat(512)
 }
 
-async fn write_for_ever(ledger: Arc<dyn Ledger>, scan: &str, told: Told) {
+async fn write_for_ever(ledger: Arc<dyn Ledger>, scan: &str, acknowledged: Acknowledgements) {
     loop {
-        let number = told.lock().unwrap().len();
+        let number = acknowledged.lock().unwrap().len();
         let variants = number as u32 * 100..(number as u32 + 1) * 100;
         match ledger.append(None, vec![batch(scan, variants, &body(number))]).await {
-            Ok(position) => told.lock().unwrap().push(Some(position)),
-            Err(LedgerError::AlreadyPublished) => told.lock().unwrap().push(None),
+            Ok(position) => acknowledged.lock().unwrap().push(Some(position)),
+            Err(LedgerError::AlreadyPublished) => acknowledged.lock().unwrap().push(None),
             Err(LedgerError::Unavailable(_)) => {
                 tokio::time::sleep(Duration::from_millis(100)).await
             }
@@ -65,16 +65,18 @@ async fn write_for_ever(ledger: Arc<dyn Ledger>, scan: &str, told: Told) {
 }
 
 /// Whether the ledger has every batch that the client was told of, once, in order and unchanged.
-async fn has_all(ledger: &dyn Ledger, scan: &str, told: &Told) -> bool {
-    let told = told.lock().unwrap().clone();
+async fn has_all(ledger: &dyn Ledger, scan: &str, acknowledged: &Acknowledgements) -> bool {
+    let acknowledged = acknowledged.lock().unwrap().clone();
     let stored = ledger.batches(scan, 0, ALL, usize::MAX).await.unwrap();
-    let newest = told.iter().flatten().last().unwrap();
+    let newest = acknowledged.iter().flatten().last().unwrap();
     ledger.contains(*newest).await.unwrap()
-        && (told.len()..=told.len() + 1).contains(&stored.len())
-        && told.iter().zip(&stored).enumerate().all(|(number, (position, (sequence, bytes)))| {
-            position.is_none_or(|position| position.sequence == *sequence)
-                && bytes == body(number).as_bytes()
-        })
+        && (acknowledged.len()..=acknowledged.len() + 1).contains(&stored.len())
+        && acknowledged.iter().zip(&stored).enumerate().all(
+            |(number, (position, (sequence, bytes)))| {
+                position.is_none_or(|position| position.sequence == *sequence)
+                    && bytes == body(number).as_bytes()
+            },
+        )
 }
 
 #[test]
@@ -85,18 +87,18 @@ fn nothing_acknowledged_is_lost_with_any_one_disk() {
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     let runtime = runtime.unwrap();
     let open = || runtime.block_on(cofit_ledger::open(&url)).unwrap();
-    let clients = ["a", "b"].map(|scan| (scan, open(), Told::default()));
+    let clients = ["a", "b"].map(|scan| (scan, open(), Acknowledgements::default()));
     members.run("for n in 0 1 2; do cp -a member$n old$n || test -d old$n; done");
 
-    let writers = clients
-        .clone()
-        .map(|(scan, ledger, told)| runtime.spawn(write_for_ever(ledger, scan, told)));
+    let writers = clients.clone().map(|(scan, ledger, acknowledged)| {
+        runtime.spawn(write_for_ever(ledger, scan, acknowledged))
+    });
     let keep_writing = |after: &str| {
         let start = Instant::now();
-        for (_, _, told) in &clients {
-            let goal = told.lock().unwrap().len() + 100;
-            while told.lock().unwrap().len() < goal {
-                assert!(start.elapsed() < PATIENCE, "no writes after {after}");
+        for (_, _, acknowledged) in &clients {
+            let goal = acknowledged.lock().unwrap().len() + 100;
+            while acknowledged.lock().unwrap().len() < goal {
+                assert!(start.elapsed() < TEST_TIMEOUT, "no writes after {after}");
                 assert!(!writers.iter().any(|writer| writer.is_finished()), "after {after}");
                 std::thread::sleep(Duration::from_millis(20));
             }
@@ -116,12 +118,12 @@ fn nothing_acknowledged_is_lost_with_any_one_disk() {
         "n=$(ledger primary); ledger kill $n; rm -r member$n; mv old$n member$n; ledger start $n",
     );
     keep_writing("the primary came back within its lease, on an old disk");
-    members.wait_until_whole();
+    members.wait_until_healthy();
 
     let lost = members.run("n=$(ledger primary); ledger kill $n; rm -r member$n; echo $n");
     keep_writing("the primary's disk was destroyed");
     members.run(&format!("ledger start {lost}"));
-    members.wait_until_whole();
+    members.wait_until_healthy();
 
     // Commits now rest on the member that was rebuilt, so it has to be real.
     members.run(&format!("ledger kill $((3 - {lost} - $(ledger primary)))"));
@@ -131,9 +133,9 @@ fn nothing_acknowledged_is_lost_with_any_one_disk() {
     let reader = open();
     runtime.block_on(async {
         futures::future::join_all(writers).await;
-        for (scan, _, told) in &clients {
-            assert!(has_all(&*reader, scan, told).await);
-            assert!(!has_all(&without_the_end(&*reader).await, scan, told).await);
+        for (scan, _, acknowledged) in &clients {
+            assert!(has_all(&*reader, scan, acknowledged).await);
+            assert!(!has_all(&without_the_end(&*reader).await, scan, acknowledged).await);
         }
     });
 }

@@ -1,4 +1,4 @@
-//! One conformance suite for every back end, and then the faults that are each one's own.
+//! Runs one conformance suite on every back end, and tests the faults that are specific to each.
 
 #[macro_use]
 mod conformance;

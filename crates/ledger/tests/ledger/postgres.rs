@@ -1,3 +1,6 @@
+//! Tests the PostgreSQL back end against rollbacks, missing replicas, stalled clients and TLS
+//! errors.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,7 +83,7 @@ async fn a_commit_that_no_replica_has_is_neither_acknowledged_nor_shown() {
     };
     tokio::select! { () = attempts => {}, () = cancel_waits => {} }
     let visible = client.query("SELECT FROM cofit.entries", &[]).await.unwrap();
-    assert_eq!(visible.len(), 2, "the trap was not sprung");
+    assert_eq!(visible.len(), 2, "the unreplicated entries should be visible on the primary");
 }
 
 #[tokio::test]
@@ -93,7 +96,7 @@ async fn a_client_stalled_with_the_lock_is_evicted() {
 }
 
 #[tokio::test]
-async fn hosts_that_refuse_or_hang_are_passed_over() {
+async fn hosts_that_refuse_or_hang_are_skipped() {
     let server = Server::start();
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let hosts = format!("@{},127.0.0.1:1,", silent.local_addr().unwrap());

@@ -1,4 +1,4 @@
-//! A PostgreSQL server of a test's own.
+//! Starts a private PostgreSQL server for one test.
 
 use std::path::Path;
 
@@ -14,13 +14,13 @@ const PRELUDE: &str = r#"
     owned() { if ((EUID)); then "$@"; else setpriv --reuid nobody "$@"; fi; }
 "#;
 
-pub struct Server {
+pub(crate) struct Server {
     directory: TempDir,
     pub port: u16,
 }
 
 impl Server {
-    pub fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let server = Self { directory: tempfile::tempdir().unwrap(), port: free_ports(1) };
         server.run(
             r#"((EUID)) || chown nobody .
@@ -32,25 +32,25 @@ impl Server {
     }
 
     /// Runs `script` in the server's directory while the server is down after a crash.
-    pub fn restart(&self, script: &str) {
+    pub(crate) fn restart(&self, script: &str) {
         self.run(&format!(
             "owned pg_ctl -D data -m immediate stop || true\n{script}\nowned pg_ctl -D data -l log start"
         ));
     }
 
-    pub fn run(&self, script: &str) -> String {
+    pub(crate) fn run(&self, script: &str) -> String {
         shell(&format!("{PRELUDE}{script}"), &[&self.path(), &self.port.to_string()])
     }
 
-    pub fn path(&self) -> &Path {
+    pub(crate) fn path(&self) -> &Path {
         self.directory.path()
     }
 
-    pub fn url(&self) -> String {
+    pub(crate) fn url(&self) -> String {
         format!("postgres://cofit@127.0.0.1:{}/postgres", self.port)
     }
 
-    pub async fn client(&self) -> Client {
+    pub(crate) async fn client(&self) -> Client {
         let (client, connection) = tokio_postgres::connect(&self.url(), NoTls).await.unwrap();
         tokio::spawn(connection);
         client

@@ -1,3 +1,5 @@
+//! Tests the SQLite back end against altered rows and replaced files.
+
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;

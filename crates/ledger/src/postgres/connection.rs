@@ -1,4 +1,4 @@
-//! One connection to the primary: finding it, and running a statement under a deadline.
+//! Finds the PostgreSQL primary, and runs statements on it with a timeout.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,17 +11,19 @@ use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Row};
 
-use super::explain;
-use super::url::Host;
+use super::describe_error;
+use super::url::PostgresHost;
 use crate::{LedgerError, Result};
 
-/// For everything up to a usable session: a frozen server still accepts the socket.
-const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
-/// How long the other hosts get to show a newer timeline, once one claims to be the primary.
-const RIVAL_GRACE: Duration = Duration::from_millis(500);
-const CALL_DEADLINE: Duration = Duration::from_secs(10);
-/// Large calls get longer, as over a link of this speed.
-const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+/// The time allowed for connecting, logging in and the first queries. It covers them all because a
+/// paused server still accepts TCP connections.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the other hosts have to report a newer timeline, after one claims to be the primary.
+const OTHER_PRIMARY_WAIT: Duration = Duration::from_millis(500);
+/// The time allowed for a statement that transfers little data.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The slowest transfer rate that is tolerated. Large statements get extra time at this rate.
+const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 
 const SETTINGS: &str = "
     SET synchronous_commit = on;
@@ -33,33 +35,38 @@ const SETTINGS: &str = "
     SET enable_seqscan = off; -- or a plan made while the tables were tiny outlives them
     SET jit = off";
 
-/// A client can still stall between a statement and its commit, where no server timeout runs.
+/// Terminates sessions that hold the writers' lock while waiting for their client. A client can
+/// stall between a statement and its commit, where no server timeout applies.
 const EVICT_STALLED_WRITERS: &str = "
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid)
     WHERE datname = current_database() AND usename = current_user
         AND relation = 'cofit.watermark'::regclass AND mode = 'RowExclusiveLock'
         AND wait_event_type = 'Client' AND xact_start < now() - interval '3s'";
 
-pub type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
+pub(super) type SqlParameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
-pub struct Session {
+/// A connection to the host that was the primary when the connection was opened.
+pub(super) struct PrimaryConnection {
     host: String,
     client: Client,
     driver: AbortHandle,
-    /// A commit whose wait for a replica is cancelled succeeds, with only a warning to tell.
+    /// Whether the server has sent a warning. If a commit's wait for a replica is cancelled, the
+    /// commit succeeds, and a warning is the only sign that it may not be replicated.
     warned: Arc<AtomicBool>,
 }
 
-impl Session {
-    /// Asks all hosts at once. A deposed primary may not know it yet, so the newest timeline wins.
-    pub async fn to_primary(hosts: &[Host]) -> Result<Self> {
+impl PrimaryConnection {
+    /// Connects to all hosts at once, and keeps the connection to the primary.
+    ///
+    /// A former primary may not know that it was replaced, so the newest timeline is preferred.
+    pub(super) async fn to_primary(hosts: &[PostgresHost]) -> Result<Self> {
         let mut attempts: FuturesUnordered<_> = hosts.iter().map(Self::attempt).collect();
         let (mut best, mut failures) = (None::<(String, Self)>, Vec::new());
-        let mut deadline = Instant::now() + 2 * CONNECT_DEADLINE;
+        let mut deadline = Instant::now() + 2 * CONNECT_TIMEOUT;
         while let Ok(Some(attempt)) = timeout_at(deadline, attempts.next()).await {
             match attempt {
                 Ok(found) if best.as_ref().is_none_or(|best| found.0 > best.0) => {
-                    deadline = deadline.min(Instant::now() + RIVAL_GRACE);
+                    deadline = deadline.min(Instant::now() + OTHER_PRIMARY_WAIT);
                     best = Some(found);
                 }
                 Ok(_) => {}
@@ -68,27 +75,28 @@ impl Session {
         }
         failures.sort();
         let none = || LedgerError::Unavailable(format!("no primary ({})", failures.join("; ")));
-        best.map(|(_, session)| session).ok_or_else(none)
+        best.map(|(_, connection)| connection).ok_or_else(none)
     }
 
-    async fn attempt(host: &Host) -> Result<(String, Self), String> {
-        let problem = match timeout(CONNECT_DEADLINE, Self::connect(host)).await {
-            Ok(Ok((Some(timeline), session))) => return Ok((timeline, session)),
+    async fn attempt(host: &PostgresHost) -> Result<(String, Self), String> {
+        let problem = match timeout(CONNECT_TIMEOUT, Self::connect(host)).await {
+            Ok(Ok((Some(timeline), connection))) => return Ok((timeline, connection)),
             Ok(Ok((None, _))) => "a replica".into(),
-            Ok(Err(error)) => explain(&error),
+            Ok(Err(error)) => describe_error(&error),
             Err(_) => "no answer".into(),
         };
         Err(format!("{}: {problem}", host.name))
     }
 
-    /// Also gives a primary's timeline, in hexadecimal of a fixed width.
-    async fn connect(host: &Host) -> Result<(Option<String>, Self), tokio_postgres::Error> {
-        let (client, mut connection) = host.config.connect(host.tls.clone()).await?;
+    /// Connects to a host. If it is a primary, its timeline is returned too, as fixed-width
+    /// hexadecimal that sorts in numerical order.
+    async fn connect(host: &PostgresHost) -> Result<(Option<String>, Self), tokio_postgres::Error> {
+        let (client, mut socket) = host.config.connect(host.tls.clone()).await?;
         let warned = Arc::new(AtomicBool::new(false));
         let flag = warned.clone();
-        // Notices come out in order, so the flag is up before the statement's answer is delivered.
+        // Messages arrive in order, so the flag is set before the statement's result is delivered.
         let driver = tokio::spawn(async move {
-            let mut messages = poll_fn(|context| connection.poll_message(context));
+            let mut messages = poll_fn(|context| socket.poll_message(context));
             while let Some(Ok(message)) = messages.next().await {
                 if let AsyncMessage::Notice(notice) = message
                     && notice.parsed_severity() == Some(Severity::Warning)
@@ -97,33 +105,43 @@ impl Session {
                 }
             }
         });
-        let session =
+        let connection =
             Self { host: host.name.clone(), client, driver: driver.abort_handle(), warned };
-        session.client.batch_execute(SETTINGS).await?;
+        connection.client.batch_execute(SETTINGS).await?;
         let sql =
             "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8) WHERE NOT pg_is_in_recovery()";
-        let rows = session.client.query_typed(sql, &[]).await?;
-        // Warnings at login, such as about collations, say nothing of commits.
-        session.warned.store(false, Ordering::SeqCst);
-        Ok((rows.first().map(|row| row.try_get(0)).transpose()?, session))
+        let rows = connection.client.query_typed(sql, &[]).await?;
+        // Warnings at login, such as those about collations, do not concern commits.
+        connection.warned.store(false, Ordering::SeqCst);
+        Ok((rows.first().map(|row| row.try_get(0)).transpose()?, connection))
     }
 
-    pub fn is_closed(&self) -> bool {
+    pub(super) fn is_closed(&self) -> bool {
         self.client.is_closed()
     }
 
-    /// Runs a statement that moves about `bytes`.
-    pub async fn rows(&self, sql: &str, given: &[Parameter<'_>], bytes: usize) -> Result<Vec<Row>> {
-        self.run(self.client.query_typed(sql, given), bytes).await
+    /// Runs a statement that transfers about `bytes` bytes, and returns its rows.
+    pub(super) async fn rows(
+        &self,
+        sql: &str,
+        parameters: &[SqlParameter<'_>],
+        bytes: usize,
+    ) -> Result<Vec<Row>> {
+        self.run(self.client.query_typed(sql, parameters), bytes).await
     }
 
-    pub async fn row(&self, sql: &str, given: &[Parameter<'_>], bytes: usize) -> Result<Row> {
-        let row = self.rows(sql, given, bytes).await?.pop();
-        row.ok_or_else(|| LedgerError::damaged("a row that is always there has gone"))
+    pub(super) async fn row(
+        &self,
+        sql: &str,
+        parameters: &[SqlParameter<'_>],
+        bytes: usize,
+    ) -> Result<Row> {
+        let row = self.rows(sql, parameters, bytes).await?.pop();
+        row.ok_or_else(|| LedgerError::damaged("a query that always returns a row returned none"))
     }
 
     /// Runs several statements, sent as one message, in one transaction.
-    pub async fn script(&self, sql: &str) -> Result<()> {
+    pub(super) async fn script(&self, sql: &str) -> Result<()> {
         self.run(self.client.batch_execute(sql), 0).await
     }
 
@@ -133,7 +151,7 @@ impl Session {
         bytes: usize,
     ) -> Result<T> {
         let unknown = |why| LedgerError::Unavailable(format!("{}: {why}", self.host));
-        let deadline = CALL_DEADLINE + Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND);
+        let deadline = STATEMENT_TIMEOUT + Duration::from_secs(bytes as u64 / MIN_BYTES_PER_SECOND);
         match timeout(deadline, statement).await {
             Err(_) => Err(unknown("no answer in time; is a replica up?")),
             Ok(_) if self.warned.load(Ordering::SeqCst) => {
@@ -143,7 +161,7 @@ impl Session {
             Ok(Err(error)) => {
                 if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) {
                     let eviction = self.client.batch_execute(EVICT_STALLED_WRITERS);
-                    let _ = timeout(CONNECT_DEADLINE, eviction).await;
+                    let _ = timeout(CONNECT_TIMEOUT, eviction).await;
                 }
                 Err(self.classify(&error))
             }
@@ -151,7 +169,7 @@ impl Session {
     }
 
     fn classify(&self, error: &tokio_postgres::Error) -> LedgerError {
-        let reason = format!("{}: {}", self.host, explain(error));
+        let reason = format!("{}: {}", self.host, describe_error(error));
         match error.code() {
             Some(&SqlState::DISK_FULL) => LedgerError::DiskFull(reason),
             Some(
@@ -165,7 +183,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for PrimaryConnection {
     fn drop(&mut self) {
         self.driver.abort();
     }
