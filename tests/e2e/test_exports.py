@@ -166,7 +166,7 @@ def test_a_backup_that_lacks_results_is_served_only_once_every_site_forgets_them
         shutil.rmtree(ledger)
         cluster.run("ledger", "restore", tmp_path / "backup", "--ledger", ledger)
         cluster.start(coordinator)
-        assert "rolled back" in cluster.run("scan", "status", kept, check=False).stderr
+        assert "was rolled back" in cluster.run("scan", "status", kept, check=False).stderr
 
         nodes = [cluster.node(name=coordinator), *cluster.nodes(role="gateway")]
         for node in nodes:

@@ -121,7 +121,7 @@ class TestChangedFile:
         with rig.fault(f"changed phenotypes: {site}", [site]):
             with half_done(rig, site, *LOGISTIC, *arguments) as scan, rig.dead(f"{site}-gateway"):
                 path.write_text("".join(lines[:-20]))
-            until(lambda: "stays out" in (status(rig, scan)["reason"] or ""), "the site's reason")
+            until(lambda: " declined: " in (status(rig, scan)["reason"] or ""), "the site's reason")
             yield scan
             path.write_text("".join(lines))
 
@@ -131,7 +131,7 @@ class TestChangedFile:
             for _ in range(2):
                 now = status(rig, scan)
                 assert (now["state"], now["waiting_for"]) == ("running", "site02")
-                assert "site02 stays out: its phenotypes" in now["reason"]
+                assert "site02 declined: its phenotypes" in now["reason"]
                 rig.restart(rig.holder(scan), disk="empty")
         assert rig.client.wait(scan) and status(rig, scan)["reason"] is None
         rig.check()
@@ -140,7 +140,7 @@ class TestChangedFile:
         with self.changed(rig, "site02", *REFUSE) as scan:
             began, stopped = time.monotonic(), ended(rig, scan)
             assert time.monotonic() - began > TIMEOUT_S / 2
-        assert stopped["state"] == "incomplete" and "site02 stays out" in stopped["reason"]
+        assert stopped["state"] == "incomplete" and "site02 declined" in stopped["reason"]
         rig.check()
 
 

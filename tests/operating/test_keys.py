@@ -165,7 +165,7 @@ def test_an_old_ledger_is_noticed_unless_the_key_that_signed_it_is_revoked(tmp_p
         restart(cluster, *names(cluster, "gateway"))
         cluster.start(COORDINATOR)
         said = cluster.run("scan", "list", check=False).stderr
-        assert ("rolled back" in said) != is_revoked
+        assert ("was rolled back" in said) != is_revoked
 
 
 def test_a_member_is_shown_what_a_new_charter_changes(tmp_path):

@@ -1,4 +1,7 @@
-//! Answers analysts. Any coordinator can answer for any scan, since it answers from the ledger.
+//! Answers analysts' requests.
+//!
+//! Scans and their rows are read from the ledger, so any coordinator can answer for any scan,
+//! whichever one drives it.
 
 use std::collections::BTreeMap;
 
@@ -13,30 +16,37 @@ use cofit_protocol::site::Job;
 use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, keys};
 
 use crate::Coordinator;
-use crate::ledger_view::{Event, LedgerStatus, Scan, SiteDeclined};
+use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan, SiteDeclined};
 use crate::scan::ProgressStats;
-use crate::sites::{Attempts, Finished, UploadedBytes};
+use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
-const PAGE_BYTES: usize = 8 << 20;
+/// The most bytes of batches in one reply, unless a single batch is larger.
+const MAX_PAGE_BYTES: usize = 8 << 20;
 
-pub async fn answer(coordinator: &Coordinator, analyst: &PublicKey, request: Request) -> Response {
+/// Answers one request, provided that the sites have confirmed the ledger's position.
+pub(crate) async fn answer(
+    coordinator: &Coordinator,
+    analyst: &PublicKey,
+    request: Request,
+) -> Response {
     let analyst =
         coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
-    let desk = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
+    let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
-        desk.check_trust()?;
+        handler.check_ledger_status()?;
         coordinator
-            .book
-            .even_if_full(coordinator.book.catch_up().await)
+            .view
+            .tolerate_full_disk(coordinator.view.catch_up().await)
             .await
             .map_err(request_error)?;
-        desk.serve(request).await
+        handler.serve(request).await
     };
     let answer = answer.await;
-    // The request itself may have been what showed the ledger to be old.
-    desk.check_trust().and(answer)
+    // The status is checked again, because serving the request may have revealed a rollback.
+    handler.check_ledger_status().and(answer)
 }
 
+/// Serves requests on behalf of one authenticated analyst.
 struct RequestHandler<'a> {
     coordinator: &'a Coordinator,
     analyst: &'a str,
@@ -48,39 +58,43 @@ fn rejected(reason: impl ToString) -> RequestError {
 }
 
 impl RequestHandler<'_> {
-    fn check_trust(&self) -> Result<(), RequestError> {
-        match &*self.coordinator.book.trust.borrow() {
+    fn check_ledger_status(&self) -> Result<(), RequestError> {
+        match &*self.coordinator.view.status.borrow() {
             LedgerStatus::Verified => Ok(()),
             LedgerStatus::Invalid(reason) => Err(rejected(reason)),
             LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
-                "the coordinator is waiting for the sites to vouch for its ledger; not ready: {}. \
-                 If one is gone for good, name it in the coordinator's `skip_witnesses`",
+                "the coordinator is waiting for the sites to confirm the ledger's position; not ready: \
+                 {}. If one is gone for good, name it in the coordinator's `skip_witnesses`",
                 self.not_ready(&self.coordinator.charter.site_set())
             ))),
         }
     }
 
     async fn serve(&self, request: Request) -> Response {
-        let Coordinator { book, charter, switchboard, .. } = self.coordinator;
+        let Coordinator { view, charter, site_connections, .. } = self.coordinator;
         Ok(match request {
             Request::Overview => Reply::Overview(Overview {
-                freeze: book.contents.borrow().freeze,
-                sites: charter.site_set().iter().map(|site| switchboard.health(site)).collect(),
+                freeze: view.registry.borrow().freeze,
+                sites: charter
+                    .site_set()
+                    .iter()
+                    .map(|site| site_connections.health(site))
+                    .collect(),
             }),
-            Request::PutListPart(piece) => {
-                let key = keys::list_part(&keys::list_part_digest(&piece));
-                book.append(None, vec![Entry::Document { key, body: piece.into_vec() }])
+            Request::PutListPart(part) => {
+                let key = keys::list_part(&keys::list_part_digest(&part));
+                view.append(None, vec![Entry::Document { key, body: part.into_vec() }])
                     .await
                     .map_err(request_error)?;
                 Reply::Done
             }
             Request::Freeze(request) => self.freeze(request).await?,
             Request::Submit(request) => self.submit(request).await?,
-            Request::ScanControl(id, steer) => self.steer(id, steer).await?,
+            Request::ScanControl(id, control) => self.control(id, control).await?,
             Request::Status(id) => {
                 let scan = self.scan(&id).await?;
                 Reply::Status(Box::new(
-                    self.status(scan, book.ledger.witnessed().await.map_err(request_error)?)
+                    self.status(scan, view.ledger.witnessed().await.map_err(request_error)?)
                         .await
                         .map_err(request_error)?,
                 ))
@@ -88,14 +102,14 @@ impl RequestHandler<'_> {
             Request::List => Reply::List(self.list().await.map_err(request_error)?),
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
-                if upto > book.ledger.witnessed().await.map_err(request_error)? {
+                if upto > view.ledger.witnessed().await.map_err(request_error)? {
                     return Err(RequestError::Unavailable(
                         "those batches are not witnessed yet".into(),
                     ));
                 }
-                let batches = book
+                let batches = view
                     .ledger
-                    .batches(&scan.0, after, upto, PAGE_BYTES)
+                    .batches(&scan.0, after, upto, MAX_PAGE_BYTES)
                     .await
                     .map_err(request_error)?;
                 Reply::Batches(batches.into_iter().map(|(at, body)| (at, body.into())).collect())
@@ -103,26 +117,28 @@ impl RequestHandler<'_> {
             Request::Document(key) => Reply::Document(
                 self.coordinator.document(&key).await.map_err(request_error)?.into(),
             ),
-            Request::WebLogin => {
-                Reply::WebLogin(self.coordinator.invite.get().map(|invite| invite(self.key)))
-            }
+            Request::WebLogin => Reply::WebLogin(
+                self.coordinator.web_login.get().map(|web_login| web_login(self.key)),
+            ),
         })
     }
 
-    async fn scan(&self, id: &ScanId) -> Result<Scan, RequestError> {
-        let book = &self.coordinator.book;
-        if book.scan(id).is_none() {
-            // Only a real write shows that we are not reading from a deposed primary.
-            book.confirm(0).await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
+    async fn scan(&self, id: &ScanId) -> Result<RegisteredScan, RequestError> {
+        let view = &self.coordinator.view;
+        if view.scan(id).is_none() {
+            // The scan may be missing because the database primary was replaced. Only a committed
+            // write rules that out.
+            view.confirm(0).await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
         }
-        book.scan(id)
+        view.scan(id)
             .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
     }
 
-    async fn record(&self, entries: Vec<Entry>) -> Response {
-        let book = &self.coordinator.book;
-        let position = book.append(None, entries).await.map_err(request_error)?;
-        book.settle(position.sequence).await.map_err(request_error)?;
+    /// Appends entries to the ledger, and waits briefly for the sites to witness them.
+    async fn record_entries(&self, entries: Vec<Entry>) -> Response {
+        let view = &self.coordinator.view;
+        let position = view.append(None, entries).await.map_err(request_error)?;
+        view.wait_until_witnessed(position.sequence).await.map_err(request_error)?;
         Ok(Reply::Done)
     }
 
@@ -136,7 +152,7 @@ impl RequestHandler<'_> {
     fn not_ready(&self, sites: &SiteSet) -> SiteSet {
         sites
             .iter()
-            .filter(|site| !self.coordinator.switchboard.health(site).is_ready())
+            .filter(|site| !self.coordinator.site_connections.health(site).is_ready())
             .cloned()
             .collect()
     }
@@ -150,43 +166,47 @@ impl RequestHandler<'_> {
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
             return Err(RequestError::Unavailable(reason));
         }
-        let (once, meter) = (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
-        let mut attempts = Attempts::new(&sites, Job::Freeze(Box::new(request)), None, &meter);
+        let (event_key, uploaded) =
+            (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
+        let mut attempts =
+            JobAttempts::new(&sites, Job::Freeze(Box::new(request)), None, &uploaded);
         let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
-        let Finished::<Freeze> { certified, record } = finished
+        let CertifiedOutput::<Freeze> { certified, record } = finished
             .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
-        self.record(vec![
+        self.record_entries(vec![
             Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
-            Event::Frozen(FreezeSummary { digest, variants: record.census.variants() })
-                .entry(Some(once)),
+            LedgerEvent::Frozen(FreezeSummary { digest, variants: record.census.variants() })
+                .entry(Some(event_key)),
         ])
         .await
     }
 
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
-        let Coordinator { book, charter, .. } = self.coordinator;
+        let Coordinator { view, charter, .. } = self.coordinator;
         let (request, id) = (&signed.body, signed.body.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
         request.analysis.check_size().map_err(rejected)?;
-        if book.scan(&id).is_none() {
-            self.check_room(request)?;
+        if view.scan(&id).is_none() {
+            self.check_memory_limit(request)?;
             let freeze =
-                book.contents.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
+                view.registry.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
                 freeze.ok_or_else(|| rejected("there is a newer freeze; submit the scan again"))?;
             if request.variants.count() == 0 || !request.variants.is_within(freeze.variants) {
                 return Err(rejected("the scan selects no variants of the freeze"));
             }
         }
-        self.record(vec![Event::Submitted(signed).entry(Some(format!("scan/{id}")))]).await
+        self.record_entries(vec![LedgerEvent::Submitted(signed).entry(Some(format!("scan/{id}")))])
+            .await
     }
 
-    /// Every coordinator keeps every request that was ever submitted, also after a restart.
-    fn check_room(&self, request: &ScanRequest) -> Result<(), RequestError> {
-        let contents = self.coordinator.book.contents.borrow();
-        let own = contents.scans.values().filter(|scan| scan.analyst == self.analyst);
+    /// Rejects a request that would take the analyst's stored requests over the memory limit. Every
+    /// coordinator keeps every submitted request in memory, also after a restart.
+    fn check_memory_limit(&self, request: &ScanRequest) -> Result<(), RequestError> {
+        let registry = self.coordinator.view.registry.borrow();
+        let own = registry.scans.values().filter(|scan| scan.analyst == self.analyst);
         let kept: usize = own.map(|scan| scan.request.body.size_bytes()).sum();
         if kept + request.size_bytes() > self.coordinator.peer_memory_bytes() {
             return Err(rejected(
@@ -197,9 +217,9 @@ impl RequestHandler<'_> {
         Ok(())
     }
 
-    async fn steer(&self, id: ScanId, steer: ScanControl) -> Response {
+    async fn control(&self, id: ScanId, control: ScanControl) -> Response {
         let scan = self.scan(&id).await?;
-        match (steer, scan.state()) {
+        match (control, scan.state()) {
             (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
                 Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
             }
@@ -208,15 +228,15 @@ impl RequestHandler<'_> {
             {
                 Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
             }
-            _ => self.record(vec![Event::Steered(id, steer).entry(None)]).await,
+            _ => self.record_entries(vec![LedgerEvent::Controlled(id, control).entry(None)]).await,
         }
     }
 
     async fn list(&self) -> Result<Vec<ScanStatus>, LedgerError> {
-        let book = &self.coordinator.book;
-        let mut scans: Vec<_> = book.contents.borrow().scans.values().cloned().collect();
+        let view = &self.coordinator.view;
+        let mut scans: Vec<_> = view.registry.borrow().scans.values().cloned().collect();
         scans.sort_by_key(|scan| scan.submitted);
-        let upto = book.ledger.witnessed().await?;
+        let upto = view.ledger.witnessed().await?;
         let mut statuses = Vec::new();
         for scan in scans {
             statuses.push(self.status(scan, upto).await?);
@@ -225,10 +245,11 @@ impl RequestHandler<'_> {
     }
 
     async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, RequestError> {
-        let book = &self.coordinator.book;
-        book.even_if_full(book.confirm(0).await).await.map_err(request_error)?;
-        // The watermark first: then the scan names the plan of every batch below it.
-        let upto = *book.witnessed.borrow();
+        let view = &self.coordinator.view;
+        view.tolerate_full_disk(view.confirm(0).await).await.map_err(request_error)?;
+        // The watermark is read before the scan, so that the scan lists the plan of every batch up
+        // to the watermark.
+        let upto = *view.witnessed.borrow();
         let scan = self.scan(id).await?;
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
@@ -236,9 +257,9 @@ impl RequestHandler<'_> {
         Ok(Snapshot { request, site_sets, status, upto, has_had_refusals })
     }
 
-    async fn status(&self, scan: Scan, upto: u64) -> Result<ScanStatus, LedgerError> {
-        let (book, request) = (&self.coordinator.book, &scan.request.body);
-        let progress = book.ledger.progress(&scan.id.0, upto).await?;
+    async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {
+        let (view, request) = (&self.coordinator.view, &scan.request.body);
+        let progress = view.ledger.progress(&scan.id.0, upto).await?;
         let variants = if request.dry_run { 0 } else { request.variants.count() };
         let state = match scan.state() {
             ScanState::Complete if progress.published < variants => ScanState::Running,
@@ -246,18 +267,22 @@ impl RequestHandler<'_> {
         };
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
-        let mut note = ProgressStats::read(&progress.note);
+        let mut note = ProgressStats::from_bytes(&progress.note);
         bytes_up.append(&mut note.bytes_up);
-        let holdup = scan.holdup.filter(|holdup| progress.published <= holdup.published);
-        let is_moving = state == ScanState::Running
-            && holdup.is_none()
+        let declined = scan.declined.filter(|declined| progress.published <= declined.published);
+        let is_progressing = state == ScanState::Running
+            && declined.is_none()
             && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
-        let pace = note.variants_per_second.filter(|_| is_moving);
+        let variants_per_second = note.variants_per_second.filter(|_| is_progressing);
         let left = variants.saturating_sub(progress.published) as f64;
-        let trouble =
-            || self.trouble(&request.sites).or(holdup.as_ref().map(SiteDeclined::to_string));
-        let reason = scan.ending.map_or_else(trouble, |ending| ending.reason);
-        let waiting_for = holdup.map(|holdup| holdup.site).or(self.slowest(&request.sites));
+        let storage_error = || {
+            self.storage_error(&request.sites).or(declined.as_ref().map(SiteDeclined::to_string))
+        };
+        let reason = scan
+            .terminal_status
+            .map_or_else(storage_error, |terminal_status| terminal_status.reason);
+        let waiting_for =
+            declined.map(|declined| declined.site).or(self.slowest_site(&request.sites));
         Ok(ScanStatus {
             state,
             reason,
@@ -275,24 +300,27 @@ impl RequestHandler<'_> {
             analyst: scan.analyst,
             priority: scan.priority,
             notices: scan.notices,
-            variants_per_second: pace,
-            seconds_left: pace.map(|pace| (left / pace).ceil() as u64),
+            variants_per_second,
+            seconds_left: variants_per_second
+                .map(|variants_per_second| (left / variants_per_second).ceil() as u64),
         })
     }
 
-    fn trouble(&self, sites: &SiteSet) -> Option<String> {
-        let Coordinator { book, switchboard, .. } = self.coordinator;
-        let stuck = sites.iter().find(|site| switchboard.health(site).has_disk_trouble);
+    /// Describes a failure of the ledger or of a site's disk that keeps a scan from progressing.
+    fn storage_error(&self, sites: &SiteSet) -> Option<String> {
+        let Coordinator { view, site_connections, .. } = self.coordinator;
+        let failing = sites.iter().find(|site| site_connections.health(site).has_disk_trouble);
         let describe = |site| {
             format!(
-                "the disk of site {site} is full or failing; the scan goes on once it is mended"
+                "the disk of site {site} is full or failing; the scan continues once that is fixed"
             )
         };
-        book.trouble().or(stuck.map(describe))
+        view.write_error().or(failing.map(describe))
     }
 
-    fn slowest(&self, sites: &SiteSet) -> Option<SiteName> {
-        let healths = sites.iter().map(|site| self.coordinator.switchboard.health(site));
+    /// Returns a site that is not ready, or else the one with the most pending rounds.
+    fn slowest_site(&self, sites: &SiteSet) -> Option<SiteName> {
+        let healths = sites.iter().map(|site| self.coordinator.site_connections.health(site));
         let behind = healths.filter(|site| !site.is_ready() || site.owed_rounds > 0);
         behind.max_by_key(|site| (!site.is_ready(), site.owed_rounds)).map(|site| site.name)
     }

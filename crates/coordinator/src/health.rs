@@ -1,4 +1,6 @@
-//! What a coordinator tells operators of itself. It reads only memory, so it answers in any trouble.
+//! Reports the coordinator's health to operators, for `cofit doctor` and for metrics.
+//!
+//! It reads only memory, so it still answers while the ledger is unavailable.
 
 use std::time::SystemTime;
 
@@ -16,32 +18,34 @@ const STATES: [ScanState; 7] = {
 };
 
 impl Coordinator {
-    /// For `cofit doctor`. A site is told only about itself.
-    pub(crate) fn checkup(&self, asking_site: Option<&SiteName>) -> HealthReport {
+    /// Returns the report for `cofit doctor`. A site that asks is not told about other sites.
+    pub(crate) fn health_report(&self, asking_site: Option<&SiteName>) -> HealthReport {
         let sites = self.charter.site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
-        let freeze = self.book.contents.borrow().freeze;
+        let freeze = self.view.registry.borrow().freeze;
         HealthReport {
             clock: SystemTime::now(),
-            sites: shown.map(|site| self.switchboard.health(site)).collect(),
+            sites: shown.map(|site| self.site_connections.health(site)).collect(),
             freeze,
             ledger_error: self.ledger_error(),
         }
     }
 
     fn ledger_error(&self) -> Option<String> {
-        match &*self.book.trust.borrow() {
-            LedgerStatus::Verified => self.book.trouble(),
+        match &*self.view.status.borrow() {
+            LedgerStatus::Verified => self.view.write_error(),
             LedgerStatus::Unverified => {
-                Some("it waits for the sites to vouch for its ledger".into())
+                Some("it is waiting for the sites to confirm the ledger's position".into())
             }
             LedgerStatus::Invalid(reason) => Some(reason.clone()),
         }
     }
 
-    /// Call this when metrics are asked for, so that rounds pay nothing for them.
+    /// Updates the metrics that describe the sites, the scans and the ledger.
+    ///
+    /// Call it when metrics are scraped, so that they add no cost to a job's rounds.
     pub fn set_gauges(&self) {
-        for site in self.checkup(None).sites {
+        for site in self.health_report(None).sites {
             let labels = [("site", site.name.to_string())];
             gauge!("cofit_site_ready", &labels).set(u8::from(site.is_ready()));
             gauge!("cofit_site_worker_threads", &labels).set(site.worker_threads);
@@ -49,12 +53,12 @@ impl Coordinator {
             counter!("cofit_site_received_bytes_total", &labels).absolute(site.bytes_up);
         }
         for state in STATES {
-            let contents = self.book.contents.borrow();
-            let scans = contents.scans.values().filter(|scan| scan.state() == state);
+            let registry = self.view.registry.borrow();
+            let scans = registry.scans.values().filter(|scan| scan.state() == state);
             gauge!("cofit_scans", "state" => state.to_string()).set(scans.count() as f64);
         }
         gauge!("cofit_ledger_ok").set(u8::from(self.ledger_error().is_none()));
-        gauge!("cofit_ledger_entries").set(self.book.head.borrow().sequence as f64);
-        gauge!("cofit_ledger_witnessed_entries").set(*self.book.witnessed.borrow() as f64);
+        gauge!("cofit_ledger_entries").set(self.view.head.borrow().sequence as f64);
+        gauge!("cofit_ledger_witnessed_entries").set(*self.view.witnessed.borrow() as f64);
     }
 }

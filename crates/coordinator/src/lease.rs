@@ -1,3 +1,6 @@
+//! Takes and renews the ledger's leases, which give one coordinator at a time the right to drive a
+//! scan or to run an admission.
+
 use std::time::Duration;
 
 use cofit_ledger::{Lease, LedgerError};
@@ -5,25 +8,32 @@ use tokio::time::sleep;
 
 use crate::Coordinator;
 
-/// A dead coordinator's scans wait this long for another. Safety rests on the token, not on this.
-pub const TERM: Duration = Duration::from_secs(10);
-pub const RENEWAL: Duration = Duration::from_millis(2500);
+/// How long a dead coordinator's scans wait before another can take them. This affects only speed:
+/// safety depends on the lease's fencing token.
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
+/// How often a lease is renewed. Several renewals can fail before it expires.
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(2500);
 
 impl Coordinator {
+    /// Takes or renews the lease `name`, or returns `None` if another coordinator holds it.
     pub(crate) async fn take_lease(&self, name: &str) -> Result<Option<Lease>, LedgerError> {
-        let lease = self.book.ledger.lease(name, &self.name, TERM).await;
-        lease.or_else(|error| self.book.note_trouble(Err(error)))
+        let lease = self.view.ledger.lease(name, &self.name, LEASE_DURATION).await;
+        lease.or_else(|error| self.view.record_write_error(Err(error)))
     }
 
-    /// Runs `work` while renewing the lease, and then gives the lease back.
-    pub(crate) async fn holding<T>(
+    /// Runs `work` while renewing the lease, and then releases the lease.
+    ///
+    /// # Errors
+    ///
+    /// Cancels `work` and returns [`LedgerError::Fenced`] if the lease is lost.
+    pub(crate) async fn while_holding<T>(
         &self,
         lease: &Lease,
         work: impl Future<Output = T>,
     ) -> Result<T, LedgerError> {
         let lost = async {
             loop {
-                sleep(RENEWAL).await;
+                sleep(RENEWAL_INTERVAL).await;
                 if self.take_lease(&lease.name).await.is_ok_and(|held| held.as_ref() != Some(lease))
                 {
                     return;
@@ -35,8 +45,8 @@ impl Coordinator {
             outcome = work => outcome,
             () = lost => return Err(LedgerError::Fenced),
         };
-        // If this fails, the lease runs out by itself.
-        self.book.ledger.release(lease).await.ok();
+        // If the release fails, the lease expires by itself.
+        self.view.ledger.release(lease).await.ok();
         Ok(outcome)
     }
 }

@@ -1,4 +1,7 @@
-//! The coordinator's reading of the ledger: which scans exist, and how each stands.
+//! The coordinator's view of the ledger: which scans exist, and the state of each.
+//!
+//! The view is built by replaying the ledger's events in order (event sourcing), so coordinators
+//! that have read to the same position agree.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -13,153 +16,188 @@ use tokio::sync::watch;
 
 use crate::lock;
 
-/// How long to wait for the sites to witness a write, when most of them may be away.
-const WITNESS_PATIENCE: Duration = Duration::from_secs(3);
+/// The longest wait for the sites to witness a write. It is short because most of them may be
+/// unreachable.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Stored in the ledger: only ever add to the end.
+/// A change to the [`ScanRegistry`]. The ledger stores variants by index, so add new ones only at
+/// the end.
 #[derive(Serialize, Deserialize)]
-pub enum Event {
+pub(crate) enum LedgerEvent {
+    /// The sites made a new freeze.
     Frozen(FreezeSummary),
+    /// An analyst submitted a scan.
     Submitted(Box<Signed<ScanRequest>>),
+    /// A site set signed its plan for a scan.
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String> },
+    /// A scan's driver finished.
     Ended(ScanId, TerminalStatus),
-    Steered(ScanId, ScanControl),
-    HeldUp(ScanId, SiteDeclined),
+    /// An analyst cancelled, resumed or reprioritised a scan.
+    Controlled(ScanId, ScanControl),
+    /// A site declined one of a scan's jobs.
+    Declined(ScanId, SiteDeclined),
 }
 
-/// A site stays out of a scan, and is asked again until the scan's timeout.
+/// Records that a site declined a scan's job. The site is asked again until the scan's site
+/// timeout.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct SiteDeclined {
+pub(crate) struct SiteDeclined {
     pub site: SiteName,
     pub reason: String,
-    /// The scan's published variants. Once there are more, this is over.
+    /// How many variants the scan had published. The record is obsolete once there are more.
     pub published: u64,
 }
 
 impl std::fmt::Display for SiteDeclined {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { site, reason, .. } = self;
-        write!(f, "site {site} stays out: {reason}. The scan waits for it until its site timeout")
+        write!(f, "site {site} declined: {reason}. The scan asks it again until its site timeout")
     }
 }
 
+/// The state in which a scan ended, and the reason to show to the analyst.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct TerminalStatus {
+pub(crate) struct TerminalStatus {
     pub state: ScanState,
     pub reason: Option<String>,
 }
 
-impl Event {
-    /// An event with a key happens once, however often it is appended.
-    pub fn entry(&self, key: Option<String>) -> Entry {
+impl LedgerEvent {
+    /// Encodes the event for the ledger. An event with a key is stored once, however often it is
+    /// appended.
+    pub(crate) fn entry(&self, key: Option<String>) -> Entry {
         Entry::Event { key, body: postcard::to_stdvec(self).expect("our own events serialise") }
     }
 }
 
+/// What the ledger's events say about one scan.
 #[derive(Clone)]
-pub struct Scan {
+pub(crate) struct RegisteredScan {
     pub id: ScanId,
     pub request: Arc<Signed<ScanRequest>>,
     pub analyst: String,
-    /// Its place in the ledger.
+    /// The sequence number of the entry that submitted the scan.
     pub submitted: u64,
     pub priority: i32,
+    /// The site sets that have a plan for the scan, oldest first.
     pub site_sets: Vec<SiteSet>,
     pub notices: Vec<String>,
-    pub ending: Option<TerminalStatus>,
-    pub holdup: Option<SiteDeclined>,
+    pub terminal_status: Option<TerminalStatus>,
+    pub declined: Option<SiteDeclined>,
+    /// Whether the scan has ever ended as incomplete, even if it was resumed since.
     pub has_had_refusals: bool,
 }
 
+/// The newest freeze and all scans, as of one ledger position.
 #[derive(Default)]
-pub struct ScanRegistry {
+pub(crate) struct ScanRegistry {
     pub freeze: Option<FreezeSummary>,
-    pub scans: BTreeMap<ScanId, Scan>,
+    pub scans: BTreeMap<ScanId, RegisteredScan>,
 }
 
-/// Whether this ledger is the consortium's newest.
+/// Whether the ledger is known to contain everything that the sites have witnessed.
 #[derive(Clone, Default, PartialEq)]
-pub enum LedgerStatus {
-    /// Too few sites have said what they remember.
+pub(crate) enum LedgerStatus {
+    /// Too few sites have reported their witnessed position yet.
     #[default]
     Unverified,
+    /// Enough sites have reported, and the ledger contains all their positions.
     Verified,
+    /// The ledger is damaged or was rolled back. This lasts until the coordinator restarts.
     Invalid(String),
 }
 
-pub struct LedgerView {
+/// The ledger, with what this coordinator has read from it and whether it may be used.
+pub(crate) struct LedgerView {
     pub ledger: Arc<dyn Ledger>,
-    pub contents: watch::Sender<ScanRegistry>,
-    pub trust: watch::Sender<LedgerStatus>,
-    /// The newest position that is known to be durable. `contents` is read up to here.
+    pub registry: watch::Sender<ScanRegistry>,
+    pub status: watch::Sender<LedgerStatus>,
+    /// The newest position that is known to be durable. `registry` reflects the events up to it.
     pub head: watch::Sender<LedgerPosition>,
-    /// Rows are served only up to here: enough sites would notice if these were lost.
+    /// The watermark up to which rows are served. Enough sites would detect the loss of these
+    /// entries.
     pub witnessed: watch::Sender<u64>,
     charter: Arc<Charter>,
+    /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
-    /// Why the last write failed, to show to analysts who wonder why nothing moves.
-    trouble: Mutex<Option<String>>,
+    /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
+    write_error: Mutex<Option<String>>,
 }
 
 impl LedgerView {
-    pub fn new(ledger: Arc<dyn Ledger>, charter: Arc<Charter>) -> Self {
+    pub(crate) fn new(ledger: Arc<dyn Ledger>, charter: Arc<Charter>) -> Self {
         Self {
             ledger,
             charter,
-            contents: watch::Sender::default(),
-            trust: watch::Sender::default(),
+            registry: watch::Sender::default(),
+            status: watch::Sender::default(),
             head: watch::Sender::default(),
             witnessed: watch::Sender::default(),
             reading: tokio::sync::Mutex::default(),
-            trouble: Mutex::default(),
+            write_error: Mutex::default(),
         }
     }
 
-    pub fn scan(&self, id: &ScanId) -> Option<Scan> {
-        self.contents.borrow().scans.get(id).cloned()
+    pub(crate) fn scan(&self, id: &ScanId) -> Option<RegisteredScan> {
+        self.registry.borrow().scans.get(id).cloned()
     }
 
-    pub fn trouble(&self) -> Option<String> {
-        lock(&self.trouble).clone()
+    pub(crate) fn write_error(&self) -> Option<String> {
+        lock(&self.write_error).clone()
     }
 
-    pub async fn append(
+    /// Appends entries, unless the ledger is not verified.
+    pub(crate) async fn append(
         &self,
         fence: Option<&Lease>,
         entries: Vec<Entry>,
     ) -> Result<LedgerPosition, LedgerError> {
-        if *self.trust.borrow() != LedgerStatus::Verified {
-            return Err(LedgerError::Unavailable("the sites have not vouched for it".into()));
+        if *self.status.borrow() != LedgerStatus::Verified {
+            return Err(LedgerError::Unavailable(
+                "the sites have not confirmed its position yet".into(),
+            ));
         }
-        self.note_trouble(self.ledger.append(fence, entries).await)
+        self.record_write_error(self.ledger.append(fence, entries).await)
     }
 
-    pub fn note_trouble<T>(&self, written: Result<T, LedgerError>) -> Result<T, LedgerError> {
-        *lock(&self.trouble) = match &written {
+    /// Stores the error of a failed write for status reports, and returns the result unchanged.
+    pub(crate) fn record_write_error<T>(
+        &self,
+        written: Result<T, LedgerError>,
+    ) -> Result<T, LedgerError> {
+        *lock(&self.write_error) = match &written {
             Ok(_) | Err(LedgerError::Fenced | LedgerError::AlreadyPublished) => None,
             Err(error) => Some(error.to_string()),
         };
         written
     }
 
-    /// Reads whatever is new. With nothing new, it writes nothing.
-    pub async fn catch_up(&self) -> Result<(), LedgerError> {
-        let head = self.ledger.head().await.map_err(|error| self.distrust_if_corrupt(error))?;
+    /// Reads any new events. If there are no new entries, it does not write to the ledger.
+    pub(crate) async fn catch_up(&self) -> Result<(), LedgerError> {
+        let head = self.ledger.head().await.map_err(|error| self.invalidate_if_corrupt(error))?;
         if head == *self.head.borrow() { Ok(()) } else { self.confirm(0).await }
     }
 
-    /// Makes a real write, so that a deposed primary cannot answer, and then reads what is new.
-    pub async fn confirm(&self, witnessed: u64) -> Result<(), LedgerError> {
-        let _alone = self.reading.lock().await;
-        let read = self.read_on(witnessed).await;
-        read.map_err(|error| self.distrust_if_corrupt(error))
+    /// Raises the watermark to at least `witnessed`, and reads any new events.
+    ///
+    /// It always commits a write, so a database primary that has been replaced cannot answer.
+    pub(crate) async fn confirm(&self, witnessed: u64) -> Result<(), LedgerError> {
+        let _guard = self.reading.lock().await;
+        let read = self.read_new_events(witnessed).await;
+        read.map_err(|error| self.invalidate_if_corrupt(error))
     }
 
-    /// What is published can be read from a full disk, if this book has been read that far.
-    /// Another coordinator may have raised the watermark, and served rows that we must serve too.
-    pub async fn even_if_full(&self, read: Result<(), LedgerError>) -> Result<(), LedgerError> {
+    /// Turns a read that failed on a full disk into a success, if the view has reached the
+    /// watermark.
+    ///
+    /// Published rows then stay available. The watermark is read again, because another coordinator
+    /// may have raised it and served rows that this one must serve too.
+    pub(crate) async fn tolerate_full_disk(
+        &self,
+        read: Result<(), LedgerError>,
+    ) -> Result<(), LedgerError> {
         let Err(full @ LedgerError::DiskFull(_)) = read else { return read };
-        let _alone = self.reading.lock().await;
+        let _guard = self.reading.lock().await;
         let witnessed = self.ledger.witnessed().await?;
         if witnessed > self.head.borrow().sequence {
             return Err(LedgerError::Unavailable(full.to_string()));
@@ -168,23 +206,26 @@ impl LedgerView {
         Ok(())
     }
 
-    async fn read_on(&self, witnessed: u64) -> Result<(), LedgerError> {
+    async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
         let confirmed = self.ledger.confirm(witnessed).await?;
         if confirmed.head != known {
-            self.require(known, "this coordinator").await?;
+            self.require_position(known, "this coordinator").await?;
             let mut events = Vec::new();
             for (sequence, body) in
                 self.ledger.events(known.sequence, confirmed.head.sequence).await?
             {
-                let unreadable =
-                    |_| LedgerError::Corrupt(format!("entry {sequence} is of a newer cofit"));
+                let unreadable = |_| {
+                    LedgerError::Corrupt(format!(
+                        "entry {sequence} cannot be decoded; a newer release of cofit may have written it"
+                    ))
+                };
                 events.push((sequence, postcard::from_bytes(&body).map_err(unreadable)?));
             }
-            self.contents.send_if_modified(|contents| {
-                let is_news = !events.is_empty();
-                events.into_iter().for_each(|(at, event)| contents.apply(at, event, &self.charter));
-                is_news
+            self.registry.send_if_modified(|registry| {
+                let is_changed = !events.is_empty();
+                events.into_iter().for_each(|(at, event)| registry.apply(at, event, &self.charter));
+                is_changed
             });
             self.head.send_replace(confirmed.head);
         }
@@ -192,8 +233,9 @@ impl LedgerView {
         Ok(())
     }
 
-    /// Fails, and stops the coordinator for good, if the ledger lacks what `witness` has seen.
-    pub async fn require(
+    /// Checks that the ledger contains a position that `witness` has seen. If it does not, the
+    /// ledger becomes [`LedgerStatus::Invalid`].
+    pub(crate) async fn require_position(
         &self,
         position: LedgerPosition,
         witness: &str,
@@ -201,53 +243,55 @@ impl LedgerView {
         if self.ledger.contains(position).await? {
             return Ok(());
         }
-        // A deposed primary lacks it too, but cannot write.
+        // A replaced database primary would also lack the position, but cannot commit a write.
         let head = self.ledger.confirm(0).await?.head;
         if self.ledger.contains(position).await? {
             return Ok(());
         }
-        Err(self.distrust_if_corrupt(LedgerError::Corrupt(format!(
-            "it has gone back in time: {witness} remembers entry {}, which is not among its {}",
+        Err(self.invalidate_if_corrupt(LedgerError::Corrupt(format!(
+            "it was rolled back: {witness} remembers entry {}, which is not among its {} entries",
             position.sequence, head.sequence
         ))))
     }
 
-    fn distrust_if_corrupt(&self, error: LedgerError) -> LedgerError {
+    fn invalidate_if_corrupt(&self, error: LedgerError) -> LedgerError {
         if matches!(error, LedgerError::Corrupt(_))
-            && !matches!(*self.trust.borrow(), LedgerStatus::Invalid(_))
+            && !matches!(*self.status.borrow(), LedgerStatus::Invalid(_))
         {
             let reason = format!(
                 "{error}. Nothing is served from it: put back the newest copy of the ledger, \
                  and restart the coordinator"
             );
             tracing::error!("{reason}");
-            self.trust.send_replace(LedgerStatus::Invalid(reason));
+            self.status.send_replace(LedgerStatus::Invalid(reason));
         }
         error
     }
 
-    pub fn is_settling(&self) -> bool {
+    /// Returns whether a task is in [`Self::wait_until_witnessed`].
+    pub(crate) fn has_waiters(&self) -> bool {
         self.witnessed.receiver_count() > 0
     }
 
-    /// Waits, briefly, until enough sites would notice the loss of this entry.
-    pub async fn settle(&self, sequence: u64) -> Result<(), LedgerError> {
+    /// Waits until the watermark reaches `sequence`, or for [`WITNESS_TIMEOUT`]. A timeout is not
+    /// an error.
+    pub(crate) async fn wait_until_witnessed(&self, sequence: u64) -> Result<(), LedgerError> {
         let mut witnessed = self.witnessed.subscribe();
         self.catch_up().await?;
-        // Wakes the notary, which may have put this head's announcement off.
+        // This wakes the witness task, which may have postponed announcing the head.
         self.head.send_modify(|_| {});
         let reached = async { drop(witnessed.wait_for(|&witnessed| witnessed >= sequence).await) };
-        tokio::time::timeout(WITNESS_PATIENCE, reached).await.ok();
+        tokio::time::timeout(WITNESS_TIMEOUT, reached).await.ok();
         Ok(())
     }
 }
 
 impl ScanRegistry {
-    fn apply(&mut self, sequence: u64, event: Event, charter: &Charter) {
+    fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &Charter) {
         match event {
-            Event::Frozen(freeze) => self.freeze = Some(freeze),
-            Event::Submitted(request) => {
-                let scan = Scan {
+            LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
+            LedgerEvent::Submitted(request) => {
+                let scan = RegisteredScan {
                     id: request.body.id(),
                     analyst: request.analyst(charter).unwrap_or("(revoked)").to_owned(),
                     request: request.into(),
@@ -255,51 +299,58 @@ impl ScanRegistry {
                     priority: 0,
                     site_sets: Vec::new(),
                     notices: Vec::new(),
-                    ending: None,
-                    holdup: None,
+                    terminal_status: None,
+                    declined: None,
                     has_had_refusals: false,
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
-            Event::Planned { scan, sites, mut notices } => self.update(&scan, |scan| {
+            LedgerEvent::Planned { scan, sites, mut notices } => self.update(&scan, |scan| {
                 scan.site_sets.push(sites);
-                scan.holdup = None;
+                scan.declined = None;
                 notices.retain(|notice| !scan.notices.contains(notice));
                 scan.notices.extend(notices);
             }),
-            Event::Ended(scan, ending) => self.update(&scan, |scan| scan.end(ending)),
-            Event::Steered(scan, steer) => self.update(&scan, |scan| scan.steer(steer)),
-            Event::HeldUp(scan, holdup) => self.update(&scan, |scan| scan.holdup = Some(holdup)),
+            LedgerEvent::Ended(scan, terminal_status) => {
+                self.update(&scan, |scan| scan.terminate(terminal_status))
+            }
+            LedgerEvent::Controlled(scan, control) => {
+                self.update(&scan, |scan| scan.control(control))
+            }
+            LedgerEvent::Declined(scan, declined) => {
+                self.update(&scan, |scan| scan.declined = Some(declined))
+            }
         }
     }
 
-    fn update(&mut self, id: &ScanId, change: impl FnOnce(&mut Scan)) {
+    fn update(&mut self, id: &ScanId, change: impl FnOnce(&mut RegisteredScan)) {
         self.scans.get_mut(id).map(change);
     }
 }
 
-impl Scan {
-    pub fn state(&self) -> ScanState {
-        match &self.ending {
-            Some(ending) => ending.state,
+impl RegisteredScan {
+    pub(crate) fn state(&self) -> ScanState {
+        match &self.terminal_status {
+            Some(terminal_status) => terminal_status.state,
             None if self.site_sets.is_empty() => ScanState::Queued,
             None => ScanState::Running,
         }
     }
 
-    fn end(&mut self, ending: TerminalStatus) {
-        self.has_had_refusals |= self.ending.get_or_insert(ending).state == ScanState::Incomplete;
+    fn terminate(&mut self, terminal_status: TerminalStatus) {
+        self.has_had_refusals |=
+            self.terminal_status.get_or_insert(terminal_status).state == ScanState::Incomplete;
     }
 
-    fn steer(&mut self, steer: ScanControl) {
-        match (steer, self.state()) {
+    fn control(&mut self, control: ScanControl) {
+        match (control, self.state()) {
             (ScanControl::Prioritise(priority), _) => self.priority = priority,
             (ScanControl::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
-                (self.ending, self.holdup) = (None, None);
+                (self.terminal_status, self.declined) = (None, None);
             }
             (ScanControl::Resume, _) => {}
             (ScanControl::Cancel, _) => {
-                self.end(TerminalStatus { state: ScanState::Cancelled, reason: None })
+                self.terminate(TerminalStatus { state: ScanState::Cancelled, reason: None })
             }
         }
     }

@@ -1,5 +1,38 @@
-//! A coordinator schedules jobs, adds masked vectors, and publishes what the sites sign.
-//! It sees no total and knows no statistics. All that it must remember is in the ledger.
+//! The coordinator schedules jobs at the sites, adds their masked vectors, and publishes the rows
+//! that they sign.
+//!
+//! It is not trusted with data: it never sees an unmasked total, and computes no statistics. All of
+//! its durable state is in the ledger, so it can be restarted at any time, and several coordinators
+//! can share one ledger.
+//!
+//! A request enters through `api`, which appends it to the ledger. `ledger_view` reads it back,
+//! `supervisor` takes a lease on the scan, and `scan` runs its jobs through `sites`. Rows are
+//! served once `witness` reports that enough sites would detect their loss.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use cofit_coordinator::{Coordinator, NotInCharter};
+//! use cofit_ledger::MemoryLedger;
+//! use cofit_masking::Identity;
+//! use cofit_protocol::Charter;
+//! use cofit_transport::Link;
+//! use tokio::sync::mpsc;
+//!
+//! /// Serves the authenticated links that a listener has accepted.
+//! async fn serve(
+//!     charter: Arc<Charter>,
+//!     identity: Identity,
+//!     links: mpsc::Receiver<Link>,
+//! ) -> Result<(), NotInCharter> {
+//!     let coordinator = Coordinator::new(charter, identity, Arc::new(MemoryLedger::new()))?;
+//!     coordinator.limit_peer_memory(1 << 30);
+//!     coordinator.run(links).await;
+//!     Ok(())
+//! }
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod api;
 mod health;
@@ -24,36 +57,41 @@ use tokio::task::JoinSet;
 
 use ledger_view::LedgerView;
 use scan::{BatchSchedulers, FreezeCache};
-use sites::{Epochs, SiteConnections};
+use sites::{EpochManager, SiteConnections};
 use witness::WitnessTracker;
 
-/// Room for a piece of a variant list, or for a scan of six million scattered variants.
+/// The largest request from an analyst. It fits one part of a variant list, or a scan of six
+/// million scattered variants.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 const DEFAULT_PEER_MEMORY_BYTES: usize = 4 << 30;
 
-/// Makes a link to the web page for the analyst with this key.
-type Invite = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
+/// Makes a login link to the web page for the analyst with the given key.
+type WebLoginFn = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
 
+/// One coordinator of a consortium. [`Coordinator::run`] serves its sites and analysts.
 pub struct Coordinator {
     name: String,
     charter: Arc<Charter>,
     identity: Identity,
-    book: LedgerView,
-    notary: WitnessTracker,
-    switchboard: Arc<SiteConnections>,
-    epochs: Epochs,
+    view: LedgerView,
+    witnesses: WitnessTracker,
+    site_connections: Arc<SiteConnections>,
+    epochs: EpochManager,
     freezes: FreezeCache,
-    passes: BatchSchedulers,
-    /// Sites admit one scan at a time, so scans queue here for their turn.
+    schedulers: BatchSchedulers,
+    /// Sites admit one scan at a time, so scans wait for this lock before they ask for a plan.
     admission: tokio::sync::Mutex<()>,
-    /// Why, by member. A gateway tries again every second, and is logged only once.
-    turned_away: std::sync::Mutex<BTreeMap<PublicKey, String>>,
-    invite: OnceLock<Invite>,
+    /// Why each member's last handshake failed. A gateway retries every second, so a reason is
+    /// logged only when it changes.
+    last_rejections: std::sync::Mutex<BTreeMap<PublicKey, String>>,
+    web_login: OnceLock<WebLoginFn>,
     peer_memory_bytes: OnceLock<usize>,
-    /// By member, since each can open any number of links.
-    allowances: std::sync::Mutex<BTreeMap<PublicKey, MemoryBudget>>,
+    /// One budget for each member rather than each link, since a member can open any number of
+    /// links.
+    memory_budgets: std::sync::Mutex<BTreeMap<PublicKey, MemoryBudget>>,
 }
 
+/// The error for a coordinator whose key the charter does not list as a coordinator's.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this coordinator's key {0} is no coordinator's key in the charter; \
@@ -62,6 +100,11 @@ pub struct Coordinator {
 pub struct NotInCharter(PublicKey);
 
 impl Coordinator {
+    /// Creates a coordinator, which does nothing until [`Coordinator::run`] is called.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the charter has no coordinator with the key of `identity`.
     pub fn new(
         charter: Arc<Charter>,
         identity: Identity,
@@ -69,31 +112,38 @@ impl Coordinator {
     ) -> Result<Arc<Self>, NotInCharter> {
         let key = identity.public();
         let name = charter.coordinator_with_key(&key).ok_or(NotInCharter(key))?.name.clone();
-        let switchboard = Arc::new(SiteConnections::new(&charter.site_set()));
+        let site_connections = Arc::new(SiteConnections::new(&charter.site_set()));
         Ok(Arc::new(Self {
             name,
             identity,
-            book: LedgerView::new(ledger, charter.clone()),
-            notary: WitnessTracker::default(),
-            epochs: Epochs::new(switchboard.clone(), charter.clone()),
-            switchboard,
+            view: LedgerView::new(ledger, charter.clone()),
+            witnesses: WitnessTracker::default(),
+            epochs: EpochManager::new(site_connections.clone(), charter.clone()),
+            site_connections,
             charter,
             freezes: FreezeCache::default(),
-            passes: BatchSchedulers::default(),
+            schedulers: BatchSchedulers::default(),
             admission: tokio::sync::Mutex::default(),
-            turned_away: std::sync::Mutex::default(),
-            invite: OnceLock::new(),
+            last_rejections: std::sync::Mutex::default(),
+            web_login: OnceLock::new(),
             peer_memory_bytes: OnceLock::new(),
-            allowances: std::sync::Mutex::default(),
+            memory_budgets: std::sync::Mutex::default(),
         }))
     }
 
-    /// Lets the coordinator start without hearing what these sites remember of the ledger.
+    /// Lets the coordinator start without hearing which ledger position these sites have witnessed.
+    ///
+    /// This is for sites that are gone for good. If only they witnessed the newest entries, a
+    /// rollback of the ledger goes undetected.
     pub fn skip_witnesses(&self, skipped_sites: SiteSet) {
-        *lock(&self.notary.skipped_sites) = skipped_sites;
+        *lock(&self.witnesses.skipped_sites) = skipped_sites;
     }
 
-    /// What one member's messages may take, and again one analyst's requests. Call it before `run`.
+    /// Limits the memory for one member's messages, and separately for one analyst's stored
+    /// requests.
+    ///
+    /// The default is 4 GiB. Only the first call has an effect, and only before
+    /// [`Coordinator::run`].
     pub fn limit_peer_memory(&self, bytes: usize) {
         self.peer_memory_bytes.get_or_init(|| bytes);
     }
@@ -102,39 +152,58 @@ impl Coordinator {
         *self.peer_memory_bytes.get_or_init(|| DEFAULT_PEER_MEMORY_BYTES)
     }
 
-    /// Says that a web page is being served, and how to let an analyst in.
-    pub fn set_web_login(&self, invite: Invite) {
-        self.invite.get_or_init(|| invite);
+    /// Registers the function that makes login links, once a web page is being served. Only the
+    /// first call has an effect.
+    pub fn set_web_login(&self, web_login: WebLoginFn) {
+        self.web_login.get_or_init(|| web_login);
     }
 
-    /// Serves the links that sites and analysts open, until `arrivals` closes.
+    /// Runs scans, and serves the links that sites and analysts open, until `arrivals` closes.
+    ///
+    /// # Cancel safety
+    ///
+    /// Dropping the future stops the coordinator's tasks. That is as safe as a crash: its scans
+    /// continue from the ledger.
     pub async fn run(self: Arc<Self>, mut arrivals: mpsc::Receiver<Link>) {
         let mut tasks = JoinSet::new();
         tasks.spawn(witness::run(self.clone()));
         tasks.spawn(supervisor::run(self.clone()));
         while let Some(link) = arrivals.recv().await {
             while tasks.try_join_next().is_some() {}
-            tasks.spawn(self.clone().welcome(link));
+            tasks.spawn(self.clone().handle_connection(link));
         }
     }
 
-    /// Answers for the analyst with this key, who must be in the charter.
+    /// Answers one request from the analyst with this key, whom the caller must have authenticated.
+    ///
+    /// # Errors
+    ///
+    /// The response is `Rejected` if the request is not allowed or the ledger is invalid or full,
+    /// and `Unavailable` if a retry may succeed.
+    ///
+    /// # Cancel safety
+    ///
+    /// If the future is dropped, the request may or may not have taken effect.
     pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Response {
         api::answer(self, analyst, request).await
     }
 
-    async fn welcome(self: Arc<Self>, mut link: Link) {
+    /// Serves one link until it closes. A member that pins no charter, as `cofit doctor` does, gets
+    /// only a health report.
+    async fn handle_connection(self: Arc<Self>, mut link: Link) {
         let site = self.charter.site_with_key(&link.peer);
         let holder = self.charter.holder_of(&link.peer);
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
-        let allowance = || MemoryBudget::new(self.peer_memory_bytes());
-        link.set_budget(lock(&self.allowances).entry(link.peer).or_insert_with(allowance));
+        let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
+        link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
         match handshake(&mut link, Some(self.charter.digest())).await {
             Ok(()) if role == "coordinator" => return,
-            Ok(()) => drop(lock(&self.turned_away).remove(&link.peer)),
-            Err(HandshakeError::Unpinned) => return link.sender.send(&self.checkup(site.as_ref())),
+            Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
+            Err(HandshakeError::Unpinned) => {
+                return link.sender.send(&self.health_report(site.as_ref()));
+            }
             Err(error) => {
-                let before = lock(&self.turned_away).insert(link.peer, error.to_string());
+                let before = lock(&self.last_rejections).insert(link.peer, error.to_string());
                 if before != Some(error.to_string()) {
                     tracing::warn!("turned {role} {name} away: {error}");
                 }
@@ -142,7 +211,7 @@ impl Coordinator {
             }
         }
         match site {
-            Some(site) => self.switchboard.attend(site, link, &self.notary).await,
+            Some(site) => self.site_connections.serve(site, link, &self.witnesses).await,
             None => {
                 link.receiver.set_frame_limit(MAX_REQUEST_BYTES);
                 while let Ok(request) = link.receiver.recv().await {
@@ -153,7 +222,8 @@ impl Coordinator {
     }
 }
 
-/// No lock here is held across code that can panic on a peer's account.
+/// Locks a mutex. Poisoning is a bug, because no lock in this crate is held across code that a peer
+/// can cause to panic.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("no holder panicked")
 }

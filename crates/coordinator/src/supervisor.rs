@@ -1,4 +1,7 @@
 //! Decides which scans run now, and which of those this coordinator drives.
+//!
+//! Coordinators do not talk to each other. Each reads the leases in the ledger and computes the
+//! same assignment, in which the coordinators with the most connected sites share the scans evenly.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,103 +16,120 @@ use tokio::time::{Instant, sleep};
 use crate::ledger_view::{LedgerStatus, ScanRegistry};
 use crate::{Coordinator, lease, scan};
 
-/// Every running scan keeps a model in the memory of every gateway and worker.
-const MAX_RUNNING: usize = 24;
-const MAX_RUNNING_ALIKE: usize = 16;
-const POLL: Duration = Duration::from_millis(500);
-/// After this, a scan goes to whoever sees it, however busy.
-const UNCLAIMED: Duration = Duration::from_secs(2);
-/// After this, a coordinator that reaches fewer sites than another hands its scans over.
-const OUTREACHED: Duration = Duration::from_secs(8);
+/// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
+const MAX_RUNNING_SCANS: usize = 24;
+/// The most running scans from one of the queues that [`scans_to_run`] forms.
+const MAX_RUNNING_SCANS_PER_QUEUE: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a scan is left to its assigned coordinator before a busier one may take it.
+const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(2);
+/// How long a coordinator keeps its scans while another is connected to more sites.
+const MAX_LESS_CONNECTED_TIME: Duration = Duration::from_secs(8);
 
-pub async fn run(coordinator: Arc<Coordinator>) {
-    let (mut contents, mut trust) =
-        (coordinator.book.contents.subscribe(), coordinator.book.trust.subscribe());
+/// Starts and stops scan drivers to match the ledger. It never returns.
+pub(crate) async fn run(coordinator: Arc<Coordinator>) {
+    let (mut registry, mut status) =
+        (coordinator.view.registry.subscribe(), coordinator.view.status.subscribe());
     let mut supervisor = Supervisor {
         coordinator,
         drivers: BTreeMap::new(),
         unclaimed: BTreeMap::new(),
         presence: None,
-        outreached_since: None,
+        less_connected_since: None,
     };
     loop {
-        let wanted = scans_to_run(&contents.borrow_and_update());
-        if *trust.borrow_and_update() != LedgerStatus::Verified {
+        let wanted = scans_to_run(&registry.borrow_and_update());
+        if *status.borrow_and_update() != LedgerStatus::Verified {
             supervisor.drivers.clear();
-        } else if let Err(error) = supervisor.look_round(&wanted).await {
+        } else if let Err(error) = supervisor.reconcile(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");
         }
         tokio::select! {
             biased;
-            _ = contents.changed() => {}
-            _ = trust.changed() => {}
-            () = sleep(POLL) => {}
+            _ = registry.changed() => {}
+            _ = status.changed() => {}
+            () = sleep(POLL_INTERVAL) => {}
         }
     }
 }
 
-/// Each analyst's first scan comes before anybody's second. Scans with other sites or another way
-/// with lost ones queue apart too, so that they do not wait behind scans that wait for a site.
-fn scans_to_run(contents: &ScanRegistry) -> Vec<ScanId> {
-    let mut open: Vec<_> = contents.scans.values().filter(|scan| scan.ending.is_none()).collect();
+/// Chooses the scans to run, by taking from several queues in round-robin order.
+///
+/// Each analyst has separate queues, so that everyone's first scan comes before anyone's second.
+/// Scans are also separated by site set, by their policy on site loss and by whether they are dry
+/// runs, so that scans which wait for a site do not block scans which need not.
+fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
+    let mut open: Vec<_> =
+        registry.scans.values().filter(|scan| scan.terminal_status.is_none()).collect();
     open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
     let mut counts = BTreeMap::new();
     let mut ranked = Vec::new();
     for scan in open {
         let request = &scan.request.body;
-        let kind = (
+        let queue = (
             &scan.analyst,
             &request.sites,
             request.on_site_loss == OnSiteLoss::Reduce,
             request.dry_run,
         );
-        let rank = counts.entry(kind).and_modify(|count| *count += 1).or_insert(0);
-        if *rank < MAX_RUNNING_ALIKE {
+        let rank = counts.entry(queue).and_modify(|count| *count += 1).or_insert(0);
+        if *rank < MAX_RUNNING_SCANS_PER_QUEUE {
             ranked.push((*rank, scan));
         }
     }
     ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().take(MAX_RUNNING).map(|(_, scan)| scan.id.clone()).collect()
+    ranked.into_iter().take(MAX_RUNNING_SCANS).map(|(_, scan)| scan.id.clone()).collect()
 }
 
+/// The drivers that this coordinator runs, and what it needs to share scans with the others.
 struct Supervisor {
     coordinator: Arc<Coordinator>,
     drivers: BTreeMap<ScanId, (Lease, AbortOnDrop<()>)>,
+    /// When each scan was first seen without a driver.
     unclaimed: BTreeMap<ScanId, Instant>,
-    /// A lease whose name tells the others how many sites this coordinator reaches.
+    /// A lease whose name tells other coordinators how many sites this one is connected to, and
+    /// when it was last renewed.
+    ///
+    /// The name has the form `reach/SITES/COORDINATOR`.
     presence: Option<(Lease, Instant)>,
-    outreached_since: Option<Instant>,
+    less_connected_since: Option<Instant>,
 }
 
 impl Supervisor {
-    async fn look_round(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
+    /// Stops the drivers that should not run here, and starts those of `wanted` that should.
+    async fn reconcile(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
         self.drivers.retain(|_, (_, driver)| !driver.is_finished());
         let is_alone = self.coordinator.charter.coordinators.len() == 1;
-        let leases = if is_alone { Vec::new() } else { self.compare_notes().await? };
-        let mut loads = self.fittest(&leases);
-        let is_fit = loads.contains_key(&self.coordinator.name);
-        self.outreached_since =
-            (!is_fit).then(|| self.outreached_since.unwrap_or_else(Instant::now));
+        let leases = if is_alone { Vec::new() } else { self.publish_presence().await? };
+        let mut loads = self.best_connected(&leases);
+        let is_best_connected = loads.contains_key(&self.coordinator.name);
+        self.less_connected_since =
+            (!is_best_connected).then(|| self.less_connected_since.unwrap_or_else(Instant::now));
 
-        let must_yield = self.outreached_since.is_some_and(|since| since.elapsed() > OUTREACHED);
+        let must_yield = self
+            .less_connected_since
+            .is_some_and(|since| since.elapsed() > MAX_LESS_CONNECTED_TIME);
         let unwanted = self.drivers.extract_if(.., |id, _| must_yield || !wanted.contains(id));
         for lease in unwanted.map(|(_, (lease, _))| lease).collect::<Vec<_>>() {
-            self.coordinator.book.ledger.release(&lease).await?;
+            self.coordinator.view.ledger.release(&lease).await?;
         }
 
         let me = self.coordinator.name.clone();
-        let is_anothers =
+        let is_held_by_other =
             |id: &ScanId| leases.iter().any(|(name, by)| *name == lease_name(id) && *by != me);
-        let free: Vec<_> =
-            wanted.iter().filter(|id| !self.drivers.contains_key(id) && !is_anothers(id)).collect();
+        let free: Vec<_> = wanted
+            .iter()
+            .filter(|id| !self.drivers.contains_key(id) && !is_held_by_other(id))
+            .collect();
         self.unclaimed.retain(|id, _| free.contains(&id));
-        // Everyone deals the free scans out the same way, and takes their own.
-        for id in free.into_iter().filter(|_| is_fit) {
-            let (taker, load) =
+        // Every coordinator computes the same assignment of the free scans, and takes its own
+        // share.
+        for id in free.into_iter().filter(|_| is_best_connected) {
+            let (assignee, load) =
                 loads.iter_mut().min_by_key(|(_, load)| **load).expect("we are among them");
             *load += 1;
             let waited = self.unclaimed.entry(id.clone()).or_insert_with(Instant::now).elapsed();
-            if *taker == me || waited > UNCLAIMED {
+            if *assignee == me || waited > MAX_UNCLAIMED_TIME {
                 self.drive(id).await?;
             }
         }
@@ -124,34 +144,39 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Tells the others our reach, and returns everybody's leases.
-    async fn compare_notes(&mut self) -> Result<Vec<(String, String)>, LedgerError> {
-        let Coordinator { name, switchboard, book, .. } = &*self.coordinator;
-        let presence = format!("reach/{}/{name}", switchboard.connected_sites());
+    /// Updates the presence lease, and returns the name and holder of every lease.
+    async fn publish_presence(&mut self) -> Result<Vec<(String, String)>, LedgerError> {
+        let Coordinator { name, site_connections, view, .. } = &*self.coordinator;
+        let presence = format!("reach/{}/{name}", site_connections.connected_sites());
         if let Some((outdated, _)) = self.presence.take_if(|(lease, _)| lease.name != presence) {
-            book.ledger.release(&outdated).await?;
+            view.ledger.release(&outdated).await?;
         }
-        if self.presence.as_ref().is_none_or(|(_, renewed)| renewed.elapsed() > lease::RENEWAL) {
+        if self
+            .presence
+            .as_ref()
+            .is_none_or(|(_, renewed)| renewed.elapsed() > lease::RENEWAL_INTERVAL)
+        {
             self.presence =
                 self.coordinator.take_lease(&presence).await?.map(|lease| (lease, Instant::now()));
         }
-        book.ledger.leases().await
+        view.ledger.leases().await
     }
 
-    /// The live coordinators that reach the most sites, each with the scans that it drives.
-    fn fittest(&self, leases: &[(String, String)]) -> BTreeMap<String, usize> {
-        let reach =
+    /// Returns the live coordinators with the most connected sites, and how many scans each drives.
+    fn best_connected(&self, leases: &[(String, String)]) -> BTreeMap<String, usize> {
+        let connected_sites =
             |name: &str| name.strip_prefix("reach/")?.split('/').next()?.parse::<usize>().ok();
-        let mut reaches: BTreeMap<_, _> =
-            leases.iter().filter_map(|(name, by)| Some((by, reach(name)?))).collect();
-        reaches.insert(&self.coordinator.name, self.coordinator.switchboard.connected_sites());
-        let widest = reaches.values().max().copied();
+        let mut site_counts: BTreeMap<_, _> =
+            leases.iter().filter_map(|(name, by)| Some((by, connected_sites(name)?))).collect();
+        site_counts
+            .insert(&self.coordinator.name, self.coordinator.site_connections.connected_sites());
+        let most = site_counts.values().max().copied();
         let load = |holder| {
             leases.iter().filter(|(name, by)| by == holder && name.starts_with("scan/")).count()
         };
-        reaches
+        site_counts
             .into_iter()
-            .filter(|&(_, reach)| Some(reach) == widest)
+            .filter(|&(_, connected_sites)| Some(connected_sites) == most)
             .map(|(by, _)| (by.clone(), load(by)))
             .collect()
     }

@@ -1,9 +1,12 @@
-//! Has the sites witness the ledger, so that one that has gone back in time is never served.
+//! Has the sites witness the ledger's position, so that a rolled-back ledger is never served.
 //!
-//! Rows are served once half of the sites have their position on disk. A coordinator starts only
-//! when more than half have said what they remember, so those two sets always share a site. A site
-//! that has restarted may be on an old disk, and does not count until it has caught up; when too
-//! many have, it takes every site's word.
+//! The guarantee comes from quorum intersection. Rows are served once at least half of the sites
+//! have their ledger position on disk. A coordinator starts serving only once more than half have
+//! reported their position, so at least one site is in both sets.
+//!
+//! A site that has restarted may be on an old disk, so its report counts towards that majority only
+//! after it has caught up. Without such a majority, the coordinator needs a report from every site
+//! that is not named in `skip_witnesses`.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -20,146 +23,160 @@ use tokio::time::{Instant, sleep};
 use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
 
-/// How often to look for what other coordinators wrote.
-const POLL: Duration = Duration::from_millis(200);
-const PAUSE: Duration = Duration::from_millis(20);
-/// Every announcement costs each site a synchronous write, so they are this far apart unless
-/// somebody is waiting for one.
-const ANNOUNCEMENTS: Duration = Duration::from_millis(250);
+/// How often to check for entries that other coordinators wrote.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The shortest time between two checks, so that a burst of reports is handled together.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The shortest time between announcements of the head, unless a task is waiting for one. Each
+/// announcement costs every site a synchronous disk write.
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The state that the site connections share with the witness task, [`run`].
 #[derive(Default)]
-pub struct WitnessTracker {
+pub(crate) struct WitnessTracker {
+    /// The position that the sites were last asked to witness.
     announced: Mutex<Option<Signed<LedgerPosition>>>,
+    /// Each site's newest report that has not been compared with the ledger yet.
     unchecked: Mutex<BTreeMap<SiteName, WitnessState>>,
-    /// The operator's word that these need not be heard.
+    /// The sites whose report the operator has chosen not to wait for.
     pub skipped_sites: Mutex<SiteSet>,
-    news: Notify,
+    report_arrived: Notify,
 }
 
 impl WitnessTracker {
-    pub fn hear(&self, site: &SiteName, memory: WitnessState) {
-        lock(&self.unchecked).insert(site.clone(), memory);
-        self.news.notify_one();
+    /// Queues a site's report for the witness task.
+    pub(crate) fn record_report(&self, site: &SiteName, state: WitnessState) {
+        lock(&self.unchecked).insert(site.clone(), state);
+        self.report_arrived.notify_one();
     }
 
-    pub fn announce_to(&self, site: &Sender) {
+    /// Sends the last announced position to a site that has just connected.
+    pub(crate) fn announce_to(&self, site: &Sender) {
         lock(&self.announced)
             .iter()
             .for_each(|position| site.send(&ToSite::Witness(position.clone())));
     }
 }
 
-pub async fn run(coordinator: Arc<Coordinator>) {
-    let mut head = coordinator.book.head.subscribe();
-    let mut roll = WitnessQuorum {
+/// Checks reports, announces new positions and raises the watermark, until the ledger is invalid.
+pub(crate) async fn run(coordinator: Arc<Coordinator>) {
+    let mut head = coordinator.view.head.subscribe();
+    let mut quorum = WitnessQuorum {
         coordinator: &coordinator,
-        remembered: BTreeMap::new(),
+        witnessed_by: BTreeMap::new(),
         next_announcement: Instant::now(),
     };
     let mut last_error = String::new();
-    while !matches!(*coordinator.book.trust.borrow(), LedgerStatus::Invalid(_)) {
-        let error = roll.call().await.err().map_or_else(String::new, |error| error.to_string());
+    while !matches!(*coordinator.view.status.borrow(), LedgerStatus::Invalid(_)) {
+        let error = quorum.poll().await.err().map_or_else(String::new, |error| error.to_string());
         if !error.is_empty() && error != last_error {
             tracing::warn!("{error}");
         }
         last_error = error;
-        sleep(PAUSE).await;
+        sleep(MIN_POLL_INTERVAL).await;
         tokio::select! {
             biased;
-            () = coordinator.notary.news.notified() => {}
+            () = coordinator.witnesses.report_arrived.notified() => {}
             _ = head.changed() => {}
-            () = sleep(POLL) => {}
+            () = sleep(POLL_INTERVAL) => {}
         }
     }
 }
 
+/// The witness task's record of the reports that it has checked.
 struct WitnessQuorum<'a> {
     coordinator: &'a Coordinator,
-    /// Of each site that has spoken: how far it remembers this ledger, and if it has caught up.
-    remembered: BTreeMap<SiteName, (u64, bool)>,
+    /// For each site that has reported, its witnessed sequence number and whether it has caught up.
+    witnessed_by: BTreeMap<SiteName, (u64, bool)>,
     next_announcement: Instant,
 }
 
 impl WitnessQuorum<'_> {
-    async fn call(&mut self) -> Result<(), LedgerError> {
-        let Coordinator { book, charter, .. } = self.coordinator;
-        self.check_memories().await?;
-        book.catch_up().await?;
-        if !self.is_vouched_for() {
+    async fn poll(&mut self) -> Result<(), LedgerError> {
+        let Coordinator { view, charter, .. } = self.coordinator;
+        self.check_reports().await?;
+        view.catch_up().await?;
+        if !self.update_ledger_status() {
             return Ok(());
         }
         self.announce();
 
         let mut sequences: Vec<u64> =
-            self.remembered.values().map(|&(sequence, _)| sequence).collect();
+            self.witnessed_by.values().map(|&(sequence, _)| sequence).collect();
         sequences.sort_unstable_by(|a, b| b.cmp(a));
         match sequences.get(charter.sites.len().div_ceil(2) - 1) {
-            Some(&witnessed) if witnessed > *book.witnessed.borrow() => {
-                book.confirm(witnessed).await
+            Some(&witnessed) if witnessed > *view.witnessed.borrow() => {
+                view.confirm(witnessed).await
             }
             _ => Ok(()),
         }
     }
 
-    async fn check_memories(&mut self) -> Result<(), LedgerError> {
-        let Coordinator { book, charter, notary, .. } = self.coordinator;
-        let mut reports = std::mem::take(&mut *lock(&notary.unchecked));
-        let mut sound = vec![*book.head.borrow()];
+    /// Checks that the ledger contains every reported position. After an error, the unchecked
+    /// reports are queued again.
+    async fn check_reports(&mut self) -> Result<(), LedgerError> {
+        let Coordinator { view, charter, witnesses, .. } = self.coordinator;
+        let mut reports = std::mem::take(&mut *lock(&witnesses.unchecked));
+        let mut verified = vec![*view.head.borrow()];
         while let Some((site, WitnessState { position, has_caught_up })) = reports.first_key_value()
         {
-            // Only a coordinator's signature may stop the ledger, or any one site could.
+            // A position counts only if a coordinator signed it. Otherwise any one site could stop
+            // the ledger by inventing one.
             let is_genuine =
-                |p: &&Signed<_>| sound.contains(&p.body) || p.is_from_coordinator(charter);
+                |p: &&Signed<_>| verified.contains(&p.body) || p.is_from_coordinator(charter);
             let signed = position.as_ref().filter(is_genuine);
             let position = signed.map(|signed| signed.body);
-            if let Some(signed) = signed.filter(|signed| !sound.contains(&signed.body)) {
-                // A made-up position looks just like a lost one, so the operator is told whose it is.
+            if let Some(signed) = signed.filter(|signed| !verified.contains(&signed.body)) {
+                // A position that a coordinator invented looks like one that was lost, so the error
+                // names the signer.
                 let (position, signer) = (signed.body, signed.signer);
                 let mut coordinators = charter.coordinators.iter();
                 let by = coordinators.find(|coordinator| coordinator.keys().any(|k| *k == signer));
                 let by = by.map_or("", |coordinator| &coordinator.name);
-                let witness = format!("site {site}, on the word of {by} (key {signer}),");
-                if let Err(error) = book.require(position, &witness).await {
-                    let mut unchecked = lock(&notary.unchecked);
+                let witness = format!("site {site}, with the signature of {by} (key {signer}),");
+                if let Err(error) = view.require_position(position, &witness).await {
+                    let mut unchecked = lock(&witnesses.unchecked);
                     reports.append(&mut unchecked);
                     *unchecked = reports;
                     return Err(error);
                 }
-                sound.push(position);
+                verified.push(position);
             }
-            self.remembered
+            self.witnessed_by
                 .insert(site.clone(), (position.unwrap_or_default().sequence, *has_caught_up));
             reports.pop_first();
         }
         Ok(())
     }
 
-    fn is_vouched_for(&self) -> bool {
-        let Coordinator { book, charter, notary, .. } = self.coordinator;
-        let caught_up = self.remembered.values().filter(|&&(_, has_caught_up)| has_caught_up);
-        let is_accounted_for =
-            |site| self.remembered.contains_key(site) || lock(&notary.skipped_sites).contains(site);
+    /// Marks the ledger as verified once enough sites have reported, and returns whether it is.
+    fn update_ledger_status(&self) -> bool {
+        let Coordinator { view, charter, witnesses, .. } = self.coordinator;
+        let caught_up = self.witnessed_by.values().filter(|&&(_, has_caught_up)| has_caught_up);
+        let is_accounted_for = |site| {
+            self.witnessed_by.contains_key(site) || lock(&witnesses.skipped_sites).contains(site)
+        };
         let sites = charter.site_set();
         let is_enough = 2 * caught_up.count() > sites.len() || sites.iter().all(is_accounted_for);
-        book.trust.send_if_modified(|trust| {
-            let is_news = is_enough && *trust == LedgerStatus::Unverified;
-            if is_news {
-                *trust = LedgerStatus::Verified;
+        view.status.send_if_modified(|status| {
+            let is_changed = is_enough && *status == LedgerStatus::Unverified;
+            if is_changed {
+                *status = LedgerStatus::Verified;
             }
-            is_news
+            is_changed
         });
-        *book.trust.borrow() == LedgerStatus::Verified
+        *view.status.borrow() == LedgerStatus::Verified
     }
 
     fn announce(&mut self) {
-        let Coordinator { book, notary, identity, switchboard, .. } = self.coordinator;
-        let head = *book.head.borrow();
-        let mut announced = lock(&notary.announced);
-        let is_due = book.is_settling() || Instant::now() >= self.next_announcement;
+        let Coordinator { view, witnesses, identity, site_connections, .. } = self.coordinator;
+        let head = *view.head.borrow();
+        let mut announced = lock(&witnesses.announced);
+        let is_due = view.has_waiters() || Instant::now() >= self.next_announcement;
         if is_due && announced.as_ref().is_none_or(|announced| announced.body != head) {
-            self.next_announcement = Instant::now() + ANNOUNCEMENTS;
+            self.next_announcement = Instant::now() + MIN_ANNOUNCEMENT_INTERVAL;
             let position = announced.insert(Signed::new(head, identity));
-            switchboard.broadcast(&ToSite::Witness(position.clone()));
+            site_connections.broadcast(&ToSite::Witness(position.clone()));
         }
     }
 }

@@ -1,4 +1,8 @@
 //! Runs a scan's unpublished batches on one site set, and publishes them as they finish.
+//!
+//! Each batch gets only a few rounds, so that a few slowly converging variants do not delay the
+//! rest. Those variants are deferred: they are collected into batches of their own, which run until
+//! they converge.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,51 +16,60 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::batch_scheduler::{BatchPermit, Registration};
+use super::driver::{RunError, ScanDriver};
 use super::throughput::{ProgressStats, ThroughputMeter};
-use super::{Driver, Stop};
 use crate::lock;
-use crate::sites::{Attempts, Failure, Finished, SharedJobContext};
+use crate::sites::{CertifiedOutput, JobAttempts, JobFailure, SharedJobContext};
 
-const MAX_HARD_JOBS: usize = 32;
-const ADJUSTMENT: Duration = Duration::from_millis(500);
+/// The most batches of deferred variants that one scan has in flight.
+const MAX_DEFERRED_JOBS: usize = 32;
+/// How often the scheduler is told the scan's priority and the sites' worker threads.
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Runs the batches of one plan.
 struct BatchRunner {
-    driver: Arc<Driver>,
+    driver: Arc<ScanDriver>,
     sites: SiteSet,
     plan: Arc<SharedJobContext>,
     admissions: Admissions,
-    /// As it was when the sweep began.
-    published: Published,
+    /// The variants that were already published when the runner started.
+    published: PublishedVariants,
 }
 
-struct Published(Vec<u64>);
+/// A bitmap of a scan's published variants.
+struct PublishedVariants(Vec<u64>);
 
-/// What the sites made of one job.
-struct Fitted {
+/// The outcome of one batch job: the signed rows, and which variants have one or were deferred.
+struct FittedBatch {
     certified: Certified<Batch>,
     done: Vec<VariantIndex>,
-    hard: Vec<VariantIndex>,
-    /// Held until the rows are in the ledger, so that a slow ledger slows the scan.
-    turn: BatchPermit,
+    deferred: Vec<VariantIndex>,
+    /// The permit is held until the rows are in the ledger, so that a slow ledger applies
+    /// backpressure.
+    permit: BatchPermit,
 }
 
-impl Published {
+impl PublishedVariants {
     fn contains(&self, variant: VariantIndex) -> bool {
         self.0.get(variant as usize / 64).is_some_and(|word| word >> (variant % 64) & 1 == 1)
     }
 }
 
-impl Driver {
-    pub(super) async fn sweep(
+impl ScanDriver {
+    /// Runs and publishes every unpublished variant that `plan` allows on `sites`.
+    pub(super) async fn run_batches(
         self: &Arc<Self>,
         sites: &SiteSet,
         plan: Certified<Plan>,
         admissions: Admissions,
-        place: Registration,
-    ) -> Result<(), Stop> {
-        let brief = JobContext::Plan { scan: self.brief.ticket, plan };
-        let plan =
-            SharedJobContext::new(&self.coordinator.switchboard, brief, Some(self.brief.clone()));
+        registration: Registration,
+    ) -> Result<(), RunError> {
+        let context = JobContext::Plan { scan: self.context.id, plan };
+        let plan = SharedJobContext::new(
+            &self.coordinator.site_connections,
+            context,
+            Some(self.context.clone()),
+        );
         let published = self.published().await?;
         Arc::new(BatchRunner {
             driver: self.clone(),
@@ -65,16 +78,16 @@ impl Driver {
             admissions,
             published,
         })
-        .run(place)
+        .run(registration)
         .await
     }
 
-    async fn published(&self) -> Result<Published, LedgerError> {
-        Ok(Published(self.coordinator.book.ledger.published(&self.scan.id.0).await?))
+    async fn published(&self) -> Result<PublishedVariants, LedgerError> {
+        Ok(PublishedVariants(self.coordinator.view.ledger.published(&self.scan.id.0).await?))
     }
 
-    /// The batches with unpublished variants, for a person to read.
-    pub(super) async fn name_unpublished(&self) -> Result<String, LedgerError> {
+    /// Lists the batches that have unpublished variants, for a message to the analyst.
+    pub(super) async fn describe_unpublished(&self) -> Result<String, LedgerError> {
         let published = self.published().await?;
         let unpublished =
             self.request().variants.iter().filter(|&variant| !published.contains(variant));
@@ -87,55 +100,60 @@ impl Driver {
 }
 
 impl BatchRunner {
-    async fn run(self: Arc<Self>, place: Registration) -> Result<(), Stop> {
+    async fn run(self: Arc<Self>, registration: Registration) -> Result<(), RunError> {
         let variants = self.driver.freeze.record.census.variants();
         let has_work = |&batch: &u32| self.variants_to_fit(batch).next().is_some();
         let batches: BTreeSet<u32> =
             (0..variants.div_ceil(BATCH_VARIANTS)).filter(has_work).collect();
         let mut batches_left = batches.len();
-        let mut turns = place.join(batches, self.driver.scan.priority);
-        let mut adjustment = interval(ADJUSTMENT);
+        let mut permits = registration.join(batches, self.driver.scan.priority);
+        let mut adjustment = interval(ADJUSTMENT_INTERVAL);
         adjustment.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
-        let (mut jobs, mut hard, mut hard_jobs) = (JoinSet::new(), BTreeSet::new(), 0);
-        let mut pace = ThroughputMeter::start();
-        while batches_left > 0 || hard_jobs > 0 {
+        let (mut jobs, mut deferred, mut deferred_jobs) = (JoinSet::new(), BTreeSet::new(), 0);
+        let mut throughput = ThroughputMeter::start();
+        while batches_left > 0 || deferred_jobs > 0 {
             let first = tokio::select! {
                 biased;
-                Some(turn) = turns.recv() => {
-                    let variants = turn.batch.into_iter().flat_map(|batch| self.variants_to_fit(batch));
-                    jobs.spawn(self.clone().fit(variants.collect(), turn));
+                Some(permit) = permits.recv() => {
+                    let variants = permit.batch.into_iter().flat_map(|batch| self.variants_to_fit(batch));
+                    jobs.spawn(self.clone().fit(variants.collect(), permit));
                     continue;
                 }
                 _ = adjustment.tick() => {
-                    self.adjust(&place);
+                    self.adjust(&registration);
                     continue;
                 }
                 Some(first) = jobs.join_next() => first,
             };
             let finished =
                 std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_join_next()));
-            let finished =
-                finished.map(|job| job.unwrap_or_else(|e| Err(Failure::Broken(e.to_string()))));
+            let finished = finished
+                .map(|job| job.unwrap_or_else(|e| Err(JobFailure::CheckFailed(e.to_string()))));
             let finished = finished.collect::<Result<Vec<_>, _>>()?;
-            self.publish(&finished, &mut pace).await?;
+            self.publish(&finished, &mut throughput).await?;
             for fitted in finished {
-                *(if fitted.turn.batch.is_some() { &mut batches_left } else { &mut hard_jobs }) -=
-                    1;
-                hard.extend(fitted.hard);
+                *(if fitted.permit.batch.is_some() {
+                    &mut batches_left
+                } else {
+                    &mut deferred_jobs
+                }) -= 1;
+                deferred.extend(fitted.deferred);
             }
 
             let enough = if batches_left > 0 { BATCH_VARIANTS as usize } else { 1 };
-            while hard.len() >= enough && hard_jobs < MAX_HARD_JOBS {
+            while deferred.len() >= enough && deferred_jobs < MAX_DEFERRED_JOBS {
                 let gathered =
-                    std::iter::from_fn(|| hard.pop_first()).take(BATCH_VARIANTS as usize);
-                jobs.spawn(self.clone().fit(gathered.collect(), place.extra_turn()));
-                hard_jobs += 1;
+                    std::iter::from_fn(|| deferred.pop_first()).take(BATCH_VARIANTS as usize);
+                jobs.spawn(self.clone().fit(gathered.collect(), registration.extra_permit()));
+                deferred_jobs += 1;
             }
         }
         Ok(())
     }
 
+    /// Returns a batch's requested and unpublished variants. On a reduced site set, it omits those
+    /// that the disclosure rules do not allow there.
     fn variants_to_fit(&self, batch: u32) -> impl Iterator<Item = VariantIndex> {
         let (request, census) = (self.driver.request(), &self.driver.freeze.record.census);
         let is_reduced = self.sites != request.sites;
@@ -148,55 +166,58 @@ impl BatchRunner {
             })
     }
 
-    fn adjust(&self, place: &Registration) {
+    fn adjust(&self, registration: &Registration) {
         let coordinator = &self.driver.coordinator;
-        let priority = coordinator.book.scan(&self.driver.scan.id).map_or(0, |scan| scan.priority);
+        let priority = coordinator.view.scan(&self.driver.scan.id).map_or(0, |scan| scan.priority);
         let threads =
-            self.sites.iter().map(|site| coordinator.switchboard.health(site).worker_threads);
-        place.adjust(priority, threads.max().unwrap_or(0));
+            self.sites.iter().map(|site| coordinator.site_connections.health(site).worker_threads);
+        registration.adjust(priority, threads.max().unwrap_or(0));
     }
 
-    /// A batch of the pass gets a few rounds. What it leaves is gathered, and fitted to the end.
+    /// Runs one batch job, in as many epochs as it takes.
     async fn fit(
         self: Arc<Self>,
         variants: Vec<VariantIndex>,
-        turn: BatchPermit,
-    ) -> Result<Fitted, Failure> {
-        let patience = if turn.batch.is_some() {
+        permit: BatchPermit,
+    ) -> Result<FittedBatch, JobFailure> {
+        let budget = if permit.batch.is_some() {
             IterationBudget::FirstPass
         } else {
             IterationBudget::UntilConverged
         };
-        let job =
-            Job::Batch { plan: self.plan.ticket, variants: variants.clone(), budget: patience };
-        let mut attempts = Attempts::new(&self.sites, job, Some(&self.plan), &self.driver.meter);
-        let Finished::<Batch> { certified, record } = loop {
-            turn.come_up().await;
+        let job = Job::Batch { plan: self.plan.id, variants: variants.clone(), budget };
+        let mut attempts =
+            JobAttempts::new(&self.sites, job, Some(&self.plan), &self.driver.uploaded);
+        let CertifiedOutput::<Batch> { certified, record } = loop {
+            permit.wait_for_window().await;
             match self.driver.coordinator.epochs.attempt(&mut attempts).await? {
                 Some(finished) => break finished,
-                None => turn.count_break(),
+                None => permit.count_restart(),
             }
         };
 
         let done: Vec<_> = record.rows.iter().map(|row| row.variant).collect();
-        let hard: Vec<_> =
+        let deferred: Vec<_> =
             variants.iter().copied().filter(|v| done.binary_search(v).is_err()).collect();
-        if done.len() + hard.len() != variants.len() || (turn.batch.is_none() && !hard.is_empty()) {
-            return Err(Failure::Broken("the sites signed rows for other variants".into()));
+        if done.len() + deferred.len() != variants.len()
+            || (permit.batch.is_none() && !deferred.is_empty())
+        {
+            return Err(JobFailure::CheckFailed("the sites signed rows for other variants".into()));
         }
-        Ok(Fitted { certified, done, hard, turn })
+        Ok(FittedBatch { certified, done, deferred, permit })
     }
 
     async fn publish(
         &self,
-        finished: &[Fitted],
-        pace: &mut ThroughputMeter,
+        finished: &[FittedBatch],
+        throughput: &mut ThroughputMeter,
     ) -> Result<(), LedgerError> {
-        let Driver { coordinator, scan, lease, meter, .. } = &*self.driver;
+        let ScanDriver { coordinator, scan, lease, uploaded, .. } = &*self.driver;
         let variants = finished.iter().map(|fitted| fitted.done.len()).sum();
-        let variants_per_second = pace.count(variants);
-        let note = ProgressStats { bytes_up: lock(meter).clone(), variants_per_second }.to_bytes();
-        let entry = |fitted: &Fitted| Entry::Batch {
+        let variants_per_second = throughput.count(variants);
+        let note =
+            ProgressStats { bytes_up: lock(uploaded).clone(), variants_per_second }.to_bytes();
+        let entry = |fitted: &FittedBatch| Entry::Batch {
             scan: scan.id.0.clone(),
             variants: fitted.done.clone(),
             body: fitted.certified.to_bytes(),
@@ -205,7 +226,7 @@ impl BatchRunner {
         let entries: Vec<_> =
             finished.iter().filter(|fitted| !fitted.done.is_empty()).map(entry).collect();
         if !entries.is_empty() {
-            coordinator.book.append(Some(lease), entries).await?;
+            coordinator.view.append(Some(lease), entries).await?;
             metrics::counter!("cofit_published_variants_total").increment(variants as u64);
         }
         Ok(())

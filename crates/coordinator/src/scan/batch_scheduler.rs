@@ -1,7 +1,9 @@
-//! The pass over the genome that a site set's scans share.
+//! Decides the order in which the scans of one site set run their batches.
 //!
-//! An analyst's scans go round together, so that each chunk is read once for all of them. A scan
-//! that comes later joins wherever they are, and wraps round. Analysts get equal shares.
+//! An analyst's scans run each batch at the same time, so that workers read each chunk once for all
+//! of them. This is known in databases as a shared or circular scan: a scan that starts later
+//! begins at the others' position, and wraps around at the end. A free slot goes to the analyst
+//! with the fewest jobs in flight, so analysts get equal shares.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
@@ -9,210 +11,236 @@ use std::sync::{Arc, Mutex, Weak};
 use cofit_core::SiteSet;
 use tokio::sync::{mpsc, watch};
 
-use super::window::Window;
+use super::window::BatchWindow;
 use crate::lock;
 
-const MAX_JOBS: usize = 1024;
+/// No further batch is scheduled while a site set has this many jobs in flight.
+const MAX_JOBS_IN_FLIGHT: usize = 1024;
 
-/// One pass for each site set, so that one that waits for a site holds up no other.
+/// Holds one scheduler for each site set, so that a set that waits for a site delays no other.
 #[derive(Default)]
-pub struct BatchSchedulers(Mutex<BTreeMap<SiteSet, Weak<BatchScheduler>>>);
+pub(crate) struct BatchSchedulers(Mutex<BTreeMap<SiteSet, Weak<BatchScheduler>>>);
 
+/// Issues permits to run batches, to the scans of one site set.
 #[derive(Default)]
-pub struct BatchScheduler {
-    state: Mutex<State>,
-    /// The newest position that is within the window.
-    frontier: watch::Sender<u64>,
+pub(crate) struct BatchScheduler {
+    state: Mutex<SchedulerState>,
+    /// The highest slot serial number that is inside the window. A slot beyond it waits.
+    window_end: watch::Sender<u64>,
 }
 
 #[derive(Default)]
-struct State {
-    lanes: BTreeMap<String, AnalystQueue>,
+struct SchedulerState {
+    queues: BTreeMap<String, AnalystQueue>,
+    /// The last number that was given to a slot or a registration.
     serial: u64,
-    positions: BTreeSet<u64>,
-    window: Window,
+    /// The serial numbers of the slots in flight.
+    slots: BTreeSet<u64>,
+    window: BatchWindow,
 }
 
-/// One analyst's scans.
+/// The scans of one analyst, and their share of the work in flight.
 #[derive(Default)]
 struct AnalystQueue {
-    /// `None` while the scan is being admitted.
-    members: BTreeMap<u64, Option<Member>>,
+    /// The registered scans. A value is `None` while its scan is being admitted.
+    scans: BTreeMap<RegistrationId, Option<QueuedScan>>,
+    /// The batch from which the search for the next batch starts.
     cursor: u32,
-    positions: usize,
+    slots: usize,
     jobs: usize,
 }
 
-struct Member {
+struct QueuedScan {
     priority: i32,
     batches: BTreeSet<u32>,
-    turns: mpsc::UnboundedSender<BatchPermit>,
+    permits: mpsc::UnboundedSender<BatchPermit>,
 }
 
-/// A scan's place in a pass.
-pub struct Registration {
-    pass: Arc<BatchScheduler>,
+/// A scan's membership of a scheduler. Dropping it removes the scan.
+pub(crate) struct Registration {
+    scheduler: Arc<BatchScheduler>,
     analyst: String,
-    id: u64,
+    id: RegistrationId,
 }
 
-/// Leave to run one batch. Its room in the window is free when every scan has dropped its turn.
-pub struct BatchPermit {
-    /// `None` for a batch of hard variants.
+/// Identifies a registration within its scheduler.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RegistrationId(u64);
+
+/// Allows one scan to run one batch. Its slot is freed when every scan has dropped its permit.
+pub(crate) struct BatchPermit {
+    /// The index of the batch, or `None` for a batch of deferred variants.
     pub batch: Option<u32>,
-    position: Arc<WindowSlot>,
+    slot: Arc<WindowSlot>,
 }
 
+/// One slot of the window, which the permits for one batch share.
 struct WindowSlot {
-    pass: Arc<BatchScheduler>,
+    scheduler: Arc<BatchScheduler>,
     analyst: String,
     serial: u64,
     jobs: usize,
 }
 
 impl BatchSchedulers {
-    pub fn over(&self, sites: &SiteSet) -> Arc<BatchScheduler> {
-        let mut passes = lock(&self.0);
-        passes.retain(|_, pass| pass.strong_count() > 0);
-        let pass = passes.get(sites).and_then(Weak::upgrade).unwrap_or_default();
-        passes.insert(sites.clone(), Arc::downgrade(&pass));
-        pass
+    pub(crate) fn for_sites(&self, sites: &SiteSet) -> Arc<BatchScheduler> {
+        let mut schedulers = lock(&self.0);
+        schedulers.retain(|_, scheduler| scheduler.strong_count() > 0);
+        let scheduler = schedulers.get(sites).and_then(Weak::upgrade).unwrap_or_default();
+        schedulers.insert(sites.clone(), Arc::downgrade(&scheduler));
+        scheduler
     }
 }
 
 impl BatchScheduler {
-    /// An analyst's pass does not set out while a place in it is only reserved, so that scans that
-    /// were submitted together stay together.
-    pub fn reserve(self: &Arc<Self>, analyst: &str) -> Registration {
+    /// Registers a scan that has yet to be admitted.
+    ///
+    /// An analyst with no batch in flight starts none until all such scans have joined, so that
+    /// scans that were submitted together also run together.
+    pub(crate) fn reserve(self: &Arc<Self>, analyst: &str) -> Registration {
         let mut state = lock(&self.state);
         state.serial += 1;
-        let id = state.serial;
-        state.lanes.entry(analyst.to_owned()).or_default().members.insert(id, None);
-        Registration { pass: self.clone(), analyst: analyst.to_owned(), id }
+        let id = RegistrationId(state.serial);
+        state.queues.entry(analyst.to_owned()).or_default().scans.insert(id, None);
+        Registration { scheduler: self.clone(), analyst: analyst.to_owned(), id }
     }
 
-    /// Changes an analyst's lane, and then hands out the turns that there is room for.
-    fn update(self: &Arc<Self>, analyst: &str, change: impl FnOnce(&mut State, &str)) {
+    /// Applies `change`, and then issues as many permits as the window has room for.
+    fn update(self: &Arc<Self>, analyst: &str, change: impl FnOnce(&mut SchedulerState, &str)) {
         let mut grants = Vec::new();
         {
             let mut state = lock(&self.state);
             change(&mut state, analyst);
             let window = state.window.size();
-            while state.positions.len() < window
-                && let Some((analyst, batch, takers)) = state.next_position()
+            while state.slots.len() < window
+                && let Some((analyst, batch, recipients)) = state.next_batch()
             {
-                grants.push((self.position(&mut state, analyst, takers.len()), batch, takers));
+                grants.push((
+                    self.allocate_slot(&mut state, analyst, recipients.len()),
+                    batch,
+                    recipients,
+                ));
             }
-            let frontier = state.positions.iter().nth(window - 1).copied().unwrap_or(state.serial);
-            self.frontier.send_if_modified(|old| std::mem::replace(old, frontier) < frontier);
+            let window_end = state.slots.iter().nth(window - 1).copied().unwrap_or(state.serial);
+            self.window_end.send_if_modified(|old| std::mem::replace(old, window_end) < window_end);
         }
-        // Outside the lock, since a turn that cannot be delivered is dropped, and comes back here.
-        for (position, batch, takers) in grants {
-            let turn = || BatchPermit { batch: Some(batch), position: position.clone() };
-            takers.iter().for_each(|taker| drop(taker.send(turn())));
+        // Permits are sent outside the lock, because dropping an undeliverable one calls `update`
+        // again.
+        for (slot, batch, recipients) in grants {
+            let permit = || BatchPermit { batch: Some(batch), slot: slot.clone() };
+            recipients.iter().for_each(|recipient| drop(recipient.send(permit())));
         }
     }
 
-    fn position(
+    fn allocate_slot(
         self: &Arc<Self>,
-        state: &mut State,
+        state: &mut SchedulerState,
         analyst: String,
         jobs: usize,
     ) -> Arc<WindowSlot> {
         state.serial += 1;
-        state.positions.insert(state.serial);
-        let lane = state.lane(&analyst);
-        lane.positions += 1;
-        lane.jobs += jobs;
-        Arc::new(WindowSlot { pass: self.clone(), analyst, serial: state.serial, jobs })
+        state.slots.insert(state.serial);
+        let queue = state.queue(&analyst);
+        queue.slots += 1;
+        queue.jobs += jobs;
+        Arc::new(WindowSlot { scheduler: self.clone(), analyst, serial: state.serial, jobs })
     }
 }
 
 impl BatchPermit {
-    /// Waits until the turn is within the window, so that after a break the oldest go first.
-    pub async fn come_up(&self) {
-        let mut frontier = self.position.pass.frontier.subscribe();
-        drop(frontier.wait_for(|&frontier| self.position.serial <= frontier).await);
+    /// Waits until the permit's slot is inside the window. After a restart has narrowed the window,
+    /// the oldest batches therefore run first.
+    pub(crate) async fn wait_for_window(&self) {
+        let mut window_end = self.slot.scheduler.window_end.subscribe();
+        drop(window_end.wait_for(|&window_end| self.slot.serial <= window_end).await);
     }
 
-    pub fn count_break(&self) {
-        self.position.pass.update(&self.position.analyst, |state, _| state.window.count_break());
+    /// Tells the window that this permit's job has to restart.
+    pub(crate) fn count_restart(&self) {
+        self.slot.scheduler.update(&self.slot.analyst, |state, _| state.window.count_restart());
     }
 }
 
-impl State {
-    fn lane(&mut self, analyst: &str) -> &mut AnalystQueue {
-        self.lanes.get_mut(analyst).expect("lanes are never removed")
+impl SchedulerState {
+    fn queue(&mut self, analyst: &str) -> &mut AnalystQueue {
+        self.queues.get_mut(analyst).expect("lanes are never removed")
     }
 
-    fn next_position(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<BatchPermit>>)> {
-        if self.lanes.values().map(|lane| lane.jobs).sum::<usize>() >= MAX_JOBS {
+    fn next_batch(&mut self) -> Option<(String, u32, Vec<mpsc::UnboundedSender<BatchPermit>>)> {
+        if self.queues.values().map(|queue| queue.jobs).sum::<usize>() >= MAX_JOBS_IN_FLIGHT {
             return None;
         }
-        let lanes = self.lanes.iter_mut().filter(|(_, lane)| lane.wants_a_turn(&self.window));
-        let (analyst, lane) = lanes.min_by_key(|(_, lane)| lane.jobs)?;
-        let (batch, takers) = lane.advance()?;
-        Some((analyst.clone(), batch, takers))
+        let queues = self.queues.iter_mut().filter(|(_, queue)| queue.wants_a_slot(&self.window));
+        let (analyst, queue) = queues.min_by_key(|(_, queue)| queue.jobs)?;
+        let (batch, recipients) = queue.advance()?;
+        Some((analyst.clone(), batch, recipients))
     }
 }
 
 impl AnalystQueue {
-    fn wants_a_turn(&self, window: &Window) -> bool {
-        let is_gathering = self.positions == 0 && self.members.values().any(Option::is_none);
-        let scans = self.next_to_go().count();
-        !is_gathering && scans > 0 && self.positions < window.room_for(scans)
+    fn wants_a_slot(&self, window: &BatchWindow) -> bool {
+        let awaits_admission = self.slots == 0 && self.scans.values().any(Option::is_none);
+        let scans = self.runnable_scans().count();
+        !awaits_admission && scans > 0 && self.slots < window.slots_for(scans)
     }
 
-    /// The most urgent of the scans that have batches left.
-    fn next_to_go(&self) -> impl Iterator<Item = &Member> {
-        let left = self.members.values().flatten().filter(|member| !member.batches.is_empty());
-        let priority = left.clone().map(|member| member.priority).max();
-        left.filter(move |member| Some(member.priority) == priority)
+    /// Returns the scans of the highest priority among those with batches left.
+    fn runnable_scans(&self) -> impl Iterator<Item = &QueuedScan> {
+        let left = self.scans.values().flatten().filter(|scan| !scan.batches.is_empty());
+        let priority = left.clone().map(|scan| scan.priority).max();
+        left.filter(move |scan| Some(scan.priority) == priority)
     }
 
+    /// Moves the cursor past the next batch that a runnable scan needs, and returns that batch with
+    /// the channels of all that need it.
     fn advance(&mut self) -> Option<(u32, Vec<mpsc::UnboundedSender<BatchPermit>>)> {
-        let priority = self.next_to_go().next()?.priority;
+        let priority = self.runnable_scans().next()?.priority;
         let next_from = |from: u32| {
-            self.next_to_go().filter_map(|m| m.batches.range(from..).next()).min().copied()
+            self.runnable_scans().filter_map(|m| m.batches.range(from..).next()).min().copied()
         };
         let batch = next_from(self.cursor).or_else(|| next_from(0))?;
         let takes =
-            |member: &mut Member| member.batches.remove(&batch).then(|| member.turns.clone());
-        let members = self.members.values_mut().flatten().filter(|m| m.priority == priority);
-        let takers: Vec<_> = members.filter_map(takes).collect();
+            |scan: &mut QueuedScan| scan.batches.remove(&batch).then(|| scan.permits.clone());
+        let scans = self.scans.values_mut().flatten().filter(|m| m.priority == priority);
+        let recipients: Vec<_> = scans.filter_map(takes).collect();
         self.cursor = batch + 1;
-        Some((batch, takers))
+        Some((batch, recipients))
     }
 }
 
 impl Registration {
-    /// Each of `batches` comes up once.
-    pub fn join(
+    /// Adds the admitted scan's work, and returns a channel that gets one permit for each of
+    /// `batches`.
+    pub(crate) fn join(
         &self,
         batches: BTreeSet<u32>,
         priority: i32,
     ) -> mpsc::UnboundedReceiver<BatchPermit> {
-        let (turns, receiver) = mpsc::unbounded_channel();
-        self.pass.update(&self.analyst, |state, analyst| {
-            state.lane(analyst).members.insert(self.id, Some(Member { priority, batches, turns }));
+        let (permits, receiver) = mpsc::unbounded_channel();
+        self.scheduler.update(&self.analyst, |state, analyst| {
+            state
+                .queue(analyst)
+                .scans
+                .insert(self.id, Some(QueuedScan { priority, batches, permits }));
         });
         receiver
     }
 
-    /// A turn outside the pass's order, behind those already given.
-    pub fn extra_turn(&self) -> BatchPermit {
-        let mut position = None;
-        self.pass.update(&self.analyst, |state, analyst| {
-            position = Some(self.pass.position(state, analyst.to_owned(), 1));
+    /// Returns a permit for a batch of deferred variants, whose slot comes after all existing ones.
+    pub(crate) fn extra_permit(&self) -> BatchPermit {
+        let mut slot = None;
+        self.scheduler.update(&self.analyst, |state, analyst| {
+            slot = Some(self.scheduler.allocate_slot(state, analyst.to_owned(), 1));
         });
-        BatchPermit { batch: None, position: position.expect("it was just made") }
+        BatchPermit { batch: None, slot: slot.expect("it was just made") }
     }
 
-    pub fn adjust(&self, priority: i32, worker_threads: u32) {
-        self.pass.update(&self.analyst, |state, analyst| {
+    /// Updates the scan's priority and the window's count of worker threads.
+    pub(crate) fn adjust(&self, priority: i32, worker_threads: u32) {
+        self.scheduler.update(&self.analyst, |state, analyst| {
             state.window.worker_threads = worker_threads as usize;
-            if let Some(Some(member)) = state.lane(analyst).members.get_mut(&self.id) {
-                member.priority = priority;
+            if let Some(Some(scan)) = state.queue(analyst).scans.get_mut(&self.id) {
+                scan.priority = priority;
             }
         });
     }
@@ -220,21 +248,21 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        let mut member = None;
-        self.pass.update(&self.analyst, |state, analyst| {
-            member = state.lane(analyst).members.remove(&self.id)
+        let mut scan = None;
+        self.scheduler.update(&self.analyst, |state, analyst| {
+            scan = state.queue(analyst).scans.remove(&self.id)
         });
     }
 }
 
 impl Drop for WindowSlot {
     fn drop(&mut self) {
-        self.pass.update(&self.analyst, |state, analyst| {
+        self.scheduler.update(&self.analyst, |state, analyst| {
             state.window.count_finished();
-            state.positions.remove(&self.serial);
-            let lane = state.lane(analyst);
-            lane.positions -= 1;
-            lane.jobs -= self.jobs;
+            state.slots.remove(&self.serial);
+            let queue = state.queue(analyst);
+            queue.slots -= 1;
+            queue.jobs -= self.jobs;
         });
     }
 }
@@ -243,46 +271,48 @@ impl Drop for WindowSlot {
 mod tests {
     use super::*;
 
-    fn take(turns: &mut mpsc::UnboundedReceiver<BatchPermit>) -> Vec<BatchPermit> {
-        std::iter::from_fn(|| turns.try_recv().ok()).collect()
+    fn take(permits: &mut mpsc::UnboundedReceiver<BatchPermit>) -> Vec<BatchPermit> {
+        std::iter::from_fn(|| permits.try_recv().ok()).collect()
     }
 
-    fn batches(turns: &[BatchPermit]) -> Vec<u32> {
-        turns.iter().filter_map(|turn| turn.batch).collect()
+    fn batches(permits: &[BatchPermit]) -> Vec<u32> {
+        permits.iter().filter_map(|permit| permit.batch).collect()
     }
 
     #[tokio::test]
-    async fn a_late_scan_joins_the_pass_and_wraps_round() {
-        let pass = Arc::new(BatchScheduler::default());
-        let (early, all) = (pass.reserve("ana"), (0..20).collect::<BTreeSet<u32>>());
-        let mut early_turns = early.join(all.clone(), 0);
-        let under_way = take(&mut early_turns);
-        let late = pass.reserve("ana");
-        let mut late_turns = late.join(all, 0);
+    async fn a_late_scan_starts_at_the_cursor_and_wraps_around() {
+        let scheduler = Arc::new(BatchScheduler::default());
+        let (early, all) = (scheduler.reserve("ana"), (0..20).collect::<BTreeSet<u32>>());
+        let mut early_permits = early.join(all.clone(), 0);
+        let under_way = take(&mut early_permits);
+        let late = scheduler.reserve("ana");
+        let mut late_permits = late.join(all, 0);
         drop(under_way);
-        assert_eq!(batches(&take(&mut early_turns)), [16, 17, 18, 19]);
-        assert_eq!(batches(&take(&mut late_turns))[..6], [16, 17, 18, 19, 0, 1]);
+        assert_eq!(batches(&take(&mut early_permits)), [16, 17, 18, 19]);
+        assert_eq!(batches(&take(&mut late_permits))[..6], [16, 17, 18, 19, 0, 1]);
     }
 
     #[tokio::test]
-    async fn scans_that_go_together_have_few_batches_under_way() {
-        let pass = Arc::new(BatchScheduler::default());
-        let places: Vec<_> = (0..10).map(|_| pass.reserve("ana")).collect();
-        let mut turns: Vec<_> =
-            places.iter().map(|place| place.join((0..99).collect(), 0)).collect();
-        assert_eq!(batches(&take(&mut turns[0])), [0, 1, 2, 3]);
+    async fn scans_that_share_slots_have_few_batches_in_flight() {
+        let scheduler = Arc::new(BatchScheduler::default());
+        let registrations: Vec<_> = (0..10).map(|_| scheduler.reserve("ana")).collect();
+        let mut permits: Vec<_> = registrations
+            .iter()
+            .map(|registration| registration.join((0..99).collect(), 0))
+            .collect();
+        assert_eq!(batches(&take(&mut permits[0])), [0, 1, 2, 3]);
     }
 
     #[tokio::test]
     async fn many_scans_of_one_analyst_do_not_starve_anothers() {
-        let pass = Arc::new(BatchScheduler::default());
-        let crowd: Vec<_> = (0..16).map(|_| pass.reserve("ana")).collect();
-        let mut crowd_turns: Vec<_> =
-            crowd.iter().map(|place| place.join((0..999).collect(), 0)).collect();
-        let under_way: Vec<_> = crowd_turns.iter_mut().map(take).collect();
-        let lone = pass.reserve("ben");
-        let mut lone_turns = lone.join((0..999).collect(), 0);
+        let scheduler = Arc::new(BatchScheduler::default());
+        let many: Vec<_> = (0..16).map(|_| scheduler.reserve("ana")).collect();
+        let mut many_permits: Vec<_> =
+            many.iter().map(|registration| registration.join((0..999).collect(), 0)).collect();
+        let under_way: Vec<_> = many_permits.iter_mut().map(take).collect();
+        let lone = scheduler.reserve("ben");
+        let mut lone_permits = lone.join((0..999).collect(), 0);
         drop(under_way);
-        assert!(take(&mut lone_turns).len() >= 14);
+        assert!(take(&mut lone_permits).len() >= 14);
     }
 }

@@ -1,3 +1,6 @@
+//! Caches verified freezes. A freeze takes megabytes, so its scans share one copy, and each site is
+//! sent it once.
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -10,48 +13,52 @@ use tokio::sync::Mutex;
 use crate::Coordinator;
 use crate::sites::SharedJobContext;
 
-/// The newest freeze, and the one before while its last scans finish.
-const KEPT: usize = 2;
+/// The cache has room for the newest freeze, and for the previous one while its last scans finish.
+const MAX_CACHED_FREEZES: usize = 2;
 
-/// Freezes are megabytes, so all scans share one copy, and each site is sent it once.
+/// The most recently loaded freezes, newest first.
 #[derive(Default)]
-pub struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
+pub(crate) struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
 
-pub struct CachedFreeze {
+/// A verified freeze, with the job context that carries it to the sites.
+pub(crate) struct CachedFreeze {
     digest: Digest,
     pub record: Freeze,
-    pub brief: Arc<SharedJobContext>,
+    pub context: Arc<SharedJobContext>,
 }
 
 impl FreezeCache {
-    pub async fn get(
+    /// Returns a freeze from the cache or the ledger. The outer error is the ledger's, and the
+    /// inner one means that the freeze does not verify under the current charter.
+    pub(crate) async fn get(
         &self,
         coordinator: &Coordinator,
         digest: Digest,
     ) -> Result<Result<Arc<CachedFreeze>, VerificationError>, LedgerError> {
-        let mut kept = self.0.lock().await;
-        if let Some(known) = kept.iter().find(|known| known.digest == digest) {
-            return Ok(Ok(known.clone()));
+        let mut cache = self.0.lock().await;
+        if let Some(cached) = cache.iter().find(|cached| cached.digest == digest) {
+            return Ok(Ok(cached.clone()));
         }
         let bytes = coordinator.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
             let record = certified.verify(&coordinator.charter)?;
-            let brief = SharedJobContext::new(
-                &coordinator.switchboard,
+            let context = SharedJobContext::new(
+                &coordinator.site_connections,
                 JobContext::Freeze(certified),
                 None,
             );
-            kept.push_front(Arc::new(CachedFreeze { digest, record, brief }));
-            kept.truncate(KEPT);
-            Ok(kept[0].clone())
+            cache.push_front(Arc::new(CachedFreeze { digest, record, context }));
+            cache.truncate(MAX_CACHED_FREEZES);
+            Ok(cache[0].clone())
         }))
     }
 }
 
 impl Coordinator {
-    /// A document that an event has vouched for. Only a lagging database member can lack it.
+    /// Reads a document that is expected to exist. A missing one is reported as a temporary error,
+    /// since a lagging database member can lack it.
     pub(crate) async fn document(&self, key: &str) -> Result<Vec<u8>, LedgerError> {
-        let document = self.book.ledger.document(key).await?;
+        let document = self.view.ledger.document(key).await?;
         document.ok_or_else(|| LedgerError::Unavailable(format!("it has no document {key}")))
     }
 }

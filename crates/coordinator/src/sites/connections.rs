@@ -1,3 +1,5 @@
+//! Holds the connection to each site, and routes the messages that arrive on it.
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -14,167 +16,201 @@ use tokio::time::Instant;
 use crate::lock;
 use crate::witness::WitnessTracker;
 
-/// Links beat once a second, so a site that is silent for longer is paused or cut off.
-const QUIET: Duration = Duration::from_millis(2500);
+/// How long a site may be silent and still count as reachable. Links send a heartbeat every second,
+/// so a longer silence means that the site is paused or cut off.
+const MAX_SILENCE: Duration = Duration::from_millis(2500);
 
-/// Holds each site's current link, and routes its replies by ticket.
-pub struct SiteConnections {
-    tallies: BTreeMap<SiteName, Arc<SiteCounters>>,
-    lines: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
-    mailboxes: Mutex<BTreeMap<AnyId, mpsc::UnboundedSender<RoutedReply>>>,
-    tickets: AtomicU64,
+/// The current connection of every site, and the channels that replies are routed to by id.
+pub(crate) struct SiteConnections {
+    counters: BTreeMap<SiteName, Arc<SiteCounters>>,
+    connections: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
+    reply_channels: Mutex<BTreeMap<AnyId, mpsc::UnboundedSender<RoutedReply>>>,
+    id_counter: AtomicU64,
 }
 
-/// One link to one site. A site that dials again gets a new line.
-pub struct SiteConnection {
-    pub id: u64,
+/// One link to one site. A site that reconnects gets a new one.
+pub(crate) struct SiteConnection {
+    pub id: ConnectionId,
     pub site: SiteName,
     pub sender: Sender,
-    pub tally: Arc<SiteCounters>,
+    pub counters: Arc<SiteCounters>,
+    /// How many exchanges are waiting for a reply on this connection.
     pub owed_rounds: AtomicU32,
     worker_threads: AtomicU32,
     is_open: AtomicBool,
 }
 
-/// What outlasts a site's links.
+/// The statistics of a site that are kept across its connections.
 #[derive(Default)]
-pub struct SiteCounters {
+pub(crate) struct SiteCounters {
+    /// Counts replies that took a job further than any earlier attempt had. The failure detector
+    /// treats them as progress.
     pub useful_uploads: AtomicU64,
     bytes_up: AtomicU64,
-    disk_trouble: Mutex<Option<Instant>>,
+    last_disk_error: Mutex<Option<Instant>>,
 }
 
-pub enum RoutedReply {
-    Reply { line: u64, reply: Reply, bytes: usize, held: Reservation },
-    SomeLineClosed,
+/// A message for the exchange that registered an id.
+pub(crate) enum RoutedReply {
+    /// A site's reply, with its size and its share of the site's memory budget.
+    Reply { connection: ConnectionId, reply: Reply, bytes: usize, reservation: Reservation },
+    /// A connection closed, which may or may not be one of the exchange's.
+    AnyConnectionClosed,
 }
+
+/// Identifies one connection, so that replies on a replaced connection can be ignored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ConnectionId(u64);
 
 impl SiteConnection {
-    pub fn is_open(&self) -> bool {
+    pub(crate) fn is_open(&self) -> bool {
         self.is_open.load(Relaxed)
     }
 }
 
 impl SiteConnections {
-    pub fn new(sites: &SiteSet) -> Self {
+    pub(crate) fn new(sites: &SiteSet) -> Self {
         Self {
-            tallies: sites.iter().map(|site| (site.clone(), Arc::default())).collect(),
-            lines: watch::Sender::default(),
-            mailboxes: Mutex::default(),
-            tickets: AtomicU64::new(1),
+            counters: sites.iter().map(|site| (site.clone(), Arc::default())).collect(),
+            connections: watch::Sender::default(),
+            reply_channels: Mutex::default(),
+            id_counter: AtomicU64::new(1),
         }
     }
 
-    pub fn next_ticket(&self) -> AnyId {
-        AnyId(self.tickets.fetch_add(1, Relaxed))
+    /// Returns an id that is higher than all earlier ones.
+    pub(crate) fn next_id(&self) -> AnyId {
+        AnyId(self.id_counter.fetch_add(1, Relaxed))
     }
 
-    /// Reads a site's link until it closes.
-    pub async fn attend(&self, site: SiteName, link: Link, notary: &WitnessTracker) {
+    /// Makes `link` the site's current connection, and routes its messages until it closes.
+    pub(crate) async fn serve(&self, site: SiteName, link: Link, witnesses: &WitnessTracker) {
         let Link { sender, mut receiver, .. } = link;
-        let line = Arc::new(SiteConnection {
-            id: self.next_ticket().0,
-            tally: self.tallies[&site].clone(),
+        let connection = Arc::new(SiteConnection {
+            id: ConnectionId(self.next_id().0),
+            counters: self.counters[&site].clone(),
             site,
             sender,
             owed_rounds: AtomicU32::new(0),
             worker_threads: AtomicU32::new(0),
             is_open: AtomicBool::new(true),
         });
-        tracing::info!(site = %line.site, "connected");
+        tracing::info!(site = %connection.site, "connected");
         let mut replaced = None;
-        self.lines.send_modify(|lines| replaced = lines.insert(line.site.clone(), line.clone()));
+        self.connections.send_modify(|connections| {
+            replaced = connections.insert(connection.site.clone(), connection.clone())
+        });
         replaced.inspect(|old| self.close(old));
-        notary.announce_to(&line.sender);
+        witnesses.announce_to(&connection.sender);
 
-        let trouble = loop {
+        let error = loop {
             let message = match receiver.recv().await {
                 Ok(message) => message,
-                Err(trouble) => break trouble,
+                Err(error) => break error,
             };
             let bytes = receiver.last_frame_bytes();
-            line.tally.bytes_up.fetch_add(bytes as u64, Relaxed);
+            connection.counters.bytes_up.fetch_add(bytes as u64, Relaxed);
             match message {
-                FromSite::Witnessed(memory) => notary.hear(&line.site, memory),
-                FromSite::DiskError => *lock(&line.tally.disk_trouble) = Some(Instant::now()),
-                FromSite::Capacity(threads) => {
-                    self.lines.send_modify(|_| line.worker_threads.store(threads, Relaxed));
+                FromSite::Witnessed(memory) => witnesses.record_report(&connection.site, memory),
+                FromSite::DiskError => {
+                    *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }
-                FromSite::Reply(ticket, reply) => {
-                    if let Some(mailbox) = lock(&self.mailboxes).get(&ticket) {
-                        let held = receiver.keep_last();
-                        drop(mailbox.send(RoutedReply::Reply {
-                            line: line.id,
+                FromSite::Capacity(threads) => {
+                    self.connections
+                        .send_modify(|_| connection.worker_threads.store(threads, Relaxed));
+                }
+                FromSite::Reply(id, reply) => {
+                    if let Some(channel) = lock(&self.reply_channels).get(&id) {
+                        let reservation = receiver.keep_last();
+                        drop(channel.send(RoutedReply::Reply {
+                            connection: connection.id,
                             reply,
                             bytes,
-                            held,
+                            reservation,
                         }));
                     }
                 }
             }
         };
-        tracing::warn!(site = %line.site, "lost its link: {trouble}");
-        self.close(&line);
+        tracing::warn!(site = %connection.site, "lost its link: {error}");
+        self.close(&connection);
     }
 
-    fn close(&self, line: &SiteConnection) {
-        line.sender.close();
-        if line.is_open.swap(false, Relaxed) {
-            self.lines.send_modify(|lines| lines.retain(|_, current| current.id != line.id));
-            lock(&self.mailboxes)
+    fn close(&self, connection: &SiteConnection) {
+        connection.sender.close();
+        if connection.is_open.swap(false, Relaxed) {
+            self.connections.send_modify(|connections| {
+                connections.retain(|_, current| current.id != connection.id)
+            });
+            lock(&self.reply_channels)
                 .values()
-                .for_each(|mailbox| drop(mailbox.send(RoutedReply::SomeLineClosed)));
+                .for_each(|channel| drop(channel.send(RoutedReply::AnyConnectionClosed)));
         }
     }
 
-    pub fn open_mailbox(&self, ticket: AnyId) -> mpsc::UnboundedReceiver<RoutedReply> {
-        let (mailbox, mail) = mpsc::unbounded_channel();
-        lock(&self.mailboxes).insert(ticket, mailbox);
-        mail
+    /// Returns a channel for the replies with this id. Replies without a channel are discarded.
+    pub(crate) fn register_replies(&self, id: AnyId) -> mpsc::UnboundedReceiver<RoutedReply> {
+        let (channel, replies) = mpsc::unbounded_channel();
+        lock(&self.reply_channels).insert(id, channel);
+        replies
     }
 
-    pub fn close_mailbox(&self, ticket: AnyId) {
-        lock(&self.mailboxes).remove(&ticket);
+    pub(crate) fn unregister_replies(&self, id: AnyId) {
+        lock(&self.reply_channels).remove(&id);
     }
 
-    /// Waits until each of these sites is connected and has workers, and gives their lines in site order.
-    pub async fn ready_lines(&self, sites: &SiteSet) -> Vec<Arc<SiteConnection>> {
-        let mut lines = self.lines.subscribe();
+    /// Waits until all of `sites` are connected and have workers, and returns their connections in
+    /// site order.
+    pub(crate) async fn ready_connections(&self, sites: &SiteSet) -> Vec<Arc<SiteConnection>> {
+        let mut connections = self.connections.subscribe();
         loop {
             let ready: Option<Vec<_>> = {
-                let lines = lines.borrow_and_update();
-                let ready =
-                    |site| lines.get(site).filter(|line| line.worker_threads.load(Relaxed) > 0);
+                let connections = connections.borrow_and_update();
+                let ready = |site| {
+                    connections
+                        .get(site)
+                        .filter(|connection| connection.worker_threads.load(Relaxed) > 0)
+                };
                 sites.iter().map(|site| ready(site).cloned()).collect()
             };
             if let Some(ready) = ready {
                 return ready;
             }
-            lines.changed().await.expect("the switchboard outlives this borrow");
+            connections.changed().await.expect("the sender outlives this borrow");
         }
     }
 
-    pub fn broadcast(&self, message: &ToSite) {
+    pub(crate) fn broadcast(&self, message: &ToSite) {
         let frame = Frame::of(message);
-        self.lines.borrow().values().for_each(|line| line.sender.send_frame(&frame));
+        self.connections
+            .borrow()
+            .values()
+            .for_each(|connection| connection.sender.send_frame(&frame));
     }
 
-    pub fn connected_sites(&self) -> usize {
-        self.lines.borrow().len()
+    pub(crate) fn connected_sites(&self) -> usize {
+        self.connections.borrow().len()
     }
 
-    pub fn health(&self, site: &SiteName) -> SiteHealth {
-        let line = self.lines.borrow().get(site).cloned();
-        let tally = self.tallies.get(site).cloned().unwrap_or_default();
-        let has_disk_trouble = lock(&tally.disk_trouble).is_some_and(|said| said.elapsed() < QUIET);
+    pub(crate) fn health(&self, site: &SiteName) -> SiteHealth {
+        let connection = self.connections.borrow().get(site).cloned();
+        let counters = self.counters.get(site).cloned().unwrap_or_default();
+        let has_disk_trouble = lock(&counters.last_disk_error)
+            .is_some_and(|reported| reported.elapsed() < MAX_SILENCE);
         SiteHealth {
             has_disk_trouble,
             name: site.clone(),
-            reachable: line.as_ref().is_some_and(|line| line.sender.silent_for() < QUIET),
-            worker_threads: line.as_ref().map_or(0, |line| line.worker_threads.load(Relaxed)),
-            owed_rounds: line.as_ref().map_or(0, |line| line.owed_rounds.load(Relaxed)),
-            useful_uploads: tally.useful_uploads.load(Relaxed),
-            bytes_up: tally.bytes_up.load(Relaxed),
+            reachable: connection
+                .as_ref()
+                .is_some_and(|connection| connection.sender.silent_for() < MAX_SILENCE),
+            worker_threads: connection
+                .as_ref()
+                .map_or(0, |connection| connection.worker_threads.load(Relaxed)),
+            owed_rounds: connection
+                .as_ref()
+                .map_or(0, |connection| connection.owed_rounds.load(Relaxed)),
+            useful_uploads: counters.useful_uploads.load(Relaxed),
+            bytes_up: counters.bytes_up.load(Relaxed),
         }
     }
 }

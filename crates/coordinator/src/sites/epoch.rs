@@ -1,5 +1,8 @@
-//! An epoch is a site set with fresh keys. It lasts as long as all of its links do; then its jobs
-//! start again from their first round in the next one, and its uploads stay sealed for ever.
+//! Sets up epochs, and runs a job's rounds of secure aggregation within one.
+//!
+//! An epoch is a site set with fresh keys. It lasts until one of its connections closes or a check
+//! fails. Its jobs then restart from their first round in a new epoch. Masks are never recovered,
+//! so the uploads of an unfinished round stay masked for ever.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,101 +18,120 @@ use super::exchange::{Exchange, ExchangeError};
 use super::{SharedJobContext, SiteConnections};
 use crate::lock;
 
-/// A failed check can be bad luck with a link or a disk, but not this often for one job.
-const MAX_BREAKS: u32 = 5;
-const BREAK_PAUSE: Duration = Duration::from_millis(200);
+/// How often one job is retried after a failed check. A faulty link or disk can explain a few
+/// failures, but not more.
+const MAX_FAILED_CHECKS: u32 = 5;
+/// The pause before such a retry, which is multiplied by the number of failures so far.
+const FAILED_CHECK_PAUSE: Duration = Duration::from_millis(200);
+/// With more site sets than this, the epochs that no job is setting up are dropped from the cache.
 const MAX_IDLE_EPOCHS: usize = 32;
 
-type Slot = tokio::sync::Mutex<Option<Arc<Epoch>>>;
+type EpochSlot = tokio::sync::Mutex<Option<Arc<Epoch>>>;
 
-pub struct Epochs {
-    switchboard: Arc<SiteConnections>,
+/// Keeps the current epoch of each site set, and replaces it when it ends.
+pub(crate) struct EpochManager {
+    site_connections: Arc<SiteConnections>,
     charter: Arc<Charter>,
-    current: Mutex<BTreeMap<SiteSet, Arc<Slot>>>,
+    current: Mutex<BTreeMap<SiteSet, Arc<EpochSlot>>>,
 }
 
 struct Epoch {
-    handshake: Exchange,
-    is_spoiled: AtomicBool,
-    /// Sites take a job only if its ticket is higher than the last, so they must leave in order.
+    /// The exchange that agreed the keys. Its id is the epoch's, and dropping it ends the epoch.
+    key_exchange: Exchange,
+    is_invalidated: AtomicBool,
+    /// Held while a job is started. Sites accept a job only if its id is higher than the last, so
+    /// jobs must be sent in the order of their ids.
     starting: Mutex<()>,
 }
 
-/// Bytes that each site has sent for one scan.
-pub type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
+/// The number of bytes that each site has sent for one scan or freeze.
+pub(crate) type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 
-/// One job, across however many epochs it takes.
-pub struct Attempts<'a> {
+/// A job, with the state that is kept between its attempts in successive epochs.
+pub(crate) struct JobAttempts<'a> {
     sites: &'a SiteSet,
     job: Job,
-    brief: Option<&'a SharedJobContext>,
-    meter: &'a UploadedBytes,
-    /// In site order, the rounds that a site has ever got through. Repeating them is no progress.
-    furthest: Vec<u32>,
-    breaks: u32,
+    context: Option<&'a SharedJobContext>,
+    uploaded: &'a UploadedBytes,
+    /// The most rounds that each site has completed in any attempt, in site order. Repeating those
+    /// rounds does not count as progress.
+    rounds_completed: Vec<u32>,
+    failed_checks: u32,
 }
 
-pub struct Finished<R> {
+/// The record that a job produced, both as the sites signed it and decoded.
+pub(crate) struct CertifiedOutput<R> {
     pub certified: Certified<R>,
     pub record: R,
 }
 
-/// Why trying a job again at once would not help.
+/// A failure of a job that an immediate retry would not fix.
 #[derive(Debug, thiserror::Error)]
-pub enum Failure {
-    #[error("site {0} stays out: {1}")]
+pub(crate) enum JobFailure {
+    #[error("site {0} declined: {1}")]
     Declined(SiteName, String),
     #[error("a job keeps failing its checks ({0})")]
-    Broken(String),
+    CheckFailed(String),
 }
 
-impl<'a> Attempts<'a> {
-    pub fn new(
+impl<'a> JobAttempts<'a> {
+    pub(crate) fn new(
         sites: &'a SiteSet,
         job: Job,
-        brief: Option<&'a SharedJobContext>,
-        meter: &'a UploadedBytes,
+        context: Option<&'a SharedJobContext>,
+        uploaded: &'a UploadedBytes,
     ) -> Self {
-        Self { sites, job, brief, meter, furthest: vec![0; sites.len()], breaks: 0 }
+        Self {
+            sites,
+            job,
+            context,
+            uploaded,
+            rounds_completed: vec![0; sites.len()],
+            failed_checks: 0,
+        }
     }
 }
 
-impl Epochs {
-    pub fn new(switchboard: Arc<SiteConnections>, charter: Arc<Charter>) -> Self {
-        Self { switchboard, charter, current: Mutex::default() }
+impl EpochManager {
+    pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Arc<Charter>) -> Self {
+        Self { site_connections, charter, current: Mutex::default() }
     }
 
-    /// Runs a job in one epoch, waiting for absent sites for as long as the caller does.
-    /// `None` means that it is worth another attempt.
-    pub async fn attempt<R: Record>(
+    /// Runs a job once, in the current epoch of its sites. `None` means that it should be retried.
+    ///
+    /// It waits for disconnected sites without a time limit, so the caller must cancel it.
+    pub(crate) async fn attempt<R: Record>(
         &self,
-        attempts: &mut Attempts<'_>,
-    ) -> Result<Option<Finished<R>>, Failure> {
-        let halt = match self.epoch(attempts.sites).await {
-            Err(halt) => halt,
+        attempts: &mut JobAttempts<'_>,
+    ) -> Result<Option<CertifiedOutput<R>>, JobFailure> {
+        let error = match self.epoch(attempts.sites).await {
+            Err(error) => error,
             Ok(epoch) => match self.run(&epoch, attempts).await {
                 Ok(finished) => return Ok(Some(finished)),
-                Err(halt) => {
-                    epoch.is_spoiled.fetch_or(matches!(halt, ExchangeError::Broken(_)), Relaxed);
-                    halt
+                Err(error) => {
+                    epoch
+                        .is_invalidated
+                        .fetch_or(matches!(error, ExchangeError::CheckFailed(_)), Relaxed);
+                    error
                 }
             },
         };
-        match halt {
-            ExchangeError::LineClosed => Ok(None),
-            ExchangeError::Declined(site, reason) => Err(Failure::Declined(site, reason)),
-            ExchangeError::Broken(reason) if attempts.breaks == MAX_BREAKS => {
-                Err(Failure::Broken(reason))
+        match error {
+            ExchangeError::ConnectionClosed => Ok(None),
+            ExchangeError::Declined(site, reason) => Err(JobFailure::Declined(site, reason)),
+            ExchangeError::CheckFailed(reason) if attempts.failed_checks == MAX_FAILED_CHECKS => {
+                Err(JobFailure::CheckFailed(reason))
             }
-            ExchangeError::Broken(reason) => {
+            ExchangeError::CheckFailed(reason) => {
                 tracing::warn!("a job failed a check, and runs again: {reason}");
-                attempts.breaks += 1;
-                tokio::time::sleep(BREAK_PAUSE * attempts.breaks).await;
+                attempts.failed_checks += 1;
+                tokio::time::sleep(FAILED_CHECK_PAUSE * attempts.failed_checks).await;
                 Ok(None)
             }
         }
     }
 
+    /// Returns the current epoch of `sites`, and sets up a new one if there is none.
     async fn epoch(&self, sites: &SiteSet) -> Result<Arc<Epoch>, ExchangeError> {
         let slot = {
             let mut current = lock(&self.current);
@@ -120,75 +142,82 @@ impl Epochs {
         };
         let mut slot = slot.lock().await;
         slot.take_if(|epoch| {
-            epoch.is_spoiled.load(Relaxed) || epoch.handshake.check_lines().is_err()
+            epoch.is_invalidated.load(Relaxed) || epoch.key_exchange.check_connections().is_err()
         });
         if let Some(epoch) = &*slot {
             return Ok(epoch.clone());
         }
-        Ok(slot.insert(Arc::new(self.shake_hands(sites).await?)).clone())
+        Ok(slot.insert(Arc::new(self.agree_keys(sites).await?)).clone())
     }
 
-    async fn shake_hands(&self, sites: &SiteSet) -> Result<Epoch, ExchangeError> {
-        let lines = self.switchboard.ready_lines(sites).await;
-        let mut handshake = Exchange::open(&self.switchboard, lines.into());
-        let ticket = EpochId::from(handshake.ticket);
+    /// Relays the key exchange. Every site gets all the offers, and then the group key that the
+    /// first site encrypted for it.
+    async fn agree_keys(&self, sites: &SiteSet) -> Result<Epoch, ExchangeError> {
+        let connections = self.site_connections.ready_connections(sites).await;
+        let mut key_exchange = Exchange::open(&self.site_connections, connections.into());
+        let id = EpochId::from(key_exchange.id);
 
-        handshake.tell_all(&ToSite::Propose(ticket, sites.clone()));
+        key_exchange.broadcast(&ToSite::Propose(id, sites.clone()));
         let mut offers = BTreeMap::new();
-        let offered = |site_index, reply, _| match reply {
+        let accept_offer = |site_index, reply, _| match reply {
             Reply::Offer(offer) => Ok(offers.insert(site_index, offer).is_none()),
             _ => Ok(false),
         };
-        handshake.collect(sites.len(), offered).await?;
+        key_exchange.collect(sites.len(), accept_offer).await?;
 
-        handshake.tell_all(&ToSite::Offers(ticket, offers.into_values().collect()));
+        key_exchange.broadcast(&ToSite::Offers(id, offers.into_values().collect()));
         let mut sealed_keys = Vec::new();
-        let dealt = |_, reply, _| match reply {
+        let accept_keys = |_, reply, _| match reply {
             Reply::GroupKeys(keys) => {
                 sealed_keys = keys;
                 Ok(true)
             }
             _ => Ok(false),
         };
-        handshake.collect(1, dealt).await?;
+        key_exchange.collect(1, accept_keys).await?;
 
-        for (line, sealed) in handshake.lines.iter().zip(sealed_keys) {
-            line.sender.send(&ToSite::GroupKey(ticket, sealed));
+        for (connection, sealed) in key_exchange.connections.iter().zip(sealed_keys) {
+            connection.sender.send(&ToSite::GroupKey(id, sealed));
         }
-        handshake.stop_listening();
-        tracing::info!(ticket = ticket.0, sites = sites.len(), "a new epoch");
-        Ok(Epoch { handshake, is_spoiled: AtomicBool::new(false), starting: Mutex::default() })
+        key_exchange.stop_listening();
+        tracing::info!(id = id.0, sites = sites.len(), "started a new epoch");
+        Ok(Epoch {
+            key_exchange,
+            is_invalidated: AtomicBool::new(false),
+            starting: Mutex::default(),
+        })
     }
 
+    /// Adds each round's uploads and broadcasts the total, until every site signs the job's record.
     async fn run<R: Record>(
         &self,
         epoch: &Epoch,
-        attempts: &mut Attempts<'_>,
-    ) -> Result<Finished<R>, ExchangeError> {
-        let mut talk = self.start(epoch, attempts);
-        let (ticket, site_count) = (JobId::from(talk.ticket), talk.lines.len());
+        attempts: &mut JobAttempts<'_>,
+    ) -> Result<CertifiedOutput<R>, ExchangeError> {
+        let mut exchange = self.start(epoch, attempts);
+        let (id, site_count) = (JobId::from(exchange.id), exchange.connections.len());
         let mut round = 0;
         loop {
-            let Round { total, signatures, record } =
-                Round::collect(&mut talk, round, attempts).await?;
+            let RoundReplies { total, signatures, record } =
+                RoundReplies::collect(&mut exchange, round, attempts).await?;
             match (total, record) {
                 (Some(total), _) if signatures.is_empty() && total.masks_cancel() => {
-                    talk.tell_all(&ToSite::Total { id: ticket, round, total });
+                    exchange.broadcast(&ToSite::Total { id, round, total });
                 }
                 (None, Some(record)) if signatures.len() == site_count => {
                     let certified = Certified::<R>::new(record, signatures.into_values().collect());
                     let record = certified
                         .verify(&self.charter)
-                        .map_err(|e| ExchangeError::Broken(e.to_string()))?;
+                        .map_err(|e| ExchangeError::CheckFailed(e.to_string()))?;
                     if record.sites() != attempts.sites {
-                        return Err(ExchangeError::Broken(
+                        return Err(ExchangeError::CheckFailed(
                             "the sites signed for another site set".into(),
                         ));
                     }
-                    return Ok(Finished { certified, record });
+                    return Ok(CertifiedOutput { certified, record });
                 }
                 _ => {
-                    return Err(ExchangeError::Broken(format!(
+                    return Err(ExchangeError::CheckFailed(format!(
                         "the masks of round {round} do not cancel"
                     )));
                 }
@@ -197,40 +226,42 @@ impl Epochs {
         }
     }
 
-    fn start(&self, epoch: &Epoch, attempts: &Attempts) -> Exchange {
-        let lines = &epoch.handshake.lines;
-        if let Some(brief) = attempts.brief {
-            lines.iter().for_each(|line| brief.send_down(line));
+    fn start(&self, epoch: &Epoch, attempts: &JobAttempts) -> Exchange {
+        let connections = &epoch.key_exchange.connections;
+        if let Some(context) = attempts.context {
+            connections.iter().for_each(|connection| context.send_once(connection));
         }
         let _in_order = lock(&epoch.starting);
-        let talk = Exchange::open(&self.switchboard, lines.clone());
-        let (ticket, job) = (JobId::from(talk.ticket), attempts.job.clone());
-        talk.tell_all(&ToSite::Start { id: ticket, epoch: epoch.handshake.ticket.into(), job });
-        talk
+        let exchange = Exchange::open(&self.site_connections, connections.clone());
+        let (id, job) = (JobId::from(exchange.id), attempts.job.clone());
+        exchange.broadcast(&ToSite::Start { id, epoch: epoch.key_exchange.id.into(), job });
+        exchange
     }
 }
 
-/// One reply from every site: all uploads, or all signatures.
+/// One reply from every site. In a valid round, either all are uploads or all are signatures.
 #[derive(Default)]
-struct Round {
+struct RoundReplies {
     total: Option<Masked>,
     signatures: BTreeMap<usize, cofit_masking::Signature>,
     record: Option<Vec<u8>>,
 }
 
-impl Round {
+impl RoundReplies {
     async fn collect(
-        talk: &mut Exchange,
+        exchange: &mut Exchange,
         number: u32,
-        attempts: &mut Attempts<'_>,
+        attempts: &mut JobAttempts<'_>,
     ) -> Result<Self, ExchangeError> {
         let mut round = Self::default();
-        let (lines, record_sender) =
-            (talk.lines.clone(), record_sender(talk.ticket.into(), talk.lines.len()));
+        let (connections, record_sender) = (
+            exchange.connections.clone(),
+            record_sender(exchange.id.into(), exchange.connections.len()),
+        );
         let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {
-                    total.add(&masked).map_err(|e| ExchangeError::Broken(e.to_string()))?;
+                    total.add(&masked).map_err(|e| ExchangeError::CheckFailed(e.to_string()))?;
                 }
                 (Reply::Upload { round, masked }, total) if round == number => {
                     *total = Some(masked)
@@ -243,15 +274,15 @@ impl Round {
                 }
                 _ => return Ok(false),
             }
-            let line = &lines[site_index];
-            *lock(attempts.meter).entry(line.site.clone()).or_default() += bytes as u64;
-            if attempts.furthest[site_index] <= number {
-                attempts.furthest[site_index] = number + 1;
-                line.tally.useful_uploads.fetch_add(1, Relaxed);
+            let connection = &connections[site_index];
+            *lock(attempts.uploaded).entry(connection.site.clone()).or_default() += bytes as u64;
+            if attempts.rounds_completed[site_index] <= number {
+                attempts.rounds_completed[site_index] = number + 1;
+                connection.counters.useful_uploads.fetch_add(1, Relaxed);
             }
             Ok(true)
         };
-        talk.collect(lines.len(), accept).await?;
+        exchange.collect(connections.len(), accept).await?;
         Ok(round)
     }
 }

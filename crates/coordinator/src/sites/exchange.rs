@@ -1,3 +1,5 @@
+//! Sends messages to a fixed set of site connections, and collects one reply from each.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,69 +10,87 @@ use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
 
-/// Everything said under one ticket with one set of lines. Dropping it ends the ticket.
-pub struct Exchange {
-    pub ticket: AnyId,
-    pub lines: Arc<[Arc<SiteConnection>]>,
-    switchboard: Arc<SiteConnections>,
-    mail: mpsc::UnboundedReceiver<RoutedReply>,
-    /// In site order.
+/// The messages and replies of one job or key exchange. Dropping it tells the sites that its id has
+/// ended.
+pub(crate) struct Exchange {
+    pub id: AnyId,
+    pub connections: Arc<[Arc<SiteConnection>]>,
+    site_connections: Arc<SiteConnections>,
+    replies: mpsc::UnboundedReceiver<RoutedReply>,
+    /// Whether each site's reply is outstanding, in site order.
     awaited: Vec<bool>,
 }
 
-pub enum ExchangeError {
-    LineClosed,
+/// The reason that an exchange cannot finish.
+pub(crate) enum ExchangeError {
+    /// One of its connections closed.
+    ConnectionClosed,
+    /// A site declined to take part, for the given reason.
     Declined(SiteName, String),
-    Broken(String),
+    /// A site or the coordinator found a message to be inconsistent.
+    CheckFailed(String),
 }
 
 impl Exchange {
-    pub fn open(switchboard: &Arc<SiteConnections>, lines: Arc<[Arc<SiteConnection>]>) -> Self {
-        let ticket = switchboard.next_ticket();
-        let (mail, awaited) = (switchboard.open_mailbox(ticket), vec![false; lines.len()]);
-        Self { ticket, lines, switchboard: switchboard.clone(), mail, awaited }
+    pub(crate) fn open(
+        site_connections: &Arc<SiteConnections>,
+        connections: Arc<[Arc<SiteConnection>]>,
+    ) -> Self {
+        let id = site_connections.next_id();
+        let (replies, awaited) =
+            (site_connections.register_replies(id), vec![false; connections.len()]);
+        Self { id, connections, site_connections: site_connections.clone(), replies, awaited }
     }
 
-    pub fn tell_all(&self, message: &ToSite) {
+    pub(crate) fn broadcast(&self, message: &ToSite) {
         let frame = Frame::of(message);
-        self.lines.iter().for_each(|line| line.sender.send_frame(&frame));
+        self.connections.iter().for_each(|connection| connection.sender.send_frame(&frame));
     }
 
-    /// Waits for one reply from each of the first `site indices` site indices. `accept` gets the site index, the reply
-    /// and its size, and says whether that was the one awaited: a stale or repeated one is not.
-    pub async fn collect(
+    /// Waits for one reply from each of the first `site_count` sites.
+    ///
+    /// `accept` gets the site's index, the reply and its size in bytes. It returns whether this is
+    /// the awaited reply, as opposed to a stale or repeated one.
+    pub(crate) async fn collect(
         &mut self,
         site_count: usize,
         mut accept: impl FnMut(usize, Reply, usize) -> Result<bool, ExchangeError>,
     ) -> Result<(), ExchangeError> {
-        self.check_lines()?;
+        self.check_connections()?;
         (0..site_count).for_each(|site_index| self.set_awaited(site_index, true));
         let mut missing = site_count;
-        // What `accept` keeps is as large as one reply: a running total, or a record.
+        // `accept` keeps about one reply's worth of memory (a running total or a record), so the
+        // largest reservation is held until the end.
         let mut largest: Option<Reservation> = None;
         while missing > 0 {
-            let Some(RoutedReply::Reply { line, reply, bytes, held }) = self.mail.recv().await
+            let Some(RoutedReply::Reply { connection, reply, bytes, reservation }) =
+                self.replies.recv().await
             else {
-                self.check_lines()?;
+                self.check_connections()?;
                 continue;
             };
-            let Some(site_index) = self.lines.iter().position(|member| member.id == line) else {
+            let Some(site_index) =
+                self.connections.iter().position(|member| member.id == connection)
+            else {
                 continue;
             };
-            let site = &self.lines[site_index].site;
+            let site = &self.connections[site_index].site;
             match reply {
                 Reply::Declined(reason) => {
-                    return Err(ExchangeError::Declined(site.clone(), clip(reason)));
+                    return Err(ExchangeError::Declined(site.clone(), sanitise(reason)));
                 }
                 Reply::CheckFailed(reason) => {
-                    return Err(ExchangeError::Broken(format!("site {site}: {}", clip(reason))));
+                    return Err(ExchangeError::CheckFailed(format!(
+                        "site {site}: {}",
+                        sanitise(reason)
+                    )));
                 }
                 reply => {
                     if self.awaited[site_index] && accept(site_index, reply, bytes)? {
                         self.set_awaited(site_index, false);
                         missing -= 1;
-                        largest.take_if(|largest| largest.bytes() < held.bytes());
-                        largest.get_or_insert(held);
+                        largest.take_if(|largest| largest.bytes() < reservation.bytes());
+                        largest.get_or_insert(reservation);
                     }
                 }
             }
@@ -78,24 +98,24 @@ impl Exchange {
         Ok(())
     }
 
-    /// Keeps the ticket alive at the sites, and takes no more replies.
-    pub fn stop_listening(&self) {
-        self.switchboard.close_mailbox(self.ticket);
+    /// Discards further replies, without ending the id at the sites.
+    pub(crate) fn stop_listening(&self) {
+        self.site_connections.unregister_replies(self.id);
     }
 
-    pub fn check_lines(&self) -> Result<(), ExchangeError> {
-        if self.lines.iter().all(|line| line.is_open()) {
+    pub(crate) fn check_connections(&self) -> Result<(), ExchangeError> {
+        if self.connections.iter().all(|connection| connection.is_open()) {
             Ok(())
         } else {
-            Err(ExchangeError::LineClosed)
+            Err(ExchangeError::ConnectionClosed)
         }
     }
 
     fn set_awaited(&mut self, site_index: usize, awaited: bool) {
-        let owed = &self.lines[site_index].owed_rounds;
+        let pending = &self.connections[site_index].owed_rounds;
         match (std::mem::replace(&mut self.awaited[site_index], awaited), awaited) {
-            (false, true) => drop(owed.fetch_add(1, Relaxed)),
-            (true, false) => drop(owed.fetch_sub(1, Relaxed)),
+            (false, true) => drop(pending.fetch_add(1, Relaxed)),
+            (true, false) => drop(pending.fetch_sub(1, Relaxed)),
             _ => {}
         }
     }
@@ -103,13 +123,14 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        (0..self.lines.len()).for_each(|site_index| self.set_awaited(site_index, false));
+        (0..self.connections.len()).for_each(|site_index| self.set_awaited(site_index, false));
         self.stop_listening();
-        self.tell_all(&ToSite::End(self.ticket));
+        self.broadcast(&ToSite::End(self.id));
     }
 }
 
-/// A site's text ends up in the ledger, which every coordinator reads.
-fn clip(text: String) -> String {
+/// Removes control characters from a site's text and limits its length, because it will be stored
+/// in the ledger.
+fn sanitise(text: String) -> String {
     text.chars().filter(|c| !c.is_control()).take(1000).collect()
 }

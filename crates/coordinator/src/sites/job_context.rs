@@ -1,3 +1,5 @@
+//! Sends the large inputs that many jobs share, such as a freeze or a plan, to each site only once.
+
 use std::sync::{Arc, Mutex};
 
 use cofit_protocol::site::{ContextId, JobContext, ToSite};
@@ -6,33 +8,35 @@ use cofit_transport::Frame;
 use super::connections::{SiteConnection, SiteConnections};
 use crate::lock;
 
-/// A brief that goes down each line once, before the first job that needs it, and is withdrawn
-/// when the last holder lets go.
-pub struct SharedJobContext {
-    pub ticket: ContextId,
+/// A [`JobContext`] that is sent on each connection before the first job that needs it. Dropping it
+/// tells the sites to forget it.
+pub(crate) struct SharedJobContext {
+    pub id: ContextId,
     frame: Frame,
-    builds_on: Option<Arc<SharedJobContext>>,
+    parent: Option<Arc<SharedJobContext>>,
     sent_to: Mutex<Vec<Arc<SiteConnection>>>,
 }
 
 impl SharedJobContext {
-    pub fn new(
-        switchboard: &SiteConnections,
-        brief: JobContext,
-        builds_on: Option<Arc<Self>>,
+    /// Encodes a context and gives it an id. `parent` is the context that this one refers to.
+    pub(crate) fn new(
+        site_connections: &SiteConnections,
+        context: JobContext,
+        parent: Option<Arc<Self>>,
     ) -> Arc<Self> {
-        let ticket = switchboard.next_ticket().into();
-        let frame = Frame::of(&ToSite::JobContext(ticket, Box::new(brief)));
-        Arc::new(Self { ticket, frame, builds_on, sent_to: Mutex::default() })
+        let id = site_connections.next_id().into();
+        let frame = Frame::of(&ToSite::JobContext(id, Box::new(context)));
+        Arc::new(Self { id, frame, parent, sent_to: Mutex::default() })
     }
 
-    pub(super) fn send_down(&self, line: &Arc<SiteConnection>) {
+    /// Sends the context, after its parent, unless this connection has already received it.
+    pub(super) fn send_once(&self, connection: &Arc<SiteConnection>) {
         let mut sent_to = lock(&self.sent_to);
-        if sent_to.iter().all(|sent| sent.id != line.id) {
-            self.builds_on.iter().for_each(|earlier| earlier.send_down(line));
-            line.sender.send_frame(&self.frame);
+        if sent_to.iter().all(|sent| sent.id != connection.id) {
+            self.parent.iter().for_each(|earlier| earlier.send_once(connection));
+            connection.sender.send_frame(&self.frame);
             sent_to.retain(|sent| sent.is_open());
-            sent_to.push(line.clone());
+            sent_to.push(connection.clone());
         }
     }
 }
@@ -41,6 +45,6 @@ impl Drop for SharedJobContext {
     fn drop(&mut self) {
         lock(&self.sent_to)
             .iter()
-            .for_each(|line| line.sender.send(&ToSite::End(self.ticket.into())));
+            .for_each(|connection| connection.sender.send(&ToSite::End(self.id.into())));
     }
 }

@@ -1,10 +1,13 @@
-//! Talking to the sites: links, epochs, and the rounds of a job.
+//! Communicates with the sites.
+//!
+//! [`connections`] holds each site's link, [`exchange`] collects the replies to one request, and
+//! [`epoch`] uses both to run a job's rounds of secure aggregation.
 
 mod connections;
 mod epoch;
 mod exchange;
 mod job_context;
 
-pub use connections::SiteConnections;
-pub use epoch::{Attempts, Epochs, Failure, Finished, UploadedBytes};
-pub use job_context::SharedJobContext;
+pub(crate) use connections::SiteConnections;
+pub(crate) use epoch::{CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes};
+pub(crate) use job_context::SharedJobContext;

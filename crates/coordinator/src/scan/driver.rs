@@ -1,0 +1,217 @@
+//! Drives one scan: chooses its site set, gets a plan for that set, and runs the batches.
+//!
+//! When a site is lost or returns, the driver starts again on the new site set. It keeps no state
+//! that the ledger cannot restore, so another coordinator can take over at any time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_core::SiteSet;
+use cofit_ledger::{Lease, LedgerError};
+use cofit_protocol::analyst::ScanState;
+use cofit_protocol::site::JobContext;
+use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
+
+use super::failure_detector::FailureDetector;
+use super::freeze_cache::CachedFreeze;
+use super::throughput::ProgressStats;
+use crate::Coordinator;
+use crate::ledger_view::{LedgerEvent, RegisteredScan, SiteDeclined, TerminalStatus};
+use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
+
+const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Runs one scan under its lease.
+pub(super) struct ScanDriver {
+    pub coordinator: Arc<Coordinator>,
+    pub scan: RegisteredScan,
+    pub lease: Lease,
+    pub freeze: Arc<CachedFreeze>,
+    pub context: Arc<SharedJobContext>,
+    pub uploaded: UploadedBytes,
+}
+
+/// The reason that a scan stopped running on one site set.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum RunError {
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Job(#[from] JobFailure),
+}
+
+/// Runs a scan until it ends or its lease is lost.
+pub(crate) async fn drive(coordinator: Arc<Coordinator>, id: ScanId, lease: Lease) {
+    let work = async {
+        // A failed write may or may not have happened, so every retry starts from the ledger.
+        loop {
+            match drive_from_ledger(&coordinator, &id, &lease).await {
+                Ok(()) => return,
+                Err(LedgerError::Fenced) => {
+                    return tracing::warn!(scan = %id, "another coordinator took over");
+                }
+                Err(error) => tracing::warn!(scan = %id, "will try again: {error}"),
+            }
+            tokio::time::sleep(LEDGER_RETRY_PAUSE).await;
+        }
+    };
+    if coordinator.while_holding(&lease, work).await.is_err() {
+        tracing::warn!(scan = %id, "lost its lease");
+    }
+}
+
+async fn drive_from_ledger(
+    coordinator: &Arc<Coordinator>,
+    id: &ScanId,
+    lease: &Lease,
+) -> Result<(), LedgerError> {
+    let view = &coordinator.view;
+    view.confirm(0).await?;
+    let Some(scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
+        return Ok(());
+    };
+    let terminal_status =
+        match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {
+            Err(error) => ended(
+                ScanState::Incomplete,
+                format!("the signatures on its freeze are no longer valid: {error}"),
+            ),
+            Ok(freeze) => {
+                let context = JobContext::Scan {
+                    freeze: freeze.context.id,
+                    request: Box::new((*scan.request).clone()),
+                };
+                let context = SharedJobContext::new(
+                    &coordinator.site_connections,
+                    context,
+                    Some(freeze.context.clone()),
+                );
+                let note = view.ledger.progress(&id.0, u64::MAX).await?.note;
+                let uploaded = UploadedBytes::new(ProgressStats::from_bytes(&note).bytes_up);
+                let (coordinator, lease) = (coordinator.clone(), lease.clone());
+                Arc::new(ScanDriver { coordinator, scan, lease, freeze, context, uploaded })
+                    .run()
+                    .await?
+            }
+        };
+    // The rows are witnessed first, so that a client that sees the scan end can fetch them all.
+    view.wait_until_witnessed(view.ledger.head().await?.sequence).await?;
+    tracing::info!(scan = %id, state = %terminal_status.state, reason = terminal_status.reason, "ended");
+    view.append(Some(lease), vec![LedgerEvent::Ended(id.clone(), terminal_status).entry(None)])
+        .await?;
+    view.catch_up().await
+}
+
+fn ended(state: ScanState, reason: String) -> TerminalStatus {
+    TerminalStatus { state, reason: Some(reason) }
+}
+
+impl ScanDriver {
+    pub(super) fn request(&self) -> &ScanRequest {
+        &self.scan.request.body
+    }
+
+    async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
+        let mut detector = FailureDetector::new(&self.request().sites, self.request().site_timeout);
+        let mut retry_pause = None;
+        loop {
+            let Some(sites) = self.site_set(&detector) else {
+                return self.conclude(detector.describe()).await;
+            };
+            let attempt = async {
+                if let Some(pause) = retry_pause.take() {
+                    tokio::time::sleep(pause).await;
+                }
+                tracing::info!(scan = %self.scan.id, %sites, "running");
+                self.run_on(&sites).await
+            };
+            let site_set_changes = async {
+                while self.site_set(&detector).as_ref() == Some(&sites) {
+                    detector.tick(&self.coordinator.site_connections).await;
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = attempt => outcome,
+                () = site_set_changes => continue,
+            };
+            match outcome {
+                Ok(None) => return self.conclude(detector.describe()).await,
+                Ok(Some(terminal_status)) if sites == self.request().sites => {
+                    return Ok(terminal_status);
+                }
+                Ok(Some(TerminalStatus { reason, .. })) => {
+                    let (lost, reason) = (detector.describe(), reason.unwrap_or_default());
+                    return self
+                        .conclude(format!("{lost}, and the others cannot go on alone: {reason}"))
+                        .await;
+                }
+                Err(RunError::Job(JobFailure::Declined(site, reason))) => {
+                    let published = self.count_published().await?;
+                    retry_pause = detector.decline(&site, reason.clone(), published);
+                    self.record_decline(SiteDeclined { site, reason, published }).await?;
+                }
+                Err(RunError::Job(failure)) => return self.conclude(failure.to_string()).await,
+                Err(RunError::Ledger(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns the sites to run on now, or `None` if the scan cannot continue without the lost
+    /// ones.
+    fn site_set(&self, detector: &FailureDetector) -> Option<SiteSet> {
+        let request = self.request();
+        let left =
+            self.coordinator.charter.whole_groups(&request.sites, |site| detector.is_lost(site));
+        let may_reduce = request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run;
+        (left == request.sites || (may_reduce && !left.is_empty())).then_some(left)
+    }
+
+    /// Publishes every row that these sites may compute, and returns `None`. If their plan's
+    /// verdict ends the scan instead, it returns that status.
+    async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<TerminalStatus>, RunError> {
+        let scheduler = self.coordinator.schedulers.for_sites(sites);
+        let registration = (!self.request().dry_run).then(|| scheduler.reserve(&self.scan.analyst));
+        let plan = self.plan(sites).await?;
+        match (plan.record.verdict, registration) {
+            (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),
+            (Verdict::Failed(reason), _) => Ok(Some(ended(ScanState::Failed, reason))),
+            (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
+                Ok(Some(TerminalStatus { state: ScanState::Complete, reason: None }))
+            }
+            (Verdict::Admitted(admitted), Some(registration)) => self
+                .run_batches(sites, plan.certified, admitted.admissions, registration)
+                .await
+                .map(|()| None),
+        }
+    }
+
+    async fn count_published(&self) -> Result<u64, LedgerError> {
+        Ok(self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
+    }
+
+    /// Records in the ledger that a site declined, so that every coordinator can tell the analyst.
+    async fn record_decline(&self, declined: SiteDeclined) -> Result<(), LedgerError> {
+        let (view, id) = (&self.coordinator.view, &self.scan.id);
+        if view.scan(id).is_some_and(|scan| scan.declined.as_ref() != Some(&declined)) {
+            tracing::warn!(scan = %id, "{declined}");
+            view.append(
+                Some(&self.lease),
+                vec![LedgerEvent::Declined(id.clone(), declined).entry(None)],
+            )
+            .await?;
+        }
+        view.catch_up().await
+    }
+
+    /// Returns `Complete` if the ledger has every row, and otherwise `Incomplete` because of
+    /// `cause`.
+    async fn conclude(&self, cause: String) -> Result<TerminalStatus, LedgerError> {
+        if self.count_published().await? == self.request().variants.count() {
+            return Ok(TerminalStatus { state: ScanState::Complete, reason: None });
+        }
+        let (id, refused) = (&self.scan.id, self.describe_unpublished().await?);
+        let remedy = format!("Once the cause is fixed, run `cofit scan resume {id}`");
+        Ok(ended(ScanState::Incomplete, format!("{cause}. Refused: {refused}. {remedy}")))
+    }
+}
