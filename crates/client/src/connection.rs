@@ -1,3 +1,5 @@
+//! Connects to a coordinator, retries requests, and fails over to the other coordinators.
+
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -11,8 +13,12 @@ use tokio::time::{Instant, sleep};
 use crate::{Analyst, CoordinatorApi, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A paused coordinator accepts and then says nothing, so the next is tried meanwhile.
-const HEAD_START: Duration = Duration::from_millis(300);
+/// The delay before the next coordinator is tried in parallel, as in Happy Eyeballs (RFC 8305). A
+/// paused coordinator accepts a connection and then never answers.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(300);
+/// How long to wait for a status or an overview before trying another coordinator. One that is cut
+/// off from the ledger takes much longer to report that.
+const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl CoordinatorApi for Analyst {
     fn charter(&self) -> &Charter {
@@ -31,12 +37,11 @@ impl CoordinatorApi for Analyst {
         }
     }
 }
-/// A coordinator that is cut off from the ledger takes much longer to say so.
-const SMALL_ANSWER: Duration = Duration::from_secs(6);
 
 impl Analyst {
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
-        // Taken out meanwhile, so that a cancelled request's answer is never read as the next one's.
+        // The link is put back only after a reply, so that the reply to a cancelled request is
+        // never read as the next one's.
         let mut link = match self.link.take() {
             Some(link) => link,
             None => self.connect().await?,
@@ -47,7 +52,7 @@ impl Analyst {
         let answer = tokio::select! {
             biased;
             answer = link.receiver.recv::<Response>() => answer,
-            () = sleep(SMALL_ANSWER), if is_small && has_other => {
+            () = sleep(SMALL_REQUEST_TIMEOUT), if is_small && has_other => {
                 Ok(Err(RequestError::Unavailable("a coordinator is slow to answer".into())))
             }
         };
@@ -66,9 +71,9 @@ impl Analyst {
 
     async fn connect(&mut self) -> Result<Link, Error> {
         let (this, count) = (&*self, self.charter.coordinators.len());
-        let attempt = |turn: usize| async move {
-            let index = (this.preferred + turn) % count;
-            sleep(HEAD_START * turn as u32).await;
+        let attempt = |rank: usize| async move {
+            let index = (this.preferred + rank) % count;
+            sleep(CONNECTION_ATTEMPT_DELAY * rank as u32).await;
             Ok((index, this.dial(&this.charter.coordinators[index]).await?))
         };
         let mut attempts: FuturesUnordered<_> = (0..count).map(attempt).collect();
@@ -80,7 +85,7 @@ impl Analyst {
                     self.preferred = index;
                     return Ok(link);
                 }
-                // Give up only if every coordinator turns us away.
+                // The result is a rejection only if every coordinator rejects the client.
                 Err(rejection @ Error::Rejected(_)) => error = error.or(Some(rejection)),
                 Err(unavailable) => error = Some(unavailable),
             }

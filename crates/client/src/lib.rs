@@ -1,4 +1,24 @@
-//! An analyst's client. It rides out restarts, and believes only what the sites have signed.
+//! An analyst's client, which submits scans and fetches their results.
+//!
+//! It retries requests across restarts and failovers of the coordinators. It does not trust them: a
+//! row is accepted only if the sites signed it, for the scan that was requested.
+//!
+//! ```
+//! use cofit_client::{Analyst, Error};
+//! use cofit_protocol::ScanRequest;
+//!
+//! /// Runs a scan, and returns how many verified rows it published.
+//! async fn run(analyst: &mut Analyst, request: ScanRequest) -> Result<u64, Error> {
+//!     let id = analyst.submit(request).await?;
+//!     analyst.wait(&id, |_status| {}).await?;
+//!     Ok(analyst.results(&id).await?.published())
+//! }
+//!
+//! // A nonce in each request lets the same analysis be submitted as a new scan.
+//! assert_ne!(cofit_client::fresh_nonce(), cofit_client::fresh_nonce());
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod connection;
 mod provenance;
@@ -20,12 +40,20 @@ pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };
 
-/// Well under a frame's limit, and a few seconds on a slow link.
-const PIECE_BYTES: usize = 16 << 20;
+/// The largest part in which a variant list is uploaded. It is well under the limit on a request,
+/// and takes a few seconds on a slow link.
+const MAX_LIST_PART_BYTES: usize = 16 << 20;
 
+/// A client that acts for one analyst. It connects on first use, to any coordinator in the charter.
+///
+/// # Cancel safety
+///
+/// Any method's future can be dropped, and the client stays usable. The request may or may not have
+/// taken effect.
 pub struct Analyst {
+    /// The consortium's charter, which gives the coordinators' addresses and the sites' keys.
     pub charter: Arc<Charter>,
-    /// How long a request keeps trying while no coordinator can answer.
+    /// How long a request is retried while no coordinator can answer. The default is one minute.
     pub retry_timeout: Duration,
     identity: Identity,
     dialer: Arc<dyn Dial>,
@@ -34,30 +62,39 @@ pub struct Analyst {
     preferred: usize,
 }
 
+/// The reason that a request failed. Every method that contacts a coordinator can return
+/// `Unavailable`, `Rejected` or `Untrusted`.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// No coordinator answered within [`Analyst::retry_timeout`]. A later retry may succeed.
     #[error("no coordinator could answer: {0}")]
     Unavailable(String),
+    /// A coordinator rejected the request or the analyst, for the given reason.
     #[error("{0}")]
     Rejected(String),
+    /// The request needs a freeze, and the consortium has not made one.
     #[error("the consortium has no freeze yet; run `cofit freeze`")]
     NoFreeze,
+    /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]
     Untrusted(String),
 }
 
 impl From<VerificationError> for Error {
-    fn from(forgery: VerificationError) -> Self {
-        Self::Untrusted(forgery.to_string())
+    fn from(error: VerificationError) -> Self {
+        Self::Untrusted(error.to_string())
     }
 }
 
-/// Asks, and takes the one kind of reply that answers the request.
+/// Sends a request and returns the contents of the expected kind of reply. Any other kind is an
+/// error.
 macro_rules! ask {
     ($analyst:expr, $request:expr, $kind:ident) => {
         match $crate::CoordinatorApi::ask($analyst, $request).await? {
             cofit_protocol::analyst::Reply::$kind(reply) => reply,
-            _ => return Err($crate::Error::Untrusted("it answers another question".into())),
+            _ => {
+                return Err($crate::Error::Untrusted("the reply does not match the request".into()))
+            }
         }
     };
 }
@@ -67,6 +104,11 @@ fn untrusted(what: impl ToString) -> Error {
     Error::Untrusted(what.to_string())
 }
 
+/// Returns 16 random bytes, which make a request distinct from otherwise identical ones.
+///
+/// # Panics
+///
+/// Panics if the operating system cannot supply random bytes.
 pub fn fresh_nonce() -> [u8; 16] {
     let mut nonce = [0; 16];
     getrandom::fill(&mut nonce).expect("the system has randomness");
@@ -74,6 +116,7 @@ pub fn fresh_nonce() -> [u8; 16] {
 }
 
 impl Analyst {
+    /// Creates a client that signs requests with `identity` and opens links with `dialer`.
     pub fn new(charter: Arc<Charter>, identity: Identity, dialer: Arc<dyn Dial>) -> Self {
         Self {
             charter,
@@ -85,46 +128,75 @@ impl Analyst {
         }
     }
 
+    /// Returns the current freeze and the health of every site.
     pub async fn overview(&mut self) -> Result<Overview, Error> {
         Ok(ask!(self, Request::Overview, Overview))
     }
 
+    /// Returns the summary of the newest freeze.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::NoFreeze`] if there is none.
     pub async fn current_freeze(&mut self) -> Result<FreezeSummary, Error> {
         self.overview().await?.freeze.ok_or(Error::NoFreeze)
     }
 
-    /// Has every site pin its genotypes against this list.
+    /// Uploads a variant list, and has every site freeze its genotypes against it.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Unavailable`] if a site stays unready, and [`Error::Rejected`] if one
+    /// declines.
     pub async fn freeze(&mut self, list: &VariantList) -> Result<FreezeSummary, Error> {
         let mut pieces = Vec::new();
-        for piece in list.to_bytes().chunks(PIECE_BYTES) {
-            self.tell(Request::PutListPart(piece.to_vec().into())).await?;
-            pieces.push(keys::list_part_digest(piece));
+        for part in list.to_bytes().chunks(MAX_LIST_PART_BYTES) {
+            self.ask_for_done(Request::PutListPart(part.to_vec().into())).await?;
+            pieces.push(keys::list_part_digest(part));
         }
         let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), pieces };
-        self.tell(Request::Freeze(Signed::new(request, &self.identity))).await?;
+        self.ask_for_done(Request::Freeze(Signed::new(request, &self.identity))).await?;
         self.current_freeze().await
     }
 
-    /// Returns once the scan is durable.
+    /// Signs and submits a scan, and returns its id once the request is durable in the ledger.
+    ///
+    /// Submitting the same request again has no further effect.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] if the request is invalid or does not name the newest freeze.
     pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
         let id = request.id();
-        self.tell(Request::Submit(Box::new(Signed::new(request, &self.identity)))).await?;
+        self.ask_for_done(Request::Submit(Box::new(Signed::new(request, &self.identity)))).await?;
         Ok(id)
     }
 
+    /// Returns a scan's state and progress.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] if there is no such scan.
     pub async fn status(&mut self, id: &ScanId) -> Result<ScanStatus, Error> {
         Ok(*ask!(self, Request::Status(id.clone()), Status))
     }
 
+    /// Returns the status of every scan, in the order of submission.
     pub async fn list(&mut self) -> Result<Vec<ScanStatus>, Error> {
         Ok(ask!(self, Request::List, List))
     }
 
+    /// Cancels, resumes or reprioritises a scan.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] on an attempt to cancel or reprioritise another analyst's scan,
+    /// or to resume one that was refused or failed.
     pub async fn control(&mut self, id: &ScanId, control: ScanControl) -> Result<(), Error> {
-        self.tell(Request::ScanControl(id.clone(), control)).await
+        self.ask_for_done(Request::ScanControl(id.clone(), control)).await
     }
 
-    /// A link to the web page of the first coordinator that serves one.
+    /// Returns a login link to the web page of the first coordinator that serves one.
     pub async fn web_login(&mut self) -> Result<Option<String>, Error> {
         for coordinator in 0..self.charter.coordinators.len() {
             (self.link, self.preferred) = (None, coordinator);
@@ -135,16 +207,20 @@ impl Analyst {
         Ok(None)
     }
 
-    /// Waits for a scan to end, for as long as that takes, and tells `follow` how it goes.
+    /// Polls a scan until it ends, and passes each status or error to `on_status`.
+    ///
+    /// # Errors
+    ///
+    /// Fails on any error except [`Error::Unavailable`], which is retried without a time limit.
     pub async fn wait(
         &mut self,
         id: &ScanId,
-        mut follow: impl FnMut(Result<&ScanStatus, &Error>),
+        mut on_status: impl FnMut(Result<&ScanStatus, &Error>),
     ) -> Result<ScanStatus, Error> {
         let mut pause = Duration::from_millis(20);
         loop {
             let status = self.status(id).await;
-            follow(status.as_ref());
+            on_status(status.as_ref());
             match status {
                 Ok(status) if status.state.has_ended() => return Ok(status),
                 Ok(_) | Err(Error::Unavailable(_)) => tokio::time::sleep(pause).await,
@@ -154,10 +230,10 @@ impl Analyst {
         }
     }
 
-    async fn tell(&mut self, request: Request) -> Result<(), Error> {
+    async fn ask_for_done(&mut self, request: Request) -> Result<(), Error> {
         match self.ask(request).await? {
             Reply::Done => Ok(()),
-            _ => Err(Error::Untrusted("it answers another question".into())),
+            _ => Err(Error::Untrusted("the reply does not match the request".into())),
         }
     }
 }

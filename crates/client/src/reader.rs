@@ -1,4 +1,8 @@
-//! Fetches a scan's rows along the chain of signatures: request, freeze, plans, batches.
+//! Fetches a scan's rows and verifies them.
+//!
+//! The scan's id is derived from its request, which names the freeze by digest. Each plan names the
+//! request, and each batch names a plan. The sites sign the freeze, the plans and the batches, so a
+//! coordinator cannot alter a row or substitute one from another scan.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,36 +17,51 @@ use rayon::prelude::*;
 use crate::provenance::provenance;
 use crate::{Error, ask, untrusted};
 
-/// A coordinator, over a link or in the same process.
+/// A way to send requests to a coordinator, either over a link or within the same process.
 pub trait CoordinatorApi {
+    /// Returns the charter against which signatures are verified.
     fn charter(&self) -> &Charter;
+    /// Sends a request and returns the reply, which has not been verified.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the coordinator is unavailable or rejects the request.
     fn ask(&mut self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
 }
 
-/// What a reader needs of a freeze. Scans of the same freeze can share it.
+/// The verified variant list of a freeze. Readers of scans on the same freeze can share it.
 pub struct FrozenVariants {
+    /// The digest that identifies the freeze.
     pub digest: Digest,
+    /// The variants, in the order of their indices.
     pub list: Arc<VariantList>,
-    /// The digest of the panel's model.
+    /// The digest of the imputation panel's model, if the freeze has one.
     model: Option<String>,
 }
 
-/// Reads up to a snapshot, and can then go on to a newer one.
+/// Reads and verifies a scan's rows up to a snapshot, and can then continue to a newer one.
 pub struct ScanReader {
     snapshot: Snapshot,
-    /// By the plan's digest: who signs its batches, and whose people are in them.
+    /// For each plan's digest, the sites that sign its batches and its entry in the results.
     plans: BTreeMap<Digest, (SiteSet, SiteSetId)>,
     /// How many of the snapshot's site sets have had their plans read.
     planned: usize,
-    /// The place in the ledger of the last batch read.
+    /// The ledger sequence number of the last batch that was read.
     after: u64,
 }
 
+/// A batch whose signatures and plan have been verified.
 pub struct CheckedBatch {
     cohort: SiteSetId,
+    /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
 }
 
+/// Fetches a scan's request and status, with the ledger position up to which its rows can be read.
+///
+/// # Errors
+///
+/// Returns [`Error::Untrusted`] if the request does not have this id.
 pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<Snapshot, Error> {
     let snapshot = *ask!(source, Request::Snapshot(id.clone()), Snapshot);
     if snapshot.request.body.id() != *id {
@@ -51,26 +70,38 @@ pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<S
     Ok(snapshot)
 }
 
+/// Fetches and verifies the freeze with this digest.
+///
+/// # Errors
+///
+/// Returns [`Error::Untrusted`] if its digest or signatures are wrong.
 pub async fn freeze(source: &mut impl CoordinatorApi, digest: Digest) -> Result<Freeze, Error> {
     let certified =
         Certified::<Freeze>::from_bytes(&document(source, keys::freeze(&digest)).await?)?;
     if certified.digest() != digest {
-        return Err(untrusted("it gives another freeze"));
+        return Err(untrusted("it sent a freeze with another digest"));
     }
     Ok(certified.verify(source.charter())?)
 }
 
-/// Packed. A freeze request can name one piece any number of times.
+/// The largest compressed variant list that is fetched. A limit is needed because a freeze request
+/// can name one part any number of times.
 const MAX_LIST_BYTES: usize = 2 << 30;
 
+/// Fetches and verifies the variant list of the freeze with this digest.
+///
+/// # Errors
+///
+/// Returns [`Error::Untrusted`] if the freeze does not verify, or the list is too large or does not
+/// match it.
 pub async fn frozen(
     source: &mut impl CoordinatorApi,
     digest: Digest,
 ) -> Result<FrozenVariants, Error> {
     let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
-    for piece in &request.pieces {
-        bytes.extend(document(source, keys::list_part(piece)).await?);
+    for part in &request.pieces {
+        bytes.extend(document(source, keys::list_part(part)).await?);
         if bytes.len() > MAX_LIST_BYTES {
             return Err(untrusted("the variant list is larger than any real one"));
         }
@@ -87,7 +118,11 @@ async fn document(source: &mut impl CoordinatorApi, key: String) -> Result<Vec<u
 }
 
 impl ScanReader {
-    /// Also gives the results that it is to fill, still without rows.
+    /// Creates a reader, and the [`Results`] to add its batches to, which have no rows yet.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if the scan is not on this freeze, or a plan does not verify.
     pub async fn open(
         source: &mut impl CoordinatorApi,
         snapshot: Snapshot,
@@ -111,7 +146,8 @@ impl ScanReader {
         Ok((reader, results))
     }
 
-    /// Moves on to a later snapshot of the same scan, which may have new plans to read.
+    /// Moves to a later snapshot of the same scan. If [`Self::lacks_plans`] is then true, call
+    /// [`Self::read_plans`] before reading batches.
     pub fn advance(&mut self, snapshot: Snapshot, results: &mut Results) {
         self.snapshot = snapshot;
         let state = self.status().state;
@@ -121,19 +157,31 @@ impl ScanReader {
         results.forget_refusals();
     }
 
+    /// Returns whether the snapshot has plans that have not been read.
     pub fn lacks_plans(&self) -> bool {
         self.planned < self.snapshot.site_sets.len()
     }
 
+    /// Returns the scan's status as of the snapshot.
     pub fn status(&self) -> &ScanStatus {
         &self.snapshot.status
     }
 
+    /// Returns whether the snapshot has more published rows than `results`.
     pub fn is_behind(&self, results: &Results) -> bool {
         results.published() < self.status().published
     }
 
-    /// Call it only while the results are behind.
+    /// Fetches and verifies the next page of batches. Call it only while [`Self::is_behind`] is
+    /// true.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if there are no more batches, or one does not verify.
+    ///
+    /// # Cancel safety
+    ///
+    /// The reader advances only when the call succeeds, so a cancelled call can be repeated.
     pub async fn next_batches(
         &mut self,
         source: &mut impl CoordinatorApi,
@@ -147,7 +195,7 @@ impl ScanReader {
             let batch =
                 Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.verify(charter)?;
             let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
-            let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch is of another scan"))?;
+            let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
                 return Err(untrusted("a row is of a variant that was not asked for"));
             }
@@ -158,7 +206,11 @@ impl ScanReader {
         Ok(batches)
     }
 
-    /// Once every row is in: marks what a stopped scan refused.
+    /// Marks the missing variants of an incomplete scan as refused. Call it after the last batch.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows.
     pub fn conclude(&self, results: &mut Results) -> Result<(), Error> {
         let request = &self.snapshot.request.body;
         match self.status().state {
@@ -175,6 +227,12 @@ impl ScanReader {
         Ok(())
     }
 
+    /// Fetches and verifies the snapshot's unread plans, and adds their details to `results`.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if a plan has invalid signatures, belongs to another scan, or
+    /// is for a site set that the scan may not run on.
     pub async fn read_plans(
         &mut self,
         source: &mut impl CoordinatorApi,
@@ -186,7 +244,7 @@ impl ScanReader {
             let certified = Certified::<Plan>::from_bytes(&bytes)?;
             let plan = certified.verify(source.charter())?;
             if plan.scan != request.digest() || !request.may_run_on(&plan.sites) {
-                return Err(untrusted("a plan is of another scan"));
+                return Err(untrusted("a plan belongs to another scan"));
             }
             source.charter().check_site_set(&plan.sites).map_err(untrusted)?;
             if let Verdict::Admitted(admitted) = plan.verdict {
@@ -208,6 +266,11 @@ impl ScanReader {
 }
 
 impl CheckedBatch {
+    /// Adds the batch's rows to `results`.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if `results` rejects a row, such as a second one for a variant.
     pub fn add_to(&self, results: &mut Results) -> Result<(), Error> {
         self.rows.iter().try_for_each(|&row| results.insert(self.cohort, row)).map_err(untrusted)
     }

@@ -1,3 +1,5 @@
+//! Fetches a whole variant list or a whole scan's results in one call.
+
 use std::sync::Arc;
 
 use cofit_core::{Digest, Row};
@@ -8,16 +10,32 @@ use cofit_report::Results;
 use crate::{Analyst, Error, ScanReader, frozen, snapshot};
 
 impl Analyst {
+    /// Fetches and verifies the variant list of a freeze.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`frozen`] does.
     pub async fn variant_list(&mut self, freeze: Digest) -> Result<VariantList, Error> {
         Ok(Arc::unwrap_or_clone(frozen(self, freeze).await?.list))
     }
 
-    /// What is published so far, and what a stopped scan refused.
+    /// Fetches and verifies the rows published so far. If the scan ended as incomplete, its other
+    /// variants are marked as refused.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] if there is no such scan, and [`Error::Untrusted`] if anything
+    /// does not verify.
     pub async fn results(&mut self, id: &ScanId) -> Result<Results, Error> {
         self.results_until(id, |_| false).await
     }
 
-    /// The results as they were when `is_enough` first said so, of a batch's rows and those before.
+    /// Fetches results as [`Analyst::results`] does, but stops after the first batch for whose rows
+    /// `is_enough` returns true.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Analyst::results`] does.
     pub async fn results_until(
         &mut self,
         id: &ScanId,
