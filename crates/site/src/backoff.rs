@@ -1,38 +1,49 @@
+//! Exponential backoff between attempts to connect to a peer.
+
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a link that had lasted is lost. It doubles with each attempt that fails quickly.
+const MIN_PAUSE: Duration = Duration::from_millis(50);
+/// The longest pause between attempts, and so the longest that a peer's return goes unnoticed.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
-/// Paces a node's attempts to reach a peer, and logs each new trouble once.
-pub struct Redial {
+/// Spaces out a node's attempts to reach one peer, and keeps a repeated error from filling the log.
+pub(crate) struct Backoff {
     peer: String,
     pause: Duration,
     attempt_began: Instant,
-    last_trouble: String,
+    last_error: String,
 }
 
-impl Redial {
-    pub fn new(peer: &str) -> Self {
-        let (peer, last_trouble) = (peer.to_owned(), String::new());
+impl Backoff {
+    /// Starts the backoff for the peer that logs and metrics call `peer`, and reports its link as
+    /// down.
+    pub(crate) fn new(peer: &str) -> Self {
+        let (peer, last_error) = (peer.to_owned(), String::new());
         link_gauge(&peer).set(0);
-        Self { peer, pause: FIRST_PAUSE, attempt_began: Instant::now(), last_trouble }
+        Self { peer, pause: MIN_PAUSE, attempt_began: Instant::now(), last_error }
     }
 
-    pub async fn after(&mut self, trouble: String) {
+    /// Reports that an attempt ended in `error`, and sleeps until the next one is due.
+    ///
+    /// An attempt that lasted longer than [`MAX_PAUSE`] resets the pause. The error is logged after
+    /// such an attempt, or if it differs from the previous one.
+    pub(crate) async fn wait(&mut self, error: String) {
         link_gauge(&self.peer).set(0);
-        let held_for_a_while = self.attempt_began.elapsed() > LONGEST_PAUSE;
-        if held_for_a_while || trouble != self.last_trouble {
-            tracing::warn!(peer = %self.peer, "no link: {trouble}");
+        let lasted_long = self.attempt_began.elapsed() > MAX_PAUSE;
+        if lasted_long || error != self.last_error {
+            tracing::warn!(peer = %self.peer, "no link: {error}");
         }
-        self.pause = if held_for_a_while { FIRST_PAUSE } else { LONGEST_PAUSE.min(2 * self.pause) };
+        self.pause = if lasted_long { MIN_PAUSE } else { MAX_PAUSE.min(2 * self.pause) };
         sleep(self.pause).await;
-        (self.last_trouble, self.attempt_began) = (trouble, Instant::now());
+        (self.last_error, self.attempt_began) = (error, Instant::now());
     }
 }
 
-/// 1 while the link is up. The next [`Redial::after`] puts it back to 0.
-pub fn link_gauge(peer: &str) -> metrics::Gauge {
+/// Returns the gauge that is 1 while the link to `peer` is up. The caller sets it once it has
+/// connected, and [`Backoff::wait`] clears it.
+pub(crate) fn link_gauge(peer: &str) -> metrics::Gauge {
     metrics::gauge!("cofit_link_up", "peer" => peer.to_owned())
 }

@@ -1,17 +1,31 @@
-//! Long computations and disk waits, kept off the threads that carry heartbeats.
-//! A single-threaded runtime (the simulation's) runs them in place, which keeps it deterministic.
+//! Keeps long computations and disk waits off the runtime's threads, which must stay free to send
+//! the links' heartbeats.
+//!
+//! On a single-threaded runtime both functions run the work in place instead. The simulation uses
+//! such a runtime, and this keeps it deterministic.
 
 use std::future::poll_fn;
 use std::pin::pin;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-fn has_spare_threads() -> bool {
+fn is_multi_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
 }
 
-pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if !has_spare_threads() {
+/// Runs `work` on the runtime's blocking pool and returns its result.
+///
+/// # Panics
+///
+/// Resumes the panic if `work` panics.
+///
+/// # Cancel safety
+///
+/// If the future is dropped, `work` still runs to its end, and its result is discarded.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if !is_multi_threaded() {
         return work();
     }
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
@@ -21,10 +35,11 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     }
 }
 
-/// Runs a future that computes for long between its rounds.
-pub async fn heavy<F: Future>(future: F) -> F::Output {
+/// Runs a future that computes for a long time between its awaits, by polling it inside
+/// [`tokio::task::block_in_place`].
+pub(crate) async fn block_in_place_future<F: Future>(future: F) -> F::Output {
     let mut future = pin!(future);
-    if !has_spare_threads() {
+    if !is_multi_threaded() {
         return future.await;
     }
     poll_fn(|context| tokio::task::block_in_place(|| future.as_mut().poll(context))).await

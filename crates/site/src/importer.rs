@@ -1,3 +1,6 @@
+//! Imports a site's genotype files into its store, and imports again when the store is stale or
+//! damaged.
+
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -6,19 +9,24 @@ use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_side
 
 use crate::imputation::ImputationScheduler;
 
-/// Keeps a store equal to the files that it came from. The store is only ever a copy, so a node
-/// whose disk is empty, old or damaged imports again by itself.
+/// Keeps a store consistent with the files that it was imported from.
+///
+/// The store is only a copy of those files, so a node whose disk is empty, old or damaged recovers
+/// without an operator. The methods block, so async code must call them on a blocking thread.
 pub struct StoreImporter {
     files: Vec<PathBuf>,
     variant_list: PathBuf,
     store: PathBuf,
     shard: Shard,
     threads: usize,
-    /// With this the one file holds array genotypes, and the workers impute the store from them.
+    /// If this is set, `files` is one file of array genotypes, from which the workers impute the
+    /// store.
     imputing: Option<Arc<ImputationScheduler>>,
-    importing: Mutex<()>,
+    /// Allows one import or repair at a time.
+    import_lock: Mutex<()>,
 }
 
+/// The reason why a store could not be imported or repaired, as a message for the operator.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct ImporterError(String);
@@ -28,74 +36,105 @@ fn failed(error: impl std::fmt::Display) -> ImporterError {
 }
 
 impl StoreImporter {
+    /// Creates an importer that reads the variants of `variant_list` from `files`, and keeps the
+    /// chunks of `shard` in the directory `store`. It does not touch the disk yet.
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let importing = Mutex::new(());
-        Self { files, variant_list, store, shard, threads, imputing: None, importing }
+        let import_lock = Mutex::new(());
+        Self { files, variant_list, store, shard, threads, imputing: None, import_lock }
     }
 
-    /// By default an import uses every core that the process may.
+    /// Sets the number of threads for an import. The default, which `None` leaves in place, is
+    /// every core that the process may use.
     pub fn with_threads(self, threads: Option<usize>) -> Self {
         Self { threads: threads.unwrap_or(self.threads), ..self }
     }
 
+    /// Creates an importer that has `scheduler`'s workers impute the whole store from the phased
+    /// genotypes in the file `array`.
     pub fn imputing(
         array: PathBuf,
         variant_list: PathBuf,
         store: PathBuf,
-        dispatcher: Arc<ImputationScheduler>,
+        scheduler: Arc<ImputationScheduler>,
     ) -> Self {
         Self {
-            imputing: Some(dispatcher),
+            imputing: Some(scheduler),
             ..Self::new(vec![array], variant_list, store, Shard::WHOLE)
         }
     }
 
-    /// Imports, unless the store already holds these very files.
+    /// Imports the input files, unless the store [is current](Self::is_current).
+    ///
+    /// Returns the import's report, or `None` if the store was current or has been imputed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an input cannot be read or parsed, or if the store cannot be written.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an earlier import panicked. An imputing importer also panics unless it is called
+    /// on a blocking thread of a Tokio runtime.
     pub fn import_if_stale(&self) -> Result<Option<ImportReport>, ImporterError> {
-        let _alone = self.importing.lock().expect("no import panicked");
-        let stamp = self.stamp().map(|digest| digest.to_string());
+        let _guard = self.import_lock.lock().expect("no import panicked");
+        let fingerprint = self.input_fingerprint().map(|digest| digest.to_string());
         if self.is_current() {
             return Ok(None);
         }
         tracing::info!(store = %self.store.display(), "importing genotypes");
-        let (list, source) = (self.list()?, Digest::of("cofit stamp", &stamp));
+        let (list, source) = (self.list()?, Digest::of("cofit stamp", &fingerprint));
         let report = match &self.imputing {
-            Some(dispatcher) => dispatcher
+            Some(scheduler) => scheduler
                 .fill(&self.files[0], &list, &self.store, source)
                 .map(|()| None)
                 .map_err(failed)?,
             None => Some(self.import(&list).run().map_err(failed)?),
         };
-        durable::write(&self.stamp_path(), stamp.unwrap_or_default().as_bytes()).map_err(failed)?;
+        durable::write(&self.fingerprint_path(), fingerprint.unwrap_or_default().as_bytes())
+            .map_err(failed)?;
         Ok(report)
     }
 
+    /// Returns whether the store opens and was imported from the input files as they are now.
+    ///
+    /// A site may remove its genotype files once they are imported, so the store also counts as
+    /// current if an input is missing. That does not hold for an imputed store: without the input
+    /// fingerprint, nothing shows which panel model it came from.
     pub fn is_current(&self) -> bool {
-        let matches = |stamp: Digest| {
-            std::fs::read_to_string(self.stamp_path()).is_ok_and(|s| s == stamp.to_string())
+        let matches = |fingerprint: Digest| {
+            std::fs::read_to_string(self.fingerprint_path())
+                .is_ok_and(|s| s == fingerprint.to_string())
         };
-        // A site may put its input files away once they are imported. An array must stay, since
-        // without its stamp nothing says which model the store came from.
-        Store::open(&self.store).is_ok() && self.stamp().map_or(self.imputing.is_none(), matches)
+        Store::open(&self.store).is_ok()
+            && self.input_fingerprint().map_or(self.imputing.is_none(), matches)
     }
 
-    fn stamp_path(&self) -> PathBuf {
+    fn fingerprint_path(&self) -> PathBuf {
         self.store.join("imported-from")
     }
 
-    /// Imports a chunk again, if it cannot be read.
+    /// Imports `chunk` again if it fails its check, after bringing a stale store up to date.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an import fails, or if the inputs no longer give the bytes that the store's index
+    /// expects.
+    ///
+    /// # Panics
+    ///
+    /// Panics in the same cases as [`Self::import_if_stale`].
     pub fn repair(&self, chunk: u32) -> Result<(), ImporterError> {
         self.import_if_stale()?;
-        let _alone = self.importing.lock().expect("no import panicked");
+        let _guard = self.import_lock.lock().expect("no import panicked");
         if Store::open(&self.store).and_then(|store| store.check(chunk)).is_ok() {
             return Ok(());
         }
         tracing::warn!(chunk, "importing a damaged chunk again");
         let list = self.list()?;
         match &self.imputing {
-            Some(dispatcher) => {
-                dispatcher.repair(&self.files[0], &list, &self.store, chunk).map_err(failed)
+            Some(scheduler) => {
+                scheduler.repair(&self.files[0], &list, &self.store, chunk).map_err(failed)
             }
             None => self.import(&list).repair(chunk).map_err(failed),
         }
@@ -110,8 +149,12 @@ impl StoreImporter {
         Import { files: &self.files, list, store: &self.store, shard: self.shard, threads }
     }
 
-    /// Changes when an input does. Reading terabytes to hash them would take as long as importing.
-    fn stamp(&self) -> Option<Digest> {
+    /// Returns a digest of the inputs' sizes and modification times, the shard and the panel model,
+    /// or `None` if an input is missing.
+    ///
+    /// It does not hash the contents, because reading terabytes would take as long as importing
+    /// them.
+    fn input_fingerprint(&self) -> Option<Digest> {
         let describe = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((metadata.len(), metadata.modified().ok()?))
@@ -119,7 +162,7 @@ impl StoreImporter {
         let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
         let inputs: Option<Vec<_>> =
             files.chain([self.variant_list.clone()]).map(describe).collect();
-        let model = self.imputing.as_ref().map(|dispatcher| dispatcher.model());
+        let model = self.imputing.as_ref().map(|scheduler| scheduler.model());
         Some(Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model)))
     }
 }
@@ -129,7 +172,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn mended_ids_beside_the_genotypes_are_imported_too() {
+    fn a_corrected_sidecar_file_causes_a_new_import() {
         let folder = tempfile::tempdir().unwrap();
         let write = |name: &str, bytes: &[u8]| {
             std::fs::write(folder.path().join(name), bytes).unwrap();

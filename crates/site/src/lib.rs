@@ -1,4 +1,35 @@
-//! What runs inside a site: the gateway, which is the only way out, and the workers behind it.
+//! The processes that run inside a site: one gateway, and any number of workers behind it.
+//!
+//! - The [`gateway`] is the site's only connection to the outside. It holds the site's key, applies
+//!   the disclosure rules, and masks every sum before it leaves.
+//! - Each [`worker`] reads genotypes from a store and returns unmasked partial sums to its gateway.
+//! - [`StoreImporter`] builds that store from the site's genotype files, and repairs it.
+//! - [`imputation`] builds it from array genotypes instead, on the workers.
+//!
+//! # Example
+//!
+//! A site imports its genotypes once, and again only when the files change.
+//!
+//! ```
+//! use cofit_genotypes::Shard;
+//! use cofit_site::StoreImporter;
+//!
+//! let folder = tempfile::tempdir()?;
+//! let path = |name: &str| folder.path().join(name);
+//! // A PLINK 1 fileset with one sample and one variant, and the consortium's variant list.
+//! std::fs::write(path("site.bed"), b"\x6c\x1b\x01\x00")?;
+//! std::fs::write(path("site.bim"), "1 rs1 0 500 C A")?;
+//! std::fs::write(path("site.fam"), "0 sample1")?;
+//! std::fs::write(path("variants.tsv"), "1 500 rs1 A C")?;
+//!
+//! let files = vec![path("site.bed")];
+//! let importer = StoreImporter::new(files, path("variants.tsv"), path("store"), Shard::WHOLE);
+//! assert!(importer.import_if_stale()?.is_some());
+//! assert!(importer.import_if_stale()?.is_none());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod backoff;
 mod blocking;
@@ -6,5 +37,9 @@ pub mod gateway;
 mod importer;
 pub mod imputation;
 pub mod worker;
+mod worker_link;
 
 pub use importer::{ImporterError, StoreImporter};
+
+/// An error that is only ever logged or turned into a message.
+type BoxError = Box<dyn std::error::Error + Send + Sync>;

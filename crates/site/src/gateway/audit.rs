@@ -1,4 +1,4 @@
-//! The one way out of the site. Whatever passes is written to the audit log first.
+//! The gateway's audit log, and the sender that writes every message to it before it leaves.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -12,57 +12,69 @@ use jiff::Timestamp;
 use metrics::counter;
 use tokio::time::Instant;
 
-use super::Site;
+use super::GatewayState;
 
-/// A sync for each round would set a scan's pace by the disk.
+/// The least time between two syncs of the log for ordinary lines. A sync in every round would make
+/// the disk's latency limit the speed of a scan.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The sending half of a link to a coordinator. Every message of a session leaves through it.
 #[derive(Clone)]
-pub struct Outlet {
-    pub site: Arc<Site>,
+pub(super) struct AuditedSender {
+    pub site: Arc<GatewayState>,
+    /// The coordinator's name, for the logs.
     pub coordinator: Arc<str>,
-    pub sender: Sender,
+    /// The link itself, against whose budget jobs reserve memory. Never send on it directly.
+    pub link: Sender,
 }
 
-impl Outlet {
-    pub fn send(&self, message: &FromSite) {
-        if self.note(&describe(message)) {
-            count(message);
-            self.sender.send(message);
+impl AuditedSender {
+    /// Writes a description of `message` to the audit log, and sends it only if that succeeded.
+    pub(super) fn send(&self, message: &FromSite) {
+        if self.audit(&describe(message)) {
+            update_metrics(message);
+            self.link.send(message);
         }
     }
 
-    pub fn reply(&self, ticket: impl Into<AnyId>, reply: Reply) {
-        self.send(&FromSite::Reply(ticket.into(), reply));
+    /// Sends a reply about the epoch or job `id`.
+    pub(super) fn reply(&self, id: impl Into<AnyId>, reply: Reply) {
+        self.send(&FromSite::Reply(id.into(), reply));
     }
 
-    /// Nothing leaves unrecorded, so a full disk takes the site away until there is room.
-    pub fn note(&self, line: &str) -> bool {
+    /// Appends a line to the audit log, and returns whether it was written.
+    ///
+    /// Nothing may leave unrecorded, so a failure closes the link. A site with a full disk
+    /// therefore stays offline until space is freed.
+    pub(super) fn audit(&self, line: &str) -> bool {
         self.record(line, false)
     }
 
-    /// For what was asked and of whom, which must outlast a power cut before any round is run.
-    pub fn note_durably(&self, line: &str) -> bool {
+    /// Does the same as [`Self::audit`], and also syncs the log. The record of what was requested,
+    /// and of which sites, must survive a power loss before any round runs.
+    pub(super) fn audit_durably(&self, line: &str) -> bool {
         self.record(line, true)
     }
 
-    fn record(&self, line: &str, must_last: bool) -> bool {
-        let written = self.site.audit.write(&self.coordinator, line, must_last);
-        written.inspect_err(|error| self.hang_up(error)).is_ok()
+    fn record(&self, line: &str, must_sync: bool) -> bool {
+        let written = self.site.audit.write(&self.coordinator, line, must_sync);
+        written.inspect_err(|error| self.disconnect(error)).is_ok()
     }
 
-    /// The one message that leaves unrecorded. It has no content.
-    pub fn hang_up(&self, error: &io::Error) {
+    /// Tells the coordinator that the site cannot write to its disk, and closes the link.
+    ///
+    /// This is the only message that is sent without being logged. It has no content.
+    pub(super) fn disconnect(&self, error: &io::Error) {
         let directory = self.site.settings.state_dir.display();
-        tracing::error!("cannot write in {directory}: {error}; make room there");
+        tracing::error!("cannot write in {directory}: {error}; free disk space there");
         counter!("cofit_write_failures_total").increment(1);
-        self.sender.send(&FromSite::DiskError);
-        self.sender.close();
+        self.link.send(&FromSite::DiskError);
+        self.link.close();
     }
 }
 
-/// Only what the coordinator could count too.
-fn count(message: &FromSite) {
+/// Counts a message in the metrics. They show only what the coordinator could count too.
+fn update_metrics(message: &FromSite) {
     let FromSite::Reply(_, reply) = message else { return };
     match reply {
         Reply::Upload { masked, .. } => {
@@ -77,15 +89,16 @@ fn count(message: &FromSite) {
     }
 }
 
+/// Returns the audit log's line for a message.
 fn describe(message: &FromSite) -> String {
-    let (ticket, reply) = match message {
-        FromSite::Witnessed(memory) => {
-            let sequence = memory.position.as_ref().map_or(0, |position| position.body.sequence);
+    let (id, reply) = match message {
+        FromSite::Witnessed(state) => {
+            let sequence = state.position.as_ref().map_or(0, |position| position.body.sequence);
             return format!("sent the ledger position it remembers: {sequence}");
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
         FromSite::DiskError => return "sent that it cannot write".into(),
-        FromSite::Reply(ticket, reply) => (ticket, reply),
+        FromSite::Reply(id, reply) => (id, reply),
     };
     let what = match reply {
         Reply::Offer(_) => "a fresh public key".into(),
@@ -100,27 +113,30 @@ fn describe(message: &FromSite) -> String {
         Reply::Declined(reason) => format!("a refusal: {reason}"),
         Reply::CheckFailed(reason) => format!("an error: {reason}"),
     };
-    format!("#{ticket} sent {what}")
+    format!("#{id} sent {what}")
 }
 
-/// One text file a day: time, coordinator, event.
-pub struct AuditLog {
+/// An append-only text log with one file for each day (UTC). A line has the time, the coordinator
+/// and the event, separated by tabs.
+pub(super) struct AuditLog {
     directory: PathBuf,
-    today: Mutex<Option<Day>>,
+    today: Mutex<Option<DailyLog>>,
 }
 
-struct Day {
+/// The open file of the current day.
+struct DailyLog {
     date: String,
     file: Arc<File>,
     synced: Instant,
 }
 
 impl AuditLog {
-    pub fn new(directory: PathBuf) -> Self {
+    /// Creates a log in `directory`, which is itself created with the first line.
+    pub(super) fn new(directory: PathBuf) -> Self {
         Self { directory, today: Mutex::new(None) }
     }
 
-    fn write(&self, coordinator: &str, event: &str, must_last: bool) -> io::Result<()> {
+    fn write(&self, coordinator: &str, event: &str, must_sync: bool) -> io::Result<()> {
         let line = format!("{:.3}\t{coordinator}\t{}\n", Timestamp::now(), event.escape_debug());
         let date = &line[.."2000-01-01".len()];
         let mut today = self.today.lock().expect("no writer panicked");
@@ -129,22 +145,23 @@ impl AuditLog {
             today => today.insert(self.open(date)?),
         };
         day.file.write_all(line.as_bytes())?;
-        if !must_last && day.synced.elapsed() < SYNC_INTERVAL {
+        if !must_sync && day.synced.elapsed() < SYNC_INTERVAL {
             return Ok(());
         }
         day.synced = Instant::now();
-        // Other jobs go on writing while the disk works.
+        // Release the lock first, so that other jobs can write during the sync.
         let file = day.file.clone();
         drop(today);
         file.sync_data()
     }
 
-    fn open(&self, date: &str) -> io::Result<Day> {
+    /// Opens the file of `date`, and syncs the directories so that its name survives a power loss.
+    fn open(&self, date: &str) -> io::Result<DailyLog> {
         fs::create_dir_all(&self.directory)?;
         let path = self.directory.join(format!("{date}.log"));
         let file = File::options().create(true).append(true).open(path)?;
         File::open(&self.directory)?.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;
-        Ok(Day { date: date.to_owned(), file: Arc::new(file), synced: Instant::now() })
+        Ok(DailyLog { date: date.to_owned(), file: Arc::new(file), synced: Instant::now() })
     }
 }

@@ -1,4 +1,8 @@
-//! Freezes, scans and plans that a coordinator has shown, each checked before any job uses it.
+//! Verifies and keeps the freezes, scans and plans that a coordinator sends ahead of its jobs.
+//!
+//! Many jobs have the same context, so the coordinator sends it once and the jobs name it by id.
+//! The gateway checks the signatures and the charter's rules when the context arrives. A job can
+//! only obtain the `Verified` types of this module, and so never sees an unchecked record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
@@ -10,36 +14,40 @@ use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signable, S
 use cofit_transport::{Reservation, Sender};
 use tokio::sync::OnceCell;
 
-use super::Site;
-use super::audit::Outlet;
-use super::models::Models;
+use super::GatewayState;
+use super::audit::AuditedSender;
+use super::models::ModelCache;
 
-const MAX_BRIEFS: usize = 256;
+/// The most contexts that one coordinator can make the gateway keep. Further ones are ignored.
+const MAX_CONTEXTS: usize = 256;
 
+/// The job contexts of one link, each either verified or with the reason why it was rejected.
 #[derive(Default)]
-pub struct Briefs {
-    by_ticket: BTreeMap<ContextId, Result<Known, String>>,
-    freezes: Alive<KnownFreeze>,
-    plans: Alive<KnownPlan>,
+pub(super) struct ContextCache {
+    by_id: BTreeMap<ContextId, Result<VerifiedContext, String>>,
+    freezes: WeakCache<VerifiedFreeze>,
+    plans: WeakCache<VerifiedPlan>,
 }
 
-/// Large records that a brief or a job still holds. Showing one again does not copy it.
-struct Alive<T>(BTreeMap<Digest, Weak<T>>);
+/// The large records that a context or a job still holds, by digest. A record that is sent again is
+/// shared instead of being kept twice.
+struct WeakCache<T>(BTreeMap<Digest, Weak<T>>);
 
-impl<T> Default for Alive<T> {
+impl<T> Default for WeakCache<T> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<T> Alive<T> {
-    fn share(&mut self, digest: Digest, record: T) -> Result<Arc<T>, String> {
+impl<T> WeakCache<T> {
+    /// Returns the live record with this digest, or else `record`. Fails if too many are alive.
+    fn intern(&mut self, digest: Digest, record: T) -> Result<Arc<T>, String> {
         self.0.retain(|_, record| record.strong_count() > 0);
-        if let Some(alive) = self.0.get(&digest).and_then(Weak::upgrade) {
-            return Ok(alive);
+        if let Some(existing) = self.0.get(&digest).and_then(Weak::upgrade) {
+            return Ok(existing);
         }
-        if self.0.len() >= MAX_BRIEFS {
-            return Err("too many briefs".into());
+        if self.0.len() >= MAX_CONTEXTS {
+            return Err("too many job contexts".into());
         }
         let record = Arc::new(record);
         self.0.insert(digest, Arc::downgrade(&record));
@@ -48,95 +56,107 @@ impl<T> Alive<T> {
 }
 
 #[derive(Clone)]
-enum Known {
-    Freeze(Arc<KnownFreeze>),
-    Scan(Arc<KnownScan>),
-    Plan(Arc<KnownPlan>),
+enum VerifiedContext {
+    Freeze(Arc<VerifiedFreeze>),
+    Scan(Arc<VerifiedScan>),
+    Plan(Arc<VerifiedPlan>),
 }
 
-pub struct KnownFreeze {
+/// A freeze that every site has signed, and that matches the gateway's charter.
+pub(super) struct VerifiedFreeze {
     digest: Digest,
     pub record: Freeze,
-    _held: [Reservation; 2],
+    /// Counts the message and its unpacked form against the coordinator's memory budget.
+    _reservation: [Reservation; 2],
 }
 
-pub struct KnownScan {
+/// A scan request that one of the charter's analysts has signed, with the freeze that it pins.
+pub(super) struct VerifiedScan {
     pub digest: Digest,
     pub request: ScanRequest,
-    pub freeze: Arc<KnownFreeze>,
-    /// Of the coordinator that showed it, against which its jobs' memory counts.
+    pub freeze: Arc<VerifiedFreeze>,
+    /// The link to the coordinator that sent the request, against whose budget its jobs reserve
+    /// memory.
     pub link: Sender,
-    _held: Reservation,
+    _reservation: Reservation,
 }
 
-pub struct KnownPlan {
+/// A signed plan that admits a scan on a site set, with the state that its batches share.
+pub(super) struct VerifiedPlan {
     pub digest: Digest,
-    pub scan: Arc<KnownScan>,
+    pub scan: Arc<VerifiedScan>,
     pub sites: SiteSet,
     pub admitted: Admitted,
-    pub models: Models,
-    /// For variants with many missing calls: over everybody, and over the males alone.
+    pub models: ModelCache,
+    /// The checks on variants with many missing calls, for all samples and for the males alone.
+    /// Each is opened by the first batch that needs it.
     pub watches: [OnceCell<Watch>; 2],
-    /// Withdrawn people who are known to be outside this plan.
-    pub cleared: Mutex<BTreeSet<String>>,
-    _held: Reservation,
+    /// The withdrawn participants who are already known not to be in this plan's analysis.
+    pub checked_withdrawals: Mutex<BTreeSet<String>>,
+    _reservation: Reservation,
 }
 
-impl Briefs {
-    /// A brief that fails its checks is remembered as such, and its jobs are told why.
-    pub fn learn(
+impl ContextCache {
+    /// Verifies a context and stores it under `id`. If it is rejected, the reason is stored
+    /// instead, and any job that names it fails with that reason.
+    pub(super) fn verify_and_insert(
         &mut self,
-        outlet: &Outlet,
-        ticket: ContextId,
-        brief: JobContext,
-        held: Reservation,
+        sender: &AuditedSender,
+        id: ContextId,
+        context: JobContext,
+        reservation: Reservation,
     ) {
-        if self.by_ticket.len() >= MAX_BRIEFS {
+        if self.by_id.len() >= MAX_CONTEXTS {
             return;
         }
-        let site = &outlet.site;
-        let known = match brief {
-            JobContext::Freeze(freeze) => self.check_freeze(outlet, &freeze, held),
-            JobContext::Scan { freeze, request } => self.check_scan(outlet, freeze, *request, held),
-            JobContext::Plan { scan, plan } => self.check_plan(site, scan, &plan, held),
+        let site = &sender.site;
+        let verified = match context {
+            JobContext::Freeze(freeze) => self.verify_freeze(sender, &freeze, reservation),
+            JobContext::Scan { freeze, request } => {
+                self.verify_scan(sender, freeze, *request, reservation)
+            }
+            JobContext::Plan { scan, plan } => self.verify_plan(site, scan, &plan, reservation),
         };
-        self.by_ticket.insert(ticket, known);
+        self.by_id.insert(id, verified);
     }
 
-    pub fn forget(&mut self, ticket: ContextId) {
-        self.by_ticket.remove(&ticket);
+    /// Drops a context. Jobs that are already running keep their own reference to it.
+    pub(super) fn remove(&mut self, id: ContextId) {
+        self.by_id.remove(&id);
     }
 
-    pub fn scan(&self, ticket: ContextId) -> Result<Arc<KnownScan>, String> {
-        match self.get(ticket)? {
-            Known::Scan(scan) => Ok(scan),
-            _ => Err("a brief is not the scan that was expected".into()),
+    /// Returns the scan with this id. Fails if the id is unknown, rejected or of another kind.
+    pub(super) fn scan(&self, id: ContextId) -> Result<Arc<VerifiedScan>, String> {
+        match self.get(id)? {
+            VerifiedContext::Scan(scan) => Ok(scan),
+            _ => Err("the job context is not a scan".into()),
         }
     }
 
-    pub fn plan(&self, ticket: ContextId) -> Result<Arc<KnownPlan>, String> {
-        match self.get(ticket)? {
-            Known::Plan(plan) => Ok(plan),
-            _ => Err("a brief is not the plan that was expected".into()),
+    /// Returns the plan with this id. Fails if the id is unknown, rejected or of another kind.
+    pub(super) fn plan(&self, id: ContextId) -> Result<Arc<VerifiedPlan>, String> {
+        match self.get(id)? {
+            VerifiedContext::Plan(plan) => Ok(plan),
+            _ => Err("the job context is not a plan".into()),
         }
     }
 
-    fn get(&self, ticket: ContextId) -> Result<Known, String> {
-        self.by_ticket.get(&ticket).ok_or("no such brief")?.clone()
+    fn get(&self, id: ContextId) -> Result<VerifiedContext, String> {
+        self.by_id.get(&id).ok_or("no job context has this id")?.clone()
     }
 
-    fn check_scan(
+    fn verify_scan(
         &self,
-        outlet: &Outlet,
+        sender: &AuditedSender,
         freeze: ContextId,
         signed: Signed<ScanRequest>,
-        held: Reservation,
-    ) -> Result<Known, String> {
-        let charter = outlet.site.charter();
+        reservation: Reservation,
+    ) -> Result<VerifiedContext, String> {
+        let charter = sender.site.charter();
         let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
         let request = signed.body;
         let freeze = match self.get(freeze)? {
-            Known::Freeze(freeze) if freeze.digest == request.freeze => freeze,
+            VerifiedContext::Freeze(freeze) if freeze.digest == request.freeze => freeze,
             _ => return Err("the scan pins another freeze".into()),
         };
         charter.check_site_set(&request.sites)?;
@@ -146,47 +166,53 @@ impl Briefs {
         }
         let kind = if request.dry_run { "dry run" } else { "scan" };
         let ScanRequest { analysis, sites, .. } = &request;
-        outlet
-            .note_durably(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
-        let (digest, link) = (request.digest(), outlet.sender.clone());
-        Ok(Known::Scan(Arc::new(KnownScan { digest, request, freeze, link, _held: held })))
+        sender
+            .audit_durably(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
+        let (digest, link) = (request.digest(), sender.link.clone());
+        Ok(VerifiedContext::Scan(Arc::new(VerifiedScan {
+            digest,
+            request,
+            freeze,
+            link,
+            _reservation: reservation,
+        })))
     }
 
-    fn check_plan(
+    fn verify_plan(
         &mut self,
-        site: &Site,
+        site: &GatewayState,
         scan: ContextId,
         certified: &Certified<Plan>,
-        held: Reservation,
-    ) -> Result<Known, String> {
+        reservation: Reservation,
+    ) -> Result<VerifiedContext, String> {
         let scan = self.scan(scan)?;
         let plan = certified.verify(site.charter()).map_err(|e| e.to_string())?;
         match plan.verdict {
             Verdict::Admitted(admitted) if plan.scan == scan.digest && !scan.request.dry_run => {
                 let digest = certified.digest();
-                let known = KnownPlan {
+                let verified = VerifiedPlan {
                     digest,
                     scan,
                     sites: plan.sites,
                     admitted: *admitted,
-                    models: Models::default(),
+                    models: ModelCache::default(),
                     watches: Default::default(),
-                    cleared: Mutex::default(),
-                    _held: held,
+                    checked_withdrawals: Mutex::default(),
+                    _reservation: reservation,
                 };
-                self.plans.share(digest, known).map(Known::Plan)
+                self.plans.intern(digest, verified).map(VerifiedContext::Plan)
             }
             _ => Err("the plan does not admit this scan".into()),
         }
     }
 
-    fn check_freeze(
+    fn verify_freeze(
         &mut self,
-        outlet: &Outlet,
+        sender: &AuditedSender,
         certified: &Certified<Freeze>,
-        held: Reservation,
-    ) -> Result<Known, String> {
-        let site = &outlet.site;
+        reservation: Reservation,
+    ) -> Result<VerifiedContext, String> {
+        let site = &sender.site;
         let record = certified.verify(site.charter()).map_err(|e| e.to_string())?;
         if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
             return Err(
@@ -199,9 +225,9 @@ impl Briefs {
             );
         }
         let digest = certified.digest();
-        let census = outlet.sender.reserve(record.census.unpacked_bytes());
+        let census = sender.link.reserve(record.census.unpacked_bytes());
         self.freezes
-            .share(digest, KnownFreeze { digest, record, _held: [held, census] })
-            .map(Known::Freeze)
+            .intern(digest, VerifiedFreeze { digest, record, _reservation: [reservation, census] })
+            .map(VerifiedContext::Freeze)
     }
 }

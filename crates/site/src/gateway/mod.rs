@@ -1,8 +1,18 @@
-//! The gateway holds the site's key, applies the disclosure rules, and masks.
-//! It dials every coordinator of the charter, and takes none of them at its word.
+//! The gateway is the only process of a site that talks to the outside. It holds the site's key,
+//! applies the disclosure rules, and masks every sum before it leaves.
+//!
+//! It dials every coordinator in the charter and trusts none of them. Its parts are:
+//!
+//! - `session`, which handles the messages on one link and agrees the keys of each epoch;
+//! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
+//! - `jobs`, which takes a freeze, plans a scan or fits a batch, with the secure sums of `rounds`;
+//! - `worker_pool`, which has the site's workers read the genotypes;
+//! - `audit`, which logs every message before it is sent;
+//! - `witness`, which remembers the ledger's position, so that a rollback is detected.
 
 mod audit;
 mod context_cache;
+mod decline;
 mod jobs;
 mod models;
 mod rounds;
@@ -25,60 +35,84 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use self::audit::AuditLog;
-use self::witness::Witness;
-use crate::backoff::Redial;
-use crate::blocking::offload;
-use crate::gateway::worker_pool::Crew;
+use self::witness::LedgerWitness;
+use self::worker_pool::WorkerPool;
+use crate::backoff::Backoff;
+use crate::blocking::run_blocking;
 use crate::{ImporterError, StoreImporter};
 
+/// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
+    /// The consortium's charter, which must list this site's key.
     pub charter: Arc<Charter>,
+    /// The site's key.
     pub identity: Identity,
-    /// All that the gateway writes. It may be emptied, or put back from an old copy.
+    /// The directory for the audit log and the witnessed ledger position. The gateway still gives
+    /// right answers if it is emptied, or restored from an old copy.
     pub state_dir: PathBuf,
+    /// The site's phenotype file.
     pub phenotypes: PathBuf,
-    /// The phenotype file's columns that scans may use. `None` allows all.
+    /// The phenotype file's columns that scans may use. `None` allows all of them.
     pub allowed_columns: Option<Vec<String>>,
-    /// The history of scans. It holds participant records that cannot always be made again.
+    /// The directory for the history of admitted scans. It holds participant records that cannot
+    /// always be rebuilt, so it must be protected and backed up.
     pub history_dir: PathBuf,
-    /// The IIDs of people who have withdrawn their consent, one a line.
+    /// A file with the IIDs of participants who have withdrawn their consent, one on each line.
     pub withdrawn: Option<PathBuf>,
-    /// For a store that the workers share.
+    /// Imports and repairs a store that the workers share. It is `None` if each worker maintains
+    /// its own.
     pub importer: Option<Arc<StoreImporter>>,
-    /// What each coordinator's briefs, jobs and messages may take. Beyond it, it loses its link.
+    /// The most memory that one coordinator's contexts, jobs and messages may take. A coordinator
+    /// that exceeds it is disconnected.
     pub peer_memory_bytes: usize,
 }
 
+/// The reason why a gateway could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
+    /// The charter lists no site with the gateway's public key, which is given.
     #[error(
         "this gateway's key {0} is no site's key in the charter; \
          check the `key` setting, or have the charter list this key"
     )]
     NotInCharter(cofit_masking::PublicKey),
-    #[error("cannot open the archive: {0}; check the `history_dir` setting")]
-    Archive(std::io::Error),
+    /// The history of scans could not be opened.
+    #[error("cannot open the history of scans: {0}; check the `history_dir` setting")]
+    History(std::io::Error),
+    /// The genotypes could not be imported.
     #[error(transparent)]
     Store(#[from] ImporterError),
 }
 
-/// What all of a gateway's sessions share.
-struct Site {
+/// The state that a gateway's sessions with all coordinators share.
+struct GatewayState {
     name: SiteName,
     settings: Gateway,
-    crew: Crew,
-    witness: Witness,
+    pool: WorkerPool,
+    witness: LedgerWitness,
     audit: AuditLog,
-    /// Scans are admitted one at a time, so that each is checked against all before it.
+    /// The history of scans. The lock admits scans one at a time, so that each is checked against
+    /// all earlier ones.
     history: Mutex<History>,
-    last_table: PhenotypeCache,
-    /// A model takes several times its size while it is made, so they are made one at a time.
-    modelling: Mutex<()>,
+    phenotype_cache: PhenotypeCache,
+    /// Lets one model be built at a time, because building takes several times the model's memory.
+    model_build_lock: Mutex<()>,
+    /// Reads the history for the check on missing calls, without taking its lock.
     lookout: Lookout,
 }
 
 impl Gateway {
-    /// `workers` brings the links that the site's workers open.
+    /// Imports the genotypes if necessary, and then serves every coordinator for ever, connecting
+    /// again after any error. `workers` delivers the links that the site's workers open.
+    ///
+    /// # Errors
+    ///
+    /// Fails only at the start: if the charter does not list the key, if the import fails, or if
+    /// the history of scans cannot be opened.
+    ///
+    /// # Cancel safety
+    ///
+    /// Dropping the future closes every link and ends every job, as a crash would.
     pub async fn run(
         self,
         dialer: Arc<dyn Dial>,
@@ -87,65 +121,73 @@ impl Gateway {
         let key = self.identity.public();
         let name = self.charter.site_with_key(&key).ok_or(GatewayError::NotInCharter(key))?;
         if let Some(importer) = self.importer.clone() {
-            offload(move || importer.import_if_stale()).await?;
+            run_blocking(move || importer.import_if_stale()).await?;
         }
-        let (archive, secret) = (self.history_dir.clone(), self.disclosure_secret());
-        let history = offload(move || History::open(&archive, secret)).await;
-        let history = history.map_err(GatewayError::Archive)?;
-        let (crew, foreman) = Crew::new(workers, self.importer.clone());
-        let site = Arc::new(Site {
+        let (history_dir, secret) = (self.history_dir.clone(), self.disclosure_secret());
+        let history = run_blocking(move || History::open(&history_dir, secret)).await;
+        let history = history.map_err(GatewayError::History)?;
+        let (pool, scheduler) = WorkerPool::new(workers, self.importer.clone());
+        let site = Arc::new(GatewayState {
             name,
-            crew,
-            witness: Witness::open(self.state_dir.join("ledger-position"), &self.charter),
+            pool,
+            witness: LedgerWitness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
-            last_table: PhenotypeCache::default(),
+            phenotype_cache: PhenotypeCache::default(),
             lookout: Lookout::new(self.history_dir.clone(), secret),
-            modelling: Mutex::default(),
+            model_build_lock: Mutex::default(),
             settings: self,
         });
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(foreman);
+        tasks.spawn(scheduler);
         for coordinator in site.charter().coordinators.clone() {
             let (site, dialer) = (site.clone(), dialer.clone());
             tasks.spawn(async move {
-                let mut redial = Redial::new(&coordinator.name);
+                let mut backoff = Backoff::new(&coordinator.name);
                 loop {
-                    let Err(trouble) = session::serve(&site, &coordinator, &*dialer).await;
-                    redial.after(trouble.to_string()).await;
+                    let Err(error) = session::serve(&site, &coordinator, &*dialer).await;
+                    backoff.wait(error.to_string()).await;
                 }
             });
         }
         std::future::pending().await
     }
 
-    /// Seeds admission's noise and the choice of a withdrawal's companions.
+    /// Returns the secret that seeds admission's noise, and the choice of who is excluded as cover
+    /// for a withdrawal.
     fn disclosure_secret(&self) -> Digest {
         self.identity.keyed_digest("cofit disclosure secret", &[])
     }
 }
 
-/// Reads the `withdrawn` file.
+/// Reads a file of withdrawn participants, with one IID on each line. Blank lines, surrounding
+/// white space and a byte order mark are ignored.
+///
+/// # Errors
+///
+/// Fails if the file cannot be read, or is not UTF-8.
 pub fn read_withdrawn(path: &Path) -> std::io::Result<BTreeSet<String>> {
     let text = std::fs::read_to_string(path)?;
     let ids = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     Ok(ids.filter(|id| !id.is_empty()).map(String::from).collect())
 }
 
-impl Site {
+impl GatewayState {
     fn charter(&self) -> &Charter {
         &self.settings.charter
     }
 
+    /// Returns the phenotype table as the file has it now.
     fn phenotypes(&self) -> Result<Arc<PhenotypeTable>, TableError> {
-        self.last_table.read(&self.settings.phenotypes)
+        self.phenotype_cache.read(&self.settings.phenotypes)
     }
 
     fn identity(&self) -> &Identity {
         &self.settings.identity
     }
 
+    /// Returns what the disclosure rules need to know about a job on `sites`.
     fn consortium<'a>(&'a self, sites: &'a SiteSet) -> Consortium<'a> {
         let Charter { rules, groups, .. } = self.charter();
         Consortium { rules, groups, sites, me: &self.name }

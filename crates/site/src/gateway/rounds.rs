@@ -1,3 +1,8 @@
+//! Secure aggregation over a link to a coordinator.
+//!
+//! In each round a job masks its vector and uploads it. The coordinator adds all sites' uploads and
+//! returns the total, which the job verifies and unmasks.
+
 use std::sync::{Arc, Mutex};
 
 use cofit_core::SecureSum;
@@ -6,61 +11,72 @@ use cofit_protocol::site::{JobId, Reply};
 use cofit_transport::Reservation;
 use tokio::sync::oneshot;
 
-use super::audit::Outlet;
+use super::audit::AuditedSender;
 
-/// Between rounds a job keeps its totals, and what it has worked out from them.
-const KEPT_PER_UPLOAD_BYTE: usize = 2;
+/// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
+/// again that it has derived from it.
+const RESERVED_BYTES_PER_UPLOAD_BYTE: usize = 2;
 
-/// One job's secure sums, over a link to a coordinator.
-pub struct LinkedSum {
-    pub outlet: Outlet,
-    pub ticket: JobId,
+/// One job's [`SecureSum`], computed through a coordinator.
+pub(super) struct RemoteSum {
+    pub sender: AuditedSender,
+    pub id: JobId,
     pub site_index: usize,
     pub site_count: usize,
-    pub rounds: MaskingSession,
+    pub masking: MaskingSession,
+    /// The number of the next round.
     pub round: u32,
-    pub awaited: Awaited,
-    /// Stands for the job's numbers, by its largest round so far.
-    pub held: Option<Reservation>,
+    pub pending_total: PendingTotal,
+    /// Counts the job's memory against the coordinator's budget, in proportion to its largest
+    /// upload so far.
+    pub reservation: Option<Reservation>,
 }
 
-/// The total that a job is waiting for. Any other is dropped, so none can be parked in our memory.
+/// The slot through which a session gives a job the total that it is waiting for.
+///
+/// Any other total is dropped, so a coordinator cannot fill the gateway's memory with them.
 #[derive(Clone, Default)]
-pub struct Awaited(Arc<Mutex<Option<Expectation>>>);
+pub(super) struct PendingTotal(Arc<Mutex<Option<RoundReceiver>>>);
 
-type Expectation = (u32, oneshot::Sender<Masked>);
+/// The round that a job is waiting for, and the channel to that job.
+type RoundReceiver = (u32, oneshot::Sender<Masked>);
 
-impl Awaited {
+impl PendingTotal {
     fn expect(&self, round: u32) -> oneshot::Receiver<Masked> {
         let (to_job, total) = oneshot::channel();
         *self.0.lock().expect("no holder panicked") = Some((round, to_job));
         total
     }
 
-    pub fn deliver(&self, round: u32, total: Masked) {
-        let mut awaited = self.0.lock().expect("no holder panicked");
-        if let Some((_, to_job)) = awaited.take_if(|(awaited, _)| *awaited == round) {
+    /// Passes `total` to the job if it is waiting for `round`, and drops it otherwise.
+    pub(super) fn deliver(&self, round: u32, total: Masked) {
+        let mut slot = self.0.lock().expect("no holder panicked");
+        if let Some((_, to_job)) = slot.take_if(|(expected, _)| *expected == round) {
             drop(to_job.send(total));
         }
     }
 }
 
-impl LinkedSum {
-    /// Returns only with a total that has passed its check. Otherwise the job just stops here.
+impl RemoteSum {
+    /// Runs one round, and returns the total once it has passed its check.
+    ///
+    /// If the check fails, this tells the coordinator and never returns. The job then does nothing
+    /// more until the session drops it, so no code ever sees a wrong total.
     async fn sum(&mut self, mine: Contribution) -> Contribution {
-        let masked = self.rounds.mask(mine);
-        let kept = KEPT_PER_UPLOAD_BYTE * masked.size_bytes();
-        self.held.take_if(|held| held.bytes() < kept);
-        self.held.get_or_insert_with(|| self.outlet.sender.reserve(kept));
-        let total = self.awaited.expect(self.round);
-        self.outlet.reply(self.ticket, Reply::Upload { round: self.round, masked });
+        let masked = self.masking.mask(mine);
+        let needed = RESERVED_BYTES_PER_UPLOAD_BYTE * masked.size_bytes();
+        self.reservation.take_if(|reservation| reservation.bytes() < needed);
+        self.reservation.get_or_insert_with(|| self.sender.link.reserve(needed));
+        let total = self.pending_total.expect(self.round);
+        self.sender.reply(self.id, Reply::Upload { round: self.round, masked });
         self.round += 1;
         if let Ok(total) = total.await {
-            match self.rounds.unmask(&total) {
+            match self.masking.unmask(&total) {
                 Ok(total) => return total,
                 Err(error) => {
-                    tracing::error!(coordinator = %self.outlet.coordinator, "bad total: {error}");
-                    self.outlet.reply(self.ticket, Reply::CheckFailed(error.to_string()));
+                    let coordinator = &self.sender.coordinator;
+                    tracing::error!(%coordinator, "a total failed its check: {error}");
+                    self.sender.reply(self.id, Reply::CheckFailed(error.to_string()));
                 }
             }
         }
@@ -68,7 +84,7 @@ impl LinkedSum {
     }
 }
 
-impl SecureSum for LinkedSum {
+impl SecureSum for RemoteSum {
     fn site_count(&self) -> usize {
         self.site_count
     }

@@ -1,8 +1,10 @@
-//! One link to one coordinator. When it ends, so do its epochs, and their keys are gone.
+//! Handles the messages on one link to one coordinator.
+//!
+//! Contexts, epochs and jobs all belong to the session. When the link ends they are dropped, and
+//! the epochs' keys with them, so no mask can be used again after a reconnection.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::error::Error;
 use std::sync::Arc;
 
 use cofit_core::{LedgerPosition, SiteSet};
@@ -12,45 +14,50 @@ use cofit_protocol::{Coordinator, Signed};
 use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
-use super::Site;
-use super::audit::Outlet;
-use super::context_cache::Briefs;
-use super::jobs::Assignment;
-use super::rounds::{Awaited, LinkedSum};
+use super::GatewayState;
+use super::audit::AuditedSender;
+use super::context_cache::ContextCache;
+use super::jobs::ResolvedJob;
+use super::rounds::{PendingTotal, RemoteSum};
+use crate::BoxError;
 use crate::backoff::link_gauge;
 
-/// Far above what an honest coordinator asks for. They only bound a dishonest one.
+/// The most epochs in a session. Like the next two limits, it is far above what an honest
+/// coordinator needs, and only bounds what a dishonest one can make the gateway hold.
 const MAX_EPOCHS: usize = 256;
+/// The most jobs in a session, counting finished ones that the coordinator has not ended.
 const MAX_JOBS: usize = 8192;
-/// A freeze or a plan holds a whole table in memory, and its request can be replayed.
+/// The most freezes and plans that run at once. Each holds a whole table in memory, and a
+/// coordinator can replay their signed requests.
 const MAX_LARGE_JOBS: usize = 16;
-/// A job's own future, before it has any numbers.
-const JOB_BYTES: usize = 32 << 10;
+/// The memory that is reserved for a job's own future, apart from its sums.
+const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
-pub async fn serve(
-    site: &Arc<Site>,
+/// Connects to `coordinator`, and handles its messages until the link fails.
+pub(super) async fn serve(
+    site: &Arc<GatewayState>,
     coordinator: &Coordinator,
     dialer: &dyn Dial,
-) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
+) -> Result<Infallible, BoxError> {
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
     link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
     handshake(&mut link, Some(site.charter().digest())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
-    let outlet = Outlet {
+    let sender = AuditedSender {
         site: site.clone(),
         coordinator: coordinator.name.as_str().into(),
-        sender: link.sender,
+        link: link.sender,
     };
-    outlet.send(&FromSite::Witnessed(site.witness.memory().await));
+    sender.send(&FromSite::Witnessed(site.witness.state().await));
 
     let (to_witness, positions) = watch::channel(None);
-    let _witnessing = spawn(witness(outlet.clone(), positions));
-    let _reporting = spawn(report_capacity(outlet.clone()));
-    let mut session = Session {
-        outlet,
+    let _witnessing = spawn(witness_positions(sender.clone(), positions));
+    let _reporting = spawn(report_capacity(sender.clone()));
+    let mut session = CoordinatorSession {
+        sender,
         to_witness,
-        briefs: Briefs::default(),
+        contexts: ContextCache::default(),
         epochs: BTreeMap::new(),
         jobs: BTreeMap::new(),
     };
@@ -60,141 +67,168 @@ pub async fn serve(
     }
 }
 
-async fn witness(outlet: Outlet, mut positions: watch::Receiver<Option<Signed<LedgerPosition>>>) {
-    let Site { witness, .. } = &*outlet.site;
+/// Saves each ledger position that the coordinator shows, and confirms it once it is on disk.
+///
+/// This is a task of its own, so that a slow disk does not delay the rounds. Positions that arrive
+/// during a write are skipped, apart from the last.
+async fn witness_positions(
+    sender: AuditedSender,
+    mut positions: watch::Receiver<Option<Signed<LedgerPosition>>>,
+) {
+    let GatewayState { witness, .. } = &*sender.site;
     while positions.changed().await.is_ok() {
         let position = positions.borrow_and_update().clone();
-        let Some(position) = position.filter(|p| p.is_from_coordinator(outlet.site.charter()))
+        let Some(position) = position.filter(|p| p.is_from_coordinator(sender.site.charter()))
         else {
             continue;
         };
         if let Err(error) = witness.remember(position).await {
-            return outlet.hang_up(&error);
+            return sender.disconnect(&error);
         }
-        outlet.send(&FromSite::Witnessed(witness.memory().await));
+        sender.send(&FromSite::Witnessed(witness.state().await));
     }
 }
 
-async fn report_capacity(outlet: Outlet) {
-    let mut capacity = outlet.site.crew.capacity();
+/// Tells the coordinator the number of worker threads, at first and after every update.
+async fn report_capacity(sender: AuditedSender) {
+    let mut capacity = sender.site.pool.capacity();
     capacity.mark_changed();
     while capacity.changed().await.is_ok() {
         let threads = *capacity.borrow_and_update();
-        outlet.send(&FromSite::Capacity(threads));
+        sender.send(&FromSite::Capacity(threads));
     }
 }
 
-struct Session {
-    outlet: Outlet,
+/// Everything that one coordinator has asked the gateway to hold.
+struct CoordinatorSession {
+    sender: AuditedSender,
     to_witness: watch::Sender<Option<Signed<LedgerPosition>>>,
-    briefs: Briefs,
+    contexts: ContextCache,
     epochs: BTreeMap<EpochId, EpochMembership>,
     jobs: BTreeMap<JobId, RunningJob>,
 }
 
-/// This site's place in an epoch.
+/// This site's index and keys in one epoch.
 struct EpochMembership {
     sites: SiteSet,
     site_index: usize,
-    keys: Keys,
+    keys: KeyAgreement,
 }
 
-enum Keys {
+/// How far the three steps of an epoch's key agreement have come.
+enum KeyAgreement {
+    /// This site has sent its ephemeral public key, and is waiting for the others'.
     Offered(KeyExchange),
+    /// This site shares a secret with each other site, and is waiting for the group key.
     Paired(Paired),
+    /// The epoch has all its keys, and can run jobs.
     Agreed(Epoch),
 }
 
+/// A job that has been started and not ended. Dropping it aborts its task.
 struct RunningJob {
-    awaited: Awaited,
+    pending_total: PendingTotal,
+    /// Whether the job counts towards [`MAX_LARGE_JOBS`].
     is_large: bool,
     task: AbortOnDrop<()>,
-    _held: [Reservation; 2],
+    _reservation: [Reservation; 2],
 }
 
-impl Session {
-    /// `held` counts the message against the coordinator for as long as it is kept.
-    fn handle(&mut self, message: ToSite, held: Reservation) {
-        let (ticket, handled) = match message {
+impl CoordinatorSession {
+    /// Acts on one message, and tells the coordinator if a step of an epoch or a job is rejected.
+    ///
+    /// `reservation` counts the message against the coordinator's memory budget while it is kept.
+    fn handle(&mut self, message: ToSite, reservation: Reservation) {
+        let (id, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
-            ToSite::JobContext(ticket, brief) => {
-                return self.briefs.learn(&self.outlet, ticket, *brief, held);
+            ToSite::JobContext(id, context) => {
+                return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }
-            ToSite::Propose(ticket, sites) => (AnyId::from(ticket), self.offer(ticket, sites)),
-            ToSite::Offers(ticket, offers) => (AnyId::from(ticket), self.pair(ticket, &offers)),
-            ToSite::GroupKey(ticket, sealed) => (AnyId::from(ticket), self.agree(ticket, &sealed)),
-            ToSite::Start { id: ticket, epoch, job } => {
-                (AnyId::from(ticket), self.start(ticket, epoch, job, held))
+            ToSite::Propose(id, sites) => (AnyId::from(id), self.offer(id, sites)),
+            ToSite::Offers(id, offers) => (AnyId::from(id), self.pair(id, &offers)),
+            ToSite::GroupKey(id, sealed) => (AnyId::from(id), self.agree(id, &sealed)),
+            ToSite::Start { id, epoch, job } => {
+                (AnyId::from(id), self.start(id, epoch, job, reservation))
             }
-            ToSite::Total { id: ticket, round, total } => {
-                return self.jobs.get(&ticket).map_or((), |job| job.awaited.deliver(round, total));
+            ToSite::Total { id, round, total } => {
+                return self
+                    .jobs
+                    .get(&id)
+                    .map_or((), |job| job.pending_total.deliver(round, total));
             }
-            ToSite::End(ticket) => {
-                self.briefs.forget(ticket.into());
-                self.epochs.remove(&ticket.into());
-                return drop(self.jobs.remove(&ticket.into()));
+            ToSite::End(id) => {
+                self.contexts.remove(id.into());
+                self.epochs.remove(&id.into());
+                return drop(self.jobs.remove(&id.into()));
             }
         };
-        if let Err(trouble) = handled {
-            tracing::warn!(coordinator = %self.outlet.coordinator, "turned down: {trouble}");
-            self.outlet.reply(ticket, Reply::CheckFailed(trouble));
+        if let Err(error) = handled {
+            tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
+            self.sender.reply(id, Reply::CheckFailed(error));
         }
     }
 
-    fn offer(&mut self, ticket: EpochId, sites: SiteSet) -> Result<(), String> {
-        let site = &self.outlet.site;
+    /// Starts an epoch of `sites`, by replying with a signed ephemeral key.
+    fn offer(&mut self, id: EpochId, sites: SiteSet) -> Result<(), String> {
+        let site = &self.sender.site;
         site.charter().check_site_set(&sites)?;
         let site_index = sites.index_of(&site.name).ok_or("this site is not in the site set")?;
         if self.epochs.len() >= MAX_EPOCHS {
             return Err("too many epochs".into());
         }
-        let (handshake, offer) =
+        let (exchange, offer) =
             KeyExchange::begin(site.identity(), epoch_context(site.charter(), &sites));
-        self.outlet.note_durably(&format!("#{ticket} is an epoch of {sites}"));
-        self.outlet.reply(ticket, Reply::Offer(offer));
-        self.epochs
-            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Offered(handshake) });
+        self.sender.audit_durably(&format!("#{id} is an epoch of {sites}"));
+        self.sender.reply(id, Reply::Offer(offer));
+        self.epochs.insert(
+            id,
+            EpochMembership { sites, site_index, keys: KeyAgreement::Offered(exchange) },
+        );
         Ok(())
     }
 
-    fn pair(&mut self, ticket: EpochId, offers: &[Offer]) -> Result<(), String> {
-        let Some(EpochMembership { sites, site_index, keys: Keys::Offered(handshake) }) =
-            self.epochs.remove(&ticket)
+    /// Verifies all sites' offers and derives the pairwise secrets. The site at index 0 also
+    /// chooses the group key, and replies with a copy encrypted for each site.
+    fn pair(&mut self, id: EpochId, offers: &[Offer]) -> Result<(), String> {
+        let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Offered(exchange) }) =
+            self.epochs.remove(&id)
         else {
-            return Err("offers came out of turn".into());
+            return Err("the offers are for no epoch that is waiting for them".into());
         };
-        let charter = self.outlet.site.charter();
+        let charter = self.sender.site.charter();
         let members: Vec<_> =
             sites.iter().filter_map(|name| Some(charter.site(name)?.key)).collect();
-        let mut paired = handshake.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
+        let mut paired = exchange.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
         if site_index == 0 {
-            self.outlet.reply(ticket, Reply::GroupKeys(paired.seal_group_key()));
+            self.sender.reply(id, Reply::GroupKeys(paired.seal_group_key()));
         }
         self.epochs
-            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Paired(paired) });
+            .insert(id, EpochMembership { sites, site_index, keys: KeyAgreement::Paired(paired) });
         Ok(())
     }
 
-    fn agree(&mut self, ticket: EpochId, sealed: &SealedGroupKey) -> Result<(), String> {
-        let Some(EpochMembership { sites, site_index, keys: Keys::Paired(paired) }) =
-            self.epochs.remove(&ticket)
+    /// Decrypts the group key, which completes the epoch's key agreement.
+    fn agree(&mut self, id: EpochId, sealed: &SealedGroupKey) -> Result<(), String> {
+        let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Paired(paired) }) =
+            self.epochs.remove(&id)
         else {
-            return Err("a group key came out of turn".into());
+            return Err("the group key is for no epoch that is waiting for one".into());
         };
         let epoch = paired.finish(sealed).map_err(|e| e.to_string())?;
         self.epochs
-            .insert(ticket, EpochMembership { sites, site_index, keys: Keys::Agreed(epoch) });
+            .insert(id, EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(epoch) });
         Ok(())
     }
 
+    /// Starts a job in an agreed epoch, as a task of its own.
     fn start(
         &mut self,
-        ticket: JobId,
+        id: JobId,
         epoch: EpochId,
         job: Job,
-        held: Reservation,
+        reservation: Reservation,
     ) -> Result<(), String> {
-        let Some(EpochMembership { sites, site_index, keys: Keys::Agreed(keys) }) =
+        let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(keys) }) =
             self.epochs.get_mut(&epoch)
         else {
             return Err("a job names no agreed epoch".into());
@@ -204,23 +238,23 @@ impl Session {
         if self.jobs.len() >= MAX_JOBS || is_large && large_jobs.count() >= MAX_LARGE_JOBS {
             return Err("too many jobs".into());
         }
-        let assignment = Assignment::new(&self.briefs, job)?;
-        let rounds = keys.start_job(ticket, assignment.subject()).map_err(|e| e.to_string())?;
-        self.outlet.note(&format!("#{ticket} in epoch #{epoch} is {assignment}"));
-        let (outlet, awaited) = (self.outlet.clone(), Awaited::default());
-        let sum = LinkedSum {
-            outlet,
-            ticket,
+        let job = ResolvedJob::new(&self.contexts, job)?;
+        let masking = keys.start_job(id, job.subject()).map_err(|e| e.to_string())?;
+        self.sender.audit(&format!("#{id} in epoch #{epoch} is {job}"));
+        let (sender, pending_total) = (self.sender.clone(), PendingTotal::default());
+        let sum = RemoteSum {
+            sender,
+            id,
             site_index: *site_index,
             site_count: sites.len(),
-            rounds,
+            masking,
             round: 0,
-            awaited: awaited.clone(),
-            held: None,
+            pending_total: pending_total.clone(),
+            reservation: None,
         };
-        let task = spawn(assignment.carry_out(sites.clone(), sum));
-        let _held = [held, self.outlet.sender.reserve(JOB_BYTES)];
-        self.jobs.insert(ticket, RunningJob { awaited, is_large, task, _held });
+        let task = spawn(job.run(sites.clone(), sum));
+        let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];
+        self.jobs.insert(id, RunningJob { pending_total, is_large, task, _reservation });
         Ok(())
     }
 }

@@ -1,3 +1,5 @@
+//! Lets the site act as a witness of the ledger, which is how a rollback is detected.
+
 use std::io;
 use std::path::PathBuf;
 
@@ -6,37 +8,47 @@ use cofit_protocol::site::WitnessState;
 use cofit_protocol::{Charter, Signed};
 use tokio::sync::Mutex;
 
-use crate::blocking::offload;
+use crate::blocking::run_blocking;
 
-/// The newest ledger position that this site has been shown. A ledger that lacks it has gone back
-/// in time, which the ledger alone could never tell.
-pub struct Witness {
+/// Keeps, on disk, the newest ledger position that this site has been shown.
+///
+/// A ledger that lacks this position was rolled back, for example by restoring a backup. Nothing in
+/// the ledger itself could show that.
+pub(super) struct LedgerWitness {
     path: PathBuf,
-    memory: Mutex<WitnessState>,
+    state: Mutex<WitnessState>,
 }
 
-impl Witness {
-    /// A missing or damaged file is an empty memory, and the site then says so.
-    pub fn open(path: PathBuf, charter: &Charter) -> Self {
+impl LedgerWitness {
+    /// Reads the position from `path`. If the file is missing or damaged, or no coordinator of the
+    /// charter signed it, the site reports that it has no position.
+    pub(super) fn open(path: PathBuf, charter: &Charter) -> Self {
         let bytes = std::fs::read(&path).unwrap_or_default();
         let position = postcard::from_bytes::<Signed<LedgerPosition>>(&bytes).ok();
         let position = position.filter(|position| position.is_from_coordinator(charter));
-        Self { path, memory: Mutex::new(WitnessState { position, has_caught_up: false }) }
+        Self { path, state: Mutex::new(WitnessState { position, has_caught_up: false }) }
     }
 
-    pub async fn memory(&self) -> WitnessState {
-        self.memory.lock().await.clone()
+    /// Returns what the site reports to a coordinator.
+    pub(super) async fn state(&self) -> WitnessState {
+        self.state.lock().await.clone()
     }
 
-    pub async fn remember(&self, position: Signed<LedgerPosition>) -> io::Result<()> {
-        let mut memory = self.memory.lock().await;
-        if memory.position.as_ref().is_none_or(|old| old.body.sequence < position.body.sequence) {
+    /// Saves `position` durably if it is newer than the saved one, and marks the site as caught up.
+    /// The caller must have verified its signature.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written, and then changes nothing in memory.
+    pub(super) async fn remember(&self, position: Signed<LedgerPosition>) -> io::Result<()> {
+        let mut state = self.state.lock().await;
+        if state.position.as_ref().is_none_or(|old| old.body.sequence < position.body.sequence) {
             let bytes = postcard::to_stdvec(&position).expect("a position serialises");
             let path = self.path.clone();
-            offload(move || durable::write(&path, &bytes)).await?;
-            memory.position = Some(position);
+            run_blocking(move || durable::write(&path, &bytes)).await?;
+            state.position = Some(position);
         }
-        memory.has_caught_up = true;
+        state.has_caught_up = true;
         Ok(())
     }
 }

@@ -1,9 +1,12 @@
-//! A site with array genotypes fills its store by imputation.
+//! Fills the store of a site that has only array genotypes, by imputing them on its workers.
 //!
-//! The gateway fetches the panel's model into the store's folder, which the workers share. It then
-//! hands out runs of chunks, and alone writes what comes back. Any worker gives any chunk the same
-//! bytes, so work may be repeated or moved, and a lost store comes back with its digests. All this
-//! has links of its own, since a worker joins its gateway for scans only once there is a store.
+//! The gateway's [`ImputationScheduler`] fetches the reference panel's model into the store's
+//! directory, which the workers share. It then assigns *runs* of neighbouring chunks to each
+//! [`ImputingWorker`], and is the only writer of the results. Imputation is deterministic, so a run
+//! may be repeated or moved to another worker, and a lost store is rebuilt with the same digests.
+//!
+//! Imputation uses links of its own, because a worker joins its gateway for scans only once there
+//! is a store.
 
 mod chunk_assigner;
 mod scheduler;
@@ -18,27 +21,35 @@ use serde::{Deserialize, Serialize};
 pub use scheduler::ImputationScheduler;
 pub use worker::ImputingWorker;
 
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
+use crate::BoxError;
 
-/// What a worker's inputs must be. The gateway sends it first, and then runs of chunk numbers.
+/// Identifies the files from which the gateway expects a worker to impute.
+///
+/// It is the gateway's first message on a link. Each later one is a run of chunk numbers.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Inputs {
+struct ImputationInputs {
     model: Digest,
     list: Digest,
-    people: Digest,
+    samples: Digest,
     array_bytes: u64,
 }
 
-/// A worker's answer to a run.
-type Imputed = Result<Vec<EncodedChunk>, String>;
+/// A worker's answer to a run: its chunks in order, or the reason why it failed.
+type ImputedRun = Result<Vec<EncodedChunk>, String>;
 
-impl Inputs {
-    fn new(model: Digest, list: Digest, people: &[String], array: &Path) -> Result<Self, BoxError> {
-        let people = Digest::of("cofit array people", people);
-        Ok(Self { model, list, people, array_bytes: array.metadata()?.len() })
+impl ImputationInputs {
+    fn new(
+        model: Digest,
+        list: Digest,
+        samples: &[String],
+        array: &Path,
+    ) -> Result<Self, BoxError> {
+        let samples = Digest::of("cofit array people", samples);
+        Ok(Self { model, list, samples, array_bytes: array.metadata()?.len() })
     }
 }
 
+/// Returns where a site keeps its copy of the panel's model.
 fn model_path(store: &Path) -> PathBuf {
     store.join("panel-model")
 }

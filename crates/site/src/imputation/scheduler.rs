@@ -1,4 +1,4 @@
-//! The gateway's side of imputation.
+//! The gateway's side of imputation, which fetches the model, assigns runs and writes the store.
 
 use std::convert::Infallible;
 use std::path::Path;
@@ -16,76 +16,92 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::chunk_assigner::Rota;
-use super::{BoxError, Imputed, Inputs, model_path};
-use crate::backoff::Redial;
-use crate::worker::messages::FRAME_LIMIT;
+use super::chunk_assigner::ChunkAssigner;
+use super::{ImputationInputs, ImputedRun, model_path};
+use crate::BoxError;
+use crate::backoff::Backoff;
+use crate::worker_link::{MAX_FRAME_BYTES, WorkerId};
 
-/// A run has at most this many chunks, and this many dosages unless one chunk has more.
-const RUN_CHUNKS: usize = 32;
-const RUN_DOSAGES: usize = 64 << 20;
-/// Keeps a worker that cannot impute from taking run after run.
+/// The most chunks in a run, which bounds the work that is lost with a worker.
+const MAX_RUN_CHUNKS: usize = 32;
+/// The most dosages in a run, unless a single chunk has more. It bounds the size of an answer.
+const MAX_RUN_DOSAGES: usize = 64 << 20;
+/// How long the gateway holds a failed worker's link before closing it. The pause keeps a worker
+/// that cannot impute from reconnecting at once and taking run after run.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
+/// Has a site's workers impute chunks whenever its [`StoreImporter`](crate::StoreImporter) needs
+/// them.
 pub struct ImputationScheduler {
     custodian: Custodian,
     charter: Digest,
     dialer: Arc<dyn Dial>,
-    campaign: watch::Sender<Option<Arc<Campaign>>>,
+    /// What is being imputed now. Workers wait while it is `None`.
+    wanted: watch::Sender<Option<Arc<WantedChunks>>>,
 }
 
-/// Some chunks that are wanted, for a new store or for a damaged one.
-struct Campaign {
-    inputs: Inputs,
-    rota: Mutex<Rota>,
-    deliveries: mpsc::Sender<Delivery>,
+/// The chunks that one import or one repair needs, shared with the task of each worker's link.
+struct WantedChunks {
+    inputs: ImputationInputs,
+    assigner: Mutex<ChunkAssigner>,
+    outcomes: mpsc::Sender<RunOutcome>,
 }
 
-enum Delivery {
+/// What a worker's link reports to the thread that writes the store.
+enum RunOutcome {
+    /// A run's chunks by number, with a signal that is sent once they are marked as finished.
     Chunks(Vec<(u32, EncodedChunk)>, oneshot::Sender<()>),
     /// A worker failed, perhaps because the site's copy of the model is damaged.
     Failure,
 }
 
-struct SiteFiles<'a> {
+/// The site's inputs to imputation, and the store that receives the result.
+struct ImputationFiles<'a> {
     array: &'a Path,
     list: &'a VariantList,
     store: &'a Path,
-    people: &'a [String],
+    samples: &'a [String],
 }
 
 impl ImputationScheduler {
-    /// `None` if the charter names no custodian.
+    /// Creates a scheduler that fetches the model through `dialer`. Returns `None` if the charter
+    /// names no custodian.
     pub fn new(charter: &Charter, dialer: Arc<dyn Dial>) -> Option<Self> {
-        let (custodian, campaign) = (charter.custodian.clone()?, watch::Sender::new(None));
-        Some(Self { custodian, charter: charter.digest(), dialer, campaign })
+        let (custodian, wanted) = (charter.custodian.clone()?, watch::Sender::new(None));
+        Some(Self { custodian, charter: charter.digest(), dialer, wanted })
     }
 
+    /// Returns the digest of the panel model that the charter pins.
     pub(crate) fn model(&self) -> &str {
         &self.custodian.model
     }
 
-    /// Must run for anything to be imputed. `arrivals` brings the links that workers open to impute.
-    pub async fn run(self: Arc<Self>, mut arrivals: mpsc::Receiver<Link>) {
+    /// Serves the `links` that workers open for imputation, until that channel closes. Nothing is
+    /// imputed unless this future is running.
+    ///
+    /// # Cancel safety
+    ///
+    /// Dropping the future closes the workers' links. An import in progress then waits for ever.
+    pub async fn run(self: Arc<Self>, mut links: mpsc::Receiver<Link>) {
         let mut workers = JoinSet::new();
-        for worker in 0.. {
-            let Some(mut link) = arrivals.recv().await else { return };
+        for worker in (0..).map(WorkerId) {
+            let Some(mut link) = links.recv().await else { return };
             while workers.try_join_next().is_some() {}
-            let mut campaigns = self.campaign.subscribe();
+            let mut updates = self.wanted.subscribe();
             workers.spawn(async move {
                 handshake(&mut link, None).await.ok()?;
-                let campaign = tokio::select! {
+                let wanted = tokio::select! {
                     biased;
                     _ = link.receiver.recv::<()>() => return None,
-                    campaign = campaigns.wait_for(Option::is_some) => campaign.ok()?.clone()?,
+                    wanted = updates.wait_for(Option::is_some) => wanted.ok()?.clone()?,
                 };
                 tokio::select! {
                     biased;
-                    () = campaign.deliveries.closed() => {}
-                    Err(trouble) = campaign.employ(worker, &mut link) => {
-                        tracing::warn!(worker, "a worker stopped imputing: {trouble}");
-                        campaign.rota().leave(worker);
-campaign.deliveries.send(Delivery::Failure).await.ok();
+                    () = wanted.outcomes.closed() => {}
+                    Err(error) = wanted.serve_worker(worker, &mut link) => {
+                        tracing::warn!(worker = worker.0, "a worker stopped imputing: {error}");
+                        wanted.assigner().remove_worker(worker);
+                        wanted.outcomes.send(RunOutcome::Failure).await.ok();
                         tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                     }
                 }
@@ -94,7 +110,8 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         }
     }
 
-    /// Blocks until the store is whole. It keeps the chunks that an earlier try saved from the same `source`.
+    /// Imputes every chunk that the store lacks, and blocks until the store is complete. Chunks
+    /// that an interrupted attempt saved from the same `source` are kept.
     pub(crate) fn fill(
         &self,
         array: &Path,
@@ -102,18 +119,18 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         store: &Path,
         source: Digest,
     ) -> Result<(), BoxError> {
-        let people = HaplotypeFile::open(array)?.sample_ids().to_vec();
+        let samples = HaplotypeFile::open(array)?.sample_ids().to_vec();
         let writer = StoreWriter::resume(
             store,
             list.digest(),
             list.len(),
-            people.clone(),
+            samples.clone(),
             Shard::WHOLE,
             source,
         )?;
         let missing = writer.missing_chunks();
         tracing::info!(chunks = list.chunks(), missing = missing.len(), "imputing on the workers");
-        let site = SiteFiles { array, list, store, people: &people };
+        let site = ImputationFiles { array, list, store, samples: &samples };
         let mut next_save = Instant::now();
         self.collect(&site, missing, |chunks, remaining| {
             chunks.iter().try_for_each(|(chunk, encoded)| writer.put_encoded(*chunk, encoded))?;
@@ -121,7 +138,7 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
             if began >= next_save {
                 writer.checkpoint()?;
                 tracing::info!(missing = remaining, "saved imputed chunks");
-                // A large store's index is slow to write, and gets at most half of the time.
+                // A large store's index is slow to write, so spend at most half of the time on it.
                 next_save = began + 2 * began.elapsed();
             }
             Ok(())
@@ -129,7 +146,8 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         Ok(writer.finish()?)
     }
 
-    /// Imputes a damaged chunk again, and every other damaged one if it seems not to be alone.
+    /// Imputes a damaged chunk again. If the damage seems widespread, it checks the whole store and
+    /// imputes every damaged chunk.
     pub(crate) fn repair(
         &self,
         array: &Path,
@@ -137,21 +155,21 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
         store: &Path,
         chunk: u32,
     ) -> Result<(), BoxError> {
-        let mender = StoreRepair::open(store)?;
-        let suspects = if mender.damage_is_widespread(chunk)? {
-            mender.chunks().collect()
+        let repair = StoreRepair::open(store)?;
+        let suspects = if repair.damage_is_widespread(chunk)? {
+            repair.chunks().collect()
         } else {
             vec![chunk]
         };
         let damaged = suspects
             .into_iter()
-            .filter_map(|c| mender.is_damaged(c).map(|is| is.then_some(c)).transpose());
+            .filter_map(|c| repair.is_damaged(c).map(|is| is.then_some(c)).transpose());
         let damaged = damaged.collect::<Result<Vec<u32>, StoreError>>()?;
-        let people = HaplotypeFile::open(array)?.sample_ids().to_vec();
-        let site = SiteFiles { array, list, store, people: &people };
+        let samples = HaplotypeFile::open(array)?.sample_ids().to_vec();
+        let site = ImputationFiles { array, list, store, samples: &samples };
         self.collect(&site, damaged, |chunks, _| {
             for (chunk, encoded) in chunks {
-                if !mender.restore(*chunk, encoded)? {
+                if !repair.restore(*chunk, encoded)? {
                     return Err(format!(
                         "chunk {chunk} now imputes to other dosages; put back {}",
                         array.display()
@@ -161,83 +179,90 @@ campaign.deliveries.send(Delivery::Failure).await.ok();
             }
             Ok(())
         })?;
-        Ok(mender.finish()?)
+        Ok(repair.finish()?)
     }
 
-    /// Waits for as long as the custodian is away, unless the model is here already.
+    /// Makes sure that the site has an undamaged copy of the model, and returns its digest. If it
+    /// has none, this blocks until the custodian has supplied one.
     fn fetch_model(&self, store: &Path) -> Digest {
-        let (path, mut redial) = (model_path(store), Redial::new(&self.custodian.name));
+        let (path, mut backoff) = (model_path(store), Backoff::new(&self.custodian.name));
         loop {
-            if let Some(model) = cofit_custodian::open_whole(&path, self.model()) {
+            if let Some(model) = cofit_custodian::open_verified(&path, self.model()) {
                 return model.manifest().digest();
             }
             Handle::current().block_on(async {
-                if let Err(trouble) =
+                if let Err(error) =
                     cofit_custodian::fetch(&*self.dialer, &self.custodian, self.charter, &path)
                         .await
                 {
-                    redial.after(trouble.to_string()).await;
+                    backoff.wait(error.to_string()).await;
                 }
             });
         }
     }
 
-    /// Has the workers impute `chunks`, and gives each to `write` once, with how many are still to come.
+    /// Has the workers impute `chunks`, and passes each to `write` exactly once, together with the
+    /// number still to come.
     fn collect(
         &self,
-        &SiteFiles { array, list, store, people }: &SiteFiles,
+        &ImputationFiles { array, list, store, samples }: &ImputationFiles,
         chunks: Vec<u32>,
         mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), BoxError>,
     ) -> Result<(), BoxError> {
-        let inputs = Inputs::new(self.fetch_model(store), list.digest(), people, array)?;
-        let run_chunks =
-            (RUN_DOSAGES / (people.len() * CHUNK_VARIANTS as usize)).clamp(1, RUN_CHUNKS);
-        let (deliveries, mut inbox) = mpsc::channel(1);
-        let campaign = Arc::new(Campaign {
+        let inputs = ImputationInputs::new(self.fetch_model(store), list.digest(), samples, array)?;
+        let max_run_chunks =
+            (MAX_RUN_DOSAGES / (samples.len() * CHUNK_VARIANTS as usize)).clamp(1, MAX_RUN_CHUNKS);
+        let (outcomes, mut inbox) = mpsc::channel(1);
+        let wanted = Arc::new(WantedChunks {
             inputs,
-            rota: Mutex::new(Rota::new(chunks, run_chunks)),
-            deliveries,
+            assigner: Mutex::new(ChunkAssigner::new(chunks, max_run_chunks)),
+            outcomes,
         });
-        self.campaign.send_replace(Some(campaign.clone()));
+        self.wanted.send_replace(Some(wanted.clone()));
         let mut outcome = Ok(());
-        while outcome.is_ok() && campaign.rota().remaining() > 0 {
-            let Some(Delivery::Chunks(mut chunks, accepted)) = inbox.blocking_recv() else {
+        while outcome.is_ok() && wanted.assigner().remaining() > 0 {
+            let Some(RunOutcome::Chunks(mut chunks, accepted)) = inbox.blocking_recv() else {
                 self.fetch_model(store);
                 continue;
             };
-            chunks.retain(|(chunk, _)| campaign.rota().is_missing(*chunk));
-            chunks.iter().for_each(|(chunk, _)| campaign.rota().finish(*chunk));
+            chunks.retain(|(chunk, _)| wanted.assigner().is_missing(*chunk));
+            chunks.iter().for_each(|(chunk, _)| wanted.assigner().finish(*chunk));
             accepted.send(()).ok();
-            let remaining = campaign.rota().remaining();
+            let remaining = wanted.assigner().remaining();
             outcome = write(&chunks, remaining);
         }
-        self.campaign.send_replace(None);
+        self.wanted.send_replace(None);
         outcome
     }
 }
 
-impl Campaign {
-    fn rota(&self) -> MutexGuard<'_, Rota> {
-        self.rota.lock().expect("no holder panicked")
+impl WantedChunks {
+    fn assigner(&self) -> MutexGuard<'_, ChunkAssigner> {
+        self.assigner.lock().expect("no holder panicked")
     }
 
-    async fn employ(&self, worker: u64, link: &mut Link) -> Result<Infallible, BoxError> {
-        link.receiver.set_frame_limit(FRAME_LIMIT);
+    /// Sends one worker run after run, until it fails.
+    async fn serve_worker(
+        &self,
+        worker: WorkerId,
+        link: &mut Link,
+    ) -> Result<Infallible, BoxError> {
+        link.receiver.set_frame_limit(MAX_FRAME_BYTES);
         link.sender.send(&self.inputs);
         loop {
-            let run = self.rota().next_run(worker);
+            let run = self.assigner().next_run(worker);
             if run.is_empty() {
                 return std::future::pending().await;
             }
             link.sender.send(&run);
-            let encoded = link.receiver.recv::<Imputed>().await??;
+            let encoded = link.receiver.recv::<ImputedRun>().await??;
             if encoded.len() != run.len() {
-                return Err("the answer has the wrong shape".into());
+                return Err("it returned another number of chunks than it was asked for".into());
             }
-            let (accepted, wait) = oneshot::channel();
-            let delivery = Delivery::Chunks(run.into_iter().zip(encoded).collect(), accepted);
-            self.deliveries.send(delivery).await.ok();
-            wait.await.ok();
+            let (accepted, acceptance) = oneshot::channel();
+            let outcome = RunOutcome::Chunks(run.into_iter().zip(encoded).collect(), accepted);
+            self.outcomes.send(outcome).await.ok();
+            acceptance.await.ok();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A worker's side of imputation. Like the rest of a worker, it keeps nothing that matters.
+//! A worker's side of imputation. It keeps only a cache, so it may crash at any time.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -11,74 +11,95 @@ use cofit_imputation::with_threads;
 use cofit_masking::PublicKey;
 use cofit_transport::{Dial, handshake};
 
-use super::{BoxError, Imputed, Inputs, model_path};
-use crate::backoff::Redial;
-use crate::blocking::offload;
+use super::{ImputationInputs, ImputedRun, model_path};
+use crate::BoxError;
+use crate::backoff::Backoff;
+use crate::blocking::run_blocking;
 
+/// The settings of the part of a worker that imputes, which [`ImputingWorker::run`] starts.
 pub struct ImputingWorker {
-    /// Where the gateway hands out imputation.
+    /// The `host:port` at which the gateway listens for imputation. It is not the address for
+    /// scans.
     pub gateway_address: String,
+    /// The key that the gateway must prove that it holds.
     pub gateway_key: PublicKey,
+    /// The file of phased array genotypes, which must be the same as the gateway's.
     pub array: PathBuf,
+    /// The consortium's variant list.
     pub variant_list: PathBuf,
-    /// The gateway's, in which the worker reads the panel's model.
+    /// The gateway's store, from whose directory the worker reads the panel's model.
     pub store: PathBuf,
+    /// The directory for temporary files.
     pub scratch: PathBuf,
+    /// The number of threads that impute.
     pub threads: u32,
 }
 
 impl ImputingWorker {
+    /// Imputes the runs that the gateway assigns, for ever, and connects again after any error.
+    ///
+    /// # Cancel safety
+    ///
+    /// The future may be dropped at any time. The gateway assigns an unfinished run to another
+    /// worker.
     pub async fn run(self, dialer: Arc<dyn Dial>) -> Infallible {
-        let (worker, mut redial) = (Arc::new(self), Redial::new("gateway, to impute"));
+        let (worker, mut backoff) = (Arc::new(self), Backoff::new("gateway, to impute"));
         loop {
-            let Err(trouble) = worker.serve(&*dialer).await;
-            redial.after(trouble.to_string()).await;
+            let Err(error) = worker.serve(&*dialer).await;
+            backoff.wait(error.to_string()).await;
         }
     }
 
     async fn serve(self: &Arc<Self>, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         handshake(&mut link, None).await?;
-        let inputs: Arc<Inputs> = link.receiver.recv().await?;
+        let inputs: Arc<ImputationInputs> = link.receiver.recv().await?;
         let mut imputer = None;
         loop {
             let run: Vec<u32> = link.receiver.recv().await?;
             let (worker, inputs, threads) = (self.clone(), inputs.clone(), self.threads as usize);
-            let imputed: Imputed;
-            (imputed, imputer) = offload(move || {
+            let imputed: ImputedRun;
+            (imputed, imputer) = run_blocking(move || {
                 let imputed = with_threads(threads, || worker.impute(&mut imputer, &inputs, &run));
-                (imputed.map_err(|trouble| trouble.to_string()), imputer)
+                (imputed.map_err(|error| error.to_string()), imputer)
             })
             .await;
             link.sender.send(&imputed);
         }
     }
 
+    /// Imputes one run. The first run on a link opens the `imputer`, and later ones reuse it.
     fn impute(
         &self,
         imputer: &mut Option<Imputer>,
-        inputs: &Inputs,
+        inputs: &ImputationInputs,
         run: &[u32],
     ) -> Result<Vec<EncodedChunk>, BoxError> {
         let imputer = match imputer {
             Some(imputer) => imputer,
-            None => imputer.insert(self.set_up(inputs)?),
+            None => imputer.insert(self.open_imputer(inputs)?),
         };
-        let people = imputer.array().people().len();
+        let samples = imputer.array().people().len();
         Ok(imputer.chunks(run, |_, variants| {
-            let mut encoded = EncodedChunk::new(people);
+            let mut encoded = EncodedChunk::new(samples);
             encoded.push_all(variants).expect("imputed dosages lie between 0 and 2");
             Ok(encoded)
         })?)
     }
 
-    fn set_up(&self, inputs: &Inputs) -> Result<Imputer, BoxError> {
+    /// Reads the model, the variant list and the array, and checks them against the gateway's
+    /// `inputs`.
+    fn open_imputer(&self, inputs: &ImputationInputs) -> Result<Imputer, BoxError> {
         let (model, list) =
             (Model::open(&model_path(&self.store))?, VariantList::read_tsv(&self.variant_list)?);
         std::fs::create_dir_all(&self.scratch)?;
         let array = ArrayGenotypes::read(&self.array, &model, &self.scratch)?;
-        if Inputs::new(model.manifest().digest(), list.digest(), array.people(), &self.array)?
-            != *inputs
+        if ImputationInputs::new(
+            model.manifest().digest(),
+            list.digest(),
+            array.people(),
+            &self.array,
+        )? != *inputs
         {
             return Err(
                 "its array, variant list or store is not the gateway's; give both the same files"

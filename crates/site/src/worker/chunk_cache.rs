@@ -1,4 +1,7 @@
-//! The chunks that a worker has lately read, for the other scans of a pass and their later rounds.
+//! A worker's least-recently-used cache of chunks.
+//!
+//! Concurrent scans visit the same chunks at about the same time, and each visits them again in its
+//! later rounds. The cache lets one read from the store serve all those visits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,30 +9,39 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Chunk;
 
-/// Several scans have about four batches under way, which this holds for 300,000 people.
-const BYTES_PER_THREAD: usize = 320 << 20;
-/// With the designs, so that many scans do not take a worker past a gigabyte a thread.
-const BYTES_IN_ALL_PER_THREAD: usize = 800 << 20;
-/// Finding a chunk takes a look at each.
-const MOST_CHUNKS: usize = 1024;
+/// The cache's size limit for each of the worker's threads.
+///
+/// Concurrent scans have about four batches in progress, which this holds for 300,000 samples.
+/// Tuned by counting how often ten scans read the store: see `journal/shared-pass.md`.
+const MAX_CACHE_BYTES_PER_THREAD: usize = 320 << 20;
+/// The limit on the cache and the designs together, for each thread. It keeps a worker with thirty
+/// scans below a gigabyte a thread, as measured in the same journal entry.
+const MAX_TOTAL_BYTES_PER_THREAD: usize = 800 << 20;
+/// The limit on the number of cached chunks, which matters because a lookup is a linear search.
+const MAX_CHUNKS: usize = 1024;
 
+/// The chunks that a worker has read recently. It keeps none until it is [resized](Self::resize).
 #[derive(Default)]
-pub struct Shelf {
-    most_bytes: usize,
-    /// The least lately used first.
+pub(super) struct ChunkCache {
+    max_bytes: usize,
+    /// The cached chunks, with the least recently used first.
     chunks: VecDeque<Arc<Chunk>>,
 }
 
-impl Shelf {
-    /// A lone scan has more chunks under way than would fit, so it keeps none.
-    pub fn resize(&mut self, threads: u32, scans: usize, design_bytes: usize) {
+impl ChunkCache {
+    /// Sets the size limit for a worker that holds the designs of `scans` scans, in `design_bytes`.
+    ///
+    /// A single scan has more chunks in progress than would fit, so the cache is then turned off.
+    pub(super) fn resize(&mut self, threads: u32, scans: usize, design_bytes: usize) {
         let threads = threads as usize;
-        let room = (threads * BYTES_IN_ALL_PER_THREAD).saturating_sub(design_bytes);
-        self.most_bytes = if scans > 1 { room.min(threads * BYTES_PER_THREAD) } else { 0 };
-        self.trim();
+        let available = (threads * MAX_TOTAL_BYTES_PER_THREAD).saturating_sub(design_bytes);
+        self.max_bytes =
+            if scans > 1 { available.min(threads * MAX_CACHE_BYTES_PER_THREAD) } else { 0 };
+        self.evict();
     }
 
-    pub fn find(&mut self, number: u32, wanted: &[VariantIndex]) -> Option<Arc<Chunk>> {
+    /// Returns a cached copy of chunk `number` that holds all the `wanted` variants.
+    pub(super) fn get(&mut self, number: u32, wanted: &[VariantIndex]) -> Option<Arc<Chunk>> {
         let serves = |chunk: &Arc<Chunk>| {
             chunk.number() == number && wanted.iter().all(|&variant| chunk.holds(variant))
         };
@@ -38,18 +50,19 @@ impl Shelf {
         Some(chunk)
     }
 
-    /// A few stragglers' records are not worth a place.
-    pub fn keep(&mut self, chunk: &Arc<Chunk>, variants: usize) {
+    /// Caches a chunk of which `variants` variants were read, unless they are under a quarter of
+    /// it. Such small reads serve a few slowly converging variants, and are cheap to repeat.
+    pub(super) fn insert(&mut self, chunk: &Arc<Chunk>, variants: usize) {
         if variants < CHUNK_VARIANTS as usize / 4 {
             return;
         }
         self.chunks.push_back(chunk.clone());
-        self.trim();
+        self.evict();
     }
 
-    fn trim(&mut self) {
+    fn evict(&mut self) {
         let mut bytes: usize = self.chunks.iter().map(|chunk| chunk.memory_bytes()).sum();
-        while (bytes > self.most_bytes || self.chunks.len() > MOST_CHUNKS)
+        while (bytes > self.max_bytes || self.chunks.len() > MAX_CHUNKS)
             && let Some(oldest) = self.chunks.pop_front()
         {
             bytes -= oldest.memory_bytes();

@@ -1,4 +1,9 @@
-//! Messages between a gateway and its workers. They are plain, and never leave the site.
+//! The messages between a gateway and its workers. They hold unmasked data, and never leave the
+//! site.
+//!
+//! After the handshake a worker sends one [`WorkerHello`]. The gateway then sends [`ToWorker`]
+//! messages, and the worker answers each request among them with a [`WorkerResponse`], in any
+//! order.
 
 use cofit_core::{Digest, VariantIndex};
 use cofit_disclosure::Uncalled;
@@ -6,71 +11,98 @@ use cofit_genotypes::{Inventory, VariantSummary};
 use cofit_regression::{Design, Partials, Task};
 use serde::{Deserialize, Serialize};
 
-/// A design for two million people and forty covariates fits.
-pub const FRAME_LIMIT: usize = 1 << 30;
+/// Identifies a design that the gateway has sent to its workers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DesignId(pub(crate) u64);
 
-pub type DesignId = u64;
-pub type OrderId = u64;
+/// Identifies a request to a worker, so that the gateway can match the response to it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub(crate) u64);
 
-/// A chunk, and the content that it must have.
+/// A chunk's number with the digest that its contents must have, so that a worker with other
+/// genotypes fails instead of answering.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PinnedChunk {
+    /// The chunk's index in the variant list.
     pub number: u32,
+    /// The digest of the chunk's contents, as the store's inventory lists it.
     pub digest: Digest,
 }
 
 impl PinnedChunk {
-    pub fn is_in(self, inventory: &Inventory) -> bool {
+    /// Returns whether `inventory`, whose chunks must be sorted, has this chunk with this digest.
+    pub(crate) fn is_in(self, inventory: &Inventory) -> bool {
         inventory.chunks.binary_search(&(self.number, self.digest)).is_ok()
     }
 }
 
-/// Generic only so that the gateway can send a design that it borrows.
+/// A message from a gateway to a worker.
+///
+/// It is generic only so that the gateway can serialise a design that it borrows.
 #[derive(Serialize, Deserialize)]
 pub enum ToWorker<D = Box<Design>> {
+    /// Tells the worker to keep a design, to which later `Fit` requests refer.
     Design(DesignId, D),
+    /// Tells the worker to drop a design.
     Forget(DesignId),
-    /// Every scan's task on one chunk, so that they share its reading.
-    Fit(OrderId, PinnedChunk, Vec<(DesignId, Task)>),
-    Describe(OrderId, PinnedChunk, Query),
+    /// Requests the partial sums of several scans' tasks on one chunk, so that the chunk is read
+    /// once for all of them.
+    Fit(RequestId, PinnedChunk, Vec<(DesignId, Task)>),
+    /// Requests the answer to a query about one chunk.
+    Describe(RequestId, PinnedChunk, ChunkQuery),
 }
 
-/// A question about a chunk that belongs to no scan's design.
+/// A question about a chunk's genotypes that needs no design.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Query {
+pub enum ChunkQuery {
+    /// Asks for the counts of carriers and missing calls of every variant in the chunk.
     Summary,
+    /// Asks which samples have a missing call at each of these variants.
     Uncalled(Vec<VariantIndex>),
+    /// Asks for every sample's dosage of this variant.
     Dosages(VariantIndex),
 }
 
-/// A worker's first message.
+/// A worker's first message, which says what it can do.
 #[derive(Serialize, Deserialize)]
 pub struct WorkerHello {
+    /// The number of threads on which the worker computes.
     pub threads: u32,
+    /// The samples and chunks in the worker's store.
     pub inventory: Inventory,
 }
 
+/// A worker's answer to one request.
 #[derive(Serialize, Deserialize)]
 pub struct WorkerResponse {
-    pub order: OrderId,
-    pub outputs: Result<Vec<Output>, String>,
+    /// The request that this answers.
+    pub request: RequestId,
+    /// One output for each task of the request, in order, or the reason why the request failed.
+    pub outputs: Result<Vec<TaskOutput>, String>,
 }
 
+/// The result of one task or query.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Output {
+pub enum TaskOutput {
+    /// The partial sums of one task of a [`ToWorker::Fit`].
     Partials(Partials),
+    /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
     Summary(Vec<VariantSummary>),
+    /// The answer to [`ChunkQuery::Uncalled`], with one entry for each variant asked about.
     Uncalled(Vec<Uncalled>),
-    /// Everybody's, NaN where missing.
+    /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
     Dosages(Vec<f64>),
 }
 
-/// Orders that a worker holds at once: one to compute and one to read ahead, for each thread.
-pub fn slots(threads: u32) -> usize {
+/// Returns how many full-sized requests a worker may have in flight: for each thread one to compute
+/// and one to read ahead, and one to spare.
+pub(crate) fn slots(threads: u32) -> usize {
     2 * threads as usize + 1
 }
 
-/// Small orders share a slot, so that enough of them wait at the worker to make a sitting.
-pub fn share_of_slot(variants: usize) -> f64 {
+/// Returns the fraction of a slot that a request for this many variants takes.
+///
+/// Small requests share a slot, so that enough of them wait at the worker to be fused into one run.
+pub(crate) fn share_of_slot(variants: usize) -> f64 {
     variants.clamp(4, 64) as f64 / 64.0
 }

@@ -1,4 +1,5 @@
-//! Puts a scan or a freeze to the disclosure rules, with this site's files and history.
+//! Applies the disclosure rules to a scan or a freeze, using this site's files and its history of
+//! scans.
 
 use std::collections::BTreeSet;
 
@@ -9,22 +10,22 @@ use cofit_disclosure::{
 use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::Admissions;
 
-use super::{KnownScan, Site, Stop};
+use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::read_withdrawn;
 
 const ARCHIVE_FAILED: &str = "it cannot read or write its history of scans, and its log names the \
-                              file; make room on that disk, or restore the archive";
+                              file; free space on that disk, or restore `history_dir`";
 
 /// Takes withdrawn people out of `columns`, and asks whether what is left may be scanned.
-pub async fn of_scan(
-    site: &Site,
-    scan: &KnownScan,
+pub(super) async fn of_scan(
+    site: &GatewayState,
+    scan: &VerifiedScan,
     people: &[String],
     sites: &SiteSet,
     recipe: &ResolvedModel,
     columns: &mut Columns,
     sum: &mut impl SecureSum,
-) -> Result<Result<(Withdrawals, Admissions), Refusal>, Stop> {
+) -> Result<Result<(Withdrawals, Admissions), Refusal>, DeclineReason> {
     let (consortium, withdrawn) = (&site.consortium(sites), &withdrawn(site)?);
     let secret = site.settings.disclosure_secret();
     let mut lock = site.history.lock().await;
@@ -68,7 +69,11 @@ pub async fn of_scan(
 }
 
 /// Two freezes that are too alike can both be taken, as long as only one of them is scanned.
-fn note_freeze(consortium: &Consortium, history: &History, scan: &KnownScan) -> Result<(), Stop> {
+fn note_freeze(
+    consortium: &Consortium,
+    history: &History,
+    scan: &VerifiedScan,
+) -> Result<(), DeclineReason> {
     let seals = scan.freeze.record.seals();
     if seals.are_too_alike(consortium, history) {
         return Err(Refusal::FewStoresDiffer.to_string().into());
@@ -82,10 +87,10 @@ fn note_freeze(consortium: &Consortium, history: &History, scan: &KnownScan) -> 
     })
 }
 
-/// Whether the variant may go on to the gate.
-pub fn allows(
-    site: &Site,
-    scan: &KnownScan,
+/// Returns whether the variant may go on to the minimum-carrier filter.
+pub(super) fn allows(
+    site: &GatewayState,
+    scan: &VerifiedScan,
     sites: &SiteSet,
     admissions: &Admissions,
     variant: VariantIndex,
@@ -95,13 +100,13 @@ pub fn allows(
         && (!site.consortium(sites).is_reduced() || census.reducible(variant))
 }
 
-pub async fn of_freeze(
-    site: &Site,
+pub(super) async fn of_freeze(
+    site: &GatewayState,
     people: &[String],
     sites: &SiteSet,
     genotypes: &[GenotypeFingerprint],
     sum: &mut impl SecureSum,
-) -> Result<(), Stop> {
+) -> Result<(), DeclineReason> {
     let (consortium, seals) =
         (&site.consortium(sites), &GenotypeFingerprints::new(sites, genotypes));
     let verdict = async {
@@ -116,7 +121,7 @@ pub async fn of_freeze(
 }
 
 /// The people who have withdrawn their consent.
-pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
+pub(super) fn withdrawn(site: &GatewayState) -> Result<BTreeSet<String>, DeclineReason> {
     let Some(path) = &site.settings.withdrawn else { return Ok(BTreeSet::new()) };
     read_withdrawn(path).map_err(|error| {
         let path = path.display();
@@ -125,7 +130,7 @@ pub fn withdrawn(site: &Site) -> Result<BTreeSet<String>, Stop> {
 }
 
 /// An earlier scan's columns, as today's files give them.
-pub fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns> {
+pub(super) fn rebuild(site: &GatewayState, people: &[String], recipe: &[u8]) -> Option<Columns> {
     let (recipe, withdrawals, males): (ResolvedModel, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
     let table = site.phenotypes().ok()?;
@@ -142,9 +147,9 @@ pub fn rebuild(site: &Site, people: &[String], recipe: &[u8]) -> Option<Columns>
 /// A failed disk is no verdict on the scan, which can be resumed later. The site at fault stays
 /// out, and the others wait for the job to be ended, so that the right one is named.
 async fn unless_archive_failed<T>(
-    site: &Site,
+    site: &GatewayState,
     verdict: Result<T, Refusal>,
-) -> Result<Result<T, Refusal>, Stop> {
+) -> Result<Result<T, Refusal>, DeclineReason> {
     match verdict {
         Err(Refusal::Archive { sites }) if sites.contains(&site.name) => Err(ARCHIVE_FAILED.into()),
         Err(Refusal::Archive { .. }) => std::future::pending().await,

@@ -1,3 +1,5 @@
+//! The batch job, which fits some of a scan's variants under its plan.
+
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
@@ -6,31 +8,41 @@ use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 
-use super::plan::{columns_digest, objection};
-use super::{KnownPlan, Site, Stop, admission, conditioning, frozen_genotypes, gaps};
-use crate::blocking::heavy;
-use crate::gateway::models::HeldModel;
+use super::plan::{columns_digest, disallowed_column};
+use super::{
+    DeclineReason, GatewayState, VerifiedPlan, admission, conditioning, frozen_genotypes, gaps,
+};
+use crate::blocking::block_in_place_future;
+use crate::gateway::models::ReservedModel;
 use crate::gateway::worker_pool::SharedModel;
 
-pub async fn fit(
-    site: &Site,
-    plan: &KnownPlan,
+/// Fits `variants`, and returns one row for each. A variant that the disclosure rules do not allow
+/// gets a withheld row.
+///
+/// # Errors
+///
+/// Declines if the batch is not part of the plan, or if the site's files, allowed columns or
+/// withdrawals no longer agree with the plan.
+pub(super) async fn fit(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
     variants: &[VariantIndex],
-    patience: IterationBudget,
+    budget: IterationBudget,
     sites: SiteSet,
     sum: &mut impl SecureSum,
-) -> Result<Batch, Stop> {
+) -> Result<Batch, DeclineReason> {
     let request = &plan.scan.request;
-    let is_asked_for = variants.len() <= BATCH_VARIANTS as usize
+    let is_requested = variants.len() <= BATCH_VARIANTS as usize
         && variants.is_sorted_by(|a, b| a < b)
         && variants.iter().all(|&variant| request.variants.contains(variant));
-    if (!is_asked_for || sites != plan.sites) && Defence::AsRequested.is_enabled() {
+    if (!is_requested || sites != plan.sites) && Defence::AsRequested.is_enabled() {
         return Err("a batch does not belong to its plan".into());
     }
-    // A coordinator can show an old plan for ever, and the site may have changed its mind since.
-    let objection = objection(site, &request.analysis);
-    if !objection.is_empty() && Defence::AllowedColumns.is_enabled() {
-        return Err(objection.into());
+    // Check again here: a coordinator can replay an old plan after the site has disallowed a
+    // column.
+    let refusal = disallowed_column(site, &request.analysis);
+    if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
+        return Err(refusal.into());
     }
     let census = &plan.scan.freeze.record.census;
     let (analysis, admissions) = (&request.analysis, &plan.admitted.admissions);
@@ -39,43 +51,51 @@ pub async fn fit(
     if must_wait && Defence::VariantEligibility.is_enabled() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
-    let may_open = |&variant: &VariantIndex| {
+    let may_reveal = |&variant: &VariantIndex| {
         admission::allows(site, &plan.scan, &sites, admissions, variant)
             || !Defence::VariantEligibility.is_enabled()
     };
-    let (open, closed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_open);
+    let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_reveal);
 
-    let batch = variants.first().filter(|_| patience == IterationBudget::FirstPass);
-    let mut shift = site.crew.shift(batch.map(|variant| variant / BATCH_VARIANTS));
-    let mut rows: Vec<Row> = closed.into_iter().map(withheld).collect();
-    for part in open.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
+    let batch = variants.first().filter(|_| budget == IterationBudget::FirstPass);
+    let mut session = site.pool.start_batch(batch.map(|variant| variant / BATCH_VARIANTS));
+    let mut rows: Vec<Row> = disallowed.into_iter().map(withheld).collect();
+    for part in allowed.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
         let segment = analysis.segment_of(part[0]);
-        let (shared, _held) = plan.models.get(segment, heavy(rebuild(site, plan, segment))).await?;
+        let (shared, _reservation) = plan
+            .models
+            .get(segment, block_in_place_future(build_model(site, plan, segment)))
+            .await?;
         check_consent(site, plan, &shared)?;
         let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
-        let (rules, mut workers) = (&site.charter().rules, shift.workers(&shared));
-        rows.extend(fit_batch(&shared.model, rules, &part, patience, sum, &mut workers).await);
+        let (rules, mut workers) = (&site.charter().rules, session.workers(&shared));
+        rows.extend(fit_batch(&shared.model, rules, &part, budget, sum, &mut workers).await);
     }
-    shift.finish();
+    session.finish();
     rows.sort_by_key(|row| row.variant);
     Ok(Batch { plan: plan.digest, sites, rows })
 }
 
-/// A scan's rows are all of the same people, so it cannot go on without one who has withdrawn.
-fn check_consent(site: &Site, plan: &KnownPlan, shared: &SharedModel) -> Result<(), Stop> {
-    // An editor may be replacing the file just now. The next batch looks again.
+/// Declines if a participant in the analysis has withdrawn since the scan was admitted. All of a
+/// scan's rows describe the same samples, so it cannot continue without that participant.
+fn check_consent(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    shared: &SharedModel,
+) -> Result<(), DeclineReason> {
+    // An editor may be replacing the file at this moment. The next batch reads it again.
     let Ok(withdrawn) = admission::withdrawn(site) else { return Ok(()) };
-    let mut cleared = plan.cleared.lock().expect("no holder panicked");
-    if withdrawn.is_subset(&cleared) || !Defence::Withdrawals.is_enabled() {
+    let mut checked_withdrawals = plan.checked_withdrawals.lock().expect("no holder panicked");
+    if withdrawn.is_subset(&checked_withdrawals) || !Defence::Withdrawals.is_enabled() {
         return Ok(());
     }
-    let mut people = shared.catalog.people.iter().zip(&shared.model.design().analysed);
-    if people.any(|(person, &is_analysed)| is_analysed && withdrawn.contains(person)) {
+    let mut samples = shared.manifest.samples.iter().zip(&shared.model.design().analysed);
+    if samples.any(|(sample, &is_analysed)| is_analysed && withdrawn.contains(sample)) {
         return Err("somebody has withdrawn since the scan was admitted; submit it again".into());
     }
-    *cleared = withdrawn;
+    *checked_withdrawals = withdrawn;
     Ok(())
 }
 
@@ -83,19 +103,28 @@ fn withheld(variant: VariantIndex) -> Row {
     Row { variant, outcome: Outcome::Withheld }
 }
 
-/// The site's model, from the signed plan and the site's own files alone.
-async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Result<HeldModel, Stop> {
-    let catalog = frozen_genotypes(site, &plan.scan.freeze).await?;
-    let _one_at_a_time = site.modelling.lock().await;
+/// Builds the site's model for `segment` from the signed plan and the site's own files, and checks
+/// that the columns are still those that were admitted.
+///
+/// It needs no state from the planning job, so a restarted gateway can continue a scan.
+async fn build_model(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    segment: Option<usize>,
+) -> Result<ReservedModel, DeclineReason> {
+    let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
+    let _one_at_a_time = site.model_build_lock.lock().await;
     let mut columns = site
         .phenotypes()
-        .and_then(|table| cofit_phenotypes::columns(&table, &catalog.people, &plan.admitted.recipe))
+        .and_then(|table| {
+            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.recipe)
+        })
         .map_err(|e| e.to_string())?;
     let withdrawn = admission::withdrawn(site)?;
     let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());
-    leave_out(&mut columns, &catalog.people, &withdrawn, withdrawals, secret);
+    leave_out(&mut columns, &manifest.samples, &withdrawn, withdrawals, secret);
     let (analysis, means) = (&plan.scan.request.analysis, &plan.admitted.conditioning_means);
-    conditioning::add_covariates(site, &catalog, analysis, means, &mut columns).await;
+    conditioning::add_covariates(site, &manifest, analysis, means, &mut columns).await;
     let pinned = plan
         .sites
         .index_of(&site.name)
@@ -107,9 +136,9 @@ async fn rebuild(site: &Site, plan: &KnownPlan, segment: Option<usize>) -> Resul
     }
     let null_model = match segment {
         None => &plan.admitted.null_model,
-        Some(place) => plan.admitted.segment_models.get(place).ok_or("the plan lacks a model")?,
+        Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
     };
     let model = SiteModel::new(null_model, &columns);
-    let held = plan.scan.link.reserve(columns.size_bytes());
-    Ok((site.crew.share(plan.digest, catalog, model), Arc::new(held)))
+    let reservation = plan.scan.link.reserve(columns.size_bytes());
+    Ok((site.pool.register_model(plan.digest, manifest, model), Arc::new(reservation)))
 }

@@ -1,4 +1,7 @@
-//! The three jobs. Every site runs the same code over its own data, and signs the same record.
+//! The three kinds of job: taking a freeze, planning a scan, and fitting a batch of variants.
+//!
+//! Every site runs the same code on its own data, and sees the same totals. All sites therefore
+//! arrive at the same record, which each of them signs.
 
 mod admission;
 mod batch;
@@ -18,75 +21,80 @@ use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Site;
-use super::context_cache::{Briefs, KnownFreeze, KnownPlan, KnownScan};
-use super::rounds::LinkedSum;
-use crate::blocking::heavy;
-use crate::gateway::worker_pool::Catalog;
+use super::GatewayState;
+use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
+use super::decline::DeclineReason;
+use super::rounds::RemoteSum;
+use crate::blocking::block_in_place_future;
+use crate::gateway::worker_pool::SiteManifest;
 
-/// A job, with the briefs that it names looked up.
-pub enum Assignment {
+/// A job whose context ids have been replaced by the verified contexts.
+pub(super) enum ResolvedJob {
+    /// Pins every site's genotypes, and finds which variants are eligible.
     Freeze(Box<Signed<FreezeRequest>>),
-    Plan(Arc<KnownScan>),
-    Batch(Arc<KnownPlan>, Vec<VariantIndex>, IterationBudget),
+    /// Applies the disclosure rules to a scan, and fits its null model.
+    Plan(Arc<VerifiedScan>),
+    /// Fits these variants under an admitted plan.
+    Batch(Arc<VerifiedPlan>, Vec<VariantIndex>, IterationBudget),
 }
 
-/// Why this site will not finish a job. The text leaves the site.
-#[derive(Clone)]
-pub struct Stop(String);
-
-impl<T: Into<String>> From<T> for Stop {
-    fn from(reason: T) -> Self {
-        Self(reason.into())
-    }
-}
-
-impl Assignment {
-    pub fn new(briefs: &Briefs, job: Job) -> Result<Self, String> {
+impl ResolvedJob {
+    /// Looks up the context that `job` names. Fails if it is missing or was rejected.
+    pub(super) fn new(contexts: &ContextCache, job: Job) -> Result<Self, String> {
         Ok(match job {
             Job::Freeze(request) => Self::Freeze(request),
-            Job::Plan { scan } => Self::Plan(briefs.scan(scan)?),
-            Job::Batch { plan, variants, budget: patience } => {
-                Self::Batch(briefs.plan(plan)?, variants, patience)
+            Job::Plan { scan } => Self::Plan(contexts.scan(scan)?),
+            Job::Batch { plan, variants, budget } => {
+                Self::Batch(contexts.plan(plan)?, variants, budget)
             }
         })
     }
 
-    /// Goes into every header, so masks cancel only among sites that were told the same job.
-    pub fn subject(&self) -> Digest {
+    /// Returns a digest of what the job computes.
+    ///
+    /// The masks depend on it, so they cancel only if every site was told to run the same job.
+    pub(super) fn subject(&self) -> Digest {
         match self {
             Self::Freeze(request) => request.body.digest(),
             Self::Plan(scan) => scan.digest,
-            Self::Batch(plan, variants, patience) => {
-                Digest::of("cofit batch job", &(plan.digest, variants, patience))
+            Self::Batch(plan, variants, budget) => {
+                Digest::of("cofit batch job", &(plan.digest, variants, budget))
             }
         }
     }
 
-    pub async fn carry_out(self, sites: SiteSet, mut sum: LinkedSum) {
-        let site = sum.outlet.site.clone();
+    /// Runs the job, and replies with this site's signature of the record, or its reason to
+    /// decline.
+    ///
+    /// # Cancel safety
+    ///
+    /// The session drops this future whenever the coordinator ends the job or the link fails.
+    pub(super) async fn run(self, sites: SiteSet, mut sum: RemoteSum) {
+        let site = sum.sender.site.clone();
         match self {
             Self::Freeze(request) => {
-                let link = sum.outlet.sender.clone();
-                let record = heavy(freeze::take(&site, *request, sites, &link, &mut sum)).await;
+                let link = sum.sender.link.clone();
+                let record =
+                    block_in_place_future(freeze::take(&site, *request, sites, &link, &mut sum))
+                        .await;
                 finish(&sum, record);
             }
             Self::Plan(scan) => {
-                let record = heavy(plan::make(&site, &scan, sites, &mut sum)).await;
+                let record = block_in_place_future(plan::make(&site, &scan, sites, &mut sum)).await;
                 if let Ok(Plan { verdict, .. }) = &record {
-                    sum.outlet.note(&format!("verdict on {}: {verdict}", scan.request.id()));
+                    sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
                 }
                 finish(&sum, record);
             }
-            Self::Batch(plan, variants, patience) => {
-                let record = batch::fit(&site, &plan, &variants, patience, sites, &mut sum).await;
+            Self::Batch(plan, variants, budget) => {
+                let record = batch::fit(&site, &plan, &variants, budget, sites, &mut sum).await;
                 finish(&sum, record);
             }
         }
     }
 }
 
-impl fmt::Display for Assignment {
+impl fmt::Display for ResolvedJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Freeze(_) => write!(f, "a freeze"),
@@ -99,48 +107,54 @@ impl fmt::Display for Assignment {
     }
 }
 
-fn finish<R: Record>(sum: &LinkedSum, record: Result<R, Stop>) {
+/// Sends a job's last reply. Every site sends its signature, and one of them also sends the record.
+fn finish<R: Record>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
     let reply = match record {
         Ok(record) => {
             let bytes = postcard::to_stdvec(&record).expect("our own records serialise");
-            let signature = sum.outlet.site.identity().sign(&Digest::of_bytes(R::DOMAIN, &bytes));
-            let is_scribe = sum.site_index == record_sender(sum.ticket, sum.site_count);
-            Reply::Finished { signature, record: is_scribe.then(|| bytes.into()) }
+            let signature = sum.sender.site.identity().sign(&Digest::of_bytes(R::DOMAIN, &bytes));
+            let sends_record = sum.site_index == record_sender(sum.id, sum.site_count);
+            Reply::Finished { signature, record: sends_record.then(|| bytes.into()) }
         }
-        Err(Stop(reason)) => {
-            tracing::warn!("staying out: {reason}");
+        Err(DeclineReason(reason)) => {
+            tracing::warn!("declined a job: {reason}");
             Reply::Declined(reason)
         }
     };
-    sum.outlet.reply(sum.ticket, reply);
+    sum.sender.reply(sum.id, reply);
 }
 
-/// Keyed, so that nobody can test a guess at the site's genotypes against it.
-fn seal(site: &Site, catalog: &Catalog) -> GenotypeFingerprint {
+/// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
+/// nobody else can test a guess at the genotypes against it.
+fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> GenotypeFingerprint {
     let keyed = |domain, bytes: &[u8]| site.identity().keyed_digest(domain, bytes);
     GenotypeFingerprint {
         key: keyed("cofit seal", &[]),
-        store: keyed("cofit genotypes", &catalog.digest.0),
+        store: keyed("cofit genotypes", &manifest.digest.0),
     }
 }
 
-/// The site's genotypes, if they are still those of the freeze.
-async fn frozen_genotypes(site: &Site, freeze: &KnownFreeze) -> Result<Arc<Catalog>, Stop> {
-    let catalog = site.crew.catalog().await;
+/// Returns the site's manifest, or declines if its genotypes are no longer those of `freeze`.
+async fn frozen_genotypes(
+    site: &GatewayState,
+    freeze: &VerifiedFreeze,
+) -> Result<Arc<SiteManifest>, DeclineReason> {
+    let manifest = site.pool.manifest().await;
     let pinned = freeze
         .record
         .sites
         .index_of(&site.name)
         .and_then(|site_index| freeze.record.genotypes.get(site_index));
-    if pinned != Some(&seal(site, &catalog)) {
+    if pinned != Some(&genotype_fingerprint(site, &manifest)) {
         return Err("its genotypes or its key are no longer those of the freeze; \
                     put them back, or run `cofit freeze` and submit the scan again"
             .into());
     }
-    Ok(catalog)
+    Ok(manifest)
 }
 
-/// Every site's statement, of a type of fixed size, in site order. One that cannot be read is the default.
+/// Returns every site's value, in site order. `T` must always serialise to the same length. A value
+/// that cannot be decoded is replaced by the default.
 async fn gather<T: Serialize + DeserializeOwned + Default + Copy>(
     mine: T,
     sum: &mut impl SecureSum,

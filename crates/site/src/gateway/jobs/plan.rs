@@ -1,4 +1,5 @@
-//! Once for each scan and site set: settle the columns, admit them, and fit the null model.
+//! The planning job, which runs once for each scan and site set. It resolves the scan's columns,
+//! applies the disclosure rules to them, and fits the null model.
 
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
@@ -7,61 +8,72 @@ use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
 use cofit_regression::{NullFitError, NullModel, fit_null};
 
-use super::{KnownScan, Site, Stop, admission, conditioning, frozen_genotypes, gather};
-use crate::gateway::worker_pool::Catalog;
+use super::{
+    DeclineReason, GatewayState, VerifiedScan, admission, conditioning, frozen_genotypes, gather,
+};
+use crate::gateway::worker_pool::SiteManifest;
 
-/// The columns themselves, admission's weights, and its part for the archive.
+/// The copies of a scan's columns for which planning reserves memory: the columns themselves,
+/// admission's weights, and the copy for the history.
 const COPIES_OF_COLUMNS: usize = 3;
 
-pub async fn make(
-    site: &Site,
-    scan: &KnownScan,
+/// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
+/// verdict says so.
+///
+/// # Errors
+///
+/// Declines if the analyst did not request this site set, or if this site's own files are
+/// unreadable or no longer match the freeze.
+pub(super) async fn make(
+    site: &GatewayState,
+    scan: &VerifiedScan,
     sites: SiteSet,
     sum: &mut impl SecureSum,
-) -> Result<Plan, Stop> {
+) -> Result<Plan, DeclineReason> {
     if !scan.request.may_run_on(&sites) && Defence::AsRequested.is_enabled() {
         return Err("the analyst did not ask for this site set".into());
     }
-    let catalog = frozen_genotypes(site, &scan.freeze).await?;
-    let verdict = judge(site, scan, &catalog, &sites, sum).await?;
+    let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    let verdict = evaluate_request(site, scan, &manifest, &sites, sum).await?;
     Ok(Plan { scan: scan.digest, sites, verdict })
 }
 
-async fn judge(
-    site: &Site,
-    scan: &KnownScan,
-    catalog: &Catalog,
+/// Reaches the verdict on a scan together with the other sites.
+async fn evaluate_request(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
-) -> Result<Verdict, Stop> {
+) -> Result<Verdict, DeclineReason> {
     let (analysis, rules) = (&scan.request.analysis, &site.charter().rules);
-    let objections = sum.all_gather(objection(site, analysis).into_bytes()).await;
-    if let Some(objection) = objections.iter().find(|objection| !objection.is_empty()) {
-        return Ok(Verdict::Refused(String::from_utf8_lossy(objection).into()));
+    let refusals = sum.all_gather(disallowed_column(site, analysis).into_bytes()).await;
+    if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
+        return Ok(Verdict::Refused(String::from_utf8_lossy(refusal).into()));
     }
 
     let table = site.phenotypes();
-    let agreed = cofit_phenotypes::resolve_model(
+    let resolved = cofit_phenotypes::resolve_model(
         table.as_deref(),
         &site.name,
-        &catalog.people,
+        &manifest.samples,
         analysis,
         rules,
         sum,
     );
-    let recipe = match agreed.await {
-        Ok(recipe) => recipe,
-        Err(problem) => return Ok(Verdict::Failed(problem.to_string())),
+    let model = match resolved.await {
+        Ok(model) => model,
+        Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
     let columns =
-        table.and_then(|table| cofit_phenotypes::columns(&table, &catalog.people, &recipe));
+        table.and_then(|table| cofit_phenotypes::columns(&table, &manifest.samples, &model));
     let mut columns = columns.map_err(|e| e.to_string())?;
-    let _held = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
+    let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
     let (withdrawals, admissions, conditioning_means) =
-        match admit(site, scan, catalog, sites, &recipe, &mut columns, sum).await? {
+        match admit(site, scan, manifest, sites, &model, &mut columns, sum).await? {
             Ok(_) if scan.request.dry_run => {
-                return Ok(Verdict::Admissible(recipe.notices().into()));
+                return Ok(Verdict::Admissible(model.notices().into()));
             }
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
@@ -74,7 +86,7 @@ async fn judge(
     let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
     let contributing = sites.iter().zip(analyses_anybody);
     Ok(Verdict::Admitted(Box::new(Admitted {
-        recipe,
+        recipe: model,
         contributing: contributing.filter(|&(_, does)| does).map(|(s, _)| s.clone()).collect(),
         columns: digests,
         withdrawals,
@@ -85,51 +97,56 @@ async fn judge(
     })))
 }
 
-/// A conditioned scan is admitted twice: first without its variants, whose means it may then open,
-/// and again with them among the `columns`. A dry run opens nothing, so it stops after the first.
+/// Applies the disclosure rules, and returns the withdrawals, the admissions and the means of the
+/// conditioning variants. The inner error is a refusal on which all sites agree.
+///
+/// A conditioned scan is admitted twice: first without its conditioning variants, which allows
+/// their means to be revealed, and then with them among the `columns`. A dry run must not reveal
+/// those means, so it stops after the first.
 async fn admit(
-    site: &Site,
-    scan: &KnownScan,
-    catalog: &Catalog,
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
     sites: &SiteSet,
-    recipe: &ResolvedModel,
+    model: &ResolvedModel,
     columns: &mut Columns,
     sum: &mut impl SecureSum,
-) -> Result<Result<(Withdrawals, Admissions, Vec<f64>), String>, Stop> {
-    let (analysis, people) = (&scan.request.analysis, &catalog.people);
+) -> Result<Result<(Withdrawals, Admissions, Vec<f64>), String>, DeclineReason> {
+    let (analysis, samples) = (&scan.request.analysis, &manifest.samples);
     let (withdrawals, admissions) =
-        match admission::of_scan(site, scan, people, sites, recipe, columns, sum).await? {
+        match admission::of_scan(site, scan, samples, sites, model, columns, sum).await? {
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Err(refusal.to_string())),
         };
     if analysis.conditioning.is_empty() || scan.request.dry_run {
         return Ok(Ok((withdrawals, admissions, Vec::new())));
     }
-    let is_closed = |&&NamedVariant { variant, .. }: &&NamedVariant| {
+    let is_withheld = |&&NamedVariant { variant, .. }: &&NamedVariant| {
         !admission::allows(site, scan, sites, &admissions, variant)
             || admissions.scan.has_wide_gaps(&scan.freeze.record.census, variant)
     };
-    let means = match analysis.conditioning.iter().find(is_closed) {
-        Some(closed) => Err(closed),
-        None => conditioning::pool_means(site, catalog, analysis, columns, sum).await,
+    let means = match analysis.conditioning.iter().find(is_withheld) {
+        Some(withheld) => Err(withheld),
+        None => conditioning::pool_means(site, manifest, analysis, columns, sum).await,
     };
     let means = match means {
         Ok(means) => means,
         Err(NamedVariant { name, .. }) => {
             return Ok(Err(format!(
                 "variant {name} has too few carriers or too many missing calls to be a covariate; \
-                 condition on a commoner one that is linked to it"
+                 condition on a more common one that is linked to it"
             )));
         }
     };
-    conditioning::add_covariates(site, catalog, analysis, &means, columns).await;
-    Ok(match admission::of_scan(site, scan, people, sites, recipe, columns, sum).await? {
+    conditioning::add_covariates(site, manifest, analysis, &means, columns).await;
+    Ok(match admission::of_scan(site, scan, samples, sites, model, columns, sum).await? {
         Ok((again, admissions)) if again == withdrawals => Ok((withdrawals, admissions, means)),
         Ok(_) => Err("somebody withdrew while the scan was being admitted; submit it again".into()),
         Err(refusal) => Err(refusal.to_string()),
     })
 }
 
+/// Fits the genome-wide null model, and one for each of the analysis's segments.
 async fn fit_nulls(
     analysis: &Analysis,
     columns: &Columns,
@@ -143,8 +160,9 @@ async fn fit_nulls(
     Ok((whole, segments))
 }
 
-/// Empty, unless the scan uses a column that this site has not cleared.
-pub fn objection(site: &Site, analysis: &Analysis) -> String {
+/// Returns a refusal that names the first column of `analysis` that this site does not allow, or an
+/// empty string if it allows them all.
+pub(super) fn disallowed_column(site: &GatewayState, analysis: &Analysis) -> String {
     let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
     let mut used = analysis.columns().chain(&analysis.offsets);
     used.find(|column| !allowed.contains(column)).map_or_else(String::new, |column| {
@@ -155,10 +173,15 @@ pub fn objection(site: &Site, analysis: &Analysis) -> String {
     })
 }
 
-/// Keyed and tied to the scan, so that it shows nobody what the columns are, or that they changed.
-pub fn columns_digest(site: &Site, scan: &KnownScan, columns: &Columns) -> Digest {
+/// Returns the digest by which a plan pins this site's columns. It is keyed and specific to the
+/// scan, so that nobody else learns what the columns are, or whether they changed between scans.
+pub(super) fn columns_digest(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    columns: &Columns,
+) -> Digest {
     let numbers: Vec<_> =
         columns.numbers().map(|values| Digest::of("cofit column", values)).collect();
-    let plain = Digest::of("cofit columns", &(scan.digest, &columns.analysed, numbers));
-    site.identity().keyed_digest("cofit columns", &plain.0)
+    let unkeyed = Digest::of("cofit columns", &(scan.digest, &columns.analysed, numbers));
+    site.identity().keyed_digest("cofit columns", &unkeyed.0)
 }

@@ -1,7 +1,9 @@
-//! Keeps the scans on one batch in step, so that one order serves them all.
+//! Coalesces the tasks of concurrent scans on the same batch, so that one request serves them all.
 //!
-//! Each scan has its own rounds, and they end a little apart. An idle worker would take the first
-//! task that came, and decode the chunk again for the next. So tasks wait for their companions.
+//! Each scan runs its own rounds, and they end at slightly different times. An idle worker would
+//! take the first scan's task alone, and then decode the same chunk again for the next. A coalescer
+//! therefore holds tasks back until every job on the batch has submitted its own, or until
+//! [`MAX_DELAY`] has passed. `journal/shared-pass.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -10,116 +12,129 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// A coordinator starts the scans' jobs on a batch within about this long.
-pub const GATHERING: Duration = Duration::from_millis(25);
-/// A companion that takes longer may be waiting for a lost site.
-const PATIENCE: Duration = Duration::from_millis(400);
+/// How long a new coalescer waits for more jobs to join. A coordinator starts all scans' jobs on a
+/// batch within about this time. Set by hand, and checked by counting the scans in each
+/// request.
+pub(super) const JOIN_WINDOW: Duration = Duration::from_millis(25);
+/// How long tasks are held back for another job, which may be waiting for a lost site. Set by
+/// hand, and checked by the same count.
+const MAX_DELAY: Duration = Duration::from_millis(400);
 
-/// By batch.
-pub struct Companies<T>(Mutex<BTreeMap<u32, Weak<Company<T>>>>);
+/// The coalescer of each batch that is in progress, by batch number.
+pub(super) struct Coalescers<T>(Mutex<BTreeMap<u32, Weak<Coalescer<T>>>>);
 
-struct Company<T> {
-    /// From when it is taken that nobody else will join.
-    complete: Instant,
-    muster: Mutex<Muster<T>>,
-    send_off: Box<dyn Fn(Vec<T>) + Send + Sync>,
+/// Collects the tasks of the jobs on one batch, and passes them to `on_flush` together.
+struct Coalescer<T> {
+    /// The time after which the coalescer assumes that no more jobs will join.
+    join_deadline: Instant,
+    state: Mutex<CoalescerState<T>>,
+    on_flush: Box<dyn Fn(Vec<T>) + Send + Sync>,
 }
 
-struct Muster<T> {
-    /// The companions that are busy with their sums, and will be back with more errands.
+struct CoalescerState<T> {
+    /// The number of jobs that are busy with a secure sum and will submit more tasks. A job that is
+    /// waiting for the workers is not counted, so that it can catch up in the next round.
     expected: usize,
+    /// The tasks that have been submitted since the last flush.
     held: Vec<T>,
-    departures: u64,
+    /// The number of flushes so far, from which a job can tell whether its tasks are still held.
+    flushes: u64,
 }
 
-/// One job's place in a company.
-pub struct Companion<T> {
-    company: Arc<Company<T>>,
+/// One job's membership of a coalescer. Once it is dropped, the others no longer wait for that job.
+pub(super) struct CoalescerHandle<T> {
+    coalescer: Arc<Coalescer<T>>,
+    /// Whether this job is counted in [`CoalescerState::expected`].
     is_expected: bool,
 }
 
-impl<T> Default for Companies<T> {
+impl<T> Default for Coalescers<T> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<T> Companies<T> {
-    /// A job without a `batch` goes alone. The first to join says how long the others have.
-    pub fn join(
+impl<T> Coalescers<T> {
+    /// Adds a job to the coalescer of `batch`, or gives it one of its own if `batch` is `None`.
+    /// Only the first job's `join_window` and `on_flush` are used.
+    pub(super) fn join(
         &self,
         batch: Option<u32>,
-        gathering: Duration,
-        send_off: impl Fn(Vec<T>) + Send + Sync + 'static,
-    ) -> Companion<T> {
-        let mut companies = self.0.lock().expect("no holder panicked");
-        companies.retain(|_, company| company.strong_count() > 0);
-        let known = batch.and_then(|batch| companies.get(&batch)?.upgrade());
-        let company = known.unwrap_or_else(|| {
-            Arc::new(Company {
-                complete: Instant::now() + gathering,
-                muster: Mutex::new(Muster { expected: 0, held: Vec::new(), departures: 0 }),
-                send_off: Box::new(send_off),
+        join_window: Duration,
+        on_flush: impl Fn(Vec<T>) + Send + Sync + 'static,
+    ) -> CoalescerHandle<T> {
+        let mut coalescers = self.0.lock().expect("no holder panicked");
+        coalescers.retain(|_, coalescer| coalescer.strong_count() > 0);
+        let known = batch.and_then(|batch| coalescers.get(&batch)?.upgrade());
+        let coalescer = known.unwrap_or_else(|| {
+            Arc::new(Coalescer {
+                join_deadline: Instant::now() + join_window,
+                state: Mutex::new(CoalescerState { expected: 0, held: Vec::new(), flushes: 0 }),
+                on_flush: Box::new(on_flush),
             })
         });
-        companies.extend(batch.map(|batch| (batch, Arc::downgrade(&company))));
-        company.muster().expected += 1;
-        Companion { company, is_expected: true }
+        coalescers.extend(batch.map(|batch| (batch, Arc::downgrade(&coalescer))));
+        coalescer.state().expected += 1;
+        CoalescerHandle { coalescer, is_expected: true }
     }
 }
 
-impl<T> Company<T> {
-    fn muster(&self) -> MutexGuard<'_, Muster<T>> {
-        self.muster.lock().expect("no holder panicked")
+impl<T> Coalescer<T> {
+    fn state(&self) -> MutexGuard<'_, CoalescerState<T>> {
+        self.state.lock().expect("no holder panicked")
     }
 
-    fn depart_if(&self, is_time: impl FnOnce(&Muster<T>) -> bool) {
-        let mut muster = self.muster();
-        if !muster.held.is_empty() && is_time(&muster) {
-            muster.departures += 1;
-            (self.send_off)(std::mem::take(&mut muster.held));
+    fn flush_if(&self, should_flush: impl FnOnce(&CoalescerState<T>) -> bool) {
+        let mut state = self.state();
+        if !state.held.is_empty() && should_flush(&state) {
+            state.flushes += 1;
+            (self.on_flush)(std::mem::take(&mut state.held));
         }
     }
 
-    fn depart_if_all_here(&self) {
-        self.depart_if(|muster| muster.expected == 0 && Instant::now() >= self.complete);
+    fn flush_if_complete(&self) {
+        self.flush_if(|state| state.expected == 0 && Instant::now() >= self.join_deadline);
     }
 }
 
-impl<T> Companion<T> {
-    /// Sends the `errands` off with the others', and waits for their `answers`.
-    pub async fn go<A>(&mut self, errands: Vec<T>, answers: impl Future<Output = A>) -> A {
-        let company = self.company.clone();
-        let departures = {
-            let mut muster = company.muster();
-            muster.held.extend(errands);
-            muster.expected -= usize::from(std::mem::take(&mut self.is_expected));
-            muster.departures
+impl<T> CoalescerHandle<T> {
+    /// Submits `tasks` to be flushed with those of the other jobs, and waits for their `results`.
+    ///
+    /// # Cancel safety
+    ///
+    /// If the future is dropped, the tasks stay in the coalescer and go out with its next flush.
+    pub(super) async fn submit<A>(&mut self, tasks: Vec<T>, results: impl Future<Output = A>) -> A {
+        let coalescer = self.coalescer.clone();
+        let flushes = {
+            let mut state = coalescer.state();
+            state.held.extend(tasks);
+            state.expected -= usize::from(std::mem::take(&mut self.is_expected));
+            state.flushes
         };
-        let keeping_time = async {
-            if Instant::now() < company.complete {
-                sleep_until(company.complete).await;
+        let timer = async {
+            if Instant::now() < coalescer.join_deadline {
+                sleep_until(coalescer.join_deadline).await;
             }
-            company.depart_if_all_here();
-            sleep(PATIENCE).await;
-            company.depart_if(|muster| muster.departures == departures);
+            coalescer.flush_if_complete();
+            sleep(MAX_DELAY).await;
+            coalescer.flush_if(|state| state.flushes == flushes);
             pending().await
         };
-        let answers = tokio::select! {
+        let results = tokio::select! {
             biased;
-            never = keeping_time => never,
-            answers = answers => answers,
+            never = timer => never,
+            results = results => results,
         };
-        company.muster().expected += 1;
+        coalescer.state().expected += 1;
         self.is_expected = true;
-        answers
+        results
     }
 }
 
-impl<T> Drop for Companion<T> {
+impl<T> Drop for CoalescerHandle<T> {
     fn drop(&mut self) {
-        self.company.muster().expected -= usize::from(self.is_expected);
-        self.company.depart_if_all_here();
+        self.coalescer.state().expected -= usize::from(self.is_expected);
+        self.coalescer.flush_if_complete();
     }
 }
 
@@ -129,49 +144,49 @@ mod tests {
 
     use super::*;
 
-    type Departures = UnboundedReceiver<Vec<char>>;
+    type Flushes = UnboundedReceiver<Vec<char>>;
 
-    fn join<const N: usize>(batches: [Option<u32>; N]) -> ([Companion<char>; N], Departures) {
-        let (companies, (sender, departures)) = (Companies::default(), unbounded_channel());
+    fn join<const N: usize>(batches: [Option<u32>; N]) -> ([CoalescerHandle<char>; N], Flushes) {
+        let (coalescers, (sender, flushes)) = (Coalescers::default(), unbounded_channel());
         let join = |batch| {
             let sender = sender.clone();
-            companies.join(batch, GATHERING, move |errands| drop(sender.send(errands)))
+            coalescers.join(batch, JOIN_WINDOW, move |tasks| drop(sender.send(tasks)))
         };
-        (batches.map(join), departures)
+        (batches.map(join), flushes)
     }
 
-    fn hand_in(mut companion: Companion<char>, errand: char, after: Duration) {
+    fn submit_after(mut handle: CoalescerHandle<char>, task: char, after: Duration) {
         tokio::spawn(async move {
             sleep(after).await;
-            companion.go(vec![errand], pending::<()>()).await;
+            handle.submit(vec![task], pending::<()>()).await;
         });
     }
 
     #[tokio::test(start_paused = true)]
-    async fn errands_on_one_batch_leave_together_and_others_do_not_wait() {
-        let ([a, b, c, d], mut departures) = join([Some(7), Some(7), Some(8), None]);
-        hand_in(a, 'a', Duration::ZERO);
-        hand_in(b, 'b', PATIENCE / 2);
-        hand_in(c, 'c', PATIENCE / 8);
-        hand_in(d, 'd', PATIENCE / 4);
+    async fn tasks_of_one_batch_are_flushed_together_and_others_do_not_wait() {
+        let ([a, b, c, d], mut flushes) = join([Some(7), Some(7), Some(8), None]);
+        submit_after(a, 'a', Duration::ZERO);
+        submit_after(b, 'b', MAX_DELAY / 2);
+        submit_after(c, 'c', MAX_DELAY / 8);
+        submit_after(d, 'd', MAX_DELAY / 4);
         for expected in [&['c'][..], &['d'], &['a', 'b']] {
-            assert_eq!(departures.recv().await.unwrap(), expected);
+            assert_eq!(flushes.recv().await.unwrap(), expected);
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_companion_that_has_finished_is_not_waited_for() {
-        let (([a, b], mut departures), start) = (join([Some(7); 2]), Instant::now());
-        hand_in(a, 'a', Duration::ZERO);
-        sleep(PATIENCE / 2).await;
+    async fn a_finished_job_is_not_waited_for() {
+        let (([a, b], mut flushes), start) = (join([Some(7); 2]), Instant::now());
+        submit_after(a, 'a', Duration::ZERO);
+        sleep(MAX_DELAY / 2).await;
         drop(b);
-        assert_eq!((departures.recv().await.unwrap(), start.elapsed()), (vec!['a'], PATIENCE / 2));
+        assert_eq!((flushes.recv().await.unwrap(), start.elapsed()), (vec!['a'], MAX_DELAY / 2));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_companion_that_is_stuck_only_delays() {
-        let ([a, _stuck], mut departures) = join([Some(7); 2]);
-        hand_in(a, 'a', Duration::ZERO);
-        assert_eq!(departures.recv().await.unwrap(), ['a']);
+    async fn a_stuck_job_only_delays_the_others() {
+        let ([a, _stuck], mut flushes) = join([Some(7); 2]);
+        submit_after(a, 'a', Duration::ZERO);
+        assert_eq!(flushes.recv().await.unwrap(), ['a']);
     }
 }

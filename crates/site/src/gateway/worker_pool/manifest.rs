@@ -1,27 +1,34 @@
+//! Works out which genotypes a site has, from the inventories of its workers' stores.
+
 use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::Inventory;
 
 use crate::worker::messages::PinnedChunk;
 
-/// A site's whole set of genotypes, pieced together from what its workers can read.
-pub struct Catalog {
+/// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
+pub(crate) struct SiteManifest {
+    /// The digest of the variant list against which the genotypes were imported.
     pub list: Digest,
+    /// The number of variants in that list.
     pub variants: u32,
-    pub people: Vec<String>,
-    /// Of all of the above, and of every chunk.
+    /// The sample ids, in the order of the genotypes.
+    pub samples: Vec<String>,
+    /// A digest of the other fields and of every chunk's contents.
     pub digest: Digest,
     chunks: Vec<PinnedChunk>,
 }
 
-/// What one worker can read.
-pub struct Holding {
+/// Describes the genotypes that one worker can read.
+pub(crate) struct WorkerInventory {
+    /// The inventory of the worker's store, with its chunks sorted.
     pub inventory: Inventory,
-    /// Shards fit together only if they have the same variant list and the same people.
+    /// A digest of the variant list and the samples. Shards can be combined only if it is equal.
     cohort: Digest,
 }
 
-impl Holding {
-    pub fn new(mut inventory: Inventory) -> Self {
+impl WorkerInventory {
+    /// Wraps the inventory that a worker sent when it joined.
+    pub(crate) fn new(mut inventory: Inventory) -> Self {
         inventory.chunks.sort_unstable();
         let cohort = Digest::of(
             "cofit cohort",
@@ -31,38 +38,54 @@ impl Holding {
     }
 }
 
-impl Catalog {
-    /// Where holdings disagree the later one counts, since a fresh import restarts its workers.
-    /// A wrong choice costs only time: a scan runs on no genotypes but its freeze's.
-    pub fn assemble(holdings: &[&Holding]) -> Option<Self> {
-        holdings.iter().rev().find_map(|pattern| {
-            let Inventory { list, variants, sample_ids: people, .. } = &pattern.inventory;
-            let alike = holdings.iter().filter(|holding| holding.cohort == pattern.cohort);
+impl SiteManifest {
+    /// Combines the inventories of `workers`, given in the order in which they joined. Returns
+    /// `None` if no compatible set of them covers every chunk.
+    ///
+    /// Where they disagree, the later worker wins, because a new import restarts its workers. A
+    /// wrong choice costs only time, since a scan runs only on the genotypes that its freeze pins.
+    pub(crate) fn assemble(workers: &[&WorkerInventory]) -> Option<Self> {
+        workers.iter().rev().find_map(|reference| {
+            let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
+            let compatible = workers.iter().filter(|worker| worker.cohort == reference.cohort);
             let wanted = variants.div_ceil(CHUNK_VARIANTS) as usize;
-            if alike.clone().map(|holding| holding.inventory.chunks.len()).sum::<usize>() < wanted {
+            if compatible.clone().map(|worker| worker.inventory.chunks.len()).sum::<usize>()
+                < wanted
+            {
                 return None;
             }
             let mut chunks = vec![None; wanted];
-            for &(number, digest) in alike.flat_map(|holding| &holding.inventory.chunks) {
+            for &(number, digest) in compatible.flat_map(|worker| &worker.inventory.chunks) {
                 *chunks.get_mut(number as usize)? = Some(PinnedChunk { number, digest });
             }
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
-            let digest = Digest::of("cofit genotypes", &(pattern.cohort, &chunks));
-            Some(Self { list: *list, variants: *variants, people: people.clone(), digest, chunks })
+            let digest = Digest::of("cofit genotypes", &(reference.cohort, &chunks));
+            Some(Self {
+                list: *list,
+                variants: *variants,
+                samples: samples.clone(),
+                digest,
+                chunks,
+            })
         })
     }
 
-    pub fn is_readable_from(&self, holdings: &[&Holding]) -> bool {
-        self.chunks
-            .iter()
-            .all(|chunk| holdings.iter().any(|holding| chunk.is_in(&holding.inventory)))
+    /// Returns whether every chunk can be read by at least one of `workers`.
+    pub(crate) fn is_readable_from(&self, workers: &[&WorkerInventory]) -> bool {
+        self.chunks.iter().all(|chunk| workers.iter().any(|worker| chunk.is_in(&worker.inventory)))
     }
 
-    pub fn chunks(&self) -> &[PinnedChunk] {
+    /// Returns every chunk, in order.
+    pub(crate) fn chunks(&self) -> &[PinnedChunk] {
         &self.chunks
     }
 
-    pub fn chunk(&self, number: u32) -> PinnedChunk {
+    /// Returns the chunk with this number.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the variant list has no such chunk.
+    pub(crate) fn chunk(&self, number: u32) -> PinnedChunk {
         self.chunks[number as usize]
     }
 }

@@ -1,4 +1,9 @@
-//! The gateway's side of its workers: who can read what, and who does which task.
+//! The gateway's pool of workers, through which jobs read the site's genotypes.
+//!
+//! Jobs submit tasks through a [`WorkerPool`]. The tasks of concurrent scans are first brought
+//! together by the [`coalescer`]. The [`scheduler`] then answers them from the
+//! [`partial_sum_cache`], or puts them in the [`queue`] until a worker is free. The [`manifest`]
+//! says which genotypes the workers hold between them.
 
 mod coalescer;
 mod manifest;
@@ -18,92 +23,115 @@ use cofit_transport::{Frame, Link, handshake};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-use coalescer::{Companies, Companion, GATHERING};
-pub use manifest::Catalog;
-use partial_sum_cache::Recall;
-use scheduler::{Errand, Event, Foreman, Work};
+use coalescer::{CoalescerHandle, Coalescers, JOIN_WINDOW};
+pub(super) use manifest::SiteManifest;
+use partial_sum_cache::PartialSumCache;
+use scheduler::{PendingTask, PoolEvent, Scheduler, TaskKind};
 
 use crate::StoreImporter;
-use crate::worker::messages::{DesignId, FRAME_LIMIT, Output, PinnedChunk, Query, ToWorker};
+use crate::worker::messages::{ChunkQuery, DesignId, PinnedChunk, TaskOutput, ToWorker};
+use crate::worker_link::{MAX_FRAME_BYTES, WorkerId};
 
-/// A handle on all of a site's workers. Work that is handed in waits until someone has done it.
+/// A handle on all of a site's workers.
+///
+/// Its methods never fail: a task waits until some worker has done it, however many leave or fail
+/// first. Dropping a method's future cancels its tasks.
 #[derive(Clone)]
-pub struct Crew {
-    events: mpsc::UnboundedSender<Event>,
-    catalog: watch::Receiver<Option<Arc<Catalog>>>,
+pub(super) struct WorkerPool {
+    events: mpsc::UnboundedSender<PoolEvent>,
+    manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
-    recall: Arc<Mutex<Recall>>,
+    cache: Arc<Mutex<PartialSumCache>>,
+    /// The source of design ids and of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
-    companies: Arc<Companies<Errand>>,
-    /// Each model holds a weak copy, so this counts them.
+    coalescers: Arc<Coalescers<PendingTask>>,
+    /// Counts the live models, each of which holds a weak reference to it.
     models: Arc<()>,
 }
 
-/// A scan's model at this site, with the frame that tells a worker its design.
-pub struct SharedModel {
+/// A scan's model at this site, in a form that batch jobs and the scheduler can share.
+pub(super) struct SharedModel {
+    /// The model, without the design's values, which only the workers need.
     pub model: SiteModel,
-    pub catalog: Arc<Catalog>,
-    /// The plan's digest. It outlasts links and epochs, and so keys what is recalled.
+    /// The genotypes that the model's samples belong to.
+    pub manifest: Arc<SiteManifest>,
+    /// The plan's digest. It stays the same across links and epochs, so it is part of each cache
+    /// key.
     plan: Digest,
     id: DesignId,
+    /// The serialised message that gives a worker the design.
     frame: Frame,
-    _counted: Weak<()>,
+    _model_count: Weak<()>,
 }
 
-impl Crew {
-    /// The handle, and the future that must run for it to do anything.
-    pub fn new(
-        arrivals: mpsc::Receiver<Link>,
+impl WorkerPool {
+    /// Creates a pool of the workers whose links arrive on `links`. Returns the handle, and the
+    /// future that must be running for any task to be done.
+    pub(super) fn new(
+        links: mpsc::Receiver<Link>,
         importer: Option<Arc<StoreImporter>>,
     ) -> (Self, impl Future<Output = ()>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let foreman = Foreman::new(importer);
-        (foreman.crew(events.clone()), async move {
-            tokio::join!(biased; foreman.run(inbox), welcome(arrivals, events));
+        let scheduler = Scheduler::new(importer);
+        (scheduler.pool(events.clone()), async move {
+            tokio::join!(biased; scheduler.run(inbox), accept_workers(links, events));
         })
     }
 
-    pub fn capacity(&self) -> watch::Receiver<u32> {
+    /// Returns a receiver of the workers' total number of threads, which is zero while they cannot
+    /// read all of the site's genotypes.
+    pub(super) fn capacity(&self) -> watch::Receiver<u32> {
         self.capacity.clone()
     }
 
-    /// Waits until the workers have shown every chunk.
-    pub async fn catalog(&self) -> Arc<Catalog> {
-        let mut catalog = self.catalog.clone();
-        let known = catalog.wait_for(Option::is_some).await.ok().and_then(|c| c.clone());
-        or_wait(known).await
+    /// Returns the site's latest manifest. It first waits until the workers have covered every
+    /// chunk once.
+    pub(super) async fn manifest(&self) -> Arc<SiteManifest> {
+        let mut manifest = self.manifest.clone();
+        let known = manifest.wait_for(Option::is_some).await.ok().and_then(|c| c.clone());
+        or_pending(known).await
     }
 
-    pub fn share(
+    /// Prepares a model of the plan with the digest `plan` for use by tasks. A worker is sent the
+    /// design with its first such task, and is told to forget it once the result has been dropped.
+    pub(super) fn register_model(
         &self,
         plan: Digest,
-        catalog: Arc<Catalog>,
+        manifest: Arc<SiteManifest>,
         mut model: SiteModel,
     ) -> Arc<SharedModel> {
-        let id = self.next_serial();
+        let id = DesignId(self.next_serial());
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
         model.drop_design_values();
-        let _counted = Arc::downgrade(&self.models);
-        Arc::new(SharedModel { model, catalog, plan, id, frame, _counted })
+        let _model_count = Arc::downgrade(&self.models);
+        Arc::new(SharedModel { model, manifest, plan, id, frame, _model_count })
     }
 
-    /// Earlier shifts are served first, and those on the same `batch` of the pass together.
-    pub fn shift(&self, batch: Option<u32>) -> Shift {
-        let may_have_company = batch.is_some() && Arc::weak_count(&self.models) != 1;
-        let gathering = if may_have_company { GATHERING } else { Duration::ZERO };
+    /// Starts the session of one batch job. Earlier sessions are served first, and those with the
+    /// same `batch` number have their tasks coalesced.
+    pub(super) fn start_batch(&self, batch: Option<u32>) -> BatchSession {
+        let may_coalesce = batch.is_some() && Arc::weak_count(&self.models) != 1;
+        let join_window = if may_coalesce { JOIN_WINDOW } else { Duration::ZERO };
         let events = self.events.clone();
-        let send_off = move |errands| drop(events.send(Event::Errands(errands)));
-        let companion = self.companies.join(batch, gathering, send_off);
-        Shift { crew: self.clone(), companion, age: self.next_serial(), keys: Vec::new() }
+        let on_flush = move |tasks| drop(events.send(PoolEvent::Tasks(tasks)));
+        let coalescer = self.coalescers.join(batch, join_window, on_flush);
+        BatchSession {
+            pool: self.clone(),
+            coalescer,
+            priority: self.next_serial(),
+            cache_keys: Vec::new(),
+        }
     }
 
-    pub async fn summaries(&self, catalog: &Catalog) -> Vec<VariantSummary> {
-        let age = self.next_serial();
+    /// Returns the summary of every variant in `manifest`, in order.
+    pub(super) async fn summaries(&self, manifest: &SiteManifest) -> Vec<VariantSummary> {
+        let priority = self.next_serial();
         let mut summaries = Vec::new();
-        for chunks in catalog.chunks().chunks(1024) {
-            let work = chunks.iter().map(|&chunk| (chunk, Work::Describe(Query::Summary)));
-            for output in self.hand_in(age, work.collect()).await {
-                if let Output::Summary(summary) = output {
+        for chunks in manifest.chunks().chunks(1024) {
+            let tasks =
+                chunks.iter().map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Summary)));
+            for output in self.submit(priority, tasks.collect()).await {
+                if let TaskOutput::Summary(summary) = output {
                     summaries.extend(summary);
                 }
             }
@@ -111,32 +139,40 @@ impl Crew {
         summaries
     }
 
-    /// Who lacks a call at each of `variants`, which are ascending.
-    pub async fn uncalled(&self, catalog: &Catalog, variants: &[VariantIndex]) -> Vec<Uncalled> {
+    /// Returns the samples with a missing call at each of `variants`, which must be ascending.
+    pub(super) async fn uncalled(
+        &self,
+        manifest: &SiteManifest,
+        variants: &[VariantIndex],
+    ) -> Vec<Uncalled> {
         let by_chunk = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
-        let work = by_chunk.map(|variants| {
+        let tasks = by_chunk.map(|variants| {
             (
-                catalog.chunk(variants[0] / CHUNK_VARIANTS),
-                Work::Describe(Query::Uncalled(variants.into())),
+                manifest.chunk(variants[0] / CHUNK_VARIANTS),
+                TaskKind::Describe(ChunkQuery::Uncalled(variants.into())),
             )
         });
-        let sets = |output| if let Output::Uncalled(sets) = output { sets } else { Vec::new() };
-        self.hand_in(self.next_serial(), work.collect()).await.into_iter().flat_map(sets).collect()
+        let sets = |output| if let TaskOutput::Uncalled(sets) = output { sets } else { Vec::new() };
+        self.submit(self.next_serial(), tasks.collect()).await.into_iter().flat_map(sets).collect()
     }
 
-    /// Everybody's dosages of one variant, NaN where missing.
-    pub async fn dosages(&self, catalog: &Catalog, variant: VariantIndex) -> Vec<f64> {
-        let work =
-            (catalog.chunk(variant / CHUNK_VARIANTS), Work::Describe(Query::Dosages(variant)));
-        match self.hand_in(self.next_serial(), vec![work]).await.pop() {
-            Some(Output::Dosages(dosages)) => dosages,
-            _ => unreachable!("the foreman checks every output against its work"),
+    /// Returns every sample's dosage of `variant`, with NaN for a missing call.
+    pub(super) async fn dosages(&self, manifest: &SiteManifest, variant: VariantIndex) -> Vec<f64> {
+        let tasks = (
+            manifest.chunk(variant / CHUNK_VARIANTS),
+            TaskKind::Describe(ChunkQuery::Dosages(variant)),
+        );
+        match self.submit(self.next_serial(), vec![tasks]).await.pop() {
+            Some(TaskOutput::Dosages(dosages)) => dosages,
+            _ => unreachable!("the scheduler checks every output against its task"),
         }
     }
 
-    async fn hand_in(&self, age: u64, work: Vec<(PinnedChunk, Work)>) -> Vec<Output> {
-        let (errands, outputs) = errands(age, work);
-        drop(self.events.send(Event::Errands(errands)));
+    /// Sends tasks straight to the scheduler, without coalescing, and returns their outputs in
+    /// order.
+    async fn submit(&self, priority: u64, tasks: Vec<(PinnedChunk, TaskKind)>) -> Vec<TaskOutput> {
+        let (tasks, outputs) = pending_tasks(priority, tasks);
+        drop(self.events.send(PoolEvent::Tasks(tasks)));
         outputs.await
     }
 
@@ -145,96 +181,106 @@ impl Crew {
     }
 }
 
-fn errands(
-    age: u64,
-    work: Vec<(PinnedChunk, Work)>,
-) -> (Vec<Errand>, impl Future<Output = Vec<Output>>) {
-    let errand = |(chunk, work)| {
+/// Gives each task a reply channel. Returns the tasks, and a future of their outputs in order.
+fn pending_tasks(
+    priority: u64,
+    tasks: Vec<(PinnedChunk, TaskKind)>,
+) -> (Vec<PendingTask>, impl Future<Output = Vec<TaskOutput>>) {
+    let pending_task = |(chunk, kind)| {
         let (reply, output) = oneshot::channel();
-        (Errand { age, chunk, work, reply }, output)
+        (PendingTask { priority, chunk, kind, reply }, output)
     };
-    let (errands, pending): (Vec<_>, Vec<_>) = work.into_iter().map(errand).unzip();
-    (errands, async {
+    let (tasks, pending): (Vec<_>, Vec<_>) = tasks.into_iter().map(pending_task).unzip();
+    (tasks, async {
         let mut outputs = Vec::with_capacity(pending.len());
         for output in pending {
-            outputs.push(or_wait(output.await.ok()).await);
+            outputs.push(or_pending(output.await.ok()).await);
         }
         outputs
     })
 }
 
-/// The foreman goes away only when the gateway shuts down, which drops whoever waits here too.
-async fn or_wait<T>(value: Option<T>) -> T {
+/// Returns the value, or never returns if there is none.
+///
+/// A value is missing only if the scheduler has stopped. That happens when the gateway shuts down,
+/// which also drops the caller.
+async fn or_pending<T>(value: Option<T>) -> T {
     match value {
         Some(value) => value,
         None => std::future::pending().await,
     }
 }
 
-/// The crew as one batch job sees it.
-pub struct Shift {
-    crew: Crew,
-    companion: Companion<Errand>,
-    age: u64,
-    keys: Vec<Digest>,
+/// One batch job's use of the pool.
+pub(super) struct BatchSession {
+    pool: WorkerPool,
+    coalescer: CoalescerHandle<PendingTask>,
+    priority: u64,
+    /// The keys under which the results of this job's tasks are cached.
+    cache_keys: Vec<Digest>,
 }
 
-/// A shift, while it works with one model.
-struct Fitting<'a>(&'a mut Shift, &'a Arc<SharedModel>);
+/// A batch session that is bound to one model, which is how the regression sees the workers.
+struct ModelSession<'a>(&'a mut BatchSession, &'a Arc<SharedModel>);
 
-impl Shift {
-    pub fn workers<'a>(&'a mut self, model: &'a Arc<SharedModel>) -> impl Workers + 'a {
-        Fitting(self, model)
+impl BatchSession {
+    /// Returns the workers that run this job's tasks under `model`.
+    pub(super) fn workers<'a>(&'a mut self, model: &'a Arc<SharedModel>) -> impl Workers + 'a {
+        ModelSession(self, model)
     }
 
-    /// The batch is done, so its partial sums need not be kept for a rerun.
-    pub fn finish(self) {
-        let mut recall = self.crew.recall.lock().expect("no holder panicked");
-        self.keys.iter().for_each(|key| recall.forget(key));
+    /// Ends a completed batch, and drops its cached partial sums. A session that is dropped instead
+    /// leaves them in the cache for the batch's next attempt.
+    pub(super) fn finish(self) {
+        let mut cache = self.pool.cache.lock().expect("no holder panicked");
+        self.cache_keys.iter().for_each(|key| cache.remove(key));
     }
 }
 
-impl Workers for Fitting<'_> {
+impl Workers for ModelSession<'_> {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        let Self(shift, model) = self;
-        let work = tasks.into_iter().map(|task| {
+        let Self(session, model) = self;
+        let tasks = tasks.into_iter().map(|task| {
             let key = Digest::of("cofit task", &(model.plan, &task));
-            shift.keys.push(key);
-            (model.catalog.chunk(task.chunk()), Work::Fit { model: model.clone(), task, key })
+            session.cache_keys.push(key);
+            (model.manifest.chunk(task.chunk()), TaskKind::Fit { model: model.clone(), task, key })
         });
-        let (errands, outputs) = errands(shift.age, work.collect());
-        let outputs = shift.companion.go(errands, outputs).await;
+        let (tasks, outputs) = pending_tasks(session.priority, tasks.collect());
+        let outputs = session.coalescer.submit(tasks, outputs).await;
         let partials = |output| match output {
-            Output::Partials(partials) => partials,
-            _ => unreachable!("the foreman checks every output against its work"),
+            TaskOutput::Partials(partials) => partials,
+            _ => unreachable!("the scheduler checks every output against its task"),
         };
         outputs.into_iter().map(partials).collect()
     }
 }
 
-async fn welcome(mut arrivals: mpsc::Receiver<Link>, events: mpsc::UnboundedSender<Event>) {
+/// Numbers each worker that connects, and spawns the task that reads its link.
+async fn accept_workers(mut links: mpsc::Receiver<Link>, events: mpsc::UnboundedSender<PoolEvent>) {
     let mut workers = JoinSet::new();
-    for worker in 0.. {
-        let Some(mut link) = arrivals.recv().await else { return };
+    for worker in (0..).map(WorkerId) {
+        let Some(mut link) = links.recv().await else { return };
         while workers.try_join_next().is_some() {}
         let events = events.clone();
         workers.spawn(async move {
-            let Err(trouble) = listen(worker, &mut link, &events).await;
-            tracing::info!(worker, "a worker left: {trouble}");
-            drop(events.send(Event::Left(worker)));
+            let Err(error) = forward_responses(worker, &mut link, &events).await;
+            tracing::info!(worker = worker.0, "a worker left: {error}");
+            drop(events.send(PoolEvent::Left(worker)));
         });
     }
 }
 
-async fn listen(
-    worker: u64,
+/// Completes the handshake with a worker, and passes its messages to the scheduler until the link
+/// fails.
+async fn forward_responses(
+    worker: WorkerId,
     link: &mut Link,
-    events: &mpsc::UnboundedSender<Event>,
+    events: &mpsc::UnboundedSender<PoolEvent>,
 ) -> Result<std::convert::Infallible, cofit_transport::HandshakeError> {
     handshake(link, None).await?;
-    link.receiver.set_frame_limit(FRAME_LIMIT);
-    drop(events.send(Event::Joined(worker, link.sender.clone(), link.receiver.recv().await?)));
+    link.receiver.set_frame_limit(MAX_FRAME_BYTES);
+    drop(events.send(PoolEvent::Joined(worker, link.sender.clone(), link.receiver.recv().await?)));
     loop {
-        drop(events.send(Event::Reported(worker, link.receiver.recv().await?)));
+        drop(events.send(PoolEvent::Responded(worker, link.receiver.recv().await?)));
     }
 }

@@ -1,42 +1,51 @@
+//! Keeps the unmasked partial sums of unfinished batches.
+//!
+//! When the loss of another site ends an epoch, its batches start again from their first round.
+//! With this cache the site only masks the same sums again, and its workers do not recompute them.
+
 use std::collections::BTreeMap;
 
 use cofit_core::Digest;
 use cofit_regression::Partials;
 
+/// The cache's size limit, beyond which the oldest entries are evicted.
 const MAX_BYTES: usize = 384 << 20;
 
-/// The plain partial sums of unfinished batches. When another site's loss ends an epoch, the
-/// batches run again from their first round, and this site only has to mask them afresh.
+/// A first-in, first-out cache of partial sums, keyed by the digest of a plan and a task.
 #[derive(Default)]
-pub struct Recall {
-    /// Encoded: few are ever recalled, and one block is far cheaper to keep and free than hundreds.
+pub(super) struct PartialSumCache {
+    /// Each entry's insertion number and serialised sums. Few entries are ever read, and one block
+    /// of bytes is far cheaper to keep and to free than hundreds of vectors.
     partials: BTreeMap<Digest, (u64, Vec<u8>)>,
     by_age: BTreeMap<u64, Digest>,
-    stored: u64,
+    insertions: u64,
     bytes: usize,
 }
 
-impl Recall {
-    pub fn get(&self, task: &Digest) -> Option<Partials> {
+impl PartialSumCache {
+    /// Returns the partial sums of `task`, if they are cached.
+    pub(super) fn get(&self, task: &Digest) -> Option<Partials> {
         self.partials.get(task).and_then(|(_, partials)| postcard::from_bytes(partials).ok())
     }
 
-    pub fn keep(&mut self, task: Digest, partials: &Partials) {
-        let room = Vec::with_capacity(partials.size_bytes());
-        let partials = postcard::to_io(partials, room).expect("our own types serialise");
-        self.forget(&task);
-        self.stored += 1;
+    /// Caches the partial sums of `task`.
+    pub(super) fn insert(&mut self, task: Digest, partials: &Partials) {
+        let buffer = Vec::with_capacity(partials.size_bytes());
+        let partials = postcard::to_io(partials, buffer).expect("our own types serialise");
+        self.remove(&task);
+        self.insertions += 1;
         self.bytes += partials.capacity();
-        self.by_age.insert(self.stored, task);
-        self.partials.insert(task, (self.stored, partials));
+        self.by_age.insert(self.insertions, task);
+        self.partials.insert(task, (self.insertions, partials));
         while self.bytes > MAX_BYTES
             && let Some((_, &oldest)) = self.by_age.first_key_value()
         {
-            self.forget(&oldest);
+            self.remove(&oldest);
         }
     }
 
-    pub fn forget(&mut self, task: &Digest) {
+    /// Drops the partial sums of `task`, if they are cached.
+    pub(super) fn remove(&mut self, task: &Digest) {
         if let Some((age, partials)) = self.partials.remove(task) {
             self.by_age.remove(&age);
             self.bytes -= partials.capacity();

@@ -1,86 +1,108 @@
+//! The priority queue of tasks that wait for a worker.
+
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 
 use crate::worker::messages::PinnedChunk;
 
-pub type ErrandId = u64;
+/// Identifies a task that has been submitted to the scheduler.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TaskId(pub u64);
 
-/// Errands that one reading of a chunk can serve.
+/// Tasks on one chunk that are sent to a worker as one request, so that the chunk is read once.
 #[derive(Clone)]
-pub struct Lot {
-    age: u64,
+pub(super) struct TaskGroup {
+    /// The lowest priority value among the tasks.
+    priority: u64,
     pub chunk: PinnedChunk,
+    /// Whether the group is a single query. Otherwise it consists of fits.
     pub is_query: bool,
-    pub errands: Vec<ErrandId>,
+    pub tasks: Vec<TaskId>,
 }
 
-impl Lot {
-    pub fn new(age: u64, chunk: PinnedChunk, is_query: bool, errand: ErrandId) -> Self {
-        Self { age, chunk, is_query, errands: vec![errand] }
+impl TaskGroup {
+    /// Creates a group of one task.
+    pub(super) fn new(priority: u64, chunk: PinnedChunk, is_query: bool, task: TaskId) -> Self {
+        Self { priority, chunk, is_query, tasks: vec![task] }
     }
 
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.chunk == other.chunk && self.errands.iter().any(|id| other.errands.contains(id))
+    /// Returns whether the two groups have a task in common.
+    pub(super) fn overlaps(&self, other: &Self) -> bool {
+        self.chunk == other.chunk && self.tasks.iter().any(|id| other.tasks.contains(id))
     }
 }
 
-/// Lots by the age of their oldest batch, so that batches under way finish before new ones begin.
+/// The groups that wait for a worker, lowest priority value first, so that batches in progress
+/// finish before new ones start.
 #[derive(Default)]
-pub struct Queue {
-    lots: Lots,
-    queries: Lots,
-    /// The age under which a chunk's tasks are queued.
-    fits: BTreeMap<PinnedChunk, u64>,
+pub(super) struct TaskQueue {
+    fits: TaskGroups,
+    queries: TaskGroups,
+    /// The priority under which each chunk's group is in `fits`.
+    fit_priorities: BTreeMap<PinnedChunk, u64>,
 }
 
-/// With the time from which each may be handed out.
-type Lots = BTreeMap<(u64, PinnedChunk), (Lot, Instant)>;
+/// Groups by priority and chunk, each with the earliest time at which it may be sent.
+type TaskGroups = BTreeMap<(u64, PinnedChunk), (TaskGroup, Instant)>;
 
-impl Queue {
-    pub fn push(&mut self, mut lot: Lot, mut ripe: Instant) {
-        if lot.is_query {
-            self.queries.insert((lot.age, lot.chunk), (lot, ripe));
+impl TaskQueue {
+    /// Queues a group to be sent at `not_before` or later. A group of fits is merged with any that
+    /// is queued for the same chunk, and the result has the lower priority value and the earlier
+    /// time.
+    pub(super) fn push(&mut self, mut group: TaskGroup, mut not_before: Instant) {
+        if group.is_query {
+            self.queries.insert((group.priority, group.chunk), (group, not_before));
             return;
         }
-        let queued = self.fits.get(&lot.chunk).and_then(|&age| self.lots.remove(&(age, lot.chunk)));
-        if let Some((queued, queued_ripe)) = queued {
-            lot.errands.extend(queued.errands);
-            lot.errands.sort_unstable();
-            lot.errands.dedup();
-            (lot.age, ripe) = (lot.age.min(queued.age), ripe.min(queued_ripe));
+        let queued = self
+            .fit_priorities
+            .get(&group.chunk)
+            .and_then(|&priority| self.fits.remove(&(priority, group.chunk)));
+        if let Some((queued, queued_not_before)) = queued {
+            group.tasks.extend(queued.tasks);
+            group.tasks.sort_unstable();
+            group.tasks.dedup();
+            (group.priority, not_before) =
+                (group.priority.min(queued.priority), not_before.min(queued_not_before));
         }
-        self.fits.insert(lot.chunk, lot.age);
-        self.lots.insert((lot.age, lot.chunk), (lot, ripe));
+        self.fit_priorities.insert(group.chunk, group.priority);
+        self.fits.insert((group.priority, group.chunk), (group, not_before));
     }
 
-    pub fn pop(
+    /// Removes the first group of queries, or of fits, that is due and that `is_eligible` accepts.
+    pub(super) fn pop(
         &mut self,
         now: Instant,
         is_query: bool,
-        suits: impl Fn(&Lot) -> bool,
-    ) -> Option<Lot> {
-        let lots = if is_query { &mut self.queries } else { &mut self.lots };
-        let (&key, _) = lots.iter().find(|(_, (lot, ripe))| *ripe <= now && suits(lot))?;
-        let (lot, _) = lots.remove(&key)?;
-        if !lot.is_query {
-            self.fits.remove(&lot.chunk);
+        is_eligible: impl Fn(&TaskGroup) -> bool,
+    ) -> Option<TaskGroup> {
+        let groups = if is_query { &mut self.queries } else { &mut self.fits };
+        let (&key, _) = groups
+            .iter()
+            .find(|(_, (group, not_before))| *not_before <= now && is_eligible(group))?;
+        let (group, _) = groups.remove(&key)?;
+        if !group.is_query {
+            self.fit_priorities.remove(&group.chunk);
         }
-        Some(lot)
+        Some(group)
     }
 
-    pub fn next_ripe(&self, now: Instant) -> Option<Instant> {
-        let all = self.lots.values().chain(self.queries.values());
-        all.map(|&(_, ripe)| ripe).filter(|&ripe| ripe > now).min()
+    /// Returns the next time after `now` at which a group becomes due.
+    pub(super) fn next_ready_time(&self, now: Instant) -> Option<Instant> {
+        let all = self.fits.values().chain(self.queries.values());
+        all.map(|&(_, not_before)| not_before).filter(|&not_before| not_before > now).min()
     }
 
-    pub fn retain(&mut self, is_wanted: impl Fn(&ErrandId) -> bool) {
-        for lots in [&mut self.lots, &mut self.queries] {
-            lots.retain(|_, (lot, _)| {
-                lot.errands.retain(&is_wanted);
-                !lot.errands.is_empty()
+    /// Drops the tasks that are no longer wanted, and any group that this leaves empty.
+    pub(super) fn retain(&mut self, is_wanted: impl Fn(&TaskId) -> bool) {
+        for groups in [&mut self.fits, &mut self.queries] {
+            groups.retain(|_, (group, _)| {
+                group.tasks.retain(&is_wanted);
+                !group.tasks.is_empty()
             });
         }
-        self.fits.retain(|&chunk, &mut age| self.lots.contains_key(&(age, chunk)));
+        self.fit_priorities
+            .retain(|&chunk, &mut priority| self.fits.contains_key(&(priority, chunk)));
     }
 }

@@ -1,4 +1,8 @@
-//! Hands errands to workers, and to others when a worker dies, hangs or crawls.
+//! Assigns the gateway's tasks to its workers.
+//!
+//! Tasks on the same chunk are sent as one request, so that the chunk is read once. If a worker
+//! disconnects or a request fails, the tasks are queued again. If a request is overdue, a second
+//! worker gets a copy (speculative execution), and the first response is used.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
@@ -12,126 +16,158 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::SharedModel;
-use super::manifest::{Catalog, Holding};
-use super::partial_sum_cache::Recall;
-use super::queue::{ErrandId, Lot, Queue};
+use super::manifest::{SiteManifest, WorkerInventory};
+use super::partial_sum_cache::PartialSumCache;
+use super::queue::{TaskGroup, TaskId, TaskQueue};
 use crate::StoreImporter;
-use crate::blocking::offload;
+use crate::blocking::run_blocking;
 use crate::worker::messages::{
-    self, DesignId, OrderId, Output, PinnedChunk, Query, ToWorker, WorkerHello, WorkerResponse,
+    self, ChunkQuery, DesignId, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello,
+    WorkerResponse,
 };
+use crate::worker_link::WorkerId;
 
-/// How often to look for overdue orders.
-const PATROL: Duration = Duration::from_millis(250);
-/// An order is overdue after this, plus a few times what the quickest worker takes.
-const GRACE: Duration = Duration::from_secs(2);
-/// An order for many scans gets that grace for each so many of them.
-const TASKS_PER_GRACE: usize = 4;
+/// How often the scheduler checks for overdue requests.
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A request is overdue after this time, plus three times the fastest worker's mean latency.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The number of tasks that one grace period covers, since a request for many scans takes longer.
+const TASKS_PER_GRACE_PERIOD: usize = 4;
+/// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-pub type WorkerId = u64;
-
-pub enum Event {
-    Errands(Vec<Errand>),
+/// An input to the scheduler.
+pub(super) enum PoolEvent {
+    /// A job has submitted tasks.
+    Tasks(Vec<PendingTask>),
+    /// A worker has connected, and can be reached through this sender.
     Joined(WorkerId, Sender, WorkerHello),
-    Reported(WorkerId, WorkerResponse),
+    /// A worker has answered a request.
+    Responded(WorkerId, WorkerResponse),
+    /// A worker's link has ended.
     Left(WorkerId),
 }
 
-pub struct Errand {
-    pub age: u64,
+/// A task that has been submitted and has no result yet.
+pub(super) struct PendingTask {
+    /// Lower values run first, so that batches in progress finish before new ones start.
+    pub priority: u64,
     pub chunk: PinnedChunk,
-    pub work: Work,
-    pub reply: oneshot::Sender<Output>,
+    pub kind: TaskKind,
+    /// Receives the result. Dropping the receiver cancels the task.
+    pub reply: oneshot::Sender<TaskOutput>,
 }
 
-pub enum Work {
-    Describe(Query),
+/// What a task computes.
+pub(super) enum TaskKind {
+    /// The answer to a query about the chunk.
+    Describe(ChunkQuery),
+    /// The partial sums of `task` under `model`, which are cached under `key`.
     Fit { model: Arc<SharedModel>, task: Task, key: Digest },
 }
 
-struct Hand {
+/// What the scheduler knows about one connected worker.
+struct WorkerState {
     sender: Sender,
     threads: u32,
-    holding: Holding,
+    store: WorkerInventory,
+    /// The designs that the worker has been sent, and has not been told to forget.
     designs: BTreeSet<DesignId>,
-    orders: BTreeMap<OrderId, Order>,
-    /// A running mean of how long its fits take.
-    pace: Option<Duration>,
+    requests: BTreeMap<RequestId, InFlightRequest>,
+    /// An exponential moving average of the time that the worker takes to answer a request for
+    /// fits.
+    mean_latency: Option<Duration>,
 }
 
-impl Hand {
-    /// Queries are quick, and a whole company of scans may be waiting for one. So they have slots
-    /// of their own.
-    fn has_room(&self, is_query: bool) -> bool {
-        let is_stuck = self.orders.values().any(|order| order.is_overdue);
+impl WorkerState {
+    /// Returns whether the worker may be sent another query, or another request for fits.
+    ///
+    /// Queries have slots of their own, because they are quick and all scans on a batch may be
+    /// waiting for one. A worker with an overdue request is limited to one request a thread, of
+    /// either kind.
+    fn has_free_slot(&self, is_query: bool) -> bool {
+        let is_stuck = self.requests.values().any(|request| request.is_overdue);
         let slots = if is_stuck { self.threads as usize } else { messages::slots(self.threads) };
-        let alike = self.orders.values().filter(|order| is_stuck || order.lot.is_query == is_query);
-        let taken = |order: &Order| if is_stuck { 1.0 } else { order.slots };
-        alike.map(taken).sum::<f64>() < slots as f64
+        let competing =
+            self.requests.values().filter(|request| is_stuck || request.group.is_query == is_query);
+        let taken = |request: &InFlightRequest| if is_stuck { 1.0 } else { request.slots };
+        competing.map(taken).sum::<f64>() < slots as f64
     }
 }
 
-struct Order {
-    lot: Lot,
-    /// How much of a slot it takes.
+/// A request that has been sent to a worker and not answered.
+struct InFlightRequest {
+    group: TaskGroup,
+    /// The fraction of one of the worker's slots that the request takes.
     slots: f64,
     sent: Instant,
+    /// Whether its tasks have been queued again for another worker.
     is_overdue: bool,
 }
 
-pub struct Foreman {
-    hands: BTreeMap<WorkerId, Hand>,
-    errands: BTreeMap<ErrandId, Errand>,
-    queue: Queue,
+/// Owns the task queue and the state of every connected worker.
+pub(super) struct Scheduler {
+    workers: BTreeMap<WorkerId, WorkerState>,
+    pending: BTreeMap<TaskId, PendingTask>,
+    queue: TaskQueue,
+    /// The models that tasks have used. When one is dropped, the workers are told to forget its
+    /// design.
     models: BTreeMap<DesignId, Weak<SharedModel>>,
-    serial: u64,
-    recall: Arc<Mutex<Recall>>,
-    catalog: watch::Sender<Option<Arc<Catalog>>>,
+    /// The number of the latest task or request.
+    last_id: u64,
+    /// Results for unfinished batches, reused when a batch restarts in a new epoch.
+    cache: Arc<Mutex<PartialSumCache>>,
+    manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
+    /// Repairs damaged chunks. It is `None` if the gateway does not maintain the store.
     importer: Option<Arc<StoreImporter>>,
+    /// The repair in progress, if there is one.
     repair: JoinSet<()>,
 }
 
-impl Foreman {
-    pub fn new(importer: Option<Arc<StoreImporter>>) -> Self {
+impl Scheduler {
+    /// Creates a scheduler with no workers and no tasks.
+    pub(super) fn new(importer: Option<Arc<StoreImporter>>) -> Self {
         Self {
-            hands: BTreeMap::new(),
-            errands: BTreeMap::new(),
-            queue: Queue::default(),
+            workers: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            queue: TaskQueue::default(),
             models: BTreeMap::new(),
-            serial: 0,
-            recall: Arc::default(),
-            catalog: watch::Sender::new(None),
+            last_id: 0,
+            cache: Arc::default(),
+            manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
             importer,
             repair: JoinSet::new(),
         }
     }
 
-    pub fn crew(&self, events: mpsc::UnboundedSender<Event>) -> super::Crew {
-        super::Crew {
+    /// Returns a handle on this scheduler. `events` must lead to the inbox that [`Self::run`] gets.
+    pub(super) fn pool(&self, events: mpsc::UnboundedSender<PoolEvent>) -> super::WorkerPool {
+        super::WorkerPool {
             events,
-            catalog: self.catalog.subscribe(),
+            manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
-            recall: self.recall.clone(),
+            cache: self.cache.clone(),
             serial: Arc::default(),
-            companies: Arc::default(),
+            coalescers: Arc::default(),
             models: Arc::default(),
         }
     }
 
-    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
+    /// Handles events and sends requests, until every sender of `inbox` is dropped.
+    pub(super) async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<PoolEvent>) {
         let mut events = Vec::new();
-        let mut next_patrol = Instant::now();
+        let mut next_check = Instant::now();
         loop {
             let now = Instant::now();
-            if now >= next_patrol {
-                self.patrol(now);
-                next_patrol = now + PATROL;
+            if now >= next_check {
+                self.requeue_overdue(now);
+                next_check = now + OVERDUE_CHECK_INTERVAL;
             }
             self.dispatch(now);
-            let wake = self.queue.next_ripe(now).map_or(next_patrol, |ripe| ripe.min(next_patrol));
+            let wake =
+                self.queue.next_ready_time(now).map_or(next_check, |ready| ready.min(next_check));
             tokio::select! {
                 biased;
                 count = inbox.recv_many(&mut events, 1024) => if count == 0 { return },
@@ -141,190 +177,233 @@ impl Foreman {
         }
     }
 
-    fn handle(&mut self, event: Event, now: Instant) {
+    fn handle(&mut self, event: PoolEvent, now: Instant) {
         match event {
-            Event::Errands(errands) => errands.into_iter().for_each(|e| self.take_on(e, now)),
-            Event::Joined(worker, sender, WorkerHello { threads, inventory }) => {
-                tracing::info!(worker, threads, chunks = inventory.chunks.len(), "a worker joined");
-                let hand = Hand {
+            PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
+            PoolEvent::Joined(worker, sender, WorkerHello { threads, inventory }) => {
+                tracing::info!(
+                    worker = worker.0,
+                    threads,
+                    chunks = inventory.chunks.len(),
+                    "a worker joined"
+                );
+                let state = WorkerState {
                     sender,
                     threads: threads.clamp(1, 4096),
-                    holding: Holding::new(inventory),
+                    store: WorkerInventory::new(inventory),
                     designs: BTreeSet::new(),
-                    orders: BTreeMap::new(),
-                    pace: None,
+                    requests: BTreeMap::new(),
+                    mean_latency: None,
                 };
-                self.hands.insert(worker, hand);
-                self.take_stock();
+                self.workers.insert(worker, state);
+                self.refresh_manifest();
             }
-            Event::Reported(worker, report) => self.accept(worker, report, now),
-            Event::Left(worker) => {
-                let Some(hand) = self.hands.remove(&worker) else { return };
-                hand.orders.into_values().for_each(|order| self.queue.push(order.lot, now));
-                self.take_stock();
+            PoolEvent::Responded(worker, response) => self.handle_response(worker, response, now),
+            PoolEvent::Left(worker) => {
+                let Some(state) = self.workers.remove(&worker) else { return };
+                state
+                    .requests
+                    .into_values()
+                    .for_each(|request| self.queue.push(request.group, now));
+                self.refresh_manifest();
             }
         }
     }
 
-    fn take_on(&mut self, errand: Errand, now: Instant) {
-        if let Work::Fit { model, key, .. } = &errand.work {
-            if let Some(partials) = self.recall.lock().expect("no holder panicked").get(key) {
-                return drop(errand.reply.send(Output::Partials(partials)));
+    /// Answers a task from the cache if it can, and queues it otherwise.
+    fn enqueue(&mut self, task: PendingTask, now: Instant) {
+        if let TaskKind::Fit { model, key, .. } = &task.kind {
+            if let Some(partials) = self.cache.lock().expect("no holder panicked").get(key) {
+                return drop(task.reply.send(TaskOutput::Partials(partials)));
             }
             self.models.entry(model.id).or_insert_with(|| Arc::downgrade(model));
         }
-        self.serial += 1;
-        let is_query = matches!(errand.work, Work::Describe(_));
-        let lot = Lot::new(errand.age, errand.chunk, is_query, self.serial);
-        self.queue.push(lot, now);
-        self.errands.insert(self.serial, errand);
+        self.last_id += 1;
+        let id = TaskId(self.last_id);
+        let is_query = matches!(task.kind, TaskKind::Describe(_));
+        let group = TaskGroup::new(task.priority, task.chunk, is_query, id);
+        self.queue.push(group, now);
+        self.pending.insert(id, task);
     }
 
-    /// Works out which genotypes the site has, and whether all of them can be read.
-    fn take_stock(&mut self) {
-        let holdings: Vec<_> = self.hands.values().map(|hand| &hand.holding).collect();
+    /// Publishes the site's manifest and capacity after a worker has joined or left.
+    ///
+    /// The manifest is replaced only if the workers cannot read all of it and can read all of
+    /// another. The capacity is zero while they can read no complete one.
+    fn refresh_manifest(&mut self) {
+        let inventories: Vec<_> = self.workers.values().map(|state| &state.store).collect();
         let mut is_readable =
-            self.catalog.borrow().as_ref().is_some_and(|c| c.is_readable_from(&holdings));
-        if !is_readable && let Some(catalog) = Catalog::assemble(&holdings) {
-            self.catalog.send_replace(Some(Arc::new(catalog)));
+            self.manifest.borrow().as_ref().is_some_and(|m| m.is_readable_from(&inventories));
+        if !is_readable && let Some(manifest) = SiteManifest::assemble(&inventories) {
+            self.manifest.send_replace(Some(Arc::new(manifest)));
             is_readable = true;
         }
-        let threads = self.hands.values().map(|hand| hand.threads).sum();
-        metrics::gauge!("cofit_workers").set(self.hands.len() as f64);
+        let threads = self.workers.values().map(|state| state.threads).sum();
+        metrics::gauge!("cofit_workers").set(self.workers.len() as f64);
         metrics::gauge!("cofit_worker_threads").set(if is_readable { threads } else { 0 });
         self.capacity.send_replace(if is_readable { threads } else { 0 });
     }
 
-    /// Gives each worker with room one order in turn, until none has room or work.
+    /// Sends one request to each worker in turn, least loaded first, until none has both a free
+    /// slot and a task that it can run.
     fn dispatch(&mut self, now: Instant) {
-        let mut idle: Vec<WorkerId> = self.hands.keys().copied().collect();
-        idle.sort_by_key(|worker| self.hands[worker].orders.len());
+        let mut idle: Vec<WorkerId> = self.workers.keys().copied().collect();
+        idle.sort_by_key(|worker| self.workers[worker].requests.len());
         while !idle.is_empty() {
-            idle.retain(|&worker| self.give_order(worker, now));
+            idle.retain(|&worker| self.send_request(worker, now));
         }
     }
 
-    fn give_order(&mut self, worker: WorkerId, now: Instant) -> bool {
-        let hand = self.hands.get_mut(&worker).expect("a listed worker");
-        let holds_already = |lot: &Lot| hand.orders.values().any(|order| order.lot.overlaps(lot));
-        let suits = |lot: &Lot| lot.chunk.is_in(&hand.holding.inventory) && !holds_already(lot);
-        let mut kinds = [true, false].into_iter().filter(|&is_query| hand.has_room(is_query));
-        let lot = kinds.find_map(|is_query| self.queue.pop(now, is_query, suits));
-        let Some(mut lot) = lot else { return false };
-        lot.errands
-            .retain(|id| self.errands.get(id).is_some_and(|errand| !errand.reply.is_closed()));
-        if lot.errands.is_empty() {
+    /// Takes the next group that `worker` can run from the queue, and sends the tasks in it that
+    /// are still wanted. Returns `false` if there is no such group, or no free slot.
+    fn send_request(&mut self, worker: WorkerId, now: Instant) -> bool {
+        let state = self.workers.get_mut(&worker).expect("a listed worker");
+        let holds_already = |group: &TaskGroup| {
+            state.requests.values().any(|request| request.group.overlaps(group))
+        };
+        let is_eligible =
+            |group: &TaskGroup| group.chunk.is_in(&state.store.inventory) && !holds_already(group);
+        let mut kinds = [true, false].into_iter().filter(|&is_query| state.has_free_slot(is_query));
+        let group = kinds.find_map(|is_query| self.queue.pop(now, is_query, is_eligible));
+        let Some(mut group) = group else { return false };
+        group.tasks.retain(|id| self.pending.get(id).is_some_and(|task| !task.reply.is_closed()));
+        if group.tasks.is_empty() {
             return true;
         }
 
-        self.serial += 1;
+        self.last_id += 1;
+        let request_id = RequestId(self.last_id);
         let mut tasks = Vec::new();
-        for id in &lot.errands {
-            if let Work::Fit { model, task, .. } = &self.errands[id].work {
-                if hand.designs.insert(model.id) {
-                    hand.sender.send_frame(&model.frame);
+        for id in &group.tasks {
+            if let TaskKind::Fit { model, task, .. } = &self.pending[id].kind {
+                if state.designs.insert(model.id) {
+                    state.sender.send_frame(&model.frame);
                 }
                 tasks.push((model.id, task.clone()));
             }
         }
         let variants = tasks.iter().map(|(_, task)| task.variants().len()).sum();
-        let slots = if lot.is_query { 1.0 } else { messages::share_of_slot(variants) };
-        hand.sender.send::<ToWorker>(&match &self.errands[&lot.errands[0]].work {
-            Work::Describe(query) => ToWorker::Describe(self.serial, lot.chunk, query.clone()),
-            Work::Fit { .. } => ToWorker::Fit(self.serial, lot.chunk, tasks),
+        let slots = if group.is_query { 1.0 } else { messages::share_of_slot(variants) };
+        state.sender.send::<ToWorker>(&match &self.pending[&group.tasks[0]].kind {
+            TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
+            TaskKind::Fit { .. } => ToWorker::Fit(request_id, group.chunk, tasks),
         });
-        hand.orders.insert(self.serial, Order { lot, slots, sent: now, is_overdue: false });
+        state
+            .requests
+            .insert(request_id, InFlightRequest { group, slots, sent: now, is_overdue: false });
         true
     }
 
-    fn accept(&mut self, worker: WorkerId, report: WorkerResponse, now: Instant) {
-        let Some(hand) = self.hands.get_mut(&worker) else { return };
-        let Some(Order { lot, sent, .. }) = hand.orders.remove(&report.order) else { return };
+    /// Delivers a response's outputs. If the request failed, this starts a repair and queues it
+    /// again.
+    fn handle_response(&mut self, worker: WorkerId, response: WorkerResponse, now: Instant) {
+        let Some(state) = self.workers.get_mut(&worker) else { return };
+        let Some(InFlightRequest { group, sent, .. }) = state.requests.remove(&response.request)
+        else {
+            return;
+        };
         let took = now - sent;
-        if !lot.is_query {
-            hand.pace = Some(hand.pace.map_or(took, |pace| (7 * pace + took) / 8));
+        if !group.is_query {
+            state.mean_latency =
+                Some(state.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
         }
-        let outputs = report.outputs.and_then(|outputs| self.check(&lot, outputs));
+        let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
         match outputs {
-            Ok(outputs) => lot.errands.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
-            Err(trouble) => {
-                tracing::warn!(worker, chunk = lot.chunk.number, "an order failed: {trouble}");
-                self.start_repair(lot.chunk.number);
-                self.queue.push(lot, now + RETRY_PAUSE);
+            Ok(outputs) => group.tasks.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
+            Err(error) => {
+                tracing::warn!(
+                    worker = worker.0,
+                    chunk = group.chunk.number,
+                    "a request to a worker failed: {error}"
+                );
+                self.start_repair(group.chunk.number);
+                self.queue.push(group, now + RETRY_PAUSE);
             }
         }
     }
 
-    fn check(&self, lot: &Lot, outputs: Vec<Output>) -> Result<Vec<Output>, String> {
-        let fits = |(id, output)| match (self.errands.get(id).map(|errand| &errand.work), output) {
-            (None, _) | (Some(Work::Describe(Query::Summary)), &Output::Summary(_)) => true,
-            (Some(Work::Describe(Query::Uncalled(variants))), Output::Uncalled(sets)) => {
-                sets.len() == variants.len()
-            }
-            (Some(Work::Describe(Query::Dosages(_))), Output::Dosages(dosages)) => {
+    /// Checks that there is one output for each task, of the kind and size that the task asks for.
+    fn check(
+        &self,
+        group: &TaskGroup,
+        outputs: Vec<TaskOutput>,
+    ) -> Result<Vec<TaskOutput>, String> {
+        let is_valid = |(id, output)| match (self.pending.get(id).map(|task| &task.kind), output) {
+            (None, _)
+            | (Some(TaskKind::Describe(ChunkQuery::Summary)), &TaskOutput::Summary(_)) => true,
+            (
+                Some(TaskKind::Describe(ChunkQuery::Uncalled(variants))),
+                TaskOutput::Uncalled(sets),
+            ) => sets.len() == variants.len(),
+            (Some(TaskKind::Describe(ChunkQuery::Dosages(_))), TaskOutput::Dosages(dosages)) => {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
                     && self
-                        .catalog
+                        .manifest
                         .borrow()
                         .as_ref()
-                        .is_some_and(|c| c.people.len() == dosages.len())
+                        .is_some_and(|m| m.samples.len() == dosages.len())
             }
-            (Some(Work::Fit { model, task, .. }), Output::Partials(partials)) => {
+            (Some(TaskKind::Fit { model, task, .. }), TaskOutput::Partials(partials)) => {
                 partials.answers(task, model.model.shape())
             }
             _ => false,
         };
-        if outputs.len() == lot.errands.len() && lot.errands.iter().zip(&outputs).all(fits) {
+        if outputs.len() == group.tasks.len() && group.tasks.iter().zip(&outputs).all(is_valid) {
             return Ok(outputs);
         }
-        Err("the answer has the wrong shape".into())
+        Err("the response does not match the request".into())
     }
 
-    /// The first answer counts. A later one finds its errand gone.
-    fn deliver(&mut self, id: &ErrandId, output: Output) {
-        let Some(errand) = self.errands.remove(id) else { return };
-        if let (Work::Fit { key, .. }, Output::Partials(partials)) = (&errand.work, &output) {
-            self.recall.lock().expect("no holder panicked").keep(*key, partials);
+    /// Completes a task. A second response to the same task finds it gone, and is ignored.
+    fn deliver(&mut self, id: &TaskId, output: TaskOutput) {
+        let Some(task) = self.pending.remove(id) else { return };
+        if let (TaskKind::Fit { key, .. }, TaskOutput::Partials(partials)) = (&task.kind, &output) {
+            self.cache.lock().expect("no holder panicked").insert(*key, partials);
         }
-        drop(errand.reply.send(output));
+        drop(task.reply.send(output));
     }
 
-    /// One repair at a time. Another damaged chunk fails again, and so gets its turn.
+    /// Starts to repair `chunk`, unless a repair is running. A chunk that is skipped fails again
+    /// when its request is retried, and is repaired then.
     fn start_repair(&mut self, chunk: u32) {
         while self.repair.try_join_next().is_some() {}
         let Some(importer) = self.importer.clone().filter(|_| self.repair.is_empty()) else {
             return;
         };
         self.repair.spawn(async move {
-            if let Err(error) = offload(move || importer.repair(chunk)).await {
+            if let Err(error) = run_blocking(move || importer.repair(chunk)).await {
                 tracing::error!(chunk, "cannot repair the store: {error}");
             }
         });
     }
 
-    fn patrol(&mut self, now: Instant) {
-        let quickest = self.hands.values().filter_map(|hand| hand.pace).min().unwrap_or_default();
-        for order in self.hands.values_mut().flat_map(|hand| hand.orders.values_mut()) {
-            let grace = GRACE * order.lot.errands.len().div_ceil(TASKS_PER_GRACE) as u32;
-            if !order.is_overdue && now - order.sent > grace + 3 * quickest {
-                order.is_overdue = true;
+    /// Queues overdue requests for a second worker, and drops cancelled tasks and unused designs.
+    fn requeue_overdue(&mut self, now: Instant) {
+        let lowest_latency =
+            self.workers.values().filter_map(|state| state.mean_latency).min().unwrap_or_default();
+        for request in self.workers.values_mut().flat_map(|state| state.requests.values_mut()) {
+            let grace =
+                GRACE_PERIOD * request.group.tasks.len().div_ceil(TASKS_PER_GRACE_PERIOD) as u32;
+            if !request.is_overdue && now - request.sent > grace + 3 * lowest_latency {
+                request.is_overdue = true;
                 metrics::counter!("cofit_worker_requests_overdue_total").increment(1);
-                self.queue.push(order.lot.clone(), now);
+                self.queue.push(request.group.clone(), now);
             }
         }
 
-        // Nobody waits for these, but an answer that is on its way is worth recalling.
-        let orders = self.hands.values().flat_map(|hand| hand.orders.values());
-        let under_way: BTreeSet<_> = orders.flat_map(|order| &order.lot.errands).collect();
-        self.errands.retain(|id, errand| !errand.reply.is_closed() || under_way.contains(id));
-        self.queue.retain(|id| self.errands.contains_key(id));
+        // A cancelled task is kept while it is in flight, so that its result still reaches the
+        // cache.
+        let requests = self.workers.values().flat_map(|state| state.requests.values());
+        let in_flight: BTreeSet<_> = requests.flat_map(|request| &request.group.tasks).collect();
+        self.pending.retain(|id, task| !task.reply.is_closed() || in_flight.contains(id));
+        self.queue.retain(|id| self.pending.contains_key(id));
 
-        metrics::gauge!("cofit_pending_tasks").set(self.errands.len() as f64);
+        metrics::gauge!("cofit_pending_tasks").set(self.pending.len() as f64);
 
         self.models.retain(|_, model| model.strong_count() > 0);
-        for hand in self.hands.values_mut() {
-            for id in hand.designs.extract_if(.., |id| !self.models.contains_key(id)) {
-                hand.sender.send::<ToWorker>(&ToWorker::Forget(id));
+        for state in self.workers.values_mut() {
+            for id in state.designs.extract_if(.., |id| !self.models.contains_key(id)) {
+                state.sender.send::<ToWorker>(&ToWorker::Forget(id));
             }
         }
     }

@@ -1,0 +1,258 @@
+//! Executes a worker's requests: reads the chunks, runs the kernels on a bounded number of threads,
+//! and repairs a chunk that cannot be read.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::{Chunk, Dosages, Store};
+use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch};
+use cofit_regression::{Partials, Task};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::chunk_cache::ChunkCache;
+use super::messages::{ChunkQuery, DesignId, PinnedChunk, TaskOutput};
+use super::run_queue::RunQueue;
+use crate::blocking::run_blocking;
+use crate::{BoxError, StoreImporter};
+
+/// The number of locks over which the chunk numbers are spread.
+const READ_LOCK_STRIPES: usize = 1024;
+/// Up to this many variants are read by the thread that computes them, because waking another
+/// thread costs more than the read. Tuned by the workers' CPU time, which it lowered by 3 to 7%.
+const MAX_INLINE_READ_VARIANTS: usize = 8;
+
+/// The state that all requests on one link to the gateway share.
+pub(super) struct WorkerContext {
+    pub store: Store,
+    importer: Option<Arc<StoreImporter>>,
+    threads: usize,
+    /// Has one permit for each thread that may compute.
+    thread_permits: Semaphore,
+    run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
+    /// The kernels' working memory that is not in use, kept to avoid allocating it for each run.
+    scratches: Mutex<Vec<Scratch>>,
+    chunk_cache: Mutex<ChunkCache>,
+    /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
+    read_locks: Vec<tokio::sync::Mutex<()>>,
+}
+
+/// The tasks of one request, each with its design.
+type FitTasks = Vec<(Arc<PreparedDesign>, Task)>;
+
+/// What a request asks for, with its design ids resolved.
+pub(super) enum RequestKind {
+    Fit(FitTasks),
+    Describe(ChunkQuery),
+}
+
+impl WorkerContext {
+    /// Creates the context of a worker that computes on `threads` threads.
+    pub(super) fn new(store: Store, importer: Option<Arc<StoreImporter>>, threads: u32) -> Self {
+        Self {
+            store,
+            importer,
+            threads: threads as usize,
+            thread_permits: Semaphore::new(threads as usize),
+            run_queue: Mutex::default(),
+            scratches: Mutex::default(),
+            chunk_cache: Mutex::default(),
+            read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
+        }
+    }
+
+    fn chunk_cache(&self) -> MutexGuard<'_, ChunkCache> {
+        self.chunk_cache.lock().expect("no holder panicked")
+    }
+
+    fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
+        self.run_queue.lock().expect("no holder panicked")
+    }
+
+    /// Fits the chunk cache beside `designs`, and frees the store's spare buffers.
+    pub(super) fn resize_cache(
+        &self,
+        threads: u32,
+        designs: &BTreeMap<DesignId, Arc<PreparedDesign>>,
+    ) {
+        let design_bytes = designs.values().map(|design| design.memory_bytes()).sum();
+        self.chunk_cache().resize(threads, designs.len(), design_bytes);
+        self.store.free_spare_memory();
+    }
+
+    /// Returns the `wanted` variants of a chunk, from the cache or else from the store.
+    ///
+    /// Reading takes no thread permit, so the disk works while all the threads compute.
+    async fn fetch(
+        self: &Arc<Self>,
+        number: u32,
+        wanted: Vec<VariantIndex>,
+    ) -> Result<Arc<Chunk>, BoxError> {
+        let _guard = self.read_locks[number as usize % READ_LOCK_STRIPES].lock().await;
+        if let Some(chunk) = self.chunk_cache().get(number, &wanted) {
+            return Ok(chunk);
+        }
+        let (context, variants) = (self.clone(), wanted.len());
+        let chunk = Arc::new(run_blocking(move || context.store.read(number, &wanted)).await?);
+        self.chunk_cache().insert(&chunk, variants);
+        Ok(chunk)
+    }
+
+    /// Executes one request. If it fails and this worker has an importer, the chunk is checked and
+    /// repaired before the error is returned, so that a retry can succeed.
+    pub(super) async fn execute(
+        self: Arc<Self>,
+        chunk: PinnedChunk,
+        kind: RequestKind,
+    ) -> Result<Vec<TaskOutput>, String> {
+        let outputs = match kind {
+            _ if !chunk.is_in(self.store.inventory()) => {
+                Err("this worker's store does not have the requested version of the chunk".into())
+            }
+            RequestKind::Fit(tasks) => self.fit(chunk.number, tasks).await,
+            RequestKind::Describe(ChunkQuery::Summary) => self.summarise(chunk.number).await,
+            RequestKind::Describe(ChunkQuery::Dosages(variant)) => {
+                self.dosages(chunk.number, variant).await
+            }
+            RequestKind::Describe(ChunkQuery::Uncalled(variants)) => {
+                self.uncalled(chunk.number, variants).await
+            }
+        };
+        let outcome = if outputs.is_ok() { "done" } else { "failed" };
+        metrics::counter!("cofit_worker_requests_total", "outcome" => outcome).increment(1);
+        if let (Err(_), Some(importer)) = (&outputs, self.importer.clone()) {
+            run_blocking(move || importer.repair(chunk.number)).await.map_err(|e| e.to_string())?;
+        }
+        outputs.map_err(|error| error.to_string())
+    }
+
+    async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        Ok(vec![TaskOutput::Summary(run_blocking(move || context.store.summary(chunk)).await?)])
+    }
+
+    async fn uncalled(
+        self: &Arc<Self>,
+        chunk: u32,
+        variants: Vec<VariantIndex>,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        run_blocking(move || {
+            let chunk = context.store.read(chunk, &variants)?;
+            let mut dosages = Dosages::default();
+            let sets = variants
+                .iter()
+                .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.missing_mask()));
+            Ok(vec![TaskOutput::Uncalled(sets.collect::<Result<_, _>>()?)])
+        })
+        .await
+    }
+
+    async fn dosages(
+        self: &Arc<Self>,
+        chunk: u32,
+        variant: VariantIndex,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        run_blocking(move || {
+            let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+            context.store.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
+            decoded.to_f64(&mut dosages);
+            Ok(vec![TaskOutput::Dosages(dosages)])
+        })
+        .await
+    }
+
+    /// Queues `tasks` for a fused run, and waits for their partial sums.
+    async fn fit(
+        self: &Arc<Self>,
+        chunk: u32,
+        tasks: FitTasks,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let mut wanted: Vec<_> =
+            tasks.iter().flat_map(|(_, task)| task.variants()).copied().collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
+        let records = if variants > MAX_INLINE_READ_VARIANTS {
+            ChunkRecords::Read(self.fetch(chunk, wanted).await?)
+        } else {
+            let cached = self.chunk_cache().get(chunk, &wanted);
+            cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
+        };
+        self.run_queue().push(variants, (records, QueuedFit { tasks, reply }));
+        self.run_next().await?;
+        Ok(answer.await??.into_iter().map(TaskOutput::Partials).collect())
+    }
+
+    /// Waits for a free thread, and runs the next group of queued requests on it.
+    ///
+    /// Every request calls this once after it is queued, and every call takes the oldest request,
+    /// so none is left in the queue. The group need not include the caller's own request.
+    async fn run_next(self: &Arc<Self>) -> Result<(), BoxError> {
+        let _permit = self.thread_permits.acquire().await?;
+        let (context, group) = (self.clone(), self.run_queue().pop_group(self.threads));
+        if !group.is_empty() {
+            run_blocking(move || {
+                let scratches = || context.scratches.lock().expect("no kernel panicked");
+                let mut scratch = scratches().pop().unwrap_or_default();
+                run_fused(
+                    group.into_iter().filter_map(|request| context.read(request)).collect(),
+                    &mut scratch,
+                );
+                scratches().push(scratch);
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    /// Reads a request's records if they are still unread. If that fails, the request is sent the
+    /// error and this returns `None`.
+    fn read(
+        &self,
+        (records, request): (ChunkRecords, QueuedFit),
+    ) -> Option<(Arc<Chunk>, QueuedFit)> {
+        let read = match records {
+            ChunkRecords::Read(chunk) => Ok(chunk),
+            ChunkRecords::Unread(number, wanted) => self.store.read(number, &wanted).map(Arc::new),
+        };
+        match read {
+            Ok(chunk) => return Some((chunk, request)),
+            Err(error) => drop(request.reply.send(Err(error.into()))),
+        }
+        None
+    }
+}
+
+/// The genotype records that a queued request needs.
+enum ChunkRecords {
+    Read(Arc<Chunk>),
+    /// A chunk's number and a few of its variants, which the computing thread will read.
+    Unread(u32, Vec<VariantIndex>),
+}
+
+/// A request that waits in the run queue.
+struct QueuedFit {
+    tasks: FitTasks,
+    reply: oneshot::Sender<Result<Vec<Partials>, KernelError>>,
+}
+
+/// Runs a group of requests through the kernels together, and sends each its result.
+fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
+    let mut jobs = Vec::new();
+    for (chunk, request) in &group {
+        jobs.extend(request.tasks.iter().map(|(design, task)| ChunkTask { chunk, design, task }));
+    }
+    match cofit_kernels::run_fused(&jobs, scratch) {
+        Ok(answers) => {
+            let mut answers = answers.into_iter();
+            for (_, QueuedFit { tasks, reply }) in group {
+                drop(reply.send(Ok(answers.by_ref().take(tasks.len()).collect())));
+            }
+        }
+        Err(error) if group.len() == 1 => drop(group.remove(0).1.reply.send(Err(error))),
+        // Run them one by one, so that only the request at fault fails and has its chunk repaired.
+        Err(_) => group.into_iter().for_each(|request| run_fused(vec![request], scratch)),
+    }
+}

@@ -1,0 +1,9 @@
+//! What the gateway's two kinds of link to a worker, for scans and for imputation, have in common.
+
+/// The largest message between a gateway and a worker. A design for two million samples and forty
+/// covariates fits.
+pub(crate) const MAX_FRAME_BYTES: usize = 1 << 30;
+
+/// Identifies one connection from a worker. A worker that reconnects gets a new, higher id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct WorkerId(pub u64);
