@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
 use cofit_core::PROTOCOL_VERSION;
-use cofit_custodian::Custodian;
+use cofit_custodian::CustodianNode;
 use cofit_masking::{Identity, PublicKey};
 use cofit_site::StoreImporter;
 use cofit_site::gateway::Gateway;
@@ -194,7 +194,7 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
 pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
-    let custodian = Custodian {
+    let custodian = CustodianNode {
         charter: config.charter(&settings.charter)?,
         identity: config.identity(&settings.key)?,
         panel: config.path(&settings.panel),

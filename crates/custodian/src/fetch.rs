@@ -1,3 +1,5 @@
+//! A site's side of the protocol, which downloads and verifies the panel's model.
+
 use std::fs;
 use std::path::Path;
 
@@ -8,14 +10,29 @@ use cofit_transport::{Dial, handshake};
 use serde_bytes::ByteBuf;
 use tokio::task::block_in_place;
 
-use crate::{Error, disk};
+use crate::{Error, disk_error};
 
-/// Requests kept on their way, so that the round trip does not set the pace.
-const IN_FLIGHT: usize = 16;
+/// The number of requests that are pipelined, so that the round trip does not limit the download.
+const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 
-/// One attempt at copying the charter's model to `path`. The next attempt keeps the chunks that this one got.
+/// Makes one attempt to download the model that `custodian` pins to `path`. `charter` is the digest
+/// of the site's charter.
 ///
-/// Needs a runtime with several threads.
+/// Each chunk is verified and saved as it arrives, in a directory beside `path`, so that the next
+/// attempt continues where this one stopped.
+///
+/// # Errors
+///
+/// Fails if the link or the disk fails, or if the custodian sends another model, a bad signature or
+/// a chunk that does not match its digest.
+///
+/// # Panics
+///
+/// Panics on a single-threaded runtime.
+///
+/// # Cancel safety
+///
+/// The future may be dropped at any time. The chunks that were saved are kept.
 pub async fn fetch(
     dialer: &dyn Dial,
     custodian: &Custodian,
@@ -35,29 +52,29 @@ pub async fn fetch(
 
     let (folder, chunks) = (path.with_extension("chunks"), &release.manifest.chunks);
     let file = |entry: &ChunkEntry| folder.join(entry.digest.to_string());
-    let kept =
+    let read_saved =
         |entry: &ChunkEntry| fs::read(file(entry)).ok().filter(|bytes| entry.matches_digest(bytes));
-    let lacking: Vec<usize> = block_in_place(|| {
-        (0..chunks.len()).filter(|&chunk| kept(&chunks[chunk]).is_none()).collect()
+    let missing: Vec<usize> = block_in_place(|| {
+        (0..chunks.len()).filter(|&chunk| read_saved(&chunks[chunk]).is_none()).collect()
     });
-    tracing::info!(chunks = chunks.len(), lacking = lacking.len(), "fetching the panel's model");
-    let mut requests = lacking.iter().map(|&chunk| link.sender.send(&(chunk as u32)));
-    requests.by_ref().take(IN_FLIGHT).for_each(drop);
-    for entry in lacking.iter().map(|&chunk| &chunks[chunk]) {
+    tracing::info!(chunks = chunks.len(), missing = missing.len(), "fetching the panel's model");
+    let mut requests = missing.iter().map(|&chunk| link.sender.send(&(chunk as u32)));
+    requests.by_ref().take(MAX_REQUESTS_IN_FLIGHT).for_each(drop);
+    for entry in missing.iter().map(|&chunk| &chunks[chunk]) {
         let bytes: ByteBuf = link.receiver.recv().await?;
         if !entry.matches_digest(&bytes) {
             return Err(Error::Peer("it sent a chunk that it did not sign"));
         }
         requests.next();
-        block_in_place(|| durable::write(&file(entry), &bytes)).map_err(disk(&folder))?;
+        block_in_place(|| durable::write(&file(entry), &bytes)).map_err(disk_error(&folder))?;
     }
 
     block_in_place(|| {
         let mut writer = ModelWriter::create(path)?;
         for entry in chunks {
-            writer.append(&fs::read(file(entry)).map_err(disk(&folder))?)?;
+            writer.append(&fs::read(file(entry)).map_err(disk_error(&folder))?)?;
         }
         writer.finish(&release)?;
-        fs::remove_dir_all(&folder).map_err(disk(&folder))
+        fs::remove_dir_all(&folder).map_err(disk_error(&folder))
     })
 }

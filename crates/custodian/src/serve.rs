@@ -1,3 +1,5 @@
+//! The custodian's side of the protocol, which builds the panel's model and serves it to sites.
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -13,38 +15,62 @@ use serde_bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::{Error, disk, open_whole};
+use crate::{Error, disk_error, open_verified};
 
-/// A site that asks faster than it reads is made to wait at this backlog.
+/// The unsent bytes on a link at which the custodian pauses, if a site requests faster than it
+/// reads.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// A site sends nothing but its greeting and chunk numbers.
-const FRAME_LIMIT: usize = 256;
-/// Over all of a site's links, each with its backlog and the largest chunk.
-const SITE_BYTES: usize = 1 << 30;
+/// The largest message from a site, which sends only its handshake and chunk numbers.
+const MAX_FRAME_BYTES: usize = 256;
+/// The memory budget for all of one site's links. Each may hold its backlog and one more chunk.
+const MAX_BYTES_PER_SITE: usize = 1 << 30;
 
-pub struct Custodian {
+/// The settings of a custodian, which [`CustodianNode::run`] starts.
+pub struct CustodianNode {
+    /// The consortium's charter, which names the custodian's key and pins the model's digest.
     pub charter: Arc<Charter>,
+    /// The custodian's key, with which it signs the model.
     pub identity: Identity,
+    /// The file of phased reference haplotypes.
     pub panel: PathBuf,
+    /// The genetic map.
     pub map: PathBuf,
+    /// The minimum number of panel members behind any count in the model. 1 turns pooling off.
     pub min_pool: u32,
-    /// For building the model.
+    /// The number of threads that build the model.
     pub threads: usize,
-    /// The record of releases, which unlike the state directory cannot be made again.
+    /// The log of the models that have been released. Unlike `state_dir`, it cannot be rebuilt.
     pub release_log: PathBuf,
-    /// Holds the model. It may be emptied, since the same panel always gives the same model.
+    /// The directory that holds the model. It may be emptied, since the same panel always gives the
+    /// same model.
     pub state_dir: PathBuf,
 }
 
+/// Returns where a custodian with this state directory keeps its model.
 pub fn model_path(state_dir: &Path) -> PathBuf {
     state_dir.join("model")
 }
 
-impl Custodian {
-    /// Needs a runtime with several threads.
-    pub async fn run(self, mut arrivals: mpsc::Receiver<Link>) -> Result<(), Error> {
+impl CustodianNode {
+    /// Serves the model on each of the `links` that comes from one of the charter's sites, until
+    /// that channel closes. The model is built first if it is missing, and again if it is found
+    /// damaged.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the charter does not name this custodian, or if the model that it pins cannot be
+    /// built. An error on one link ends only that link.
+    ///
+    /// # Panics
+    ///
+    /// Panics on a single-threaded runtime.
+    ///
+    /// # Cancel safety
+    ///
+    /// Dropping the future closes every link. Sites keep the chunks that they have received.
+    pub async fn run(self, mut links: mpsc::Receiver<Link>) -> Result<(), Error> {
         let mut model = Arc::new(block_in_place(|| self.model())?);
-        let (mut sites, mut allowances) = (JoinSet::new(), BTreeMap::new());
+        let (mut sites, mut budgets) = (JoinSet::new(), BTreeMap::new());
         loop {
             tokio::select! {
                 biased;
@@ -52,11 +78,12 @@ impl Custodian {
                     tracing::warn!("{damage}");
                     model = Arc::new(block_in_place(|| self.model())?);
                 },
-                link = arrivals.recv() => {
+                link = links.recv() => {
                     let Some(link) = link else { return Ok(()) };
                     if let Some(site) = self.charter.site_with_key(&link.peer) {
                         tracing::info!(%site, "serving the model");
-                        link.set_budget(allowances.entry(site).or_insert_with(|| MemoryBudget::new(SITE_BYTES)));
+                        let new_budget = || MemoryBudget::new(MAX_BYTES_PER_SITE);
+                        link.set_budget(budgets.entry(site).or_insert_with(new_budget));
                         sites.spawn(serve(link, self.charter.clone(), model.clone()));
                     }
                 }
@@ -70,11 +97,11 @@ impl Custodian {
         let pinned = self.charter.custodian.as_ref().filter(|custodian| custodian.key == key);
         let pinned = &pinned.ok_or(Error::NotInCharter(key))?.model;
         let path = model_path(&self.state_dir);
-        if let Some(model) = open_whole(&path, pinned).filter(|m| m.release().custodian == key) {
+        if let Some(model) = open_verified(&path, pinned).filter(|m| m.release().custodian == key) {
             return Ok(model);
         }
         tracing::info!(panel = %self.panel.display(), "building the model");
-        std::fs::create_dir_all(&self.state_dir).map_err(disk(&self.state_dir))?;
+        std::fs::create_dir_all(&self.state_dir).map_err(disk_error(&self.state_dir))?;
         let build = Build {
             panel: &self.panel,
             map: &self.map,
@@ -86,16 +113,18 @@ impl Custodian {
         };
         let found =
             cofit_imputation::with_threads(self.threads, || build.run())?.digest.to_string();
-        open_whole(&path, pinned).ok_or_else(|| Error::OtherModel { found, pinned: pinned.clone() })
+        open_verified(&path, pinned)
+            .ok_or_else(|| Error::OtherModel { found, pinned: pinned.clone() })
     }
 }
 
+/// Sends one site the release, and then each chunk that it requests, until the link fails.
 async fn serve(
     mut link: Link,
     charter: Arc<Charter>,
     model: Arc<Model>,
 ) -> Result<Infallible, Error> {
-    link.receiver.set_frame_limit(FRAME_LIMIT);
+    link.receiver.set_frame_limit(MAX_FRAME_BYTES);
     handshake(&mut link, Some(charter.digest())).await?;
     link.sender.send(model.release());
     loop {

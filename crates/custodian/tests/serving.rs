@@ -1,7 +1,9 @@
+//! Tests a custodian and a fetching site against each other, over TLS on loopback.
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cofit_custodian::{Custodian, Error, fetch, model_path, open_whole};
+use cofit_custodian::{CustodianNode, Error, fetch, model_path, open_verified};
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
@@ -19,12 +21,12 @@ fn identity(who: u8) -> Identity {
     Identity::from_seed([who; 32])
 }
 
-struct Setting {
+struct Fixture {
     folder: TempDir,
     charter: Arc<Charter>,
 }
 
-impl Setting {
+impl Fixture {
     /// The listener lets anyone in, so that any refusal is the custodian's own.
     async fn new() -> (Self, mpsc::Receiver<Link>) {
         let folder = TempDir::new().unwrap();
@@ -70,8 +72,8 @@ impl Setting {
         self.folder.path().join(name)
     }
 
-    fn custodian(&self, min_pool: u32) -> Custodian {
-        Custodian {
+    fn custodian(&self, min_pool: u32) -> CustodianNode {
+        CustodianNode {
             charter: self.charter.clone(),
             identity: identity(CUSTODIAN),
             panel: self.path("panel/haplotypes.vcf.gz"),
@@ -90,48 +92,48 @@ impl Setting {
     }
 
     fn has_copy(&self) -> bool {
-        open_whole(&self.path("copy"), self.charter.model().unwrap()).is_some()
+        open_verified(&self.path("copy"), self.charter.model().unwrap()).is_some()
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn only_sites_are_served_and_damage_is_built_again() {
-    let (setting, arrivals) = Setting::new().await;
-    let _custodian = cofit_transport::spawn(setting.custodian(5).run(arrivals));
-    setting.fetch(SITE).await.unwrap();
-    assert!(setting.has_copy());
-    std::fs::remove_file(setting.path("copy")).unwrap();
+async fn only_sites_are_served_and_a_damaged_model_is_rebuilt() {
+    let (fixture, links) = Fixture::new().await;
+    let _custodian = cofit_transport::spawn(fixture.custodian(5).run(links));
+    fixture.fetch(SITE).await.unwrap();
+    assert!(fixture.has_copy());
+    std::fs::remove_file(fixture.path("copy")).unwrap();
     assert!(
-        setting.fetch(ANALYST).await.is_err()
-            && setting.fetch(9).await.is_err()
-            && !setting.has_copy()
+        fixture.fetch(ANALYST).await.is_err()
+            && fixture.fetch(9).await.is_err()
+            && !fixture.has_copy()
     );
 
-    let mut bytes = std::fs::read(setting.path("released")).unwrap();
+    let mut bytes = std::fs::read(fixture.path("released")).unwrap();
     bytes[100] ^= 1;
-    std::fs::write(model_path(&setting.path("state")), bytes).unwrap();
-    assert!(setting.fetch(SITE).await.is_err());
-    setting.fetch(SITE).await.unwrap();
-    assert!(setting.has_copy());
+    std::fs::write(model_path(&fixture.path("state")), bytes).unwrap();
+    assert!(fixture.fetch(SITE).await.is_err());
+    fixture.fetch(SITE).await.unwrap();
+    assert!(fixture.has_copy());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_disk_does_not_lead_to_a_second_release() {
-    let (setting, arrivals) = Setting::new().await;
-    let refusal = setting.custodian(6).run(arrivals).await.unwrap_err().to_string();
+    let (fixture, links) = Fixture::new().await;
+    let refusal = fixture.custodian(6).run(links).await.unwrap_err().to_string();
     assert!(refusal.contains("second release"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_broken_fetch_keeps_its_sound_chunks_and_no_others() {
-    let (setting, mut arrivals) = Setting::new().await;
-    let model = Model::open(&setting.path("released")).unwrap();
+async fn a_failed_fetch_keeps_only_its_verified_chunks() {
+    let (fixture, mut links) = Fixture::new().await;
+    let model = Model::open(&fixture.path("released")).unwrap();
     let chunks = model.manifest().chunks.len() as u32;
     assert!(chunks > 2);
     // Serves what is asked for, with the wrong bytes for one chunk, and returns the requests.
     let mut serve = async |forged: u32| {
-        let (mut link, mut asked) = (arrivals.recv().await.unwrap(), Vec::new());
-        handshake(&mut link, Some(setting.charter.digest())).await.unwrap();
+        let (mut link, mut asked) = (links.recv().await.unwrap(), Vec::new());
+        handshake(&mut link, Some(fixture.charter.digest())).await.unwrap();
         link.sender.send(model.release());
         while let Ok(chunk) = link.receiver.recv::<u32>().await {
             asked.push(chunk);
@@ -140,9 +142,9 @@ async fn a_broken_fetch_keeps_its_sound_chunks_and_no_others() {
         }
         asked
     };
-    let (outcome, _) = tokio::join!(setting.fetch(SITE), serve(2));
-    assert!(outcome.unwrap_err().to_string().contains("did not sign") && !setting.has_copy());
-    let (outcome, asked) = tokio::join!(setting.fetch(SITE), serve(chunks));
+    let (outcome, _) = tokio::join!(fixture.fetch(SITE), serve(2));
+    assert!(outcome.unwrap_err().to_string().contains("did not sign") && !fixture.has_copy());
+    let (outcome, asked) = tokio::join!(fixture.fetch(SITE), serve(chunks));
     outcome.unwrap();
-    assert!(setting.has_copy() && asked.into_iter().eq(2..chunks));
+    assert!(fixture.has_copy() && asked.into_iter().eq(2..chunks));
 }
