@@ -1,39 +1,51 @@
+//! Holds one site's phenotype data for one scan, in the form that the statistics use.
+
 use std::collections::BTreeMap;
 
 use crate::Family;
 
-/// One site's part of a scan: who is analysed, their outcome and their covariates.
+/// One site's data for a scan: which samples are analysed, their outcome and their covariates.
 ///
-/// Every vector has one entry per person in the store's order, and numbers are zero for those not
-/// analysed. These are participant records, so the type is neither `Debug` nor `Serialize`.
+/// Every vector has one entry for each sample, in the genotype store's order, and the numbers of a
+/// sample that is not analysed are zero. These are participant records, so the type implements
+/// neither `Debug` nor `Serialize`.
 #[derive(Clone, Default)]
 pub struct Columns {
+    /// The kind of regression.
     pub family: Family,
+    /// Whether each site has an intercept of its own.
     pub site_intercepts: bool,
+    /// Whether each sample is analysed.
     pub analysed: Vec<bool>,
-    /// Who would be analysed if nobody lacked the outcome, or empty. Only admission reads it.
+    /// Whether each sample would be analysed if no outcome were missing. Only admission reads this,
+    /// and it may be empty.
     pub eligible: Vec<bool>,
+    /// Each sample's outcome, which is 0 or 1 in a logistic model.
     pub outcome: Vec<f64>,
-    /// On their raw scales, without the intercept, in the same order at every site.
+    /// The covariates on their raw scales, without the intercept, in the same order at every site.
     pub covariates: Vec<Covariate>,
-    /// By chromosome.
+    /// The offset for each chromosome that has one, by chromosome number.
     pub offsets: BTreeMap<u8, Covariate>,
-    /// One for a male, if the scan halves their dosages anywhere.
+    /// One for a male and zero otherwise. It is present if the scan halves male dosages anywhere.
     pub male: Option<Vec<f64>>,
 }
 
+/// A named numeric column.
 #[derive(Clone)]
 pub struct Covariate {
+    /// The name by which messages refer to the column.
     pub name: String,
+    /// One value for each sample.
     pub values: Vec<f64>,
 }
 
 impl Columns {
+    /// Returns the number of analysed samples.
     pub fn analysed_count(&self) -> usize {
         self.analysed.iter().filter(|&&analysed| analysed).count()
     }
 
-    /// The analysed people's entries of a vector that has everybody's.
+    /// Returns the analysed samples' entries of `values`, which has one entry for every sample.
     pub fn of_analysed(&self, values: &[f64]) -> Vec<f64> {
         let mut kept = values.to_vec();
         let mut analysed = self.analysed.iter();
@@ -41,17 +53,22 @@ impl Columns {
         kept
     }
 
-    /// Every vector of numbers.
+    /// Returns every numeric vector: the outcome, the covariates, the offsets and the male
+    /// indicator.
     pub fn numbers(&self) -> impl Iterator<Item = &Vec<f64>> {
         let named = self.covariates.iter().chain(self.offsets.values());
         [&self.outcome].into_iter().chain(named.map(|column| &column.values)).chain(&self.male)
     }
 
+    /// Returns roughly how much memory the vectors take.
     pub fn size_bytes(&self) -> usize {
         self.numbers().map(|values| size_of_val(&values[..])).sum::<usize>() + self.analysed.len()
     }
 
-    /// Restores the invariants after people were taken out of `analysed`.
+    /// Restores the type's invariants after samples were removed from `analysed`.
+    ///
+    /// This zeroes the removed samples' numbers. In a logistic model with site intercepts, it also
+    /// removes all samples if the site is left without cases or without controls.
     pub fn restore_invariants(&mut self) {
         let has = |y: f64| self.outcome.iter().zip(&self.analysed).any(|(&o, &is)| is && o == y);
         // A site's own intercept has no estimate without both a case and a control.
@@ -61,15 +78,20 @@ impl Columns {
         self.clear_unanalysed();
     }
 
-    /// The columns that the scan's sums weigh genotypes by, for the disclosure rules to examine.
-    /// Offsets shape the weights just as covariates do.
+    /// Returns the columns by which the scan's sums weight genotypes, for the disclosure rules to
+    /// examine.
+    ///
+    /// Offsets affect the weights just as covariates do, so they are returned among the covariates.
     pub fn as_weights(&self) -> Self {
         let mut weights = Self { male: None, ..self.clone() };
         weights.covariates.extend(std::mem::take(&mut weights.offsets).into_values());
         weights
     }
 
-    /// The two codings of X differ by the sums over the males alone, which these weigh by.
+    /// Returns [`Self::as_weights`] for the male samples alone, or `None` if no dosages are halved.
+    ///
+    /// Two scans that code the X chromosome differently differ by a sum over the males alone, so
+    /// the disclosure rules must examine that sum too.
     pub fn as_males_weights(&self) -> Option<Self> {
         let (male, mut weights) = (self.male.as_ref()?, self.as_weights());
         weights.analysed = male.iter().map(|&male| male == 1.0).collect();

@@ -1,9 +1,9 @@
-//! Decodes a peer's bytes within a limit on the memory that they may come to take.
+//! Decodes a peer's bytes within a limit on the memory that the decoded value may take.
 //!
-//! A limit on the bytes alone is none: an empty string is one byte on the wire and 24 in memory,
-//! and a row can be two. So each element of a sequence or a map is counted at its size in
-//! memory before it is decoded, and each string at its length. A vector that grows by doubling may
-//! reserve as much again, and a `Box` counts only as its pointer.
+//! A limit on the encoded size is not enough: an empty string is one byte on the wire and 24 in
+//! memory. So each element of a sequence or a map is charged at its size in memory before it is
+//! decoded, and each string at its length. The count is an estimate: a vector that grows by
+//! doubling may reserve as much again, and a `Box` counts only as its pointer.
 
 use std::cell::Cell;
 use std::fmt;
@@ -13,63 +13,82 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
-/// What the allocator takes for itself from each block.
+/// The allocator's own overhead that is assumed for each allocation.
 const BLOCK_OVERHEAD_BYTES: usize = 16;
 
+/// The reason why bytes could not be decoded.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Undecodable {
+pub enum LimitedDecodeError {
+    /// The bytes are not a valid encoding of the type.
     Malformed(postcard::Error),
+    /// The decoded value would take more memory than the limit allows.
     OverLimit,
 }
 
+/// A decoded value, with its cost in memory and the bytes that were not used.
 pub struct Decoded<'a, T> {
+    /// The decoded value.
     pub value: T,
+    /// The estimated heap memory that the value takes.
     pub memory_bytes: usize,
-    /// What follows the value.
+    /// The bytes that follow the value.
     pub rest: &'a [u8],
 }
 
+/// Decodes one postcard value from the start of `bytes`, using at most `limit_bytes` of memory.
+///
+/// # Errors
+///
+/// Fails if the bytes are malformed, or as soon as the limit is exceeded.
 pub fn decode_first<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
     limit_bytes: usize,
-) -> Result<Decoded<'a, T>, Undecodable> {
+) -> Result<Decoded<'a, T>, LimitedDecodeError> {
     let mut postcard = postcard::Deserializer::from_bytes(bytes);
-    let meter = Meter(Cell::new(Some(limit_bytes)));
-    let value = T::deserialize(meter.on(&mut postcard));
-    let memory_bytes = limit_bytes - meter.0.get().ok_or(Undecodable::OverLimit)?;
-    let value = value.map_err(Undecodable::Malformed)?;
-    Ok(Decoded { value, memory_bytes, rest: postcard.finalize().map_err(Undecodable::Malformed)? })
+    let remaining = RemainingBytes(Cell::new(Some(limit_bytes)));
+    let value = T::deserialize(remaining.wrap(&mut postcard));
+    let memory_bytes = limit_bytes - remaining.0.get().ok_or(LimitedDecodeError::OverLimit)?;
+    let value = value.map_err(LimitedDecodeError::Malformed)?;
+    Ok(Decoded {
+        value,
+        memory_bytes,
+        rest: postcard.finalize().map_err(LimitedDecodeError::Malformed)?,
+    })
 }
 
-/// For callers to whom all failures are alike.
+/// Decodes like [`decode_first`], but ignores trailing bytes and returns `None` on any failure.
 pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], limit_bytes: usize) -> Option<T> {
     decode_first(bytes, limit_bytes).ok().map(|decoded| decoded.value)
 }
 
-/// The bytes left, or `None` once they have run out.
-struct Meter(Cell<Option<usize>>);
+/// The bytes that may still be allocated, or `None` once the limit has been exceeded.
+struct RemainingBytes(Cell<Option<usize>>);
 
-impl Meter {
-    fn on<T>(&self, inner: T) -> Metered<'_, T> {
-        Metered { inner, meter: self, has_elements: false }
+impl RemainingBytes {
+    fn wrap<T>(&self, inner: T) -> Limited<'_, T> {
+        Limited { inner, remaining: self, has_elements: false }
     }
 
-    fn spend<E: de::Error>(&self, bytes: usize) -> Result<(), E> {
+    fn charge<E: de::Error>(&self, bytes: usize) -> Result<(), E> {
         self.0.set(self.0.get().and_then(|left| left.checked_sub(bytes)));
         self.0.get().map(drop).ok_or_else(|| E::custom("over the limit"))
     }
 }
 
-/// Stands in for each of serde's parties in turn, and passes the meter down.
-struct Metered<'m, T> {
+/// Wraps a serde deserializer, visitor, seed or accessor, and charges its allocations to the limit.
+///
+/// Each wrapper wraps whatever it hands on, so the limit applies at every depth.
+struct Limited<'m, T> {
     inner: T,
-    meter: &'m Meter,
-    /// A sequence's elements take memory of their own. A struct's fields are counted with it.
+    remaining: &'m RemainingBytes,
+    /// Whether the parts are a collection's elements, which take memory of their own. A struct's
+    /// fields do not, as they are counted with the struct.
     has_elements: bool,
 }
 
-/// For numbers, which take no memory of their own, and for all that has parts.
-macro_rules! pass_down {
+/// Forwards methods to the wrapped value. The `plain` form is for scalars, which allocate nothing,
+/// and the other form wraps the visitor.
+macro_rules! forward {
     (plain: $($method:ident)*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
             self.inner.$method(visitor)
@@ -77,22 +96,22 @@ macro_rules! pass_down {
     )*};
     (has_elements $has:literal: $($method:ident($($name:ident: $kind:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $kind,)* visitor: V) -> Result<V::Value, Self::Error> {
-            self.inner.$method($($name,)* Metered { has_elements: $has, ..self.meter.on(visitor) })
+            self.inner.$method($($name,)* Limited { has_elements: $has, ..self.remaining.wrap(visitor) })
         }
     )*};
 }
 
 type Names = &'static [&'static str];
 
-impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Limited<'_, D> {
     type Error = D::Error;
 
-    pass_down!(plain: deserialize_bool deserialize_char deserialize_f32 deserialize_f64
+    forward!(plain: deserialize_bool deserialize_char deserialize_f32 deserialize_f64
         deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128
         deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128
         deserialize_unit deserialize_identifier deserialize_any deserialize_ignored_any);
-    pass_down!(has_elements true: deserialize_seq() deserialize_map());
-    pass_down!(has_elements false: deserialize_str() deserialize_string() deserialize_bytes()
+    forward!(has_elements true: deserialize_seq() deserialize_map());
+    forward!(has_elements false: deserialize_str() deserialize_string() deserialize_bytes()
         deserialize_byte_buf() deserialize_option() deserialize_tuple(length: usize)
         deserialize_unit_struct(name: &'static str) deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
@@ -107,14 +126,14 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
 macro_rules! count_length {
     ($($method:ident: $kind:ty),*) => {$(
         fn $method<E: de::Error>(self, bytes: $kind) -> Result<V::Value, E> {
-            self.meter.spend(bytes.len() + BLOCK_OVERHEAD_BYTES)?;
+            self.remaining.charge(bytes.len() + BLOCK_OVERHEAD_BYTES)?;
             self.inner.$method(bytes)
         }
     )*};
 }
 
-/// Numbers go straight to the inner visitor.
-impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
+/// Scalars never arrive here, because the deserializer passes them straight to the inner visitor.
+impl<'de, V: Visitor<'de>> Visitor<'de> for Limited<'_, V> {
     type Value = V::Value;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -133,47 +152,50 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, from: D) -> Result<V::Value, D::Error> {
-        self.inner.visit_some(self.meter.on(from))
+        self.inner.visit_some(self.remaining.wrap(from))
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, from: D) -> Result<V::Value, D::Error> {
-        self.inner.visit_newtype_struct(self.meter.on(from))
+        self.inner.visit_newtype_struct(self.remaining.wrap(from))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, from: A) -> Result<V::Value, A::Error> {
-        self.meter.spend(if self.has_elements { BLOCK_OVERHEAD_BYTES } else { 0 })?;
-        self.inner.visit_seq(Metered { has_elements: self.has_elements, ..self.meter.on(from) })
+        self.remaining.charge(if self.has_elements { BLOCK_OVERHEAD_BYTES } else { 0 })?;
+        self.inner
+            .visit_seq(Limited { has_elements: self.has_elements, ..self.remaining.wrap(from) })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, from: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_map(Metered { has_elements: true, ..self.meter.on(from) })
+        self.inner.visit_map(Limited { has_elements: true, ..self.remaining.wrap(from) })
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, from: A) -> Result<V::Value, A::Error> {
-        self.inner.visit_enum(self.meter.on(from))
+        self.inner.visit_enum(self.remaining.wrap(from))
     }
 }
 
-impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Metered<'_, S> {
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Limited<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<S::Value, D::Error> {
         if self.has_elements {
-            self.meter.spend(size_of::<S::Value>().max(1))?;
+            self.remaining.charge(size_of::<S::Value>().max(1))?;
         }
-        self.inner.deserialize(self.meter.on(from))
+        self.inner.deserialize(self.remaining.wrap(from))
     }
 }
 
-impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Limited<'_, A> {
     type Error = A::Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, A::Error> {
-        self.inner
-            .next_element_seed(Metered { has_elements: self.has_elements, ..self.meter.on(seed) })
+        self.inner.next_element_seed(Limited {
+            has_elements: self.has_elements,
+            ..self.remaining.wrap(seed)
+        })
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -181,35 +203,35 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
     }
 }
 
-impl<'de, A: MapAccess<'de>> MapAccess<'de> for Metered<'_, A> {
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Limited<'_, A> {
     type Error = A::Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_key_seed(Metered { has_elements: true, ..self.meter.on(seed) })
+        self.inner.next_key_seed(Limited { has_elements: true, ..self.remaining.wrap(seed) })
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.next_value_seed(Metered { has_elements: true, ..self.meter.on(seed) })
+        self.inner.next_value_seed(Limited { has_elements: true, ..self.remaining.wrap(seed) })
     }
 }
 
-impl<'de, 'm, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'m, A> {
+impl<'de, 'm, A: EnumAccess<'de>> EnumAccess<'de> for Limited<'m, A> {
     type Error = A::Error;
-    type Variant = Metered<'m, A::Variant>;
+    type Variant = Limited<'m, A::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(
         self,
         seed: S,
     ) -> Result<(S::Value, Self::Variant), A::Error> {
         let (tag, variant) = self.inner.variant_seed(seed)?;
-        Ok((tag, self.meter.on(variant)))
+        Ok((tag, self.remaining.wrap(variant)))
     }
 }
 
-impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Metered<'_, A> {
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Limited<'_, A> {
     type Error = A::Error;
 
     fn unit_variant(self) -> Result<(), A::Error> {
@@ -217,10 +239,10 @@ impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Metered<'_, A> {
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.newtype_variant_seed(self.meter.on(seed))
+        self.inner.newtype_variant_seed(self.remaining.wrap(seed))
     }
 
-    pass_down!(has_elements false: tuple_variant(length: usize) struct_variant(fields: Names));
+    forward!(has_elements false: tuple_variant(length: usize) struct_variant(fields: Names));
 }
 
 #[cfg(test)]
@@ -250,13 +272,16 @@ mod tests {
         assert!((40_000..40_200).contains(&memory_bytes), "{memory_bytes}");
         assert_eq!(
             decode_first::<Nest>(&bytes, memory_bytes - 1).err(),
-            Some(Undecodable::OverLimit)
+            Some(LimitedDecodeError::OverLimit)
         );
     }
 
     #[test]
-    fn elements_without_bytes_do_not_go_on_for_ever() {
+    fn zero_sized_elements_count_against_the_limit() {
         let endless = postcard::to_stdvec(&u64::MAX).unwrap();
-        assert_eq!(decode_first::<Vec<()>>(&endless, 1000).err(), Some(Undecodable::OverLimit));
+        assert_eq!(
+            decode_first::<Vec<()>>(&endless, 1000).err(),
+            Some(LimitedDecodeError::OverLimit)
+        );
     }
 }

@@ -1,26 +1,27 @@
-//! Lets a test take one defence away, to show that its attack then succeeds.
+//! Lets a test disable one security measure, to show that the attack on it then succeeds.
 //!
-//! The switches exist only with the `attack-testing` feature *and* debug assertions. Only
+//! The switches exist only with both the `attack-testing` feature and debug assertions. Only
 //! dev-dependencies ask for the feature, and a release build has no debug assertions, so there
-//! [`Defence::is_enabled`] is the constant `true`. They act on the calling thread alone.
+//! [`Defence::is_enabled`] is the constant `true`. The switches act on the calling thread alone.
 
 use crate::Digest;
 
+/// A security measure that the attack tests can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defence {
-    /// An upload is masked with a stream for each peer.
+    /// An upload is masked with a pairwise keystream for each other site.
     PairMasks,
-    /// A total carries a pad that only sites can remove.
+    /// A total carries a group mask that only the sites can remove.
     Pad,
     /// A total must match its linear tag.
     Tag,
-    /// A header names the job's ticket.
+    /// A round's header depends on the job's id.
     JobIdInHeader,
-    /// A header names the job's subject.
+    /// A round's header depends on the job's subject, which is the digest of what the job computes.
     SubjectInHeader,
-    /// An epoch's keys are random, and in memory only.
+    /// An epoch's keys are random, and are kept in memory only.
     FreshKeys,
-    /// An epoch's tickets rise.
+    /// Job ids must increase within an epoch.
     IncreasingJobIds,
     /// Each of an epoch's keys is signed by its site.
     SignedOffers,
@@ -28,37 +29,41 @@ pub enum Defence {
     SignedRequests,
     /// A record is signed by each of its sites.
     SignedRecords,
-    /// A site set is a union of whole groups.
+    /// A site set is a union of whole privacy groups.
     WholeGroups,
-    /// No group is mostly one site.
+    /// No privacy group is dominated by one site.
     BalancedGroups,
-    /// Between two freezes, genotypes change at no site or at three.
+    /// Between two freezes, genotypes change at no site or at three or more.
     ChangedStores,
     /// A batch analyses nobody who has withdrawn since its plan.
     Withdrawals,
     /// A job keeps to the sites and variants that its request and plan name.
     AsRequested,
-    /// Variants that the census has closed stay closed.
+    /// A variant that the freeze found ineligible is always withheld.
     VariantEligibility,
     /// A batch uses only columns that the site still allows.
     AllowedColumns,
-    /// A stratum is a level of a column that has few.
+    /// A stratum is a value of a column that has few distinct values.
     BroadStrata,
-    /// A scan of a few people fails just as a scan of nobody does.
+    /// A scan of only a few participants fails in the same way as a scan of none.
     Headcount,
-    /// Stores and archives match their checksums. The fuzzer removes this to reach the decoders.
+    /// Genotype stores and scan histories match their checksums. The fuzzer disables this to reach
+    /// the decoders.
     RecordChecksums,
-    /// Admission's Gram matrices carry noise.
+    /// Admission's Gram matrices carry multiplicative noise.
     Blur,
 }
 
-/// A plain vector at a site, in fixed point: what an attack is after.
+/// An unmasked vector at a site, in fixed point. Attack tests compare what they recover with it.
 #[derive(Clone, Debug)]
 pub struct PlaintextVector {
+    /// The header of the vector's round.
     pub header: Digest,
+    /// The index of the site that held the vector.
     pub site_index: usize,
-    /// A total that the site has accepted, rather than its own contribution.
+    /// Whether this is a total that the site accepted, rather than its own contribution.
     pub is_total: bool,
+    /// The vector's words, as 64-bit limbs.
     pub limbs: Vec<u64>,
 }
 
@@ -69,12 +74,14 @@ mod switches {
     use super::{Defence, PlaintextVector};
 
     impl Defence {
+        /// Returns whether the defence is in force, which it always is in this build.
         #[inline(always)]
         pub fn is_enabled(self) -> bool {
             true
         }
     }
 
+    /// Does nothing, because this build does not record vectors for attack tests.
     #[inline(always)]
     pub fn record_plaintext(_: impl FnOnce() -> PlaintextVector) {}
 }
@@ -86,27 +93,30 @@ mod switches {
     use super::{Defence, PlaintextVector};
 
     thread_local! {
-        /// A bit for each defence.
+        /// One bit for each defence, which is set if the defence is disabled.
         static REMOVED: Cell<u64> = const { Cell::new(0) };
         static PLAINTEXTS: RefCell<Option<Vec<PlaintextVector>>> = const { RefCell::new(None) };
     }
 
     impl Defence {
+        /// Returns whether the defence is in force on this thread.
         pub fn is_enabled(self) -> bool {
             REMOVED.get() >> self as u32 & 1 == 0
         }
     }
 
-    /// Takes these defences away, and puts back all others.
+    /// Disables these defences on this thread, and enables all others.
     pub fn remove(defences: impl IntoIterator<Item = Defence>) {
         REMOVED.set(defences.into_iter().fold(0, |bits, defence| bits | 1 << defence as u32));
     }
 
+    /// Records a vector for [`take_plaintexts`], if that has been called on this thread before.
     pub fn record_plaintext(vector: impl FnOnce() -> PlaintextVector) {
         PLAINTEXTS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(vector())));
     }
 
-    /// All that was plaintexts since the last call. Nothing is kept before the first.
+    /// Returns the vectors recorded on this thread since the last call. The first call starts the
+    /// recording.
     pub fn take_plaintexts() -> Vec<PlaintextVector> {
         PLAINTEXTS.replace(Some(Vec::new())).unwrap_or_default()
     }

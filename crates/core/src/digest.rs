@@ -1,18 +1,28 @@
+//! Defines the hash by which requests, records and files are identified.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A BLAKE3 hash.
+/// A 256-bit hash. The constructors compute it with BLAKE3 in key-derivation mode.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
 
 impl Digest {
-    /// Hashes a value's wire form. The `domain` keeps hashes of different things apart.
+    /// Hashes the postcard encoding of `value`.
+    ///
+    /// The `domain` provides domain separation: equal bytes in different domains have unrelated
+    /// hashes.
+    ///
+    /// # Panics
+    ///
+    /// Panics if postcard cannot serialise `value`.
     pub fn of<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
         let bytes = postcard::to_stdvec(value).expect("our own types serialise");
         Self::of_bytes(domain, &bytes)
     }
 
+    /// Hashes `bytes` in the given domain, as [`Digest::of`] does with an encoded value.
     pub fn of_bytes(domain: &str, bytes: &[u8]) -> Self {
         Self(blake3::derive_key(domain, bytes))
     }

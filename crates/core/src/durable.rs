@@ -1,10 +1,17 @@
-//! Files that are whole or absent after a power cut.
+//! Writes files atomically, so that a power cut leaves either the old contents or the new.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-/// Replaces `path` with `bytes`, and returns once the disk has them.
+/// Replaces the file at `path` with `bytes`, and returns once they are on the disk.
+///
+/// The bytes go to a temporary file, which is synced and then renamed. Missing parent directories
+/// are created. If `path` [is a stream](is_stream), the bytes are simply appended to it.
+///
+/// # Errors
+///
+/// Returns the first I/O error. The file then has either its old contents or its new ones.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     if is_stream(path) {
         return File::options().append(true).open(path)?.write_all(bytes);
@@ -19,12 +26,13 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// The folder that holds `path`.
+/// Returns the directory that holds `path`, which is `.` for a bare file name.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// A pipe or a device, which must be written to and never replaced.
+/// Returns whether `path` is something other than a regular file, such as a pipe or a device, which
+/// must be written to in place and never replaced.
 pub fn is_stream(path: &Path) -> bool {
     path == Path::new("/dev/stdout")
         || path.starts_with("/dev/fd")

@@ -1,4 +1,25 @@
-//! The words that every part of cofit shares: sites, analyses, columns, rows and the secure sum.
+//! Defines the types that every part of cofit shares: sites, analyses, columns, result rows, ids
+//! and the interface of the secure sum.
+//!
+//! The crate depends on no other cofit crate. It also has small helpers for bounded decoding and
+//! atomic file writes.
+//!
+//! # Example
+//!
+//! Three sites add their vectors, and each learns the total. [`sum::local_sums`] does this in one
+//! process, while a gateway implements the same [`SecureSum`] with masks over the network.
+//!
+//! ```
+//! use cofit_core::SecureSum;
+//! use cofit_core::sum::local_sums;
+//! use futures::{executor::block_on, future::join_all};
+//!
+//! let sites = local_sums(3).into_iter().zip([120, 80, 300]);
+//! let rounds = sites.map(|(mut sum, cases)| async move { sum.sum_i64(vec![cases]).await });
+//! assert_eq!(block_on(join_all(rounds)), [[500]; 3]);
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod analysis;
 mod columns;
@@ -10,9 +31,9 @@ mod ids;
 mod ledger_position;
 mod lines;
 mod row;
-mod rules;
 mod sites;
 pub mod sum;
+mod thresholds;
 
 pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment};
 pub use columns::{Columns, Covariate};
@@ -21,14 +42,15 @@ pub use ids::{AnyId, ContextId, EpochId, JobId};
 pub use ledger_position::LedgerPosition;
 pub use lines::lines_within;
 pub use row::{CallStats, Estimate, Method, Outcome, Row};
-pub use rules::DisclosureThresholds;
 pub use sites::{SiteName, SiteSet};
 pub use sum::SecureSum;
+pub use thresholds::DisclosureThresholds;
 
-/// A variant's place in the consortium's list, which is in genome order.
+/// A variant's index in the consortium's variant list, which is in genome order.
 pub type VariantIndex = u32;
 
-/// Chunk `c` of every site's store holds this many variants, from `c * CHUNK_VARIANTS` on.
+/// The number of variants in a chunk. Chunk `c` of every site's store starts at variant `c *
+/// CHUNK_VARIANTS`.
 pub const CHUNK_VARIANTS: u32 = 128;
 
 /// The version of the wire protocol, which two nodes must share to talk to each other.

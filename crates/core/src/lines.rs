@@ -1,8 +1,10 @@
-//! Lines of a file that may be packed, where a few megabytes can hold one line of many gigabytes.
+//! Reads lines with a limit on their length.
+//!
+//! A few megabytes of a compressed file can hold one line of many gigabytes.
 
 use std::io::{self, BufRead, Read};
 
-/// As [`BufRead::lines`], but a line of over `max_bytes` is an error.
+/// Iterates like [`BufRead::lines`], but yields an error for a line of more than `max_bytes`.
 pub fn lines_within(
     mut text: impl BufRead,
     max_bytes: u64,

@@ -1,14 +1,17 @@
+//! Defines site names and ordered sets of them.
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// A site's name in the charter.
+/// A site's name in the charter. Clones share the text.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteName(Arc<str>);
 
 impl SiteName {
+    /// Returns the name as text.
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -26,11 +29,12 @@ impl fmt::Display for SiteName {
     }
 }
 
-/// Sites in the order of their names, which is the order of their site indices in a secure sum.
+/// A set of sites, ordered by name. A site's position in that order is its index in a secure sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteSet(BTreeSet<SiteName>);
 
 impl SiteSet {
+    /// Returns the index of `site` in this set, or `None` if it is not a member.
     pub fn index_of(&self, site: &SiteName) -> Option<usize> {
         self.0.iter().position(|member| member == site)
     }

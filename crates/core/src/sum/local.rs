@@ -1,30 +1,38 @@
+//! Implements [`SecureSum`] within one process, without masks or a network.
+
 use std::sync::{Arc, Mutex};
 
 use futures::channel::oneshot;
 
 use super::SecureSum;
 
-/// Seats at a sum with no masks and no network, for trying the statistics in one process.
+/// Returns one connected [`LocalSum`] for each of `site_count` sites, in site order.
 pub fn local_sums(site_count: usize) -> Vec<LocalSum> {
     let words = Arc::new(Mutex::new(Vec::new()));
     let reals = Arc::new(Mutex::new(Vec::new()));
-    let site_index = |site_index| LocalSum {
+    let for_site = |site_index| LocalSum {
         site_index,
         site_count,
         words: words.clone(),
         reals: reals.clone(),
     };
-    (0..site_count).map(site_index).collect()
+    (0..site_count).map(for_site).collect()
 }
 
+/// One site's handle on an unmasked, in-process sum, for testing the statistics.
+///
+/// A round completes once every site has contributed, so the sites must run concurrently. It panics
+/// if the sites' vectors differ in length or an integer total overflows. Unlike the real sum, it
+/// adds floating-point numbers with ordinary rounding.
 pub struct LocalSum {
     site_index: usize,
     site_count: usize,
-    words: Arc<Mutex<Vec<Waiting<i64>>>>,
-    reals: Arc<Mutex<Vec<Waiting<f64>>>>,
+    words: Arc<Mutex<Vec<PendingVector<i64>>>>,
+    reals: Arc<Mutex<Vec<PendingVector<f64>>>>,
 }
 
-struct Waiting<T> {
+/// One site's contribution to a round that is still waiting for other sites.
+struct PendingVector<T> {
     site_index: usize,
     values: Vec<T>,
     reply: oneshot::Sender<Vec<T>>,
@@ -33,14 +41,14 @@ struct Waiting<T> {
 impl LocalSum {
     async fn add<T: Copy>(
         &self,
-        round: &Mutex<Vec<Waiting<T>>>,
+        round: &Mutex<Vec<PendingVector<T>>>,
         values: Vec<T>,
         add: fn(T, T) -> T,
     ) -> Vec<T> {
         let (reply, total) = oneshot::channel();
         {
             let mut round = round.lock().expect("no site panicked");
-            round.push(Waiting { site_index: self.site_index, values, reply });
+            round.push(PendingVector { site_index: self.site_index, values, reply });
             if round.len() == self.site_count {
                 round.sort_by_key(|site| site.site_index);
                 let mut total = round[0].values.clone();

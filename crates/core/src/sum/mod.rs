@@ -1,29 +1,41 @@
-//! The secure sum, as the statistics see it.
+//! Defines the interface through which the statistics use secure aggregation.
 //!
 //! Every site runs the same `async` function over its own data, and each `await` on a sum is one
-//! round. Sums cannot fail: when a site is lost the whole future is dropped, and later run afresh.
-//! Whatever decides the next round's shape must come from totals alone, so that all sites agree.
+//! round. Sums cannot fail: when a site is lost, the whole future is dropped and later run again
+//! from the start. The length of each round's vector must depend on earlier totals alone, so that
+//! all sites agree on it.
 
 mod local;
 
 pub use local::{LocalSum, local_sums};
 
+/// Adds vectors across sites, so that every site learns the total and nothing else.
+///
+/// # Cancel safety
+///
+/// No method is cancel safe. A site that drops a round's future is out of step with the others, so
+/// the whole computation must be dropped with it.
 pub trait SecureSum: Send {
-    /// How many sites take part.
+    /// Returns the number of sites that take part.
     fn site_count(&self) -> usize;
 
-    /// This site's place among them.
+    /// Returns this site's index among them.
     fn site_index(&self) -> usize;
 
-    /// Adds integers, at 8 bytes each. The caller proves that no total leaves the range of `i64`.
+    /// Adds integers element by element, at 8 bytes each on the wire.
+    ///
+    /// The caller must ensure that no total leaves the range of `i64`.
     fn sum_i64(&mut self, mine: Vec<i64>) -> impl Future<Output = Vec<i64>> + Send;
 
-    /// Adds finite numbers below 2^240 exactly (to 2^-256) and rounds once, at 64 bytes each.
-    /// For the once-per-scan sums, whose scale is not known beforehand.
+    /// Adds finite numbers below 2^240 element by element, at 64 bytes each on the wire.
+    ///
+    /// The sum is exact to 2^-256 and is rounded once. It is meant for the sums that a scan needs
+    /// only once, whose scale is not known beforehand.
     fn sum_f64(&mut self, mine: Vec<f64>) -> impl Future<Output = Vec<f64>> + Send;
 
-    /// Shows every site each site's short statement, in site order, in two rounds.
-    /// The coordinator can neither read nor alter them, but sees their total length.
+    /// Gives every site each site's short message, in site order. This takes two rounds.
+    ///
+    /// The coordinator can neither read nor alter the messages, but it sees their total length.
     fn all_gather(&mut self, mine: Vec<u8>) -> impl Future<Output = Vec<Vec<u8>>> + Send {
         async move {
             let mut lengths = vec![0; self.site_count()];
@@ -41,16 +53,17 @@ pub trait SecureSum: Send {
                 *word = i64::from_le_bytes(padded);
             }
             let mut words = self.sum_i64(words).await.into_iter();
-            let mut statement = |length: usize| {
+            let mut message = |length: usize| {
                 let words = words.by_ref().take(length.div_ceil(8));
                 words.flat_map(i64::to_le_bytes).take(length).collect()
             };
-            lengths.iter().map(|&length| statement(length)).collect()
+            lengths.iter().map(|&length| message(length)).collect()
         }
     }
 }
 
-/// Statements are cut off beyond this, over all sites, so that no peer sizes our memory.
+/// The total length at which gathered messages are truncated, so that a peer cannot make this site
+/// allocate without limit.
 const MAX_GATHERED_BYTES: i64 = 32 << 20;
 
 #[cfg(test)]
@@ -61,12 +74,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_site_sees_every_statement() {
-        let statements = [b"nine byte".to_vec(), Vec::new(), vec![255; 16]];
-        let sites = local_sums(3).into_iter().zip(statements.clone());
+    fn every_site_sees_every_message() {
+        let messages = [b"nine byte".to_vec(), Vec::new(), vec![255; 16]];
+        let sites = local_sums(3).into_iter().zip(messages.clone());
         let seen = block_on(join_all(
             sites.map(|(mut sum, mine)| async move { sum.all_gather(mine).await }),
         ));
-        assert!(seen.iter().all(|all| *all == statements));
+        assert!(seen.iter().all(|all| *all == messages));
     }
 }
