@@ -1,7 +1,9 @@
-//! Reals as 512-bit two's-complement fixed point, in which adding is exact in any order.
+//! Encodes real numbers as 512-bit two's-complement fixed point, in which addition is exact and so
+//! does not depend on the order.
 
 use crate::limbs::{self, Sign};
 
+/// The number of 64-bit limbs in one encoded number.
 pub(crate) const REAL_LIMBS: usize = 8;
 const FRACTION_BITS: i32 = 256;
 /// Inputs stay below 2^240, which leaves room for the total of 32,768 sites.
@@ -9,7 +11,8 @@ const WHOLE_BITS: i32 = 240;
 
 pub(crate) type Real = [u64; REAL_LIMBS];
 
-/// `None` unless the value is finite and in range. Bits below 2^-256 are cut off, towards zero.
+/// Encodes `value`, or returns `None` unless it is finite and in range. Bits below 2^-256 are
+/// truncated towards zero.
 fn encode(value: f64) -> Option<Real> {
     let exponent = (value.to_bits() >> 52 & 0x7ff) as i32 - 1023;
     if exponent >= WHOLE_BITS {
@@ -28,7 +31,7 @@ fn encode(value: f64) -> Option<Real> {
     Some(if value < 0.0 { negated(&magnitude) } else { magnitude })
 }
 
-/// The nearest `f64`, ties to even.
+/// Returns the nearest `f64`, with ties rounded to even.
 fn decode(real: &Real) -> f64 {
     let negative = limbs::is_negative(real);
     let magnitude = if negative { negated(real) } else { *real };
@@ -51,16 +54,21 @@ fn negated(real: &Real) -> Real {
     negated
 }
 
-/// The values, then one more word that counts the sites which had a value out of range.
+/// Encodes the values, followed by one word that is 1 if any of them is out of range.
+///
+/// In a total, that word counts the sites that had such a value.
 pub(crate) fn encode_all(values: &[f64]) -> Vec<u64> {
     let encoded: Option<Vec<Real>> = values.iter().map(|&value| encode(value)).collect();
-    let spoiled = u64::from(encoded.is_none());
+    let out_of_range = u64::from(encoded.is_none());
     let mut reals = encoded.unwrap_or_else(|| noise(values.len()));
-    reals.push([spoiled, 0, 0, 0, 0, 0, 0, 0]);
+    reals.push([out_of_range, 0, 0, 0, 0, 0, 0, 0]);
     reals.into_flattened()
 }
 
-/// What a spoiled site sends. Zeros would open the sum of all the other sites, which is no union of groups.
+/// Returns the random numbers that a site sends if one of its values is out of range.
+///
+/// Sending zeros would reveal the sum over all the other sites, which are not a union of privacy
+/// groups.
 fn noise(count: usize) -> Vec<Real> {
     let mut reals = vec![[0; REAL_LIMBS]; count];
     getrandom::fill(bytemuck::cast_slice_mut(&mut reals))
@@ -70,11 +78,11 @@ fn noise(count: usize) -> Vec<Real> {
     reals
 }
 
-/// The totals, or NaN for all of them if any site was spoiled.
+/// Decodes a total. Every number is NaN if any site had a value out of range.
 pub(crate) fn decode_all(limbs: &[u64]) -> Vec<f64> {
-    let (spoiled, reals) =
+    let (out_of_range, reals) =
         limbs.as_chunks::<REAL_LIMBS>().0.split_last().expect("the shape was checked");
-    if *spoiled != [0; REAL_LIMBS] {
+    if *out_of_range != [0; REAL_LIMBS] {
         return vec![f64::NAN; reals.len()];
     }
     reals.iter().map(decode).collect()

@@ -1,4 +1,4 @@
-//! The long-lived Ed25519 keys that the charter names.
+//! Defines the long-term Ed25519 keys by which the charter identifies its members.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -15,48 +15,83 @@ use zeroize::Zeroizing;
 use crate::secret::Secret;
 
 const SECRET_PREFIX: &str = "cofit-secret-key:";
-const LASTING_PREFIX: &str = "cofit-lasting-secret:";
+const LONG_TERM_PREFIX: &str = "cofit-lasting-secret:";
 const PUBLIC_PREFIX: &str = "ed25519:";
 const MAX_KEY_FILE_BYTES: usize = 256;
 
+/// The reason why a key could not be read, written or parsed.
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
+    /// The key file could not be read.
     #[error("cannot read the key file {}: {cause}", path.display())]
-    Read { path: PathBuf, cause: io::Error },
+    Read {
+        /// The key file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The key file could not be written.
     #[error("cannot write the key file {}: {cause}", path.display())]
-    Write { path: PathBuf, cause: io::Error },
+    Write {
+        /// The key file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// A file already exists where a new key was to be saved.
     #[error("{} exists, and no key is ever overwritten; `cofit key show` prints its public key", path.display())]
-    Exists { path: PathBuf },
+    Exists {
+        /// The existing file.
+        path: PathBuf,
+    },
+    /// The file does not hold a secret key.
     #[error("{} is not a secret key: its first line must start with `{SECRET_PREFIX}`", path.display())]
-    NotASecretKey { path: PathBuf },
-    // The text is left out, since the usual mistake is to paste the secret key.
+    NotASecretKey {
+        /// The file that was read.
+        path: PathBuf,
+    },
+    /// The text is not a public key. The error omits the text, because the usual mistake is to
+    /// paste a secret key.
     #[error("not a public key: expected `{PUBLIC_PREFIX}` and the key's 64 hexadecimal digits")]
     NotAPublicKey,
 }
 
-/// The secret key of a site, worker, coordinator or analyst.
+/// The secret key of a site, worker, coordinator, custodian or analyst.
 #[derive(Clone)]
 pub struct Identity {
     signing: SigningKey,
-    /// Behind every keyed digest. It outlasts rotations, and can sign nothing.
-    lasting: Zeroizing<[u8; 32]>,
+    /// The secret behind every keyed digest. It survives key rotation, and cannot sign anything.
+    long_term_secret: Zeroizing<[u8; 32]>,
 }
 
 impl Identity {
+    /// Generates a new identity from the operating system's randomness.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the operating system provides no randomness.
     pub fn generate() -> Self {
         Self::from_seed(*Secret::random().expose())
     }
 
+    /// Derives an identity from a 32-byte secret seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let lasting = Zeroizing::new(blake3::derive_key("cofit lasting secret", &seed));
-        Self { signing: SigningKey::from_bytes(&seed), lasting }
+        let long_term_secret = Zeroizing::new(blake3::derive_key("cofit lasting secret", &seed));
+        Self { signing: SigningKey::from_bytes(&seed), long_term_secret }
     }
 
-    /// A new key with the same keyed digests, so that a site's freeze, plans and history stand.
+    /// Returns an identity with a new signing key and the same long-term secret.
+    ///
+    /// Keyed digests do not change, so a site's freeze, plans and history remain valid.
     pub fn rotated(&self) -> Self {
-        Self { lasting: self.lasting.clone(), ..Self::generate() }
+        Self { long_term_secret: self.long_term_secret.clone(), ..Self::generate() }
     }
 
+    /// Reads a key file that [`Identity::save`] wrote.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read or does not hold a secret key.
     pub fn load(path: &Path) -> Result<Self, KeyError> {
         let mut text = Zeroizing::new(Vec::with_capacity(2 * MAX_KEY_FILE_BYTES));
         File::open(path)
@@ -74,21 +109,26 @@ impl Identity {
         let seed = secret(lines.next().unwrap_or_default(), SECRET_PREFIX)?;
         let mut identity = Self::from_seed(*seed);
         if let Some(line) = lines.next() {
-            identity.lasting = secret(line, LASTING_PREFIX)?;
+            identity.long_term_secret = secret(line, LONG_TERM_PREFIX)?;
         }
         Ok(identity)
     }
 
-    /// Writes a new file that only its owner can read. A key cannot be remade, so none is overwritten.
+    /// Writes the identity to a new file that only its owner can read.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written or already exists. A lost key cannot be recovered, so
+    /// none is ever overwritten.
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
         let digits = Zeroizing::new(hex::encode(self.signing.as_bytes()));
-        let lasting = Zeroizing::new(hex::encode(self.lasting.as_slice()));
+        let long_term_secret = Zeroizing::new(hex::encode(self.long_term_secret.as_slice()));
         let directory = durable::folder_of(path);
         let write = || {
             fs::create_dir_all(directory)?;
             let mut file =
                 OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            writeln!(file, "{SECRET_PREFIX}{}\n{LASTING_PREFIX}{}", *digits, *lasting)?;
+            writeln!(file, "{SECRET_PREFIX}{}\n{LONG_TERM_PREFIX}{}", *digits, *long_term_secret)?;
             file.sync_all()?;
             File::open(directory)?.sync_all()
         };
@@ -98,23 +138,29 @@ impl Identity {
         })
     }
 
+    /// Returns the public key, which is what the charter lists.
     pub fn public(&self) -> PublicKey {
         PublicKey(self.signing.verifying_key().to_bytes())
     }
 
+    /// Signs a digest with Ed25519 (RFC 8032).
     pub fn sign(&self, digest: &Digest) -> Signature {
         Signature(self.signing.sign(&digest.0).to_bytes())
     }
 
-    /// Signs a TLS 1.3 `CertificateVerify` message and nothing else. Those open with 64 spaces
-    /// (RFC 8446, 4.4.3), so none can pass for a 32-byte digest.
+    /// Signs a TLS 1.3 `CertificateVerify` message, or returns `None` for any other input.
+    ///
+    /// Those messages start with 64 spaces (RFC 8446, section 4.4.3), so a signature on one can
+    /// never be taken for a signature on a 32-byte digest.
     pub fn sign_tls(&self, message: &[u8]) -> Option<[u8; 64]> {
         message.starts_with(&[b' '; 64]).then(|| self.signing.sign(message).to_bytes())
     }
 
-    /// A digest that only this identity can compute, so that nobody can test guesses at `bytes`.
+    /// Returns a keyed BLAKE3 hash of `bytes` that only this identity can compute.
+    ///
+    /// Unlike a plain hash, it can be published without letting anyone test guesses at `bytes`.
     pub fn keyed_digest(&self, domain: &str, bytes: &[u8]) -> Digest {
-        let key = Secret::new(blake3::derive_key(domain, &*self.lasting));
+        let key = Secret::new(blake3::derive_key(domain, &*self.long_term_secret));
         Digest(blake3::keyed_hash(key.expose(), bytes).into())
     }
 }
@@ -125,18 +171,24 @@ impl fmt::Debug for Identity {
     }
 }
 
+/// An Ed25519 public key.
+///
+/// It is written as `ed25519:` and 64 hexadecimal digits in text, and as 32 bytes on the wire.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PublicKey([u8; 32]);
 
 impl PublicKey {
+    /// Wraps the key's bytes without checking them. An invalid key verifies no signature.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(bytes)
     }
 
+    /// Returns the key's 32-byte encoding.
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
 
+    /// Returns whether `signature` is this key's signature on `digest`, by strict verification.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)
@@ -186,6 +238,7 @@ impl<'de> Deserialize<'de> for PublicKey {
     }
 }
 
+/// An Ed25519 signature on a [`Digest`].
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(#[serde(with = "serde_bytes")] [u8; 64]);
 

@@ -1,16 +1,48 @@
-//! The secure sum's cryptography, with no I/O but the key file. `docs/protocol.md` specifies it.
+//! Implements the cryptography of the secure sum, which `docs/protocol.md` specifies.
 //!
-//! The types follow the protocol: a [`KeyExchange`] becomes [`Paired`], then an [`Epoch`], which opens
-//! one [`MaskingSession`] per job. Only [`Masked`] can be serialised; a [`Contribution`] has no way onto the wire.
+//! The method is secure aggregation with pairwise masks (Bonawitz et al. 2017), with two additions:
+//! a group mask hides each total from the coordinator, and a linear tag lets the sites check it.
+//! No masks are recovered when a site drops out. The remaining sites start a new epoch instead.
+//!
+//! The types follow the protocol. A [`KeyExchange`] becomes [`Paired`] and then an [`Epoch`], which
+//! starts one [`MaskingSession`] for each job. A [`Masked`] vector can be serialised and a plaintext
+//! [`Contribution`] cannot. The crate does no I/O other than reading and writing key files.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_core::{Digest, JobId};
+//! use cofit_masking::{Contribution, Identity, KeyExchange};
+//!
+//! // Two sites agree on an epoch's keys.
+//! let (alice, bob) = (Identity::generate(), Identity::generate());
+//! let (members, context) = ([alice.public(), bob.public()], Digest::default());
+//! let (a, offer_a) = KeyExchange::begin(&alice, context);
+//! let (b, offer_b) = KeyExchange::begin(&bob, context);
+//! let offers = [offer_a, offer_b];
+//! let (mut a, b) = (a.pair(0, &members, &offers)?, b.pair(1, &members, &offers)?);
+//! let group_keys = a.seal_group_key();
+//! let mut a = a.finish(&group_keys[0])?.start_job(JobId(1), Digest::default())?;
+//! let mut b = b.finish(&group_keys[1])?.start_job(JobId(1), Digest::default())?;
+//!
+//! // The coordinator adds their uploads, and only the sites can read the total.
+//! let mut total = a.mask(Contribution::Words(vec![1, 2]));
+//! total.add(&b.mask(Contribution::Words(vec![10, 20])))?;
+//! assert_eq!(a.unmask(&total)?, Contribution::Words(vec![11, 22]));
+//! # Ok::<(), cofit_masking::MaskError>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod epoch;
 mod error;
 mod fixed_point;
 mod identity;
+mod keys;
 mod limbs;
 mod masked;
-mod rounds;
 mod secret;
+mod session;
 mod stream;
 mod tag;
 #[cfg(test)]
@@ -20,7 +52,7 @@ pub use epoch::{Epoch, KeyExchange, Offer, Paired, SealedGroupKey};
 pub use error::MaskError;
 pub use identity::{Identity, KeyError, PublicKey, Signature};
 pub use masked::Masked;
-pub use rounds::{Contribution, MaskingSession};
+pub use session::{Contribution, MaskingSession};
 
 const _: () =
-    assert!(cfg!(target_endian = "little"), "limbs go onto the wire as they lie in memory");
+    assert!(cfg!(target_endian = "little"), "limbs are sent in their in-memory byte order");

@@ -1,12 +1,13 @@
-//! Wrapping two's-complement arithmetic on little-endian 64-bit limbs.
+//! Implements wrapping two's-complement arithmetic on little-endian 64-bit limbs.
 
+/// Selects addition or subtraction.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sign {
     Plus,
     Minus,
 }
 
-/// `total ± term`, as one number each.
+/// Adds `term` to `total` or subtracts it, treating each slice as one number.
 #[inline(always)]
 pub(crate) fn add(total: &mut [u64], sign: Sign, term: &[u64]) {
     // Subtracting is adding the complement, plus one.
@@ -18,7 +19,7 @@ pub(crate) fn add(total: &mut [u64], sign: Sign, term: &[u64]) {
     }
 }
 
-/// `totals ± terms`, word by word, where a word has `width` limbs.
+/// Adds `terms` to `totals` or subtracts them, word by word, where a word has `width` limbs.
 #[inline(always)]
 pub(crate) fn add_words(totals: &mut [u64], sign: Sign, terms: &[u64], width: usize) {
     let pairs = totals.iter_mut().zip(terms);
@@ -30,7 +31,7 @@ pub(crate) fn add_words(totals: &mut [u64], sign: Sign, terms: &[u64], width: us
     }
 }
 
-/// `total + factor * word`, where the word is signed and the total has one limb more.
+/// Adds `factor * word` to `total`. The word is signed, and the total has one limb more.
 pub(crate) fn add_product(total: &mut [u64], factor: u64, word: &[u64]) {
     let extension = if is_negative(word) { u64::MAX } else { 0 };
     let mut carry = 0;

@@ -1,4 +1,4 @@
-//! The only form in which a sum travels.
+//! Defines the masked vector, which is the only form in which a sum's data leaves a site.
 
 use std::fmt;
 
@@ -8,61 +8,72 @@ use crate::MaskError;
 use crate::fixed_point::REAL_LIMBS;
 use crate::limbs::{self, Sign};
 
+/// Whether a vector's words are 64-bit integers or 512-bit fixed-point numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Kind {
+pub(crate) enum WordKind {
     Words,
     Reals,
 }
 
-impl Kind {
-    /// Limbs in a word.
-    pub const fn width(self) -> usize {
+impl WordKind {
+    /// Returns the number of limbs in a word.
+    pub(crate) const fn width(self) -> usize {
         match self {
             Self::Words => 1,
             Self::Reals => REAL_LIMBS,
         }
     }
 
-    /// Limbs after the words: the tag, which is one limb wider than a word, and the check word.
-    pub const fn trailer(self) -> usize {
+    /// Returns the number of limbs after the words. They hold the tag, which is one limb wider than
+    /// a word, and the check word.
+    pub(crate) const fn trailer(self) -> usize {
         self.width() + 2
     }
 }
 
+/// The kind and number of a vector's words, on which all sites must agree in a round.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-pub(crate) struct Shape {
-    pub kind: Kind,
-    pub words: u64,
+pub(crate) struct VectorShape {
+    pub(crate) kind: WordKind,
+    pub(crate) words: u64,
 }
 
-/// One site's upload, or the sum of several. Without the epoch's keys it is indistinguishable from noise.
+/// One site's upload, or the sum of several. Without the epoch's keys it is indistinguishable from
+/// random bytes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Masked {
-    kind: Kind,
-    /// The words, the tag, the check word.
+    kind: WordKind,
+    /// The words, followed by the tag and the check word.
     limbs: Vec<u64>,
 }
 
-pub(crate) struct Parts<'a> {
-    pub body: &'a mut [u64],
-    pub tag: &'a mut [u64],
-    pub check: &'a mut u64,
+/// A vector's limbs, split into its words, its tag and its check word.
+pub(crate) struct VectorParts<'a> {
+    pub(crate) body: &'a mut [u64],
+    pub(crate) tag: &'a mut [u64],
+    pub(crate) check: &'a mut u64,
 }
 
 impl Masked {
-    /// The plain words and an empty trailer, which must not leave the crate like this.
-    pub(crate) fn unmasked(kind: Kind, mut limbs: Vec<u64>) -> Self {
+    /// Wraps plaintext words and appends an empty trailer. The result must be masked before it
+    /// leaves this crate.
+    pub(crate) fn unmasked(kind: WordKind, mut limbs: Vec<u64>) -> Self {
         limbs.reserve_exact(kind.trailer());
         limbs.resize(limbs.len() + kind.trailer(), 0);
         Self { kind, limbs }
     }
 
+    /// Adds `other` to this vector. It needs no key, so the coordinator can do it.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`MaskError::Shape`] if the vectors differ in length or word size.
     pub fn add(&mut self, other: &Self) -> Result<(), MaskError> {
         if self.shape() != other.shape() {
             return Err(MaskError::Shape);
         }
         let width = self.kind.width();
-        let Parts { body, tag, check } = self.parts();
+        let VectorParts { body, tag, check } = self.parts();
         let (other_body, trailer) = other.limbs.split_at(body.len());
         limbs::add_words(body, Sign::Plus, other_body, width);
         limbs::add(tag, Sign::Plus, trailer);
@@ -70,33 +81,38 @@ impl Masked {
         Ok(())
     }
 
-    /// Whether this sums exactly one upload from each site, for one header. It needs no key, so it
-    /// catches accidents only: the tag is what stops a liar.
+    /// Returns whether this is the sum of exactly one upload from each site, all for the same
+    /// round.
+    ///
+    /// The check needs no key, so it catches only accidents. Deliberate changes are caught by the
+    /// tag.
     pub fn masks_cancel(&self) -> bool {
         self.limbs.last() == Some(&0)
     }
 
+    /// Returns the length of [`Masked::bytes`].
     pub fn size_bytes(&self) -> usize {
         self.bytes().len()
     }
 
+    /// Returns the number of words, without the tag and the check word.
     pub fn words(&self) -> usize {
         (self.limbs.len() - self.kind.trailer()) / self.kind.width()
     }
 
-    /// The limbs, as they are on the wire.
+    /// Returns the words, the tag and the check word as they appear on the wire.
     pub fn bytes(&self) -> &[u8] {
         bytemuck::cast_slice(&self.limbs)
     }
 
-    pub(crate) fn shape(&self) -> Shape {
-        Shape { kind: self.kind, words: self.words() as u64 }
+    pub(crate) fn shape(&self) -> VectorShape {
+        VectorShape { kind: self.kind, words: self.words() as u64 }
     }
 
-    pub(crate) fn parts(&mut self) -> Parts<'_> {
+    pub(crate) fn parts(&mut self) -> VectorParts<'_> {
         let (check, rest) = self.limbs.split_last_mut().expect("there is always a trailer");
         let (body, tag) = rest.split_at_mut(rest.len() + 1 - self.kind.trailer());
-        Parts { body, tag, check }
+        VectorParts { body, tag, check }
     }
 
     pub(crate) fn into_body(mut self) -> Vec<u64> {
@@ -119,7 +135,7 @@ impl Serialize for Masked {
 
 impl<'de> Deserialize<'de> for Masked {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (kind, bytes) = <(Kind, &[u8])>::deserialize(from)?;
+        let (kind, bytes) = <(WordKind, &[u8])>::deserialize(from)?;
         let body_bytes = bytes.len().checked_sub(8 * kind.trailer());
         if body_bytes.is_none_or(|body| body % (8 * kind.width()) != 0) {
             return Err(de::Error::invalid_length(bytes.len(), &"whole words and a trailer"));

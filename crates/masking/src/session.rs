@@ -1,4 +1,7 @@
-//! One job's rounds at one site: mask, wait for the total, check it, and chain it into the next header.
+//! Masks one site's contributions to a job, and checks and unmasks the totals.
+//!
+//! Each round has a header, from which its masks are derived. The header is a hash of the job and
+//! of every earlier total, so the masks cancel only if all sites have seen the same history.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -7,20 +10,22 @@ use std::sync::Arc;
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
 
-use crate::epoch::{DEALER, EpochKeys};
+use crate::keys::{DEALER, EpochKeys};
 use crate::limbs::Sign;
-use crate::masked::{Kind, Shape};
-use crate::stream::{self, Purpose, Stream};
+use crate::masked::{VectorShape, WordKind};
+use crate::stream::{self, Keystream, KeystreamPurpose};
 use crate::tag::tag_of;
 use crate::{MaskError, Masked, fixed_point};
 
-/// A site's plain vector, or a checked total. On purpose it cannot be serialised, nor its values printed.
+/// A site's plaintext vector, or a total that has been checked and unmasked.
+///
+/// It cannot be serialised and its `Debug` output hides the values, so it cannot leak by accident.
 #[derive(Clone, PartialEq)]
 pub enum Contribution {
-    /// A total outside `i64` fails its tag; it never wraps silently.
+    /// Signed integers. A total outside the range of `i64` fails its tag instead of wrapping.
     Words(Vec<i64>),
-    /// Added exactly to 2^-256, and rounded once. If any site has a value that is not finite or not
-    /// below 2^240, the total is NaN throughout, at every site.
+    /// Real numbers, which are added exactly to 2^-256 and rounded once. If any site has a value
+    /// that is not finite or not below 2^240, the whole total is NaN at every site.
     Reals(Vec<f64>),
 }
 
@@ -33,50 +38,58 @@ impl fmt::Debug for Contribution {
     }
 }
 
+/// One site's masking state for one job. Each round is a call to [`mask`](Self::mask), followed by
+/// one to [`unmask`](Self::unmask).
 pub struct MaskingSession {
     keys: Arc<EpochKeys>,
-    /// Hashes the epoch, the ticket, the subject, and every header and total so far.
+    /// A hash of the epoch, the job's id and subject, and every header and total so far.
     transcript: Digest,
     round: u64,
-    /// The last upload's shape, until its total has come.
-    waiting: Option<Shape>,
+    /// The shape of the last upload, until its total has arrived.
+    pending_shape: Option<VectorShape>,
 }
 
 impl MaskingSession {
     pub(crate) fn new(keys: Arc<EpochKeys>, job: Digest) -> Self {
-        Self { keys, transcript: job, round: 0, waiting: None }
+        Self { keys, transcript: job, round: 0, pending_shape: None }
     }
 
+    /// Returns this site's index in the epoch's site set.
     pub fn site_index(&self) -> usize {
         self.keys.site_index
     }
 
+    /// Returns the number of sites in the epoch.
     pub fn site_count(&self) -> usize {
         self.keys.pair_keys.len()
     }
 
-    /// The same at two sites only if they have run the same job, in the same epoch, on the same totals.
+    /// Returns a hash of the job so far. It is equal at two sites only if they have run the same
+    /// job, in the same epoch, and have seen the same totals.
     pub fn transcript(&self) -> Digest {
         self.transcript
     }
 
-    /// Every call takes a new header, whether or not the last total came. To resend, keep the result.
+    /// Starts a new round, and returns this site's masked and tagged upload.
+    ///
+    /// Every call uses a new header, whether or not the last total arrived. To send an upload
+    /// again, keep the result instead of calling this again.
     pub fn mask(&mut self, mine: Contribution) -> Masked {
         let mut upload = match mine {
-            Contribution::Words(words) => Masked::unmasked(Kind::Words, cast_words(words)),
+            Contribution::Words(words) => Masked::unmasked(WordKind::Words, cast_words(words)),
             Contribution::Reals(reals) => {
-                Masked::unmasked(Kind::Reals, fixed_point::encode_all(&reals))
+                Masked::unmasked(WordKind::Reals, fixed_point::encode_all(&reals))
             }
         };
         let shape = upload.shape();
         let header = Digest::of("cofit 1 header", &(self.transcript, self.round, shape));
-        (self.transcript, self.round, self.waiting) = (header, self.round + 1, Some(shape));
+        (self.transcript, self.round, self.pending_shape) = (header, self.round + 1, Some(shape));
 
         let parts = upload.parts();
         self.record_plaintext(false, parts.body);
         parts.tag.copy_from_slice(&tag_of(parts.body, shape.kind, &self.keys.group_key, header));
         if self.keys.site_index == DEALER {
-            self.apply_pad(&mut upload, Sign::Plus, header);
+            self.apply_group_mask(&mut upload, Sign::Plus, header);
         }
         if Defence::PairMasks.is_enabled() {
             stream::apply(&mut upload, header, &self.pair_streams(header));
@@ -84,9 +97,14 @@ impl MaskingSession {
         upload
     }
 
-    /// Checks and opens the total of the last upload's round. Each round gets one try.
+    /// Checks the total of the current round, and removes its group mask.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no upload is waiting for a total, or if the total has the wrong shape, check word
+    /// or tag. Each round allows one attempt, so that a forger gets only one guess at the tag.
     pub fn unmask(&mut self, total: &Masked) -> Result<Contribution, MaskError> {
-        let shape = self.waiting.take().ok_or(MaskError::NothingToOpen)?;
+        let shape = self.pending_shape.take().ok_or(MaskError::NoPendingUpload)?;
         if total.shape() != shape {
             return Err(MaskError::Shape);
         }
@@ -95,7 +113,7 @@ impl MaskingSession {
         }
         let header = self.transcript;
         let mut plain = total.clone();
-        self.apply_pad(&mut plain, Sign::Minus, header);
+        self.apply_group_mask(&mut plain, Sign::Minus, header);
         let parts = plain.parts();
         let expected = tag_of(parts.body, shape.kind, &self.keys.group_key, header);
         let differences = expected.iter().zip(&*parts.tag).fold(0, |bits, (a, b)| bits | (a ^ b));
@@ -106,12 +124,12 @@ impl MaskingSession {
         let total = Digest::of_bytes("cofit 1 total", total.bytes());
         self.transcript = Digest::of("cofit 1 transcript", &(header, total));
         Ok(match shape.kind {
-            Kind::Words => Contribution::Words(cast_words(plain.into_body())),
-            Kind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
+            WordKind::Words => Contribution::Words(cast_words(plain.into_body())),
+            WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
         })
     }
 
-    /// Does nothing outside the attack suite.
+    /// Records a vector for the attack tests, and does nothing in any other build.
     fn record_plaintext(&self, is_total: bool, limbs: &[u64]) {
         let (header, site_index) = (self.transcript, self.keys.site_index);
         record_plaintext(|| PlaintextVector {
@@ -122,8 +140,9 @@ impl MaskingSession {
         });
     }
 
-    /// The lower site index of each pair adds their stream, and the higher one subtracts it.
-    fn pair_streams(&self, header: Digest) -> Vec<(Sign, Stream)> {
+    /// Returns the pairwise masks. The site with the lower index adds each pair's keystream and the
+    /// other subtracts it, so the two cancel in the total.
+    fn pair_streams(&self, header: Digest) -> Vec<(Sign, Keystream)> {
         let mut streams = Vec::with_capacity(self.site_count());
         for (peer, key) in self.keys.pair_keys.iter().enumerate() {
             let sign = match self.keys.site_index.cmp(&peer) {
@@ -131,19 +150,20 @@ impl MaskingSession {
                 Ordering::Equal => continue,
                 Ordering::Greater => Sign::Minus,
             };
-            streams.push((sign, Stream::new(key, Purpose::Mask, header)));
+            streams.push((sign, Keystream::new(key, KeystreamPurpose::PairMask, header)));
         }
         streams
     }
 
-    /// The pad hides the words and the tag from the coordinator, and leaves it the check word.
-    fn apply_pad(&self, vector: &mut Masked, sign: Sign, header: Digest) {
+    /// Adds or subtracts the group mask, which hides a total's words and tag from the coordinator.
+    /// The check word is left readable.
+    fn apply_group_mask(&self, vector: &mut Masked, sign: Sign, header: Digest) {
         if !Defence::Pad.is_enabled() {
             return;
         }
         let check = *vector.parts().check;
-        let pad = Stream::new(&self.keys.group_key, Purpose::Pad, header);
-        stream::apply(vector, header, &[(sign, pad)]);
+        let group_mask = Keystream::new(&self.keys.group_key, KeystreamPurpose::GroupMask, header);
+        stream::apply(vector, header, &[(sign, group_mask)]);
         *vector.parts().check = check;
     }
 }

@@ -1,4 +1,5 @@
-//! AES-128 in counter mode, under a fresh key for each secret, purpose and header.
+//! Generates keystreams with AES-128 in counter mode, under a separate key for each secret, purpose
+//! and header.
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Enc, Block};
@@ -7,27 +8,31 @@ use zeroize::Zeroize;
 
 use crate::Masked;
 use crate::limbs::{self, Sign};
-use crate::masked::Parts;
+use crate::masked::VectorParts;
 use crate::secret::Secret;
 
-/// A vector takes all its streams a tile at a time, so that it passes through the cache only once.
+/// The number of limbs in a tile. All keystreams are applied to one tile before the next, so that a
+/// vector passes through the CPU cache only once.
 pub(crate) const TILE_LIMBS: usize = 512;
-/// The widest AES back end takes 64 blocks at once, and is far slower on fewer.
-const STRIDE_LIMBS: usize = 128;
-/// The trailer's masks come from blocks that no body reaches.
+/// Keystreams are generated in multiples of this many limbs. The widest AES implementation takes 64
+/// blocks at once, and is far slower on fewer.
+const AES_BATCH_LIMBS: usize = 128;
+/// The first counter for the masks of the tag and check word, which no vector's words can reach.
 const TRAILER_BLOCK: u64 = 1 << 63;
 
+/// What a keystream is used for. The number is an input to the key's derivation.
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Mask = 0,
-    Pad = 1,
+pub(crate) enum KeystreamPurpose {
+    PairMask = 0,
+    GroupMask = 1,
     Coefficients = 2,
 }
 
-pub(crate) struct Stream(Aes128Enc);
+/// The cipher for one secret, purpose and header.
+pub(crate) struct Keystream(Aes128Enc);
 
-impl Stream {
-    pub fn new(secret: &Secret, purpose: Purpose, header: Digest) -> Self {
+impl Keystream {
+    pub(crate) fn new(secret: &Secret, purpose: KeystreamPurpose, header: Digest) -> Self {
         let mut input = [purpose as u8; 33];
         input[1..].copy_from_slice(&header.0);
         let mut key = blake3::keyed_hash(secret.expose(), &input);
@@ -37,24 +42,25 @@ impl Stream {
     }
 }
 
-/// A stretch of counter blocks, which all of a header's streams share, and room for their output.
+/// One tile of counter blocks, which all keystreams of a header share, and a buffer for their
+/// output.
 #[repr(align(64))]
-pub(crate) struct Tile {
+pub(crate) struct KeystreamTile {
     counters: [u64; TILE_LIMBS],
     output: [u64; TILE_LIMBS],
     limbs: usize,
 }
 
-impl Tile {
-    pub fn new(header: Digest) -> Self {
+impl KeystreamTile {
+    pub(crate) fn new(header: Digest) -> Self {
         // The nonce keeps a search for any one of very many keys as hard as a search for one.
         let nonce = u64::from_le_bytes(header.0.as_chunks().0[0]);
         Self { counters: [nonce; TILE_LIMBS], output: [0; TILE_LIMBS], limbs: 0 }
     }
 
-    /// Moves to the tile of that number, of which only the first `limbs` are wanted.
-    pub fn seek(&mut self, tile: usize, limbs: usize) {
-        self.count_from((tile * TILE_LIMBS / 2) as u64, limbs.next_multiple_of(STRIDE_LIMBS));
+    /// Moves to tile number `tile`, of which only the first `limbs` limbs are needed.
+    pub(crate) fn seek(&mut self, tile: usize, limbs: usize) {
+        self.count_from((tile * TILE_LIMBS / 2) as u64, limbs.next_multiple_of(AES_BATCH_LIMBS));
     }
 
     fn count_from(&mut self, first_block: u64, limbs: usize) {
@@ -63,7 +69,8 @@ impl Tile {
         blocks.zip(first_block..).for_each(|(block, counter)| block[0] = counter);
     }
 
-    pub fn read(&mut self, stream: &Stream) -> &[u64] {
+    /// Returns the part of `stream` that belongs to the current tile.
+    pub(crate) fn read(&mut self, stream: &Keystream) -> &[u64] {
         let counters = Block::slice_as_chunks(bytemuck::cast_slice(&self.counters[..self.limbs])).0;
         let output = bytemuck::cast_slice_mut(&mut self.output[..self.limbs]);
         let output = Block::slice_as_chunks_mut(output).0;
@@ -72,17 +79,17 @@ impl Tile {
     }
 }
 
-impl Drop for Tile {
+impl Drop for KeystreamTile {
     fn drop(&mut self) {
         self.output.zeroize();
     }
 }
 
 /// Adds or subtracts each stream over the vector's words, tag and check word.
-pub(crate) fn apply(vector: &mut Masked, header: Digest, streams: &[(Sign, Stream)]) {
+pub(crate) fn apply(vector: &mut Masked, header: Digest, streams: &[(Sign, Keystream)]) {
     let kind = vector.shape().kind;
-    let Parts { body, tag, check } = vector.parts();
-    let mut tile = Tile::new(header);
+    let VectorParts { body, tag, check } = vector.parts();
+    let mut tile = KeystreamTile::new(header);
     for (number, words) in body.chunks_mut(TILE_LIMBS).enumerate() {
         tile.seek(number, words.len());
         for (sign, stream) in streams {

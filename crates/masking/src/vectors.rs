@@ -1,8 +1,9 @@
-//! Replays the frozen vectors of `docs/protocol.md`. If this fails, the protocol has changed.
+//! Replays the test vectors of `docs/protocol.md`. If these tests fail, the protocol has changed.
 //!
-//! They were written by `tests/protocol_vectors.py`, which follows the document and shares no code with us.
+//! The vectors were written by `tests/protocol_vectors.py`, which follows that document and shares
+//! no code with this crate.
 
-use cofit_core::Digest;
+use cofit_core::{Digest, JobId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -36,10 +37,10 @@ fn contribution(kind: &Value, values: &Value) -> Contribution {
     }
 }
 
-/// Pairs one site index with the frozen offers, or with `offers` in their place.
+/// Runs one site's key exchange with the recorded offers, or with `offers` in their place.
 fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
     let site = &vectors["sites"][site_index];
-    let (handshake, offer) = KeyExchange::begin_with(
+    let (exchange, offer) = KeyExchange::begin_with(
         &Identity::from_seed(parse(&site["identity_seed"])),
         parse(&vectors["context"]),
         &Secret::new(parse(&site["x25519_secret"])),
@@ -51,27 +52,27 @@ fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Pa
         Some(offers) => list(offers).map(parse).collect(),
         None => list(&vectors["sites"]).map(|site| parse(&site["offer"])).collect(),
     };
-    handshake.pair(site_index, &members, &offers)
+    exchange.pair(site_index, &members, &offers)
 }
 
-/// One site's job, run up to its upload in round `last`.
+/// Runs one site's job up to its upload in round `last`.
 fn run_to(vectors: &Value, site_index: usize, last: usize) -> MaskingSession {
     let sealed = parse(&vectors["sites"][site_index]["sealed_group_key"]);
     let mut epoch = pair(vectors, site_index, None).unwrap().finish(&sealed).unwrap();
     assert_eq!(epoch.id(), parse::<Digest>(&vectors["epoch"]));
-    let ticket = vectors["ticket"].as_u64().unwrap();
-    let mut rounds =
-        epoch.start_job(cofit_core::JobId(ticket), parse(&vectors["subject"])).unwrap();
+    let job = vectors["ticket"].as_u64().unwrap();
+    let mut session = epoch.start_job(JobId(job), parse(&vectors["subject"])).unwrap();
     for (number, round) in list(&vectors["rounds"]).enumerate().take(last + 1) {
-        let upload = rounds.mask(contribution(&round["kind"], &round["contributions"][site_index]));
-        assert_eq!(wire(&rounds.transcript()), round["header"]);
+        let upload =
+            session.mask(contribution(&round["kind"], &round["contributions"][site_index]));
+        assert_eq!(wire(&session.transcript()), round["header"]);
         assert_eq!(wire(&upload), round["uploads"][site_index]);
         if number < last {
-            let opened = rounds.unmask(&parse(&round["total"])).unwrap();
-            assert_eq!(opened, contribution(&round["kind"], &round["opened"]));
+            let unmasked = session.unmask(&parse(&round["total"])).unwrap();
+            assert_eq!(unmasked, contribution(&round["kind"], &round["opened"]));
         }
     }
-    rounds
+    session
 }
 
 #[test]
@@ -80,8 +81,8 @@ fn honest_sites_send_the_frozen_bytes() {
     let sealed = pair(&vectors, 0, None).unwrap().seal_group_key();
     for (site_index, site) in list(&vectors["sites"]).enumerate() {
         assert_eq!(wire(&sealed[site_index]), site["sealed_group_key"]);
-        let rounds = run_to(&vectors, site_index, list(&vectors["rounds"]).count());
-        assert_eq!(wire(&rounds.transcript()), vectors["transcript"]);
+        let session = run_to(&vectors, site_index, list(&vectors["rounds"]).count());
+        assert_eq!(wire(&session.transcript()), vectors["transcript"]);
     }
     for round in list(&vectors["rounds"]) {
         let mut total: Masked = parse(&round["uploads"][0]);

@@ -1,3 +1,5 @@
+//! Tests key files, the text form of public keys, signatures and key rotation.
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

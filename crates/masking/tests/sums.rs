@@ -1,6 +1,7 @@
-//! Whole epochs: right totals from honest sites, and errors for all that a coordinator can try.
+//! Tests whole epochs: honest sites get the right totals, and tampering by the coordinator is
+//! detected.
 
-use cofit_core::Digest;
+use cofit_core::{Digest, JobId};
 use cofit_masking::Contribution::{Reals, Words};
 use cofit_masking::*;
 
@@ -20,10 +21,10 @@ fn begin(sites: usize) -> (Vec<KeyExchange>, Vec<Offer>) {
 }
 
 fn pair(sites: usize) -> Vec<Paired> {
-    let ((handshakes, offers), members) = (begin(sites), members(sites));
-    let sites = handshakes.into_iter().enumerate();
+    let ((exchanges, offers), members) = (begin(sites), members(sites));
+    let sites = exchanges.into_iter().enumerate();
     sites
-        .map(|(site_index, handshake)| handshake.pair(site_index, &members, &offers).unwrap())
+        .map(|(site_index, exchange)| exchange.pair(site_index, &members, &offers).unwrap())
         .collect()
 }
 
@@ -33,15 +34,12 @@ fn epochs(sites: usize) -> Vec<Epoch> {
     paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
 }
 
-fn job(epochs: &mut [Epoch], ticket: u64) -> Vec<MaskingSession> {
-    epochs
-        .iter_mut()
-        .map(|epoch| epoch.start_job(cofit_core::JobId(ticket), SUBJECT).unwrap())
-        .collect()
+fn job(epochs: &mut [Epoch], job_id: u64) -> Vec<MaskingSession> {
+    epochs.iter_mut().map(|epoch| epoch.start_job(JobId(job_id), SUBJECT).unwrap()).collect()
 }
 
 fn mask(job: &mut [MaskingSession], mine: impl Fn(usize) -> Contribution) -> Vec<Masked> {
-    job.iter_mut().enumerate().map(|(site_index, rounds)| rounds.mask(mine(site_index))).collect()
+    job.iter_mut().enumerate().map(|(site_index, session)| session.mask(mine(site_index))).collect()
 }
 
 fn add(uploads: &[Masked]) -> Masked {
@@ -54,8 +52,8 @@ fn sum(job: &mut [MaskingSession], mine: impl Fn(usize) -> Contribution) -> Cont
     let total = add(&mask(job, mine));
     assert!(total.masks_cancel());
     let total = postcard::from_bytes(&postcard::to_stdvec(&total).unwrap()).unwrap();
-    let opened: Vec<_> = job.iter_mut().map(|rounds| rounds.unmask(&total).unwrap()).collect();
-    opened.into_iter().next().unwrap()
+    let revealed: Vec<_> = job.iter_mut().map(|session| session.unmask(&total).unwrap()).collect();
+    revealed.into_iter().next().unwrap()
 }
 
 #[test]
@@ -123,7 +121,7 @@ proptest::proptest! {
 }
 
 #[test]
-fn one_real_out_of_range_spoils_the_total_for_all() {
+fn one_real_out_of_range_makes_the_whole_total_nan() {
     let mut job = job(&mut epochs(3), 0);
     for bad in [f64::NAN, f64::INFINITY, f64::MIN, 2f64.powi(240)] {
         let total =
@@ -141,9 +139,9 @@ fn neither_an_upload_nor_a_total_shows_a_word_or_repeats_one() {
     let mut seen = std::collections::BTreeSet::from([0]);
     for _restart in 0..2 {
         let mut epochs = epochs(3);
-        for ticket in 0..2 {
-            let mut job = job(&mut epochs, ticket);
-            for _unopened_round in 0..2 {
+        for job_id in 0..2 {
+            let mut job = job(&mut epochs, job_id);
+            for _unrevealed_round in 0..2 {
                 let mut vectors = mask(&mut job, |_| Words(vec![0; 1200]));
                 vectors.push(add(&vectors));
                 for vector in vectors {
@@ -160,14 +158,14 @@ fn masks_cancel_only_over_one_upload_from_each_site_for_one_header() {
     let mut epochs = epochs(3);
     let ones = |_| Words(vec![1; 4]);
     let now = mask(&mut job(&mut epochs, 1), ones);
-    let other_ticket = mask(&mut job(&mut epochs, 2), ones);
+    let other_job_id = mask(&mut job(&mut epochs, 2), ones);
     let other_epoch = mask(&mut job(&mut self::epochs(3), 1), ones);
     assert!(!add(&now[..2]).masks_cancel());
-    for third in [&now[1], &other_ticket[2], &other_epoch[2]] {
+    for third in [&now[1], &other_job_id[2], &other_epoch[2]] {
         assert!(!add(&[now[0].clone(), now[1].clone(), third.clone()]).masks_cancel());
     }
     let mut split = job(&mut epochs[..2], 3);
-    split.push(epochs[2].start_job(cofit_core::JobId(3), Digest([9; 32])).unwrap());
+    split.push(epochs[2].start_job(JobId(3), Digest([9; 32])).unwrap());
     let total = add(&mask(&mut split, ones));
     assert_eq!(split[0].unmask(&total), Err(MaskError::MasksRemain));
 }
@@ -176,17 +174,17 @@ fn masks_cancel_only_over_one_upload_from_each_site_for_one_header() {
 fn a_site_that_has_missed_a_total_cannot_join_the_next_round() {
     let mut job = job(&mut epochs(3), 0);
     let total = add(&mask(&mut job, |_| Words(vec![1])));
-    job[..2].iter_mut().for_each(|rounds| drop(rounds.unmask(&total).unwrap()));
+    job[..2].iter_mut().for_each(|session| drop(session.unmask(&total).unwrap()));
     assert!(!add(&mask(&mut job, |_| Words(vec![1]))).masks_cancel());
 }
 
 #[test]
 fn every_flipped_bit_of_a_total_is_caught() {
     let mut epochs = epochs(2);
-    let mut tickets = 0..;
+    let mut job_ids = 0..;
     for (mine, bytes) in [(Words(vec![5, -5]), 40), (Reals(vec![-0.5]), 208)] {
         for bit in 0..8 * bytes {
-            let mut job = job(&mut epochs, tickets.next().unwrap());
+            let mut job = job(&mut epochs, job_ids.next().unwrap());
             let total = add(&mask(&mut job, |_| mine.clone()));
             assert_eq!(total.size_bytes(), bytes);
             let mut wire = postcard::to_stdvec(&total).unwrap();
@@ -200,12 +198,12 @@ fn every_flipped_bit_of_a_total_is_caught() {
 fn replayed_doubled_and_misshapen_totals_are_refused() {
     let mut job = job(&mut epochs(4), 0);
     let first = add(&mask(&mut job, |_| Words(vec![1; 8])));
-    job.iter_mut().for_each(|rounds| drop(rounds.unmask(&first).unwrap()));
-    assert_eq!(job[0].unmask(&first), Err(MaskError::NothingToOpen));
+    job.iter_mut().for_each(|session| drop(session.unmask(&first).unwrap()));
+    assert_eq!(job[0].unmask(&first), Err(MaskError::NoPendingUpload));
 
     let mut second = add(&mask(&mut job, |_| Words(vec![1; 8])));
     assert_eq!(job[0].unmask(&first), Err(MaskError::Tag));
-    assert_eq!(job[0].unmask(&second), Err(MaskError::NothingToOpen));
+    assert_eq!(job[0].unmask(&second), Err(MaskError::NoPendingUpload));
     assert_eq!(job[1].unmask(&add(&[second.clone(), second.clone()])), Err(MaskError::Tag));
     for (site_index, other) in [(2, Words(vec![1; 7])), (3, Reals(vec![1.0; 7]))] {
         let other = self::job(&mut epochs(1), 0)[0].mask(other);
@@ -215,21 +213,21 @@ fn replayed_doubled_and_misshapen_totals_are_refused() {
 }
 
 #[test]
-fn tickets_must_rise() {
+fn job_ids_must_increase() {
     let epoch = &mut epochs(1)[0];
-    epoch.start_job(cofit_core::JobId(5), SUBJECT).unwrap();
-    for ticket in [5, 4] {
-        let refusal = epoch.start_job(cofit_core::JobId(ticket), SUBJECT).err();
-        assert_eq!(refusal, Some(MaskError::StaleTicket { ticket, last: 5 }));
+    epoch.start_job(JobId(5), SUBJECT).unwrap();
+    for job in [5, 4].map(JobId) {
+        let refusal = epoch.start_job(job, SUBJECT).err();
+        assert_eq!(refusal, Some(MaskError::StaleJobId { job, last: JobId(5) }));
     }
 }
 
 #[test]
-fn a_handshake_refuses_offers_that_were_tampered_with() {
+fn a_key_exchange_refuses_offers_that_were_tampered_with() {
     let refusal = |tamper: &dyn Fn(&mut Vec<PublicKey>, &mut Vec<Offer>)| {
-        let ((mut handshakes, mut offers), mut members) = (begin(3), members(3));
+        let ((mut exchanges, mut offers), mut members) = (begin(3), members(3));
         tamper(&mut members, &mut offers);
-        handshakes.remove(0).pair(0, &members, &offers).err().unwrap()
+        exchanges.remove(0).pair(0, &members, &offers).err().unwrap()
     };
     let offer = |seed, context| KeyExchange::begin(&Identity::from_seed([seed; 32]), context).1;
     let forged = MaskError::ForgedOffer { site_index: 2 };
@@ -242,7 +240,7 @@ fn a_handshake_refuses_offers_that_were_tampered_with() {
 }
 
 #[test]
-fn a_group_key_opens_only_at_its_own_site_in_its_own_epoch() {
+fn a_group_key_decrypts_only_at_its_own_site_in_its_own_epoch() {
     let (mut paired, mut earlier) = (pair(3), pair(3));
     assert!(paired[1].seal_group_key().is_empty());
     let sealed = paired[0].seal_group_key();
