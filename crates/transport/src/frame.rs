@@ -1,6 +1,8 @@
+//! Encodes messages as length-prefixed postcard frames, and decodes them within a memory limit.
+
 use std::sync::Arc;
 
-use cofit_core::decode::{Decoded, Undecodable, decode_first};
+use cofit_core::decode::{Decoded, LimitedDecodeError, decode_first};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -8,14 +10,19 @@ use crate::LinkError;
 
 /// Each frame starts with its message's length, as a little-endian `u32`.
 pub(crate) const PREFIX_BYTES: usize = 4;
-/// A prefix that stands alone and only says that its sender is alive.
+/// The length prefix that marks a heartbeat. No message follows it.
 pub(crate) const HEARTBEAT_PREFIX: [u8; PREFIX_BYTES] = [0xff; PREFIX_BYTES];
 
-/// A message encoded once, to be sent on any number of links. Clones share the bytes.
+/// An encoded message, which can be sent on any number of links. Clones share the bytes.
 #[derive(Clone)]
 pub struct Frame(Arc<Vec<u8>>);
 
 impl Frame {
+    /// Encodes `message`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if postcard cannot serialise `message`.
     pub fn of<T: Serialize + ?Sized>(message: &T) -> Self {
         let mut bytes = Vec::with_capacity(256);
         bytes.extend([0; PREFIX_BYTES]);
@@ -26,7 +33,7 @@ impl Frame {
         Self(Arc::new(bytes))
     }
 
-    /// With the prefix.
+    /// Returns the frame's size on the wire, including its length prefix.
     pub fn size_bytes(&self) -> usize {
         self.0.len()
     }
@@ -36,7 +43,7 @@ impl Frame {
     }
 }
 
-/// Also gives the memory that the message takes.
+/// Decodes a whole frame's message, and returns it with the heap memory that it takes.
 pub(crate) fn decode<T: DeserializeOwned>(
     bytes: &[u8],
     limit: usize,
@@ -46,7 +53,7 @@ pub(crate) fn decode<T: DeserializeOwned>(
         Ok(Decoded { rest, .. }) => {
             Err(LinkError::Malformed(format!("{} bytes too long", rest.len())))
         }
-        Err(Undecodable::Malformed(error)) => Err(LinkError::Malformed(error.to_string())),
-        Err(Undecodable::OverLimit) => Err(LinkError::DecodedTooLarge { limit }),
+        Err(LimitedDecodeError::Malformed(error)) => Err(LinkError::Malformed(error.to_string())),
+        Err(LimitedDecodeError::OverLimit) => Err(LinkError::DecodedTooLarge { limit }),
     }
 }

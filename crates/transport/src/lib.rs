@@ -1,20 +1,43 @@
-//! Links between nodes: length-prefixed postcard frames, with heartbeats, over any byte stream.
+//! Connects nodes by links, which carry length-prefixed postcard messages and heartbeats over any
+//! byte stream.
 //!
-//! Real nodes use mutual TLS 1.3 with pinned keys ([`listen`], [`TlsDialer`]). All timing is
-//! `tokio::time`, so the same links run over in-memory pipes on a paused clock.
+//! Real nodes use mutual TLS 1.3 with pinned keys, through [`listen`] and [`TlsDialer`]. All timing
+//! uses `tokio::time`, so tests can run the same links over in-memory pipes on a paused clock.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_masking::Identity;
+//! use cofit_transport::Link;
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), cofit_transport::LinkError> {
+//! let (near, far) = tokio::io::duplex(4096);
+//! let client = Link::over(near, Identity::generate().public());
+//! let mut server = Link::over(far, Identity::generate().public());
+//!
+//! client.sender.send("hello");
+//! assert_eq!(server.receiver.recv::<String>().await?, "hello");
+//! # Ok(())
+//! # }
+//! ```
 
+#![warn(missing_docs, unreachable_pub)]
+
+mod error;
 mod frame;
 mod handshake;
+mod heartbeat;
 mod link;
 mod net;
 mod task;
 mod tls;
 
+pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{HandshakeError, handshake, request_health};
-pub use link::{
-    DEAD_AFTER, HEARTBEAT, Link, LinkError, MemoryBudget, Receiver, Reservation, Sender,
-};
+pub use heartbeat::{DEAD_AFTER, HEARTBEAT};
+pub use link::{Link, MemoryBudget, Receiver, Reservation, Sender};
 pub use net::{Dial, Listener, TlsDialer, listen};
 pub use task::{AbortOnDrop, spawn};
 pub use tls::Allowed;

@@ -1,4 +1,4 @@
-//! Sockets: dialling out, and listening without letting strangers tie us up.
+//! Opens links over TCP, by dialling a peer or by listening for peers.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,23 +14,34 @@ use tokio::time::{sleep, timeout};
 use crate::tls::{self, Allowed};
 use crate::{AbortOnDrop, Link, spawn};
 
+/// How long connecting and the TLS handshake may take together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Beyond this the oldest is dropped, so that idle connections cannot keep real peers out.
+/// The most TLS handshakes in progress at once. Beyond this the oldest is dropped, so that idle
+/// connections cannot keep real peers out.
 const MAX_PENDING_HANDSHAKES: usize = 256;
-/// `accept` fails at once, again and again, while we are out of file descriptors.
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// The pause after `accept` fails. It fails immediately for as long as the process has no free file
+/// descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Opens links to peers. Simulations implement it with in-memory pipes.
 pub trait Dial: Send + Sync {
-    /// A wrong key at either end is `ErrorKind::PermissionDenied`.
+    /// Opens a link to the node at `address`, which must hold the key `peer`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the node cannot be reached in time. If either end rejects the other's key, the
+    /// error's kind is [`io::ErrorKind::PermissionDenied`].
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>>;
 }
 
+/// Opens links over TCP with mutual TLS.
 #[derive(Clone)]
 pub struct TlsDialer {
     identity: Identity,
 }
 
 impl TlsDialer {
+    /// Creates a dialler that authenticates itself as `identity`.
     pub fn new(identity: Identity) -> Self {
         Self { identity }
     }
@@ -40,7 +51,7 @@ impl Dial for TlsDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
         let (address, identity) = (address.to_owned(), self.identity.clone());
         Box::pin(async move {
-            let link = in_time(async {
+            let link = with_timeout(async {
                 let stream = TcpStream::connect(&address).await?;
                 stream.set_nodelay(true)?;
                 tls::connect(stream, &identity, peer).await
@@ -50,7 +61,13 @@ impl Dial for TlsDialer {
     }
 }
 
-/// Gives the link of each peer that proves an allowed key, until the channel is dropped.
+/// Listens on `address`, and yields a link for each peer that proves to hold an allowed key.
+///
+/// Listening stops when the returned channel is dropped.
+///
+/// # Errors
+///
+/// Fails if the address cannot be bound.
 pub async fn listen(
     address: &str,
     identity: Identity,
@@ -59,20 +76,36 @@ pub async fn listen(
     Ok(Listener::bind(address).await?.serve(identity, allowed))
 }
 
-/// [`listen`] in two steps, for those who let the system choose the port.
+/// A bound socket that is not yet serving. It splits [`listen`] into two steps, so that a caller
+/// can learn which port the system chose.
 pub struct Listener(TcpListener);
 
 impl Listener {
-    /// Tokio sets `SO_REUSEADDR`, so a restarted node gets its port back at once.
+    /// Binds to `address`. Tokio sets `SO_REUSEADDR`, so a restarted node gets its port back at
+    /// once.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the address cannot be resolved or bound.
     pub async fn bind(address: &str) -> io::Result<Self> {
         let listener = TcpListener::bind(address).await;
         listener.map(Self).map_err(|error| in_context(error, "cannot listen on", address))
     }
 
+    /// Returns the address that the socket is bound to.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the operating system cannot report it.
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.0.local_addr()
     }
 
+    /// Starts accepting peers, as [`listen`] does.
+    ///
+    /// # Panics
+    ///
+    /// Panics if it is called outside a Tokio runtime.
     pub fn serve(self, identity: Identity, allowed: Allowed) -> mpsc::Receiver<Link> {
         let (links, accepted) = mpsc::channel(64);
         tokio::spawn(async move {
@@ -93,7 +126,7 @@ impl Listener {
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     pending.pop_front();
-                    sleep(ACCEPT_RETRY).await;
+                    sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
             };
@@ -103,7 +136,7 @@ impl Listener {
             }
             let (identity, allowed, links) = (identity.clone(), allowed.clone(), links.clone());
             pending.push_back(spawn(async move {
-                let link = in_time(async {
+                let link = with_timeout(async {
                     stream.set_nodelay(true)?;
                     tls::accept(stream, &identity, allowed).await
                 });
@@ -119,7 +152,7 @@ impl Listener {
     }
 }
 
-async fn in_time(handshake: impl Future<Output = io::Result<Link>>) -> io::Result<Link> {
+async fn with_timeout(handshake: impl Future<Output = io::Result<Link>>) -> io::Result<Link> {
     let late = |_| {
         let seconds = HANDSHAKE_TIMEOUT.as_secs();
         io::Error::new(io::ErrorKind::TimedOut, format!("no handshake within {seconds} seconds"))

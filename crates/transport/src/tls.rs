@@ -1,4 +1,6 @@
-//! Mutual TLS 1.3 on raw Ed25519 keys (RFC 7250): no certificates, authorities, names or expiry dates.
+//! Sets up mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250).
+//!
+//! Keys are pinned, so there are no certificates, authorities, host names or expiry dates.
 
 use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
@@ -21,26 +23,29 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Link;
 
-/// Says whether a key may connect. It is asked at every handshake, so its answers may change.
+/// Decides whether a key may connect. It is called at every TLS handshake, so its answers may
+/// change over time.
 pub type Allowed = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 
 /// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself (RFC 8410).
 const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
-/// A TLS 1.3 client finishes before its key is judged, so it waits for this byte, or for an alert.
-const WELCOME: u8 = 1;
+/// The byte that the server sends once it has accepted the client's key. A TLS 1.3 client finishes
+/// its handshake before that check, so it waits for this byte or for an alert.
+const KEY_ACCEPTED: u8 = 1;
 
+/// Runs the client's side of the TLS handshake, and accepts only the key `peer`.
 pub(crate) async fn connect(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     identity: &Identity,
     peer: PublicKey,
 ) -> io::Result<Link> {
     let pin = KeyPin::new(Arc::new(move |key| *key == peer));
-    let config = client_config(pin.clone(), own(identity))?;
+    let config = client_config(pin.clone(), certified_key(identity))?;
     let name = ServerName::try_from("cofit").expect("a valid name");
     let handshake = async {
         let mut stream = TlsConnector::from(config).connect(name, stream).await?;
         match stream.read_u8().await? {
-            WELCOME => Ok(Link::over(stream, peer)),
+            KEY_ACCEPTED => Ok(Link::over(stream, peer)),
             _ => Err(io::Error::other("it runs another version of cofit")),
         }
     };
@@ -50,17 +55,18 @@ pub(crate) async fn connect(
     })
 }
 
+/// Runs the server's side of the TLS handshake, and accepts any key that `allowed` does.
 pub(crate) async fn accept(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     identity: &Identity,
     allowed: Allowed,
 ) -> io::Result<Link> {
     let pin = KeyPin::new(allowed);
-    let config = server_config(pin.clone(), own(identity))?;
+    let config = server_config(pin.clone(), certified_key(identity))?;
     let handshake = async {
         let mut stream = TlsAcceptor::from(config).accept(stream).await?;
         let peer = pin.accepted().ok_or_else(|| io::Error::other("it showed no key"))?;
-        stream.write_u8(WELCOME).await?;
+        stream.write_u8(KEY_ACCEPTED).await?;
         stream.flush().await?;
         Ok(Link::over(stream, peer))
     };
@@ -94,6 +100,7 @@ fn server_config(pin: Arc<KeyPin>, own: Arc<CertifiedKey>) -> io::Result<Arc<Ser
     Ok(Arc::new(config))
 }
 
+/// Replaces the peer's access-denied alert with a message that names the rejected key.
 fn explain(error: io::Error, identity: &Identity) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
@@ -108,11 +115,12 @@ fn wrong_key(what: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, format!("wrong key: {what}; {remedy}"))
 }
 
-fn own(identity: &Identity) -> Arc<CertifiedKey> {
+fn certified_key(identity: &Identity) -> Arc<CertifiedKey> {
     let key_info = [&KEY_INFO_PREFIX[..], identity.public().as_bytes()].concat();
     Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(OwnKey(identity.clone()))))
 }
 
+/// Lets rustls sign with this node's identity.
 #[derive(Clone, Debug)]
 struct OwnKey(Identity);
 
@@ -136,7 +144,7 @@ impl Signer for OwnKey {
     }
 }
 
-/// Judges the peer's key in one handshake, and remembers it for the link or for the error.
+/// Checks the peer's key in one TLS handshake, and remembers it for the link or the error message.
 struct KeyPin {
     allowed: Allowed,
     provider: Arc<CryptoProvider>,
@@ -159,7 +167,7 @@ impl KeyPin {
         self.verdict.get()?.err()
     }
 
-    fn judge(&self, key_info: &[u8]) -> Result<(), Error> {
+    fn check_key(&self, key_info: &[u8]) -> Result<(), Error> {
         let key = key_info.strip_prefix(&KEY_INFO_PREFIX).and_then(|key| key.try_into().ok());
         let key = PublicKey::from_bytes(key.ok_or(CertificateError::BadEncoding)?);
         let verdict = if (self.allowed)(&key) { Ok(key) } else { Err(key) };
@@ -176,7 +184,7 @@ impl fmt::Debug for KeyPin {
     }
 }
 
-/// The methods that rustls's two verifier traits have in common.
+/// Defines the methods that rustls's two verifier traits have in common.
 macro_rules! proof_of_possession {
     () => {
         fn verify_tls12_signature(
@@ -218,7 +226,7 @@ impl ServerCertVerifier for KeyPin {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.judge(key_info).map(|()| ServerCertVerified::assertion())
+        self.check_key(key_info).map(|()| ServerCertVerified::assertion())
     }
 
     proof_of_possession!();
@@ -235,7 +243,7 @@ impl ClientCertVerifier for KeyPin {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.judge(key_info).map(|()| ClientCertVerified::assertion())
+        self.check_key(key_info).map(|()| ClientCertVerified::assertion())
     }
 
     proof_of_possession!();
@@ -273,7 +281,10 @@ mod tests {
     async fn showing_an_allowed_key_without_holding_it_is_refused() {
         let [server, client, thief] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
         for (signer, admitted) in [(&client, true), (&thief, false)] {
-            let shown = CertifiedKey::new(own(&client).cert.clone(), own(signer).key.clone());
+            let shown = CertifiedKey::new(
+                certified_key(&client).cert.clone(),
+                certified_key(signer).key.clone(),
+            );
             let config = client_config(KeyPin::new(only(&server)), Arc::new(shown)).unwrap();
             let (near, far) = duplex(4096);
             let dialling = TlsConnector::from(config).connect("cofit".try_into().unwrap(), near);

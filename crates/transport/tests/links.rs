@@ -1,4 +1,4 @@
-//! Framing, liveness and bounds, over in-memory pipes on a paused clock.
+//! Tests framing, failure detection and limits, over in-memory pipes on a paused clock.
 
 use std::time::Duration;
 
@@ -41,7 +41,7 @@ async fn heartbeats_keep_an_idle_link_alive() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_silent_peer_is_dead_even_in_the_middle_of_a_frame() {
+async fn a_silent_peer_times_out_even_in_the_middle_of_a_frame() {
     let (mut link, mut peer) = link_and_raw_peer();
     let start = Instant::now();
     peer.write_all(&[9, 0, 0, 0, 1]).await.unwrap();

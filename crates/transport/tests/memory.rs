@@ -1,4 +1,4 @@
-//! What one message can make a link allocate.
+//! Tests how much memory one message can make a link allocate.
 
 use allocation_counter::measure;
 use cofit_masking::PublicKey;
@@ -7,11 +7,11 @@ use cofit_transport::{Frame, Link, LinkError};
 const LIMIT: usize = 4 << 20;
 
 #[test]
-fn a_message_that_swells_is_stopped_at_the_frame_limit() {
+fn a_message_that_expands_when_decoded_is_stopped_at_the_frame_limit() {
     let empty_strings = vec![String::new(); LIMIT - 8];
     let (frame, bytes) = (Frame::of(&empty_strings), postcard::to_stdvec(&empty_strings).unwrap());
-    let unmetered = measure(|| drop(postcard::from_bytes::<Vec<String>>(&bytes))).bytes_max;
-    assert!(unmetered as usize > 20 * LIMIT, "it does not swell: {unmetered}");
+    let unlimited = measure(|| drop(postcard::from_bytes::<Vec<String>>(&bytes))).bytes_max;
+    assert!(unlimited as usize > 20 * LIMIT, "the message does not expand: {unlimited}");
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let peak = measure(|| {

@@ -1,4 +1,4 @@
-//! Real TLS over loopback.
+//! Tests real TLS connections over loopback.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ async fn dial(address: &str, me: u8, expected: u8) -> std::io::Result<Link> {
 }
 
 #[tokio::test]
-async fn pinned_peers_talk_and_last_words_arrive() {
+async fn pinned_peers_exchange_messages_and_a_closing_link_is_flushed() {
     let (address, mut links) = serve("127.0.0.1:0").await;
     let mut client = dial(&address, CLIENT, SERVER).await.unwrap();
     let mut server = links.recv().await.unwrap();
@@ -56,7 +56,7 @@ async fn the_dialler_is_told_whose_key_is_wrong() {
 }
 
 #[tokio::test]
-async fn idle_and_babbling_strangers_do_not_keep_a_peer_out() {
+async fn idle_and_non_tls_connections_do_not_keep_a_peer_out() {
     let (address, mut links) = serve("127.0.0.1:0").await;
     let mut strangers = Vec::new();
     for _ in 0..300 {
@@ -70,7 +70,7 @@ async fn idle_and_babbling_strangers_do_not_keep_a_peer_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mute_server_times_out() {
+async fn a_silent_server_times_out() {
     let mute = Listener::bind("127.0.0.1:0").await.unwrap();
     let error = dial(&mute.address().unwrap().to_string(), CLIENT, SERVER).await.err().unwrap();
     assert_eq!(error.kind(), ErrorKind::TimedOut);

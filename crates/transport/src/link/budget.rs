@@ -1,12 +1,13 @@
-//! The memory that one peer can make a node hold, over all of its links.
+//! Limits the memory that one peer can make a node hold, over all of that peer's links.
 //!
-//! A link counts its own frames, and the node adds what it keeps on the peer's account. The link
-//! that goes over is ended. That frees it all, and everything recovers from a lost link anyway.
+//! A link counts its own frames, and the node adds whatever it keeps on the peer's behalf. The link
+//! that exceeds the budget is ended. That frees its memory, and needs no special recovery, because
+//! every node already recovers from a lost link.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// Clones share the one limit.
+/// A limit on the memory held for one peer. Clones share the limit and the count.
 #[derive(Clone)]
 pub struct MemoryBudget {
     limit_bytes: usize,
@@ -14,56 +15,59 @@ pub struct MemoryBudget {
 }
 
 impl MemoryBudget {
+    /// Creates an unused budget of `limit_bytes`.
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, used_bytes: Arc::default() }
     }
 
-    /// Counts the bytes either way, and gives the limit if they do not fit in it.
+    /// Counts `bytes` whether or not they fit, and returns the limit if it is now exceeded.
     fn take(&self, bytes: usize) -> Option<usize> {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         (used > self.limit_bytes).then_some(self.limit_bytes)
     }
 }
 
-/// One link's part. A link reads from its first moment, before its node has given it an allowance.
+/// The memory that one link holds. It is counted apart from the budget, because a link starts
+/// reading before its node has assigned one.
 #[derive(Clone, Default)]
-pub(super) struct Account(Arc<Mutex<Balance>>);
+pub(super) struct LinkUsage(Arc<Mutex<UsageState>>);
 
 #[derive(Default)]
-struct Balance {
+struct UsageState {
     bytes: usize,
-    allowance: Option<MemoryBudget>,
+    budget: Option<MemoryBudget>,
 }
 
-impl Account {
-    fn balance(&self) -> MutexGuard<'_, Balance> {
+impl LinkUsage {
+    fn state(&self) -> MutexGuard<'_, UsageState> {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    pub fn set_budget(&self, allowance: &MemoryBudget) {
-        let mut balance = self.balance();
-        assert!(balance.allowance.is_none(), "a link has one allowance");
-        allowance.take(balance.bytes);
-        balance.allowance = Some(allowance.clone());
+    pub(super) fn set_budget(&self, budget: &MemoryBudget) {
+        let mut state = self.state();
+        assert!(state.budget.is_none(), "a link has one budget");
+        budget.take(state.bytes);
+        state.budget = Some(budget.clone());
     }
 
-    /// Also gives the limit, if it is now exceeded.
-    pub fn reserve(&self, bytes: usize) -> (Reservation, Option<usize>) {
-        let mut balance = self.balance();
-        balance.bytes += bytes;
-        let exceeded = balance.allowance.as_ref().and_then(|allowance| allowance.take(bytes));
-        (Reservation { bytes, account: self.clone() }, exceeded)
+    /// Counts `bytes`, and also returns the budget's limit if it is now exceeded.
+    pub(super) fn reserve(&self, bytes: usize) -> (Reservation, Option<usize>) {
+        let mut state = self.state();
+        state.bytes += bytes;
+        let exceeded = state.budget.as_ref().and_then(|budget| budget.take(bytes));
+        (Reservation { bytes, usage: self.clone() }, exceeded)
     }
 }
 
-/// Memory that counts against a peer's allowance until this is dropped.
+/// Memory that counts against a peer's [`MemoryBudget`] until this value is dropped.
 #[must_use = "it counts only while it is kept"]
 pub struct Reservation {
     bytes: usize,
-    account: Account,
+    usage: LinkUsage,
 }
 
 impl Reservation {
+    /// Returns the number of bytes that are reserved.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -71,11 +75,8 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut balance = self.account.balance();
-        balance.bytes -= self.bytes;
-        balance
-            .allowance
-            .as_ref()
-            .map(|allowance| allowance.used_bytes.fetch_sub(self.bytes, Relaxed));
+        let mut state = self.usage.state();
+        state.bytes -= self.bytes;
+        state.budget.as_ref().map(|budget| budget.used_bytes.fetch_sub(self.bytes, Relaxed));
     }
 }

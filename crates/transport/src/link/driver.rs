@@ -1,4 +1,4 @@
-//! The one task per link that reads, writes and keeps time.
+//! Runs a link's background task, which reads frames, writes frames and sends heartbeats.
 
 use std::future::pending;
 use std::io;
@@ -9,57 +9,60 @@ use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
-use super::queues::Queues;
-use super::{DEAD_AFTER, HEARTBEAT, LinkError};
+use super::queues::LinkQueues;
 use crate::frame::{HEARTBEAT_PREFIX, PREFIX_BYTES};
+use crate::{DEAD_AFTER, HEARTBEAT, LinkError};
 
 const BUFFER_BYTES: usize = 64 << 10;
-/// Our two buffers, and TLS's.
+/// The memory that is charged for a link's two buffers and those of TLS.
 const LINK_BYTES: usize = 4 * BUFFER_BYTES;
-/// A peer's word for a frame's length buys it this much memory. The rest it must send first.
-const TRUSTED_BYTES: usize = 256 << 10;
-/// How long a closed link may go on writing what was sent before.
-const LINGER: Duration = Duration::from_secs(2);
+/// The most memory that is allocated on the strength of a frame's length prefix. Beyond it, the
+/// buffer grows only as the bytes arrive.
+const MAX_PREALLOCATED_BYTES: usize = 256 << 10;
+/// How long a closed link may go on writing the messages that were already queued.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<Queues>) {
+/// Moves frames between `stream` and `queues` until the link ends.
+pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<LinkQueues>) {
     let _buffers = queues.reserve(LINK_BYTES);
     let (input, output) = tokio::io::split(stream);
     let input = BufReader::with_capacity(BUFFER_BYTES, input);
-    let reader = Reader { input, ticks: ticks(), queues: &queues };
+    let reader = FrameReader { input, ticks: ticks(), queues: &queues };
     let writing = async {
-        // A failed write ends nothing: the peer's last words may still wait to be read.
+        // A failed write does not end the link, since the peer's last messages may still be unread.
         let _ = write_frames(BufWriter::with_capacity(BUFFER_BYTES, output), &queues).await;
         pending().await
     };
     let lingering = async {
         queues.ended().await;
-        sleep(LINGER).await;
+        sleep(CLOSE_TIMEOUT).await;
         LinkError::Closed
     };
-    let why = tokio::select! {
+    let reason = tokio::select! {
         biased;
-        why = writing => why,
-        why = lingering => why,
-        Err(why) = reader.read_frames() => why,
+        reason = writing => reason,
+        reason = lingering => reason,
+        Err(reason) = reader.read_frames() => reason,
     };
-    queues.end(why);
+    queues.end(reason);
 }
 
-/// Missed ticks are not made up for, so a pause of our own process counts as one tick.
+/// Returns a heartbeat timer that does not make up for missed ticks, so that a pause of this
+/// process counts as one tick.
 fn ticks() -> Interval {
     let mut ticks = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
 
-async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &Queues) -> io::Result<()> {
+async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &LinkQueues) -> io::Result<()> {
     let mut ticks = ticks();
     loop {
         tokio::select! {
             biased;
             frames = queues.take_outgoing() => {
                 let Some(frames) = frames else { return output.shutdown().await };
-                for (frame, _held) in frames {
+                for (frame, _reservation) in frames {
                     output.write_all(frame.bytes()).await?;
                     queues.backlog_bytes.fetch_sub(frame.size_bytes(), Relaxed);
                 }
@@ -70,13 +73,13 @@ async fn write_frames(mut output: impl AsyncWrite + Unpin, queues: &Queues) -> i
     }
 }
 
-struct Reader<'a, R> {
+struct FrameReader<'a, R> {
     input: BufReader<R>,
     ticks: Interval,
-    queues: &'a Queues,
+    queues: &'a LinkQueues,
 }
 
-impl<R: AsyncRead + Unpin> Reader<'_, R> {
+impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
     async fn read_frames(mut self) -> Result<std::convert::Infallible, LinkError> {
         loop {
             let mut prefix = [0; PREFIX_BYTES];
@@ -87,24 +90,28 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
                 continue;
             }
             let length = u32::from_le_bytes(prefix) as usize;
-            // Silence is not counted while we wait here, since it is we who are slow.
-            if let Some(held) = self.queues.admit(length).await {
+            // Waiting here does not count as the peer's silence, because this node is the slow one.
+            if let Some(reservation) = self.queues.wait_for_room(length).await {
                 let queues = self.queues;
-                let mut frame = Some((Vec::with_capacity(length.min(TRUSTED_BYTES)), held));
+                let mut frame =
+                    Some((Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES)), reservation));
                 let keep = |bytes: &[u8]| {
-                    // A link that was ended for its memory must not go on filling it as it lingers.
+                    // A link that exceeded its budget must not go on allocating while it closes.
                     frame.take_if(|_| queues.has_ended());
                     frame.iter_mut().for_each(|(message, _)| message.extend_from_slice(bytes));
                 };
                 self.read(length, keep).await?;
-                frame.into_iter().for_each(|(message, held)| queues.push_incoming(message, held));
+                frame
+                    .into_iter()
+                    .for_each(|(message, reservation)| queues.push_incoming(message, reservation));
             } else {
-                // A socket closed with bytes unread is reset, and takes our last words with it.
+                // Closing a socket with unread bytes resets it, which discards unsent messages.
                 self.read(length, |_| ()).await?;
             }
         }
     }
 
+    /// Passes the next `left` bytes to `take` as they arrive, and fails if the peer stays silent.
     async fn read(
         &mut self,
         mut left: usize,
@@ -115,7 +122,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
             tokio::select! {
                 biased;
                 buffered = self.input.fill_buf() => {
-                    let buffered = buffered.map_err(broken)?;
+                    let buffered = buffered.map_err(link_error)?;
                     if buffered.is_empty() {
                         return Err(LinkError::Closed);
                     }
@@ -136,9 +143,9 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
     }
 }
 
-fn broken(error: io::Error) -> LinkError {
+fn link_error(error: io::Error) -> LinkError {
     match error.kind() {
-        // TLS's word for a peer that died without a goodbye.
+        // TLS reports this when the peer disconnects without a `close_notify` alert.
         io::ErrorKind::UnexpectedEof => LinkError::Closed,
         _ => LinkError::Broken(error.to_string()),
     }

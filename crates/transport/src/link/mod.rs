@@ -1,7 +1,8 @@
-//! One link: two handles for the node, and a task that pumps bytes between them and the stream.
+//! Implements a link: a sender and a receiver for the node, and a background task that moves bytes
+//! between them and the stream.
 
-mod allowance;
-mod pump;
+mod budget;
+mod driver;
 mod queues;
 
 use std::sync::Arc;
@@ -14,138 +15,143 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame, PREFIX_BYTES};
-pub use allowance::{MemoryBudget, Reservation};
-use queues::Queues;
+use crate::{HEARTBEAT, LinkError};
+pub use budget::{MemoryBudget, Reservation};
+use queues::LinkQueues;
 
-pub const HEARTBEAT: Duration = Duration::from_secs(1);
-/// A link is dead once we have listened for this long and not one byte has come.
-pub const DEAD_AFTER: Duration = Duration::from_secs(10);
-/// A message may take this much more than its link's frame limit, once decoded.
+/// A decoded message may take this much more memory than its link's frame limit.
 const DECODING_SLACK_BYTES: usize = 64 << 10;
 
-/// Why a link ended. Every one of these is final.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LinkError {
-    #[error("the link was closed")]
-    Closed,
-    #[error("the peer has sent nothing for {} seconds", DEAD_AFTER.as_secs())]
-    TimedOut,
-    #[error("the link broke: {0}")]
-    Broken(String),
-    #[error("the peer has stopped reading what we send")]
-    Backlog,
-    #[error("the peer began a message of {bytes} bytes, where the limit is {limit}")]
-    TooLarge { bytes: usize, limit: usize },
-    #[error("the peer sent a message that would take over {limit} bytes of memory")]
-    DecodedTooLarge { limit: usize },
-    #[error(
-        "the peer asked for more than the {} MB that it may have this node hold; \
-         if its work needs that, raise `peer_memory_mb`", limit / 1_000_000
-    )]
-    OverAllowance { limit: usize },
-    #[error("the peer sent a malformed message ({0}); check that both run the same version")]
-    Malformed(String),
-}
-
+/// A two-way, ordered stream of messages to one authenticated peer.
 pub struct Link {
+    /// The key that the peer has proved to hold.
     pub peer: PublicKey,
+    /// The half that sends messages.
     pub sender: Sender,
+    /// The half that receives messages. Dropping it closes the link.
     pub receiver: Receiver,
 }
 
 impl Link {
-    /// The caller vouches that `peer` is who holds the stream's other end.
+    /// Starts a link over `stream`. The caller must have checked that `peer` is at its other end.
+    ///
+    /// # Panics
+    ///
+    /// Panics if it is called outside a Tokio runtime.
     pub fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: PublicKey) -> Self {
-        let queues = Arc::new(Queues::new());
-        // Not tied to a handle, so that the last words get out: it ends soon after the receiver.
-        tokio::spawn(pump::run(stream, queues.clone()));
+        let queues = Arc::new(LinkQueues::new());
+        // The task is detached so that it can flush queued messages. It ends soon after the link.
+        tokio::spawn(driver::run(stream, queues.clone()));
         let receiver = Receiver { queues: queues.clone(), last_frame_bytes: 0, last: None };
         Self { peer, sender: Sender { queues }, receiver }
     }
 
-    /// From now on the link ends if the peer's links together hold more than this. Call it once.
-    pub fn set_budget(&self, allowance: &MemoryBudget) {
-        self.sender.queues.account.set_budget(allowance);
+    /// Charges this link's memory to `budget`. The link ends if it takes the budget over its limit.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the link already has a budget.
+    pub fn set_budget(&self, budget: &MemoryBudget) {
+        self.sender.queues.usage.set_budget(budget);
         drop(self.sender.reserve(0));
     }
 }
 
+/// The sending half of a [`Link`]. Clones send on the same link.
 #[derive(Clone)]
 pub struct Sender {
-    queues: Arc<Queues>,
+    queues: Arc<LinkQueues>,
 }
 
 impl Sender {
-    /// Never blocks and never fails: it is the receiver that learns when the link has ended.
+    /// Queues a message to be sent.
+    ///
+    /// This never blocks and reports no error. If the link has ended, the message is dropped, and
+    /// the [`Receiver`] reports why.
     pub fn send<T: Serialize + ?Sized>(&self, message: &T) {
         self.queues.push_outgoing(Frame::of(message));
     }
 
+    /// Queues a message that is already encoded, as [`Sender::send`] does.
     pub fn send_frame(&self, frame: &Frame) {
         self.queues.push_outgoing(frame.clone());
     }
 
-    /// Counts memory that the node keeps for this peer. If it is too much, the link ends.
+    /// Counts memory that the node keeps for this peer. The link ends if that exceeds its budget.
     pub fn reserve(&self, bytes: usize) -> Reservation {
         self.queues.reserve(bytes)
     }
 
-    /// Ends the link. What was sent before still gets a short while to leave.
+    /// Ends the link. Messages that were already queued get a short time to be sent.
     pub fn close(&self) {
         self.queues.abandon(LinkError::Closed);
     }
 
+    /// Returns whether the link has ended, for any reason.
     pub fn is_closed(&self) -> bool {
         self.queues.has_ended()
     }
 
-    /// How long we have listened in vain, in whole heartbeats. Our own pauses do not count.
+    /// Returns how long the peer has sent nothing, in whole heartbeat intervals. Time for which
+    /// this process was paused does not count.
     pub fn silent_for(&self) -> Duration {
         HEARTBEAT * self.queues.silent_ticks.load(Relaxed).saturating_sub(1)
     }
 
-    /// What has been sent and not yet handed to the stream.
+    /// Returns the number of queued bytes that have not yet been written to the stream.
     pub fn backlog_bytes(&self) -> usize {
         self.queues.backlog_bytes.load(Relaxed)
     }
 }
 
-/// Dropping it closes the link.
+/// The receiving half of a [`Link`]. Dropping it closes the link.
 pub struct Receiver {
-    queues: Arc<Queues>,
+    queues: Arc<LinkQueues>,
     last_frame_bytes: usize,
-    /// For the last message, until the next is asked for.
+    /// The memory of the last message, which is counted until the next one is requested.
     last: Option<Reservation>,
 }
 
 impl Receiver {
-    /// Cancel-safe. All that the peer sent before it went away comes before the error.
+    /// Waits for the next message, and decodes it as a `T`.
+    ///
+    /// # Errors
+    ///
+    /// Returns the reason why the link ended. If the peer went away, all that it sent is delivered
+    /// first. A message that is too large or malformed ends the link.
+    ///
+    /// # Cancel safety
+    ///
+    /// This is cancel safe: no message is lost if the future is dropped.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, LinkError> {
         tokio::task::coop::consume_budget().await;
         self.last = None;
-        let message = self.queues.pop_incoming().await.and_then(|(bytes, held)| {
+        let message = self.queues.pop_incoming().await.and_then(|(bytes, reservation)| {
             self.last_frame_bytes = PREFIX_BYTES + bytes.len();
             let limit = self.queues.frame_limit().saturating_add(DECODING_SLACK_BYTES);
             let (message, memory_bytes) = frame::decode(&bytes, limit)?;
-            drop(held);
+            drop(reservation);
             self.last = Some(self.queues.reserve(size_of::<T>() + memory_bytes));
             Ok(message)
         });
         message.inspect_err(|error| self.queues.abandon(error.clone()))
     }
 
-    /// The size on the wire of the message that `recv` last gave.
+    /// Returns the size on the wire of the last message received.
     pub fn last_frame_bytes(&self) -> usize {
         self.last_frame_bytes
     }
 
-    /// Goes on counting the message that `recv` last gave, for a node that keeps it.
+    /// Returns the reservation for the last message received, so that a node that keeps the message
+    /// goes on counting it against the peer's budget.
     pub fn keep_last(&mut self) -> Reservation {
         self.last.take().unwrap_or_else(|| self.queues.reserve(0))
     }
 
-    /// For a message on the wire, and again once decoded. It holds from the next `recv` on, however
-    /// far the peer has run ahead. The default is 256 MiB.
+    /// Limits the size of a message, both on the wire and once decoded. The default is 256 MiB.
+    ///
+    /// The limit applies from the next [`recv`](Self::recv) on, even to messages that have already
+    /// arrived.
     pub fn set_frame_limit(&mut self, bytes: usize) {
         self.queues.set_frame_limit(bytes);
     }

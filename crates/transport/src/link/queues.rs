@@ -1,4 +1,5 @@
-//! What a link's handles and its pump share. Both directions are bounded in bytes.
+//! Holds the queues between a link's handles and its background task. Both directions are bounded
+//! in bytes.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,59 +8,68 @@ use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
-use super::allowance::{Account, Reservation};
+use super::budget::{LinkUsage, Reservation};
 use crate::{Frame, LinkError};
 
+/// The link ends if more than this is waiting to be written.
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
-/// Beyond this we stop reading, and the peer's backlog grows instead. One larger frame may wait alone.
+/// The link stops reading when this much is waiting to be received, which applies backpressure to
+/// the peer. A larger frame is still read if the queue is empty.
 const MAX_INCOMING_BYTES: usize = 16 << 20;
-const DEFAULT_FRAME_LIMIT: usize = 256 << 20;
-/// Charged for each frame, so that empty ones fill the queue too.
+const DEFAULT_FRAME_LIMIT_BYTES: usize = 256 << 20;
+/// The extra cost charged for each frame, so that empty frames also fill the queue.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
-pub(super) struct Queues {
-    state: Mutex<State>,
-    /// Each of these has one waiter: the receiver, the reader, the writer and the pump itself.
+/// The state that a link's handles and background task share. Each `Notify` has one waiter.
+pub(super) struct LinkQueues {
+    state: Mutex<QueueState>,
+    /// Wakes the receiver when a frame has arrived.
     arrived: Notify,
+    /// Wakes the reader when the next frame may fit.
     room: Notify,
+    /// Wakes the writer when a frame is queued.
     to_send: Notify,
+    /// Wakes the background task when the link ends.
     ending: Notify,
-    pub account: Account,
-    pub backlog_bytes: AtomicUsize,
-    /// Heartbeat ticks that the reader has waited through since the last byte.
-    pub silent_ticks: AtomicU32,
+    pub(super) usage: LinkUsage,
+    pub(super) backlog_bytes: AtomicUsize,
+    /// The number of heartbeat ticks that the reader has waited through since the last byte.
+    pub(super) silent_ticks: AtomicU32,
 }
 
 #[derive(Default)]
-struct State {
+struct QueueState {
     outgoing: Vec<(Frame, Reservation)>,
     incoming: VecDeque<(Vec<u8>, Reservation)>,
     incoming_bytes: usize,
     frame_limit: usize,
-    /// The length of the frame that the reader is waiting to take in.
-    held_back: Option<usize>,
+    /// The length of the frame that the reader has no room for yet.
+    blocked_length: Option<usize>,
     ended: Option<LinkError>,
 }
 
-impl Queues {
-    pub fn new() -> Self {
+impl LinkQueues {
+    pub(super) fn new() -> Self {
         Self {
-            state: Mutex::new(State { frame_limit: DEFAULT_FRAME_LIMIT, ..State::default() }),
+            state: Mutex::new(QueueState {
+                frame_limit: DEFAULT_FRAME_LIMIT_BYTES,
+                ..QueueState::default()
+            }),
             arrived: Notify::new(),
             room: Notify::new(),
             to_send: Notify::new(),
             ending: Notify::new(),
-            account: Account::default(),
+            usage: LinkUsage::default(),
             backlog_bytes: AtomicUsize::new(0),
             silent_ticks: AtomicU32::new(0),
         }
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, QueueState> {
         self.state.lock().expect("nothing panics under this lock")
     }
 
-    async fn wait<T>(&self, on: &Notify, mut ready: impl FnMut(&mut State) -> Option<T>) -> T {
+    async fn wait<T>(&self, on: &Notify, mut ready: impl FnMut(&mut QueueState) -> Option<T>) -> T {
         loop {
             if let Some(value) = ready(&mut self.state()) {
                 return value;
@@ -68,17 +78,18 @@ impl Queues {
         }
     }
 
-    pub fn reserve(&self, bytes: usize) -> Reservation {
-        let (held, exceeded) = self.account.reserve(bytes);
+    /// Counts `bytes` against the budget, and ends the link if that exceeds it.
+    pub(super) fn reserve(&self, bytes: usize) -> Reservation {
+        let (reservation, exceeded) = self.usage.reserve(bytes);
         if let Some(limit) = exceeded {
             self.state().outgoing.clear();
-            self.abandon(LinkError::OverAllowance { limit });
+            self.abandon(LinkError::OverBudget { limit });
         }
-        held
+        reservation
     }
 
-    pub fn push_outgoing(&self, frame: Frame) {
-        let held = self.reserve(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
+    pub(super) fn push_outgoing(&self, frame: Frame) {
+        let reservation = self.reserve(frame.size_bytes() + FRAME_OVERHEAD_BYTES);
         let mut state = self.state();
         if state.ended.is_some() {
             return;
@@ -89,13 +100,14 @@ impl Queues {
             drop(state);
             return self.end(LinkError::Backlog);
         }
-        state.outgoing.push((frame, held));
+        state.outgoing.push((frame, reservation));
         drop(state);
         self.to_send.notify_one();
     }
 
-    /// All that waits to be written, or `None` once the link has ended and there is no more.
-    pub async fn take_outgoing(&self) -> Option<Vec<(Frame, Reservation)>> {
+    /// Waits for frames to write, and takes them all. Returns `None` once the link has ended and
+    /// none are left.
+    pub(super) async fn take_outgoing(&self) -> Option<Vec<(Frame, Reservation)>> {
         self.wait(&self.to_send, |state| match (state.outgoing.is_empty(), &state.ended) {
             (false, _) => Some(Some(std::mem::take(&mut state.outgoing))),
             (true, Some(_)) => Some(None),
@@ -104,81 +116,84 @@ impl Queues {
         .await
     }
 
-    /// Waits until a frame of this length may be read, or is `None` once the link has ended.
-    /// One that is too large waits as well, since the receiver may yet raise the limit.
-    pub async fn admit(&self, length: usize) -> Option<Reservation> {
+    /// Waits until a frame of this length may be read, and reserves its memory. Returns `None` once
+    /// the link has ended.
+    ///
+    /// A frame above the frame limit waits too, because the receiver may yet raise the limit.
+    pub(super) async fn wait_for_room(&self, length: usize) -> Option<Reservation> {
         let admitted = self.wait(&self.room, |state| {
             let fits =
                 state.incoming.is_empty() || state.incoming_bytes + length <= MAX_INCOMING_BYTES;
             let admitted = fits && length <= state.frame_limit;
-            state.held_back = (!admitted).then_some(length);
+            state.blocked_length = (!admitted).then_some(length);
             if length > state.frame_limit {
                 self.arrived.notify_one();
             }
             if state.ended.is_some() { Some(false) } else { admitted.then_some(true) }
         });
-        let held = admitted.await.then(|| self.reserve(length + FRAME_OVERHEAD_BYTES));
-        held.filter(|_| !self.has_ended())
+        let reservation = admitted.await.then(|| self.reserve(length + FRAME_OVERHEAD_BYTES));
+        reservation.filter(|_| !self.has_ended())
     }
 
-    pub fn push_incoming(&self, message: Vec<u8>, held: Reservation) {
+    pub(super) fn push_incoming(&self, message: Vec<u8>, reservation: Reservation) {
         let mut state = self.state();
         if state.ended.is_none() {
             state.incoming_bytes += message.len() + FRAME_OVERHEAD_BYTES;
-            state.incoming.push_back((message, held));
+            state.incoming.push_back((message, reservation));
         }
         drop(state);
         self.arrived.notify_one();
     }
 
-    pub async fn pop_incoming(&self) -> Result<(Vec<u8>, Reservation), LinkError> {
+    pub(super) async fn pop_incoming(&self) -> Result<(Vec<u8>, Reservation), LinkError> {
         self.wait(&self.arrived, |state| {
             if let Some(ended) = state.ended.as_ref().filter(|_| state.incoming.is_empty()) {
                 return Some(Err(ended.clone()));
             }
             let bytes =
-                state.incoming.front().map(|(message, _)| message.len()).or(state.held_back)?;
+                state.incoming.front().map(|(message, _)| message.len()).or(state.blocked_length)?;
             if bytes > state.frame_limit {
                 return Some(Err(LinkError::TooLarge { bytes, limit: state.frame_limit }));
             }
-            let (message, held) = state.incoming.pop_front()?;
+            let (message, reservation) = state.incoming.pop_front()?;
             state.incoming_bytes -= message.len() + FRAME_OVERHEAD_BYTES;
-            if state.held_back.is_some() {
+            if state.blocked_length.is_some() {
                 self.room.notify_one();
             }
-            Some(Ok((message, held)))
+            Some(Ok((message, reservation)))
         })
         .await
     }
 
-    pub fn frame_limit(&self) -> usize {
+    pub(super) fn frame_limit(&self) -> usize {
         self.state().frame_limit
     }
 
-    pub fn set_frame_limit(&self, bytes: usize) {
+    pub(super) fn set_frame_limit(&self, bytes: usize) {
         self.state().frame_limit = bytes;
         self.room.notify_one();
     }
 
-    /// Ends the link for the first reason given. What has arrived can still be received.
-    pub fn end(&self, why: LinkError) {
-        self.state().ended.get_or_insert(why);
+    /// Ends the link, and keeps the first reason given. Frames that have arrived can still be
+    /// received.
+    pub(super) fn end(&self, reason: LinkError) {
+        self.state().ended.get_or_insert(reason);
         for waiter in [&self.arrived, &self.room, &self.to_send, &self.ending] {
             waiter.notify_one();
         }
     }
 
-    /// Ends the link from our side: what has arrived is no longer wanted.
-    pub fn abandon(&self, why: LinkError) {
-        self.end(why);
+    /// Ends the link, and discards the frames that have arrived.
+    pub(super) fn abandon(&self, reason: LinkError) {
+        self.end(reason);
         self.state().incoming.clear();
     }
 
-    pub fn has_ended(&self) -> bool {
+    pub(super) fn has_ended(&self) -> bool {
         self.state().ended.is_some()
     }
 
-    pub async fn ended(&self) {
+    pub(super) async fn ended(&self) {
         self.ending.notified().await;
     }
 }
