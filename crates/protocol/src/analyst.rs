@@ -1,4 +1,6 @@
-//! Messages between an analyst and any coordinator. Each request has one answer, and may be resent.
+//! Defines the messages between an analyst and any coordinator.
+//!
+//! Each request has one response. Requests are idempotent, so a client may send one again.
 
 use std::collections::BTreeMap;
 
@@ -8,110 +10,152 @@ use serde_bytes::ByteBuf;
 
 use crate::{FreezeRequest, ScanId, ScanRequest, Signed};
 
+/// A request from an analyst to a coordinator.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
+    /// Asks for the newest freeze and the health of the sites.
     Overview,
-    /// Store a piece of a variant list, ahead of a freeze.
+    /// Stores one part of a variant list in the ledger, ahead of a freeze.
     PutListPart(ByteBuf),
+    /// Asks the sites to freeze the variant list and their genotypes.
     Freeze(Signed<FreezeRequest>),
+    /// Submits a scan.
     Submit(Box<Signed<ScanRequest>>),
+    /// Asks for one scan's status.
     Status(ScanId),
+    /// Asks for the status of every scan.
     List,
+    /// Resumes, cancels or reprioritises a scan.
     ScanControl(ScanId, ScanControl),
-    /// Fix how much of a scan an export will hold.
+    /// Asks for a consistent view of a scan, which fixes the rows that an export will hold.
     Snapshot(ScanId),
+    /// Asks for the next page of a scan's certified batches.
     Batches {
+        /// The scan to read.
         scan: ScanId,
+        /// Only batches with a ledger sequence number above this are returned.
         after: u64,
+        /// Only batches with a ledger sequence number up to this are returned.
         upto: u64,
     },
+    /// Asks for the ledger document with this key, as made by [`keys`](crate::keys).
     Document(String),
-    /// A link that lets a browser into this coordinator's web page, once.
+    /// Asks for a single-use link that signs a browser in to this coordinator's web page.
     WebLogin,
 }
 
+/// A change to a scan that was already submitted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ScanControl {
+    /// Runs the scan's unpublished batches again.
     Resume,
+    /// Stops the scan. Its published rows remain.
     Cancel,
-    /// Among one analyst's scans, the higher goes first.
+    /// Sets the scan's priority. Among one analyst's scans, a higher value runs first.
     Prioritise(i32),
 }
 
+/// A coordinator's response to one [`Request`].
 pub type Response = Result<Reply, RequestError>;
 
+/// The result of a [`Request`] that succeeded.
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
+    /// The request was carried out, and has no result.
     Done,
+    /// The result of [`Request::Overview`].
     Overview(Overview),
+    /// The result of [`Request::Status`].
     Status(Box<ScanStatus>),
+    /// The result of [`Request::List`].
     List(Vec<ScanStatus>),
+    /// The result of [`Request::Snapshot`].
     Snapshot(Box<Snapshot>),
-    /// Certified batches, each with its place in the ledger.
+    /// The encoded, certified batches, each with its ledger sequence number.
     Batches(Vec<(u64, ByteBuf)>),
+    /// The bytes of the requested document.
     Document(ByteBuf),
-    /// None from a coordinator that serves no page.
+    /// The link, or `None` if this coordinator serves no web page.
     WebLogin(Option<String>),
 }
 
+/// The reason why a coordinator did not carry out a request, with a message for the analyst.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
-    /// Ask again, perhaps of another coordinator.
+    /// The failure may be temporary. Send the request again, perhaps to another coordinator.
     #[error("{0}")]
     Unavailable(String),
+    /// The request was refused, and sending it again will not help until the cause is fixed.
     #[error("{0}")]
     Rejected(String),
 }
 
+/// The state of the consortium, as one coordinator sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
-    /// The newest freeze, which new scans pin.
+    /// The newest freeze, which new scans use, or `None` before the first.
     pub freeze: Option<FreezeSummary>,
+    /// The health of each site in the charter.
     pub sites: Vec<SiteHealth>,
 }
 
+/// Identifies a freeze, without its large record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FreezeSummary {
+    /// The digest of the freeze's record.
     pub digest: Digest,
+    /// The number of variants in the frozen list.
     pub variants: u32,
 }
 
-/// A site, as one coordinator sees it.
+/// The state of one site, as one coordinator sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SiteHealth {
+    /// The site's name in the charter.
     pub name: SiteName,
-    /// Connected, and heard from just now.
+    /// Whether the site is connected and has sent something recently.
     pub reachable: bool,
+    /// Whether the site has reported that it cannot write to its state directory.
     pub has_disk_trouble: bool,
+    /// The number of worker threads that the site has reported.
     pub worker_threads: u32,
-    /// The rounds that are waiting for it.
+    /// The number of rounds that are waiting for the site's reply.
     pub owed_rounds: u32,
-    /// Its uploads that moved a job on, since the coordinator started.
+    /// The number of the site's uploads that advanced a job, since the coordinator started.
     pub useful_uploads: u64,
+    /// The number of bytes received from the site, since the coordinator started.
     pub bytes_up: u64,
 }
 
 impl SiteHealth {
+    /// Returns whether the site can take part in a job now.
     pub fn is_ready(&self) -> bool {
         self.reachable && !self.has_disk_trouble && self.worker_threads > 0
     }
 }
 
+/// The stage that a scan has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ScanState {
+    /// The scan was submitted, and has not started.
     Queued,
+    /// A coordinator is working on the scan.
     Running,
+    /// Every requested variant has a final row.
     Complete,
-    /// Stopped with refused batches, which `scan resume` runs again.
+    /// The scan stopped with refused batches, which `cofit scan resume` runs again.
     Incomplete,
-    /// The sites turned the whole scan down.
+    /// The sites refused the whole scan.
     Refused,
+    /// An error stopped the scan.
     Failed,
+    /// An analyst cancelled the scan.
     Cancelled,
 }
 
 impl ScanState {
+    /// Returns whether the scan is neither queued nor running.
     pub fn has_ended(self) -> bool {
         !matches!(self, Self::Queued | Self::Running)
     }
@@ -123,35 +167,51 @@ impl std::fmt::Display for ScanState {
     }
 }
 
+/// A scan's state and progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanStatus {
+    /// The scan's id.
     pub id: ScanId,
+    /// The stage that the scan has reached.
     pub state: ScanState,
+    /// An explanation of the state, such as why the scan was refused or failed.
     pub reason: Option<String>,
+    /// The number of variants that the scan covers.
     pub variants: u64,
+    /// The number of variants whose rows are in the ledger.
     pub published: u64,
+    /// The number of variants that were left without a row when the scan stopped.
     pub refused: u64,
+    /// The number of bytes that each site has uploaded for the scan.
     pub bytes_up: BTreeMap<SiteName, u64>,
+    /// The name of the analyst who submitted the scan.
     pub analyst: String,
+    /// The name of the outcome column.
     pub phenotype: String,
+    /// The scan's priority among its analyst's scans. A higher value runs first.
     pub priority: i32,
-    /// The site that a running scan is waiting for most.
+    /// The site that is delaying a running scan the most, if any is.
     pub waiting_for: Option<SiteName>,
+    /// Warnings about the model that the analyst should read.
     pub notices: Vec<String>,
-    /// The pace over the last minute or so of publishing, while all of its sites are at work.
+    /// The throughput over about the last minute of publishing, while all of the scan's sites are
+    /// working.
     pub variants_per_second: Option<f64>,
-    /// At that pace.
+    /// The estimated time to completion at that throughput.
     pub seconds_left: Option<u64>,
 }
 
+/// A consistent view of a scan at one ledger position, from which an export is made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
+    /// The request as its analyst signed it.
     pub request: Signed<ScanRequest>,
+    /// The scan's status at that position.
     pub status: ScanStatus,
-    /// The site sets that have a plan.
+    /// The site sets for which the scan has a plan.
     pub site_sets: Vec<SiteSet>,
-    /// The rows that `status` counts are in the batches up to here.
+    /// The ledger sequence number of that position. `status` counts the rows up to it.
     pub upto: u64,
-    /// Whether it has ever been incomplete. If not, no export of it has a `REFUSED` row.
+    /// Whether the scan has ever been incomplete. If not, no export of it has a `REFUSED` row.
     pub has_had_refusals: bool,
 }

@@ -1,3 +1,5 @@
+//! Defines the charter, which lists a consortium's members and its disclosure rules.
+
 use std::collections::BTreeSet;
 
 use cofit_core::defence::Defence;
@@ -6,65 +8,92 @@ use cofit_masking::PublicKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The one file that every member pins: who takes part, and on what terms.
+/// The configuration that every member shares: who takes part, and on what terms.
+///
+/// Nodes compare its digest when they connect, so all of them must have the same charter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
+    /// The consortium's name.
     pub name: String,
-    /// Only unions of whole groups are ever summed.
+    /// The privacy groups. Sums are only ever taken over unions of whole groups.
     pub groups: Vec<SiteSet>,
+    /// The thresholds of the disclosure rules.
     pub rules: DisclosureThresholds,
+    /// The institutions that hold participants' data.
     pub sites: Vec<Member>,
+    /// The people who may request freezes and scans.
     pub analysts: Vec<Member>,
+    /// The nodes that relay sums and write the ledger.
     pub coordinators: Vec<Coordinator>,
-    /// For sites that impute their genotypes from arrays.
+    /// The node that serves the imputation model, if sites impute their genotypes from arrays.
     #[serde(default)]
     pub custodian: Option<Custodian>,
 }
 
+/// The charter's entry for a site or an analyst.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    /// The member's name, which is unique within its role.
     pub name: String,
+    /// The member's current public key.
     pub key: PublicKey,
-    /// Rotated keys: they open no connection, but what they signed still counts.
-    /// An analyst's stolen key is left out altogether, or its requests would count too.
+    /// Keys that were rotated out. They cannot open a connection, but their signatures stay valid.
+    ///
+    /// An analyst's stolen key must be left out altogether, or the thief's requests would be valid
+    /// too.
     #[serde(default)]
     pub former_keys: Vec<PublicKey>,
 }
 
+/// The charter's entry for a coordinator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Coordinator {
+    /// The coordinator's name.
     pub name: String,
-    /// Where sites and analysts dial it, as `host:port`.
+    /// The address that sites and analysts dial, as `host:port`.
     pub address: String,
+    /// The coordinator's current public key.
     pub key: PublicKey,
-    /// Rotated keys. The ledger positions that they signed still count.
+    /// Keys that were rotated out. The ledger positions that they signed stay valid.
     #[serde(default)]
     pub former_keys: Vec<PublicKey>,
 }
 
+/// The charter's entry for the custodian of the reference panel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Custodian {
+    /// The custodian's name.
     pub name: String,
-    /// Where gateways dial it, as `host:port`.
+    /// The address that gateways dial, as `host:port`.
     pub address: String,
+    /// The custodian's public key.
     pub key: PublicKey,
-    /// The digest that `cofit panel build` printed. Sites take no other model, so all impute alike.
+    /// The digest that `cofit panel build` printed. Sites accept no other model, so all of them
+    /// impute in the same way.
     pub model: String,
 }
 
+/// The reason why a charter cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum CharterError {
+    /// The text is not valid TOML, or does not have a charter's fields.
     #[error("{0}")]
     Syntax(String),
+    /// The charter breaks a rule that [`Charter::check`] enforces.
     #[error("the charter is not valid: {0}")]
     Invalid(String),
 }
 
-/// The error gives the line's number and not its text, which may be a password or a secret key.
+/// Parses a TOML document.
+///
+/// # Errors
+///
+/// Returns a message with the number of the faulty line. It omits the line's text, which may hold a
+/// password or a secret key.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     toml::from_str(text).map_err(|error| {
         let before = text.bytes().take(error.span().map_or(0, |span| span.start));
@@ -73,36 +102,53 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
 }
 
 impl Member {
+    /// Creates an entry with no former keys.
     pub fn new(name: &str, key: PublicKey) -> Self {
         Self { name: name.to_owned(), key, former_keys: Vec::new() }
     }
 
+    /// Returns every key whose signatures are valid: the current one, then the former ones.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
         std::iter::once(&self.key).chain(&self.former_keys)
     }
 }
 
 impl Coordinator {
+    /// Creates an entry with no former keys.
     pub fn new(name: &str, address: &str, key: PublicKey) -> Self {
         Self { name: name.to_owned(), address: address.to_owned(), key, former_keys: Vec::new() }
     }
 
+    /// Returns every key whose signatures are valid: the current one, then the former ones.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
         std::iter::once(&self.key).chain(&self.former_keys)
     }
 }
 
 impl Charter {
+    /// Parses and checks the text of a charter file.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the text cannot be parsed, or if [`Charter::check`] fails.
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
         let charter: Self = parse_toml(text).map_err(CharterError::Syntax)?;
         charter.check()?;
         Ok(charter)
     }
 
+    /// Returns the text of the charter's file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a charter is plain data")
     }
 
+    /// Checks that the charter is consistent.
+    ///
+    /// # Errors
+    ///
+    /// Fails if it lacks a coordinator or an analyst, a name is malformed or repeated, a key is
+    /// repeated, a threshold or the model's digest is invalid, or the privacy groups break the
+    /// disclosure rules.
     pub fn check(&self) -> Result<(), CharterError> {
         self.check_members().and_then(|()| self.check_terms()).map_err(CharterError::Invalid)
     }
@@ -151,41 +197,49 @@ impl Charter {
             .map_err(|e| e.to_string())
     }
 
+    /// Returns the hash of the whole charter, which nodes compare when they connect.
     pub fn digest(&self) -> Digest {
         Digest::of("cofit charter", self)
     }
 
-    /// What a freeze depends on. Keys and analysts can change without a new one.
+    /// Returns a hash of what a freeze depends on: the name, the groups and the thresholds.
+    ///
+    /// Keys and analysts are left out, so that they can change without a new freeze.
     pub fn terms(&self) -> Digest {
         Digest::of("cofit terms", &(&self.name, &self.groups, &self.rules))
     }
 
-    /// The digest of the panel's model.
+    /// Returns the digest of the imputation model, if the charter has a custodian.
     pub fn model(&self) -> Option<&str> {
         self.custodian.as_ref().map(|custodian| custodian.model.as_str())
     }
 
+    /// Returns the set of all sites.
     pub fn site_set(&self) -> SiteSet {
         self.sites.iter().map(|site| site.name.as_str().into()).collect()
     }
 
+    /// Returns the entry of the site with this name.
     pub fn site(&self, name: &SiteName) -> Option<&Member> {
         self.sites.iter().find(|site| site.name == name.as_str())
     }
 
+    /// Returns the name of the site whose current key is `key`.
     pub fn site_with_key(&self, key: &PublicKey) -> Option<SiteName> {
         self.sites.iter().find(|site| site.key == *key).map(|site| site.name.as_str().into())
     }
 
+    /// Returns the analyst whose current key is `key`.
     pub fn analyst_with_key(&self, key: &PublicKey) -> Option<&Member> {
         self.analysts.iter().find(|analyst| analyst.key == *key)
     }
 
+    /// Returns the coordinator whose current key is `key`.
     pub fn coordinator_with_key(&self, key: &PublicKey) -> Option<&Coordinator> {
         self.coordinators.iter().find(|coordinator| coordinator.key == *key)
     }
 
-    /// The role and name of whoever has this key now.
+    /// Returns the role and the name of the member whose current key is `key`.
     pub fn holder_of(&self, key: &PublicKey) -> Option<(&'static str, &str)> {
         self.holders().find(|(.., held)| held == key).map(|(role, name, _)| (role, name.as_str()))
     }
@@ -198,13 +252,20 @@ impl Charter {
         sites.chain(analysts).chain(coordinators).chain(custodian)
     }
 
-    /// The whole groups within `sites` that hold none of the sites that `is_lost` picks.
+    /// Returns the union of the privacy groups that lie within `sites` and have no lost site.
     pub fn whole_groups(&self, sites: &SiteSet, is_lost: impl Fn(&SiteName) -> bool) -> SiteSet {
         let whole = |group: &&SiteSet| group.is_subset(sites) && !group.iter().any(&is_lost);
         self.groups.iter().filter(whole).flat_map(|group| group.iter().cloned()).collect()
     }
 
-    /// A sum over any other set could be subtracted from an earlier one to expose a site.
+    /// Checks that `sites` is a union of whole privacy groups.
+    ///
+    /// A sum over any other set could be subtracted from an earlier one to expose a single site (a
+    /// differencing attack).
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that lists the groups.
     pub fn check_site_set(&self, sites: &SiteSet) -> Result<(), String> {
         if cofit_disclosure::is_union_of_groups(&self.groups, sites)
             || !Defence::WholeGroups.is_enabled()

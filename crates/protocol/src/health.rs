@@ -1,17 +1,23 @@
+//! Defines the report that a coordinator gives to `cofit doctor`.
+
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
 use crate::analyst::{FreezeSummary, SiteHealth};
 
-/// A coordinator's whole answer to a member that greets it without a charter. Such a link is never
-/// taken for a site's, so it displaces no gateway.
+/// The only message that a coordinator sends to a member whose handshake names no charter.
+///
+/// Such a link is never treated as a site's, so asking for a report does not displace the site's
+/// gateway.
 #[derive(Serialize, Deserialize)]
 pub struct HealthReport {
+    /// The coordinator's time, which reveals clock skew.
     pub clock: SystemTime,
-    /// The site that asks, or all of them for an analyst or a coordinator.
+    /// The health of the site that asks, or of every site for an analyst or a coordinator.
     pub sites: Vec<SiteHealth>,
+    /// The newest freeze, if there is one.
     pub freeze: Option<FreezeSummary>,
-    /// Why the ledger is not being served or written, if it is not.
+    /// The reason why the ledger cannot be served or written, if there is one.
     pub ledger_error: Option<String>,
 }

@@ -1,4 +1,35 @@
-//! What the nodes of a consortium agree on: the charter, the signed records and the messages.
+//! Defines what the nodes of a consortium agree on: the charter, the signed requests and records,
+//! and the messages.
+//!
+//! The crate does no I/O. `docs/protocol.md` describes how the messages are used.
+//!
+//! # Example
+//!
+//! An analyst signs a request, and any node that has the charter can check who signed it.
+//!
+//! ```
+//! use cofit_core::Digest;
+//! use cofit_masking::Identity;
+//! use cofit_protocol::{Charter, FreezeRequest, Member, Signed};
+//!
+//! let ada = Identity::generate();
+//! let charter = Charter {
+//!     name: "example".into(),
+//!     analysts: vec![Member::new("ada", ada.public())],
+//!     // The other fields are left out here.
+//! #   groups: vec![], rules: Default::default(), sites: vec![], coordinators: vec![],
+//! #   custodian: None,
+//! };
+//!
+//! let request = FreezeRequest { nonce: [7; 16], list: Digest::default(), pieces: vec![] };
+//! let mut signed = Signed::new(request, &ada);
+//! assert_eq!(signed.analyst(&charter).unwrap(), "ada");
+//!
+//! signed.body.nonce = [8; 16];
+//! assert!(signed.analyst(&charter).is_err());
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 pub mod analyst;
 mod charter;
@@ -14,5 +45,5 @@ pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, Record, Signable, Signed, VerificationError};
 
-/// A batch is this many consecutive variants: four chunks of the store.
+/// The number of consecutive variants in a batch, which is four chunks of a genotype store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

@@ -1,4 +1,5 @@
-//! What sites sign: a freeze, a plan for each scan and site set, and each batch of rows.
+//! Defines the records that sites sign: a freeze, a plan for each scan and site set, and each batch
+//! of rows.
 
 use std::fmt;
 
@@ -12,44 +13,55 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FreezeRequest, Record, Signable};
 
-/// Fixes the variant list and every site's genotypes.
+/// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
 pub struct Freeze {
+    /// The request that the sites acted on.
     pub request: FreezeRequest,
-    /// The charter's groups and rules, under which the census was taken.
+    /// The [`Charter::terms`](crate::Charter::terms) under which the variants' eligibility was
+    /// decided.
     pub terms: Digest,
+    /// The sites that signed the freeze.
     pub sites: SiteSet,
-    /// In site order.
+    /// The fingerprint of each site's genotypes, in site order.
     pub genotypes: Vec<GenotypeFingerprint>,
-    /// The digest of the model from which sites with arrays imputed theirs.
+    /// The digest of the model with which sites imputed their genotypes, if the charter names one.
     pub model: Option<String>,
+    /// Which variants the disclosure rules allow scans to report on.
     pub census: VariantEligibility,
 }
 
 impl Freeze {
+    /// Returns the genotype fingerprints together with their sites' names.
     pub fn seals(&self) -> GenotypeFingerprints {
         GenotypeFingerprints::new(&self.sites, &self.genotypes)
     }
 }
 
-/// The sites' answer to one scan on one site set.
+/// The sites' decision on one scan request for one site set.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
     /// The digest of the scan's request.
     pub scan: Digest,
+    /// The sites that made and signed the decision.
     pub sites: SiteSet,
+    /// Whether the scan may run.
     pub verdict: Verdict,
 }
 
+/// The possible decisions on a scan request.
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {
+    /// The scan may run, with this null model.
     Admitted(Box<Admitted>),
-    /// A dry run's yes, with its notices. It stops before the null fit, whose exact sums could be
-    /// subtracted from another dry run's.
+    /// A dry run found that the scan would be admitted, with these notices.
+    ///
+    /// A dry run stops before the null fit, whose exact sums could be subtracted from those of
+    /// another dry run.
     Admissible(Vec<String>),
-    /// The disclosure rules, or a site's own, forbid the scan.
+    /// The disclosure rules or a site's own policy forbid the scan, for this reason.
     Refused(String),
-    /// The columns cannot be fitted.
+    /// The model cannot be fitted to the sites' columns, for this reason.
     Failed(String),
 }
 
@@ -64,32 +76,40 @@ impl fmt::Display for Verdict {
     }
 }
 
-/// All that a site needs to fit batches, so that a restart costs no new rounds.
+/// All that a site needs to fit a scan's batches, so that a restart repeats no earlier rounds.
 #[derive(Serialize, Deserialize)]
 pub struct Admitted {
+    /// The model that the sites agreed on, with its family and categories resolved.
     pub recipe: ResolvedModel,
-    /// In site order, a keyed digest of the columns that each site uses.
+    /// A keyed digest of the columns that each site uses, in site order. It lets a site notice that
+    /// its phenotypes changed during the scan.
     pub columns: Vec<Digest>,
-    /// The sites that analyse anybody.
+    /// The sites that have at least one analysed sample.
     pub contributing: SiteSet,
+    /// The cover exclusions that hide which participants have withdrawn their consent.
     pub withdrawals: Withdrawals,
+    /// What the disclosure rules allow the scan to reveal.
     pub admissions: Admissions,
-    /// What fills the missing dosages of each variant that the scan is conditioned on.
+    /// The mean dosage of each conditioning variant, which replaces its missing dosages.
     pub conditioning_means: Vec<f64>,
+    /// The fit of the model without any tested variant.
     pub null_model: NullModel,
-    /// One for each of the analysis's segments.
+    /// The null model of each of the analysis's segments.
     pub segment_models: Vec<NullModel>,
 }
 
+/// The admission results for each set of samples whose sums a scan reveals.
 #[derive(Serialize, Deserialize)]
 pub struct Admissions {
+    /// The result for all analysed samples.
     pub scan: Admission,
-    /// Halving the males' dosages opens as much as a scan of the males would.
+    /// The result for the males alone, if their dosages are halved anywhere. Halving them reveals
+    /// as much as a scan of the males would.
     pub males: Option<Admission>,
 }
 
 impl Admissions {
-    /// Whether admission lets the variant go on to the gate.
+    /// Returns whether admission lets `variant` go on to the minimum-carrier filter.
     pub fn allow(
         &self,
         census: &VariantEligibility,
@@ -100,8 +120,10 @@ impl Admissions {
         males.chain([&self.scan]).all(|admission| admission.allows(census, variant))
     }
 
-    /// Whether a scan that has lost a group must leave the variant until the group is back.
-    /// Withholding it would be final, and an outage may cost only time.
+    /// Returns whether a scan that has lost a privacy group must leave `variant` until the group is
+    /// back.
+    ///
+    /// Withholding the variant would be final, and an outage must cost only time.
     pub fn defer(
         &self,
         census: &VariantEligibility,
@@ -114,18 +136,20 @@ impl Admissions {
 }
 
 impl Admitted {
-    /// What the analyst should know about the fit.
+    /// Returns the warnings about the model and its null fit that the analyst should read.
     pub fn notices(&self) -> Vec<String> {
         [self.recipe.notices(), &self.null_model.notices()].concat()
     }
 }
 
+/// The record that holds the results of one batch of variants.
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
-    /// The digest of the plan, which names the scan.
+    /// The digest of the plan, which in turn identifies the scan.
     pub plan: Digest,
+    /// The sites whose data the rows are based on.
     pub sites: SiteSet,
-    /// In genome order. A hard variant is missing here, and comes in a later batch.
+    /// The rows, in genome order. A deferred variant is missing here, and comes in a later batch.
     pub rows: Vec<Row>,
 }
 
@@ -151,24 +175,28 @@ impl Signable for cofit_core::LedgerPosition {
     const DOMAIN: &'static str = "cofit ledger position";
 }
 
-/// Where the ledger keeps each document.
+/// Builds the keys under which the ledger stores documents.
 pub mod keys {
     use cofit_core::{Digest, SiteSet};
 
     use crate::ScanId;
 
+    /// Returns the key of the certified freeze with this digest.
     pub fn freeze(digest: &Digest) -> String {
         format!("freeze/{digest}")
     }
 
+    /// Returns the key of a scan's certified plan for one site set.
     pub fn plan(scan: &ScanId, sites: &SiteSet) -> String {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
     }
 
+    /// Returns the key of the variant-list part with this digest.
     pub fn list_part(digest: &Digest) -> String {
         format!("piece/{digest}")
     }
 
+    /// Returns the digest that identifies a variant-list part.
     pub fn list_part_digest(bytes: &[u8]) -> Digest {
         Digest::of_bytes("cofit piece", bytes)
     }

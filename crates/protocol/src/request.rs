@@ -1,4 +1,7 @@
-//! What analysts sign. Sites act on these, and never on a coordinator's word alone.
+//! Defines the requests that analysts sign.
+//!
+//! Sites act only on these signed requests, so a coordinator cannot start a freeze or a scan of its
+//! own.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,12 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Signable;
 
+/// Asks the sites to fix a variant list and their current genotypes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FreezeRequest {
+    /// Random bytes that distinguish this request from any other for the same list.
     pub nonce: [u8; 16],
     /// The digest of the consortium's variant list.
     pub list: Digest,
-    /// The list itself, as documents in the ledger.
+    /// The digests of the list's parts, in order. The ledger stores each part as a document.
     pub pieces: Vec<Digest>,
 }
 
@@ -22,17 +27,24 @@ impl Signable for FreezeRequest {
     const DOMAIN: &'static str = "cofit freeze request";
 }
 
+/// Asks the sites to test variants for association with a phenotype.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanRequest {
-    /// Makes a repeat a new scan, and a resent request the same one.
+    /// Random bytes that make a repeated scan a new one, while a resent request keeps its id.
     pub nonce: [u8; 16],
+    /// The digest of the freeze whose genotypes are scanned.
     pub freeze: Digest,
+    /// The model to fit.
     pub analysis: Analysis,
+    /// The sites to include, which must be a union of whole privacy groups.
     pub sites: SiteSet,
+    /// The variants to test.
     pub variants: Selection,
+    /// What to do when a site is lost.
     pub on_site_loss: OnSiteLoss,
+    /// How long a site may fail to respond before it counts as lost.
     pub site_timeout: Duration,
-    /// Ask for the sites' verdict, and fit no variant.
+    /// Whether to ask only for the sites' verdict, and fit no variant.
     pub dry_run: bool,
 }
 
@@ -41,11 +53,12 @@ impl Signable for ScanRequest {
 }
 
 impl ScanRequest {
+    /// Returns the scan's id, which is the start of the request's digest.
     pub fn id(&self) -> ScanId {
         ScanId(format!("{:.*}", ScanId::DIGITS, self.digest()))
     }
 
-    /// Roughly, in memory.
+    /// Returns roughly how much memory the request takes.
     pub fn size_bytes(&self) -> usize {
         let Analysis { conditioning, segments, .. } = &self.analysis;
         let names = self.analysis.columns().chain(conditioning.iter().map(|variant| &variant.name));
@@ -54,7 +67,7 @@ impl ScanRequest {
         4096 + 64 * self.sites.len() + names + lists
     }
 
-    /// Whether the analyst agreed to results from exactly these sites.
+    /// Returns whether the analyst agreed to results from exactly these sites.
     pub fn may_run_on(&self, sites: &SiteSet) -> bool {
         match self.on_site_loss {
             OnSiteLoss::Refuse => *sites == self.sites,
@@ -63,18 +76,21 @@ impl ScanRequest {
     }
 }
 
+/// What a scan does when one of its sites stops responding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OnSiteLoss {
-    /// Stop, and leave the unpublished batches for `scan resume`.
+    /// The scan stops, and leaves its unpublished batches for `cofit scan resume`.
     Refuse,
-    /// Go on without the lost site's privacy group.
+    /// The scan goes on without the lost site's privacy group.
     Reduce,
 }
 
+/// Identifies a scan by the first hexadecimal digits of its request's digest.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ScanId(pub String);
 
 impl ScanId {
+    /// The number of hexadecimal digits in an id.
     pub const DIGITS: usize = 12;
 }
 
@@ -84,30 +100,36 @@ impl fmt::Display for ScanId {
     }
 }
 
-/// Some of the freeze's variants, as ascending ranges that do not touch.
+/// A subset of a freeze's variants, stored as ascending ranges with gaps between them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Selection(Vec<Range<VariantIndex>>);
 
 impl Selection {
+    /// Selects every variant of a list of this length.
     pub fn all(variants: u32) -> Self {
         Self(std::iter::once(0..variants).collect())
     }
 
-    /// A peer's selection must pass this before the other methods mean anything.
+    /// Returns whether the ranges are well formed and lie within a list of this length.
+    ///
+    /// The other methods assume this, so check it first on a selection that came from a peer.
     pub fn is_within(&self, variants: u32) -> bool {
         self.0.iter().all(|range| range.start < range.end && range.end <= variants)
             && self.0.windows(2).all(|pair| pair[0].end < pair[1].start)
     }
 
+    /// Returns the number of selected variants.
     pub fn count(&self) -> u64 {
         self.0.iter().map(|range| range.len() as u64).sum()
     }
 
+    /// Returns whether `variant` is selected.
     pub fn contains(&self, variant: VariantIndex) -> bool {
         let after = self.0.partition_point(|range| range.end <= variant);
         self.0.get(after).is_some_and(|range| range.contains(&variant))
     }
 
+    /// Iterates over the selected variants in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = VariantIndex> {
         self.0.iter().cloned().flatten()
     }
@@ -115,17 +137,22 @@ impl Selection {
 
 impl fmt::Display for Selection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const SHOWN: usize = 12;
+        const MAX_SHOWN_RANGES: usize = 12;
         let name = |range: &Range<VariantIndex>| match range.len() {
             1 => range.start.to_string(),
             _ => format!("{}-{}", range.start, range.end.saturating_sub(1)),
         };
-        let names: Vec<_> = self.0.iter().take(SHOWN).map(name).collect();
-        write!(f, "{}{}", names.join(", "), if self.0.len() > SHOWN { " and more" } else { "" })
+        let names: Vec<_> = self.0.iter().take(MAX_SHOWN_RANGES).map(name).collect();
+        write!(
+            f,
+            "{}{}",
+            names.join(", "),
+            if self.0.len() > MAX_SHOWN_RANGES { " and more" } else { "" }
+        )
     }
 }
 
-/// Collects ascending variants.
+/// Collects variants, which must come in ascending order.
 impl FromIterator<VariantIndex> for Selection {
     fn from_iter<I: IntoIterator<Item = VariantIndex>>(variants: I) -> Self {
         let mut ranges: Vec<Range<VariantIndex>> = Vec::new();

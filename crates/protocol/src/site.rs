@@ -1,7 +1,7 @@
-//! Messages between a coordinator and a site's gateway.
+//! Defines the messages between a coordinator and a site's gateway.
 //!
-//! The coordinator numbers everything that it asks a gateway to hold (a brief, an epoch or a job)
-//! with a rising id. All of it lives and dies with the link.
+//! The coordinator gives an increasing id to everything that it asks a gateway to hold: a job
+//! context, an epoch or a job. The gateway forgets all of them when the link ends.
 
 use cofit_core::LedgerPosition;
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
@@ -13,92 +13,148 @@ use serde_bytes::ByteBuf;
 
 use crate::{Certified, Charter, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
 
+/// A message from a coordinator to a gateway.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToSite {
-    /// Remember how far the ledger has come.
+    /// Asks the site to remember this ledger position, so that a later rollback can be detected.
     Witness(Signed<LedgerPosition>),
-    /// What several jobs have in common, sent once.
+    /// Gives the site data that several jobs share, so that it is sent only once.
     JobContext(ContextId, Box<JobContext>),
-    /// An epoch takes three steps: this, `Offers` and `GroupKey`.
+    /// Starts an epoch's key exchange among these sites. Each site replies with [`Reply::Offer`].
     Propose(EpochId, SiteSet),
+    /// Gives every site's offer, in site order. Site 0 replies with [`Reply::GroupKeys`].
     Offers(EpochId, Vec<Offer>),
+    /// Gives the group key that was encrypted for this site, which completes the key exchange.
     GroupKey(EpochId, SealedGroupKey),
+    /// Starts a job.
     Start {
+        /// The new job's id, which must be above that of the epoch's previous job.
         id: JobId,
+        /// The epoch whose keys mask the job's sums.
         epoch: EpochId,
+        /// What the job computes.
         job: Job,
     },
+    /// Gives the sum of all sites' uploads for one round.
     Total {
+        /// The job that the round belongs to.
         id: JobId,
+        /// The round's number, counted from 0.
         round: u32,
+        /// The sum, which still carries the group mask.
         total: Masked,
     },
-    /// Forget a brief, an epoch or a job.
+    /// Tells the site to forget a job context, an epoch or a job.
     End(AnyId),
 }
 
+/// Signed data that several jobs refer to. The site verifies it once, when it arrives.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum JobContext {
+    /// A freeze, as all sites signed it.
     Freeze(Certified<Freeze>),
-    Scan { freeze: ContextId, request: Box<Signed<ScanRequest>> },
-    Plan { scan: ContextId, plan: Certified<Plan> },
+    /// A scan request.
+    Scan {
+        /// The context that holds the freeze which the request names.
+        freeze: ContextId,
+        /// The request, as its analyst signed it.
+        request: Box<Signed<ScanRequest>>,
+    },
+    /// A scan's plan for one site set.
+    Plan {
+        /// The context that holds the scan's request.
+        scan: ContextId,
+        /// The plan, as its sites signed it.
+        plan: Certified<Plan>,
+    },
 }
 
-/// Some rounds of secure sums that end in a record.
+/// A computation that takes some rounds of secure sums and ends in a signed record.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
+    /// Produces a [`Freeze`] for this request.
     Freeze(Box<Signed<FreezeRequest>>),
-    Plan { scan: ContextId },
-    Batch { plan: ContextId, variants: Vec<VariantIndex>, budget: IterationBudget },
+    /// Runs admission and the null fit, and produces a [`Plan`].
+    Plan {
+        /// The context that holds the scan's request.
+        scan: ContextId,
+    },
+    /// Fits some variants, and produces a [`Batch`](crate::Batch).
+    Batch {
+        /// The context that holds the scan's plan.
+        plan: ContextId,
+        /// The variants to fit.
+        variants: Vec<VariantIndex>,
+        /// Whether variants that converge slowly are deferred or fitted to the end.
+        budget: IterationBudget,
+    },
 }
 
+/// A message from a gateway to a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
-    /// Always the first message.
+    /// Reports what the site remembers of the ledger. This is always a gateway's first message, and
+    /// also acknowledges [`ToSite::Witness`].
     Witnessed(WitnessState),
-    /// The site's worker threads, or zero until they can read all of its genotypes.
+    /// Reports the site's number of worker threads, or zero until its workers can read all of its
+    /// genotypes.
     Capacity(u32),
+    /// Replies within the epoch or job that has this id.
     Reply(AnyId, Reply),
-    /// The site cannot write to its state directory, and hangs up until it can.
+    /// Reports that the site cannot write to its state directory. It disconnects until it can.
     DiskError,
 }
 
 /// What a site remembers of the ledger.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WitnessState {
-    /// The newest position on its disk.
+    /// The newest position on the site's disk, if it has one.
     pub position: Option<Signed<LedgerPosition>>,
-    /// Whether a coordinator has shown it the ledger since it started. Until then its disk may be
-    /// an old one, for all that it knows.
+    /// Whether a coordinator has shown the site a ledger position since the site started. Until
+    /// then, the site cannot rule out that its disk was restored from an old copy.
     pub has_caught_up: bool,
 }
 
+/// A site's message within one epoch or job.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Reply {
+    /// The site's part of the epoch's key exchange.
     Offer(Offer),
-    /// From site index 0, the group key for each site index.
+    /// The group key, encrypted for each site in site order. Only site 0 sends this.
     GroupKeys(Vec<SealedGroupKey>),
+    /// The site's contribution to one round.
     Upload {
+        /// The round's number, counted from 0.
         round: u32,
+        /// The masked contribution.
         masked: Masked,
     },
-    /// Every site signs the job's record, and one of them sends it along.
+    /// The site has finished the job.
     Finished {
+        /// The site's signature on the job's record.
         signature: Signature,
+        /// The encoded record, which only the site chosen by [`record_sender`] includes.
         record: Option<ByteBuf>,
     },
-    /// The site stays out of this scan, until its operator has mended what it names.
+    /// The site declines to take part until its operator has fixed the problem described.
     Declined(String),
-    /// Something failed a check. A new epoch may go better.
+    /// A message failed one of the site's checks. The job may succeed in a new epoch.
     CheckFailed(String),
 }
 
-/// The site index that sends a job's record. Taking turns spreads the bytes over the sites' links.
+/// Returns the index of the site that sends a job's record.
+///
+/// Rotating by job id spreads the bytes over the sites' links.
+///
+/// # Panics
+///
+/// Panics if `site_count` is zero.
 pub fn record_sender(job: JobId, site_count: usize) -> usize {
     (job.0 % site_count as u64) as usize
 }
 
-/// What a site's signature on its epoch key is tied to.
+/// Returns the hash that a site's key offer is bound to: the protocol version, the charter and the
+/// site set.
 pub fn epoch_context(charter: &Charter, sites: &SiteSet) -> Digest {
     Digest::of("cofit epoch context", &(PROTOCOL_VERSION, charter.digest(), sites))
 }
