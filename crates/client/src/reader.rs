@@ -256,7 +256,7 @@ impl ScanReader {
                 fields
                     .extend(admitted.notices().into_iter().map(|notice| ("notice".into(), notice)));
                 let cohort =
-                    results.add_site_set(admitted.contributing, admitted.null_model.people());
+                    results.add_site_set(admitted.contributing, admitted.null_model.sample_count());
                 self.plans.insert(certified.digest(), (plan.sites, cohort));
             }
             self.planned += 1;

@@ -1,7 +1,7 @@
-//! The sites agree on the levels of the categorical covariates.
+//! Finds the levels of the categorical covariates across all sites.
 //!
-//! A site names a level only if several of its people have it, so that a column of ids, dates or
-//! notes never leaves it.
+//! A site names a level only if several of its samples have it, so that a column of ids, dates or
+//! notes never leaves the site.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,16 +9,13 @@ use cofit_core::SecureSum;
 use cofit_core::decode::decode_within;
 
 use crate::ModelError;
-use crate::agree::MAX_STATEMENT_BYTES;
-use crate::records::Records;
+use crate::limits::{MAX_LEVELS, MAX_MESSAGE_BYTES, MIN_SAMPLES};
+use crate::records::SampleRecords;
 
-pub(crate) const MIN_PEOPLE: usize = 5;
-pub(crate) const MAX_LEVELS: usize = 100;
-
-/// Returns each column's levels, sorted.
-pub(crate) async fn agree_levels(
+/// Returns the sorted levels of each named column, which are the same at every site.
+pub(crate) async fn resolve_levels(
     names: &[String],
-    records: &Records,
+    records: &SampleRecords,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<Vec<String>>, ModelError> {
     let mut all = Vec::new();
@@ -27,15 +24,15 @@ pub(crate) async fn agree_levels(
         for (label, _) in labels.iter().zip(&records.complete).filter(|(_, is)| **is) {
             label.iter().for_each(|label| *counts.entry(label).or_default() += 1);
         }
-        let common = counts.iter().filter(|(_, people)| **people >= MIN_PEOPLE);
+        let common = counts.iter().filter(|(_, samples)| **samples >= MIN_SAMPLES);
         let named: Vec<_> =
             common.map(|(label, _)| label).filter(|_| counts.len() <= MAX_LEVELS).collect();
 
         let mut levels = BTreeSet::new();
         for bytes in sum.all_gather(postcard::to_stdvec(&named).expect("strings serialise")).await {
             levels.extend(
-                decode_within::<Vec<String>>(&bytes, MAX_STATEMENT_BYTES)
-                    .ok_or(ModelError::Garbled)?,
+                decode_within::<Vec<String>>(&bytes, MAX_MESSAGE_BYTES)
+                    .ok_or(ModelError::UndecodableMessage)?,
             );
         }
         let has_unnamed = counts.keys().any(|&label| !levels.contains(label));

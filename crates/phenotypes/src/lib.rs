@@ -1,15 +1,48 @@
-//! From a site's phenotype file to the columns of a scan.
+//! Turns a site's phenotype file into the outcome and covariate columns of a scan.
 //!
-//! Errors travel to the analyst, so they name files, lines and columns, and never a value or an id.
+//! [`PhenotypeTable`] reads the file. [`resolve_model`] runs at all sites together, and decides
+//! what one site cannot know alone, such as whether the trait is binary. [`columns`] then builds
+//! this site's columns.
+//!
+//! Errors are sent to the analyst, so they name files, lines and columns, but never a value or an
+//! id.
+//!
+//! # Example
+//!
+//! This builds the columns of a binary trait, in a consortium of one site.
+//!
+//! ```
+//! use cofit_core::sum::local_sums;
+//! use cofit_core::{Analysis, DisclosureThresholds, Family};
+//! use cofit_phenotypes::{PhenotypeTable, columns, resolve_model};
+//!
+//! let file = b"IID\tasthma\na\t1\nb\t0\nc\tNA\nd\t1\ne\t0\nf\t0\n";
+//! let table = PhenotypeTable::parse("phenotypes.tsv", file)?;
+//! let samples = ["a", "b", "c", "d", "e", "f"].map(String::from);
+//! let analysis = Analysis { phenotype: "asthma".into(), ..Analysis::default() };
+//! let (site, thresholds) = ("north".into(), DisclosureThresholds::default());
+//! let mut sum = local_sums(1).remove(0);
+//!
+//! let resolving = resolve_model(Ok(&table), &site, &samples, &analysis, &thresholds, &mut sum);
+//! let model = futures::executor::block_on(resolving)?;
+//! assert_eq!(model.family(), Family::Logistic);
+//! assert_eq!(columns(&table, &samples, &model)?.analysed, [true, true, false, true, true, true]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
-mod agree;
-mod headcount;
+#![warn(missing_docs, unreachable_pub)]
+
+mod error;
 mod levels;
+mod limits;
+mod model;
 mod offsets;
-mod recipe;
 mod records;
+mod resolve;
+mod sample_counts;
 mod table;
 
-pub use agree::{ModelError, resolve_model};
-pub use recipe::{ResolvedModel, columns};
+pub use error::ModelError;
+pub use model::{ResolvedModel, columns};
+pub use resolve::resolve_model;
 pub use table::{PhenotypeCache, PhenotypeTable, TableError};

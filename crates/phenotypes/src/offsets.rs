@@ -1,7 +1,8 @@
-//! Per-person, per-chromosome offsets, as REGENIE's step 1 writes them.
+//! Reads the offsets for each sample and chromosome that REGENIE's step 1 writes.
 //!
-//! `NAME_pred.list`, beside the phenotype file, has a line `TRAIT PATH` per trait. That file has the
-//! header `FID_IID` and one such name per person, and then a line per chromosome.
+//! The file `NAME_pred.list`, beside the phenotype file, has a line `TRAIT PATH` for each trait.
+//! The file at that path has a header of `FID_IID` and one such name per sample, and then one line
+//! per chromosome.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -12,40 +13,44 @@ use cofit_core::Analysis;
 use cofit_core::lines_within;
 use flate2::read::MultiGzDecoder;
 
-use crate::table::{Fault, number};
+use crate::table::{TableErrorKind, number};
 use crate::{PhenotypeTable, TableError};
 
-/// The offsets of each chromosome that the analysis has a segment on, in the order of `people`.
-/// Unless they are `needed`, a site may go without the files.
+/// Returns the offsets of each chromosome on which the analysis has a segment, in the order of
+/// `samples`. If they are not `needed`, no file is read and all are NaN.
 pub(crate) fn read(
     table: &PhenotypeTable,
-    people: &[String],
+    samples: &[String],
     analysis: &Analysis,
     needed: bool,
 ) -> Result<BTreeMap<u8, Vec<f64>>, TableError> {
     let Some(run) = &analysis.offsets else { return Ok(BTreeMap::new()) };
-    let missing = analysis.segments.iter().map(|s| (s.chromosome, vec![f64::NAN; people.len()]));
+    let missing = analysis.segments.iter().map(|s| (s.chromosome, vec![f64::NAN; samples.len()]));
     let mut offsets = missing.collect();
     if needed {
         let path = find(&table.folder().join(format!("{run}_pred.list")), &analysis.phenotype)?;
-        let lines = open(&path).map_err(|error| Fault::NoOffsets(error.to_string()));
-        let filled = lines.and_then(|lines| fill(lines, people, &mut offsets));
-        filled.map_err(|fault| TableError::new(&path, fault))?;
+        let lines = open(&path).map_err(|error| TableErrorKind::NoOffsets(error.to_string()));
+        let filled = lines.and_then(|lines| fill(lines, samples, &mut offsets));
+        filled.map_err(|kind| TableError::new(&path, kind))?;
     }
     Ok(offsets)
 }
 
-/// A run's name must not lead out of the phenotype file's folder.
+/// Returns whether `run` is free of path separators and other special characters, so that it cannot
+/// name a file outside the phenotype file's folder.
 pub(crate) fn is_plain_name(run: &str) -> bool {
     run.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c))
 }
 
+/// Returns the path that `list` gives for the trait.
 fn find(list: &Path, phenotype: &str) -> Result<PathBuf, TableError> {
-    let fail = |fault| TableError::new(list, fault);
-    let text = std::fs::read_to_string(list).map_err(|e| fail(Fault::NoOffsets(e.to_string())))?;
+    let fail = |kind| TableError::new(list, kind);
+    let text = std::fs::read_to_string(list)
+        .map_err(|e| fail(TableErrorKind::NoOffsets(e.to_string())))?;
     let mut entries = text.lines().filter_map(|line| line.trim().split_once(char::is_whitespace));
     let entry = entries.find(|&(name, _)| name == phenotype);
-    let listed = Path::new(entry.ok_or_else(|| fail(Fault::Unlisted(phenotype.into())))?.1.trim());
+    let listed =
+        Path::new(entry.ok_or_else(|| fail(TableErrorKind::Unlisted(phenotype.into())))?.1.trim());
     // REGENIE writes absolute paths, which go stale when the files are copied here together.
     let as_listed = list.with_file_name("").join(listed);
     let beside = listed.file_name().map(|name| list.with_file_name(name));
@@ -62,17 +67,17 @@ fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
     })
 }
 
-/// A line has an entry for each person: room for five million.
+/// The longest line that is read. A line has one entry per sample, and this allows five million.
 const MAX_LINE_BYTES: u64 = 256 << 20;
 
 fn fill(
     lines: impl BufRead,
-    people: &[String],
+    samples: &[String],
     offsets: &mut BTreeMap<u8, Vec<f64>>,
-) -> Result<(), Fault> {
+) -> Result<(), TableErrorKind> {
     let mut lines = lines_within(lines, MAX_LINE_BYTES)
-        .map(|line| line.map_err(|e| Fault::NoOffsets(e.to_string())));
-    let places = match_people(&lines.next().transpose()?.unwrap_or_default(), people)?;
+        .map(|line| line.map_err(|e| TableErrorKind::NoOffsets(e.to_string())));
+    let places = match_samples(&lines.next().transpose()?.unwrap_or_default(), samples)?;
     let mut lacking: Vec<u8> = offsets.keys().copied().collect();
     for (line, text) in (2..).zip(lines) {
         let text = text?;
@@ -82,27 +87,34 @@ fn fill(
         lacking.retain(|&other| other != chromosome);
         let mut found = 0;
         for (column, cell) in cells.enumerate() {
-            let not_a_number = || Fault::NotANumber { line, column: (column + 2).to_string() };
+            let not_a_number =
+                || TableErrorKind::NotANumber { line, column: (column + 2).to_string() };
             let value = number(cell.as_bytes()).ok_or_else(not_a_number)?;
             places.get(column).into_iter().flatten().for_each(|&place| values[place] = value);
             found += 1;
         }
         if found != places.len() {
-            return Err(Fault::Ragged { line, found: found + 1, expected: places.len() + 1 });
+            return Err(TableErrorKind::Ragged {
+                line,
+                found: found + 1,
+                expected: places.len() + 1,
+            });
         }
     }
-    lacking.first().map_or(Ok(()), |&chromosome| Err(Fault::NoChromosome(chromosome)))
+    lacking.first().map_or(Ok(()), |&chromosome| Err(TableErrorKind::NoChromosome(chromosome)))
 }
 
-/// Each column's place among `people`. Ids may hold underscores themselves, so a name is split in
-/// the middle if it is IID_IID, and else where it leaves the longest known IID.
-fn match_people(header: &str, people: &[String]) -> Result<Vec<Option<usize>>, Fault> {
+/// Returns the index in `samples` of each column of the header.
+///
+/// Ids may contain underscores. So a name is split in the middle if it has the form IID_IID, and
+/// otherwise where that leaves the longest known IID.
+fn match_samples(header: &str, samples: &[String]) -> Result<Vec<Option<usize>>, TableErrorKind> {
     let mut names = header.split_ascii_whitespace();
     if names.next() != Some("FID_IID") {
-        return Err(Fault::NotPredictions);
+        return Err(TableErrorKind::NotPredictions);
     }
-    let known: HashMap<&str, usize> = people.iter().map(String::as_str).zip(0..).collect();
-    let mut taken = vec![false; people.len()];
+    let known: HashMap<&str, usize> = samples.iter().map(String::as_str).zip(0..).collect();
+    let mut taken = vec![false; samples.len()];
     let place = |(name, column): (&str, usize)| {
         let splits = || name.match_indices('_').map(|(at, _)| (&name[..at], &name[at + 1..]));
         let place = match splits().find(|(family, id)| family == id) {
@@ -111,7 +123,7 @@ fn match_people(header: &str, people: &[String]) -> Result<Vec<Option<usize>>, F
         };
         match place {
             Some(&place) if std::mem::replace(&mut taken[place], true) => {
-                Err(Fault::SamePerson(column))
+                Err(TableErrorKind::DuplicateSample(column))
             }
             _ => Ok(place.copied()),
         }
@@ -123,28 +135,28 @@ fn match_people(header: &str, people: &[String]) -> Result<Vec<Option<usize>>, F
 mod tests {
     use super::*;
 
-    fn second_chromosome(text: &str) -> Result<String, Fault> {
+    fn second_chromosome(text: &str) -> Result<String, TableErrorKind> {
         let mut offsets = BTreeMap::from([(2, vec![f64::NAN; 3])]);
         fill(text.as_bytes(), &["1", "a_1", "b"].map(String::from), &mut offsets)?;
         Ok(format!("{:?}", offsets[&2]))
     }
 
     #[test]
-    fn people_are_found_whatever_their_family() {
+    fn samples_are_found_whatever_their_family() {
         let text = "FID_IID c_1_c_1 fam_2_a_1 0_b \n1 9 9 9 \n2 7 0.5 NA \n";
         assert_eq!(second_chromosome(text).as_deref(), Ok("[NaN, 0.5, NaN]"));
     }
 
     #[test]
     fn damage_is_named() {
-        for (text, fault) in [
-            ("IID b\n2 1\n", Fault::NotPredictions),
-            ("FID_IID b_b 0_b\n2 1 1\n", Fault::SamePerson(3)),
-            ("FID_IID b_b\n1 1\n", Fault::NoChromosome(2)),
-            ("FID_IID b_b 1_1\n2 1", Fault::Ragged { line: 2, found: 2, expected: 3 }),
-            ("FID_IID b_b\n2 x\n", Fault::NotANumber { line: 2, column: "2".into() }),
+        for (text, kind) in [
+            ("IID b\n2 1\n", TableErrorKind::NotPredictions),
+            ("FID_IID b_b 0_b\n2 1 1\n", TableErrorKind::DuplicateSample(3)),
+            ("FID_IID b_b\n1 1\n", TableErrorKind::NoChromosome(2)),
+            ("FID_IID b_b 1_1\n2 1", TableErrorKind::Ragged { line: 2, found: 2, expected: 3 }),
+            ("FID_IID b_b\n2 x\n", TableErrorKind::NotANumber { line: 2, column: "2".into() }),
         ] {
-            assert_eq!(second_chromosome(text), Err(fault));
+            assert_eq!(second_chromosome(text), Err(kind));
         }
     }
 }

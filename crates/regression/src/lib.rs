@@ -1,33 +1,67 @@
-//! The pooled fits, as every site computes them from secure sums.
+//! Linear and logistic regression over all sites' samples, computed from secure sums.
 //!
-//! [`fit_null`] runs once per scan and [`fit_batch`] once per batch. All that decides a round's
-//! shape or a published number is computed from totals, in scalar code with `libm` and a fixed
-//! order of operations, so every site gets the same bits on any CPU.
+//! [`fit_null`] fits the model without any variant, once per scan. [`fit_batch`] then fits one
+//! batch of variants at a time. It gets this site's sums over genotypes from [`Workers`], and adds
+//! them across the sites.
+//!
+//! Every site must take the same decisions and publish the same bits, on any CPU. So everything
+//! that decides the content of a round or a published number is computed from pooled totals, in
+//! scalar code with `libm` and a fixed order of operations.
+//!
+//! # Example
+//!
+//! This fits the null model of a quantitative trait, in a consortium of one site.
+//!
+//! ```
+//! use cofit_core::sum::local_sums;
+//! use cofit_core::{Columns, Family};
+//! use cofit_regression::{SiteModel, fit_null};
+//!
+//! let columns = Columns {
+//!     family: Family::Linear,
+//!     analysed: vec![true; 4],
+//!     outcome: vec![1.0, 2.0, 4.0, 8.0],
+//!     ..Columns::default()
+//! };
+//! let mut sum = local_sums(1).remove(0);
+//! let null = futures::executor::block_on(fit_null(&columns, &mut sum))?;
+//! assert_eq!(null.sample_count(), 4);
+//!
+//! // The design has one column, the intercept.
+//! assert_eq!(SiteModel::new(&null, &columns).shape().columns, 1);
+//! # Ok::<(), cofit_regression::NullFitError>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod batch;
 mod conditioning;
 mod design;
-mod fixed;
+mod fixed_point;
 pub mod linalg;
 pub mod logistic;
 mod null;
-pub mod tails;
+mod p_value;
 mod task;
 
 pub use batch::{IterationBudget, fit_batch};
 pub use conditioning::mean_if_enough_carriers;
-pub use design::{Design, DesignShape, Males, SiteModel};
-pub use null::{NullFitError, NullModel, fit_null};
+pub use design::{Design, DesignShape, MaleSamples};
+pub use null::{NullFitError, NullModel, SiteModel, fit_null};
 pub use task::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
     Partials, ProfilePoint, Task, Work, Workers,
 };
 
-/// A covariate or a variant is collinear when 1 - R² on the columns before it is below this.
-const COLLINEAR_BELOW: f64 = 1e-10;
+/// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.
+///
+/// The value is part of the model's definition, so changing it changes which results are published.
+const MIN_INDEPENDENT_SHARE: f64 = 1e-10;
 
-/// Ends a site's part in a job that it cannot carry on truthfully. To the others it looks lost,
-/// which costs time and never a wrong answer.
+/// Logs `why` and never returns. A site calls this when it cannot continue a job correctly.
+///
+/// The other sites see it as a site that does not respond, which costs time but never gives a wrong
+/// result.
 async fn stall<T>(why: &str) -> T {
     tracing::error!("{why}; this site takes no further part in the job");
     std::future::pending().await

@@ -1,12 +1,16 @@
-//! Small dense algebra in a fixed order of operations.
+//! Linear algebra on small dense matrices.
+//!
+//! The order of operations is fixed, so that every site computes the same bits on any CPU.
 
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-/// Long sums are taken in blocks of this many terms, which keeps both rounding and cache misses low.
+/// Long sums are taken in blocks of this many terms, which limits both rounding error and cache
+/// misses. Changing it changes the last bits of the results.
 pub const BLOCK: usize = 256;
 
+/// Returns the inner product of two vectors. If one is longer, its extra entries are ignored.
 pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     a.chunks(BLOCK).zip(b.chunks(BLOCK)).map(|(a, b)| block_dot(a, b)).sum()
 }
@@ -23,85 +27,98 @@ fn block_dot(a: &[f64], b: &[f64]) -> f64 {
     lanes.iter().sum::<f64>() + a_rest.iter().zip(b_rest).map(|(a, b)| a * b).sum::<f64>()
 }
 
+/// Returns the sum of `values`, taken in blocks.
 pub fn total(values: &[f64]) -> f64 {
     values.chunks(BLOCK).map(|block| block.iter().sum::<f64>()).sum()
 }
 
-/// `target += factor * source`.
+/// Adds `factor * source` to `target`. If one is longer, its extra entries are ignored.
 pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
     target.iter_mut().zip(source).for_each(|(t, s)| *t += factor * s);
 }
 
-/// A lower triangle, packed by rows: either a triangular matrix or half of a symmetric one.
+/// A lower triangle, packed by rows. It holds a triangular matrix or half of a symmetric one.
+///
+/// Indexing with `(row, column)` panics if the column is greater than the row.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<f64>", into = "Vec<f64>")]
 pub struct PackedTriangle {
-    order: usize,
+    dimension: usize,
     packed: Vec<f64>,
 }
 
 impl PackedTriangle {
-    pub fn zeros(order: usize) -> Self {
-        Self { order, packed: vec![0.0; order * (order + 1) / 2] }
+    /// Returns the zero matrix with `dimension` rows.
+    pub fn zeros(dimension: usize) -> Self {
+        Self { dimension, packed: vec![0.0; dimension * (dimension + 1) / 2] }
     }
 
-    pub fn identity(order: usize) -> Self {
-        Self::from_fn(order, |i, j| f64::from(i == j))
+    /// Returns the identity matrix with `dimension` rows.
+    pub(crate) fn identity(dimension: usize) -> Self {
+        Self::from_fn(dimension, |i, j| f64::from(i == j))
     }
 
-    /// CallStats `entry(row, column)` in packed order.
-    pub fn from_fn(order: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
-        let places = (0..order).flat_map(|i| (0..=i).map(move |j| (i, j)));
-        Self { order, packed: places.map(|(i, j)| entry(i, j)).collect() }
+    /// Builds a triangle by calling `entry(row, column)` in packed order.
+    pub fn from_fn(dimension: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
+        let places = (0..dimension).flat_map(|i| (0..=i).map(move |j| (i, j)));
+        Self { dimension, packed: places.map(|(i, j)| entry(i, j)).collect() }
     }
 
-    /// X'WX, for the columns X.
-    pub fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
+    /// Returns the Gram matrix X'WX of the columns X, with the weights on the diagonal of W.
+    pub(crate) fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
         let mut gram = Self::zeros(columns.len());
         let mut weighted = [0.0; BLOCK];
         for (block, weights) in weights.chunks(BLOCK).enumerate() {
-            let people = block * BLOCK..block * BLOCK + weights.len();
+            let samples = block * BLOCK..block * BLOCK + weights.len();
             for (i, column) in columns.iter().enumerate() {
                 for ((product, x), w) in
-                    weighted.iter_mut().zip(&column[people.clone()]).zip(weights)
+                    weighted.iter_mut().zip(&column[samples.clone()]).zip(weights)
                 {
                     *product = x * w;
                 }
                 for j in 0..=i {
-                    gram[(i, j)] += block_dot(&weighted, &columns[j][people.clone()]);
+                    gram[(i, j)] += block_dot(&weighted, &columns[j][samples.clone()]);
                 }
             }
         }
         gram
     }
 
+    /// Returns the number of rows, which is also the number of columns.
     pub fn dimension(&self) -> usize {
-        self.order
+        self.dimension
     }
 
+    /// Returns the entries, row by row.
     pub fn packed(&self) -> &[f64] {
         &self.packed
     }
 
+    /// Returns the entries, row by row, for changing them in place.
     pub fn packed_mut(&mut self) -> &mut [f64] {
         &mut self.packed
     }
 
-    /// Row `i`, up to and including the diagonal.
+    /// Returns row `i`, up to and including the diagonal.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `i` is not below the dimension.
     pub fn row(&self, i: usize) -> &[f64] {
         &self.packed[i * (i + 1) / 2..][..=i]
     }
 
-    /// Removes row and column `gone`.
-    pub fn without(&self, gone: usize) -> Self {
-        let old = |i: usize| i + usize::from(i >= gone);
-        Self::from_fn(self.order - 1, |i, j| self[(old(i), old(j))])
+    /// Returns the matrix without row and column `index`.
+    pub(crate) fn without(&self, index: usize) -> Self {
+        let old = |i: usize| i + usize::from(i >= index);
+        Self::from_fn(self.dimension - 1, |i, j| self[(old(i), old(j))])
     }
 
-    /// The factor L of this symmetric matrix, LL', if it is positive definite.
-    pub fn cholesky(&self) -> Option<Self> {
-        let mut factor = Self::zeros(self.order);
-        for i in 0..self.order {
+    /// Returns the Cholesky factor L of this symmetric matrix LL', or `None` if the matrix is not
+    /// positive definite.
+    pub(crate) fn cholesky(&self) -> Option<Self> {
+        let mut factor = Self::zeros(self.dimension);
+        for i in 0..self.dimension {
             let pivot = factor.eliminate_row(self, i);
             if !(pivot > 0.0 && pivot.is_finite()) {
                 return None;
@@ -120,9 +137,10 @@ impl PackedTriangle {
         symmetric[(i, i)] - dot(&self.row(i)[..i], &self.row(i)[..i])
     }
 
-    pub fn inverse(&self) -> Self {
-        let mut inverse = Self::zeros(self.order);
-        for i in 0..self.order {
+    /// Returns the inverse of this triangular matrix, by forward substitution.
+    pub(crate) fn inverse(&self) -> Self {
+        let mut inverse = Self::zeros(self.dimension);
+        for i in 0..self.dimension {
             for j in 0..=i {
                 let known: f64 = (j..i).map(|k| self[(i, k)] * inverse[(k, j)]).sum();
                 inverse[(i, j)] = (f64::from(i == j) - known) / self[(i, i)];
@@ -131,25 +149,25 @@ impl PackedTriangle {
         inverse
     }
 
-    /// The product of two triangular matrices.
-    pub fn compose(&self, right: &Self) -> Self {
-        Self::from_fn(self.order, |i, j| (j..=i).map(|k| self[(i, k)] * right[(k, j)]).sum())
+    /// Returns the product of this triangular matrix and `right`.
+    pub(crate) fn compose(&self, right: &Self) -> Self {
+        Self::from_fn(self.dimension, |i, j| (j..=i).map(|k| self[(i, k)] * right[(k, j)]).sum())
     }
 
-    /// Lv.
+    /// Returns Lv, where L is this triangular matrix.
     pub fn times(&self, vector: &[f64]) -> Vec<f64> {
-        (0..self.order).map(|i| dot(self.row(i), vector)).collect()
+        (0..self.dimension).map(|i| dot(self.row(i), vector)).collect()
     }
 
-    /// L'v.
-    pub fn transposed_times(&self, vector: &[f64]) -> Vec<f64> {
-        let mut product = vec![0.0; self.order];
-        (0..self.order).for_each(|i| add_scaled(&mut product, vector[i], self.row(i)));
+    /// Returns L'v, where L is this triangular matrix.
+    pub(crate) fn transposed_times(&self, vector: &[f64]) -> Vec<f64> {
+        let mut product = vec![0.0; self.dimension];
+        (0..self.dimension).for_each(|i| add_scaled(&mut product, vector[i], self.row(i)));
         product
     }
 
-    /// L'Lv. With L the inverse of a Cholesky factor, this solves the factored system.
-    pub fn squared_times(&self, vector: &[f64]) -> Vec<f64> {
+    /// Returns L'Lv. If L is the inverse of a Cholesky factor, this solves the factored system.
+    pub(crate) fn squared_times(&self, vector: &[f64]) -> Vec<f64> {
         self.transposed_times(&self.times(vector))
     }
 }
@@ -172,15 +190,15 @@ impl TryFrom<Vec<f64>> for PackedTriangle {
     type Error = &'static str;
 
     fn try_from(packed: Vec<f64>) -> Result<Self, Self::Error> {
-        let order = (2 * packed.len()).isqrt();
-        let whole = order * (order + 1) / 2 == packed.len();
-        whole.then_some(Self { order, packed }).ok_or("not the length of a triangle")
+        let dimension = (2 * packed.len()).isqrt();
+        let whole = dimension * (dimension + 1) / 2 == packed.len();
+        whole.then_some(Self { dimension, packed }).ok_or("not the length of a triangle")
     }
 }
 
 impl From<PackedTriangle> for Vec<f64> {
-    fn from(lower: PackedTriangle) -> Self {
-        lower.packed
+    fn from(triangle: PackedTriangle) -> Self {
+        triangle.packed
     }
 }
 

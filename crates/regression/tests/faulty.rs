@@ -1,4 +1,5 @@
-//! A reply or a total of the wrong shape ends a site's part in a batch: no panic, and no row.
+//! Checks that a malformed worker reply or total makes a site stop, without a panic and without a
+//! row.
 
 use cofit_core::sum::local_sums;
 use cofit_core::{Columns, DisclosureThresholds, Family, SecureSum};
@@ -8,6 +9,7 @@ use cofit_regression::{
 };
 use futures::FutureExt;
 
+/// Workers that answer with whatever the function returns.
 struct Replying(fn(&Work) -> Vec<Partials>);
 
 impl Workers for Replying {
@@ -16,7 +18,7 @@ impl Workers for Replying {
     }
 }
 
-/// A lone site whose totals lose this many words.
+/// A secure sum over one site, whose totals lose this many words.
 struct Lossy(usize);
 
 impl SecureSum for Lossy {
@@ -37,10 +39,11 @@ impl SecureSum for Lossy {
     }
 }
 
-/// With shortcuts and without, which must agree.
+/// Returns whether the batch finishes, and checks that the shortcuts make no difference to that.
 fn finishes(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
-    let [fast, plain] = [true, false].map(|shortcuts| finishes_with(shortcuts, reply, lost_words));
-    assert_eq!(fast, plain);
+    let [fast, full_newton] =
+        [true, false].map(|shortcuts| finishes_with(shortcuts, reply, lost_words));
+    assert_eq!(fast, full_newton);
     fast
 }
 
@@ -55,12 +58,12 @@ fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words:
     };
     let null = fit_null(&columns, &mut local_sums(1).remove(0)).now_or_never().unwrap().unwrap();
     let null = if shortcuts { null } else { null.without_shortcuts() };
-    let (model, rules) = (
+    let (model, thresholds) = (
         SiteModel::new(&null, &columns),
         DisclosureThresholds { min_carriers: 0, ..DisclosureThresholds::default() },
     );
     let (sum, workers) = (&mut Lossy(lost_words), &mut Replying(reply));
-    fit_batch(&model, &rules, &[0], IterationBudget::UntilConverged, sum, workers)
+    fit_batch(&model, &thresholds, &[0], IterationBudget::UntilConverged, sum, workers)
         .now_or_never()
         .is_some()
 }
@@ -72,14 +75,14 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
     vec![match work {
         Work::Count => Partials::Counts(vec![counts]),
         Work::NullStats { .. } => {
-            let survey = NullStats {
+            let stats = NullStats {
                 counts,
                 major_homozygote: 1.0,
                 centred: products,
                 third_moment: 0.0,
                 missing: None,
             };
-            Partials::NullStats(vec![survey])
+            Partials::NullStats(vec![stats])
         }
         _ => Partials::CrossProducts(vec![products]),
     }]

@@ -1,106 +1,122 @@
-//! The fits of one batch of variants, in stages. Each stage finishes some variants and hands the
-//! others on: the gate, the calls, light rounds, the projection on the covariates, and full Newton
-//! rounds.
+//! Fits one batch of variants, in stages. Each stage finishes some variants and passes on the rest.
+//!
+//! 1. [`calls`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
+//!
+//! 2. [`profile`] fits most variants of a binary trait from O(k) sums, for k covariates.
+//!
+//! 3. [`projection`] finds the collinear variants, and is the whole fit for a quantitative trait.
+//!
+//! 4. [`newton`] fits the rest by Newton-Raphson, with Firth's penalty where that is needed.
 
-mod anchor;
 mod calls;
-mod climb;
-mod fidelity;
-mod full_rounds;
-mod light;
+mod context;
+mod newton;
+mod null_stats;
 mod options;
+mod profile;
 mod projection;
-mod rounds;
-mod secant;
-mod surveys;
-mod system;
 
 use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
 
-use self::calls::Column;
-use self::climb::Climb;
-use self::light::Unfinished;
-use self::rounds::Rounds;
-use self::surveys::BatchNullStats;
+use self::calls::GenotypeColumn;
+use self::context::BatchContext;
+use self::newton::NewtonFit;
+use self::null_stats::BatchNullStats;
+use self::profile::Unfinished;
 use crate::{SiteModel, Workers};
 
+/// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum IterationBudget {
-    /// Hard variants get no row, so that they do not hold up the others.
+    /// Stops after a few rounds, so that slow variants do not delay the others. They get no row,
+    /// and the caller fits them in a later batch.
     FirstPass,
+    /// Continues until every variant has a row.
     UntilConverged,
 }
 
-/// Fits `variants`, which are ascending. A variant's row does not depend on its batch.
+/// Fits `variants`, which must be in ascending order, and returns their rows in that order.
+///
+/// Every site calls this at once and gets the same rows. A variant's row does not depend on which
+/// other variants are in its batch. If a worker's reply or a total is malformed, the future logs an
+/// error and never completes.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn fit_batch(
     model: &SiteModel,
-    rules: &DisclosureThresholds,
+    thresholds: &DisclosureThresholds,
     variants: &[VariantIndex],
-    patience: IterationBudget,
+    budget: IterationBudget,
     sum: &mut impl SecureSum,
     workers: &mut impl Workers,
 ) -> Vec<Row> {
-    let mut rounds = Rounds { model, sum, workers };
+    let mut context = BatchContext { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
-    let surveys = if null.leans_on_homozygotes() {
-        Some(BatchNullStats::take(&mut rounds, rules, variants).await)
+    let null_stats = if null.uses_sparse_shortcuts() {
+        Some(BatchNullStats::compute(&mut context, thresholds, variants).await)
     } else {
         None
     };
-    let counts = match &surveys {
-        Some(surveys) => surveys.counts(),
-        None => calls::count(&mut rounds, variants).await,
+    let counts = match &null_stats {
+        Some(null_stats) => null_stats.counts(),
+        None => calls::count(&mut context, variants).await,
     };
-    let passed = calls::gate(&mut rounds, rules, variants, counts, &mut rows).await;
-    let passed = options::gate_each_sex(&mut rounds, rules, passed, &mut rows).await;
-    let mut called = calls::pool(&mut rounds, passed).await;
+    let passed =
+        calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await;
+    let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await;
+    let mut called = calls::pool(&mut context, passed).await;
     if null.info && null.male_share.is_none() {
-        options::add_info(&mut rounds, &mut called).await;
+        options::add_info(&mut context, &mut called).await;
     }
-    let surveys = surveys.as_ref();
+    let null_stats = null_stats.as_ref();
     match null.family {
-        Family::Linear => fit_linear(&mut rounds, called, surveys, &mut rows).await,
+        Family::Linear => fit_linear(&mut context, called, null_stats, &mut rows).await,
         Family::Logistic => {
             if null.firth != Firth::All {
-                fit_logistic(&mut rounds, called.clone(), surveys, patience, &mut rows).await;
+                fit_logistic(&mut context, called.clone(), null_stats, budget, &mut rows).await;
                 options::choose_for_firth(null.firth, &mut called, &mut rows);
             }
-            options::fit_by_firth(&mut rounds, called, patience, &mut rows).await;
+            options::fit_by_firth(&mut context, called, budget, &mut rows).await;
         }
     }
     rows.sort_by_key(|row| row.variant);
     rows
 }
 
+/// Fits the variants by ordinary least squares.
 async fn fit_linear(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: Vec<Column>,
-    surveys: Option<&BatchNullStats<'_>>,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) {
-    for one in projection::project(rounds, columns, surveys, rows).await {
-        let (calls, estimate) = (one.column.calls, one.least_squares(&rounds.model.null));
+    for one in projection::project(context, columns, null_stats, rows).await {
+        let (calls, estimate) = (one.column.calls, one.least_squares(&context.model.null));
         let outcome = estimate.map_or(Outcome::NoConvergence(calls), |e| Outcome::Fitted(calls, e));
         rows.push(Row { variant: one.column.variant, outcome });
     }
 }
 
-/// Maximum likelihood, and Firth's fit where that fails.
+/// Fits the variants by maximum likelihood, and by Firth's method where that has no usable maximum.
 async fn fit_logistic(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: Vec<Column>,
-    surveys: Option<&BatchNullStats<'_>>,
-    patience: IterationBudget,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    null_stats: Option<&BatchNullStats<'_>>,
+    budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
-    let Unfinished { doubtful, mut climbs } = match rounds.model.null.shortcuts {
-        true => light::run(rounds, columns, surveys, patience, rows).await,
-        false => Unfinished { doubtful: columns, climbs: Vec::new() },
+    let Unfinished { maybe_collinear, mut newton_fits } = match context.model.null.shortcuts {
+        true => profile::run(context, columns, null_stats, budget, rows).await,
+        false => Unfinished { maybe_collinear: columns, newton_fits: Vec::new() },
     };
-    let (model, order) = (rounds.model, rounds.model.shape().columns + 1);
-    let projected = projection::project(rounds, doubtful, None, rows).await;
-    climbs.extend(projected.into_iter().map(|one| Climb::new(model, one.column, vec![0.0; order])));
-    climbs.sort_by_key(|climb| climb.column.variant);
-    full_rounds::run(rounds, climbs, patience, rows).await;
+    let (model, dimension) = (context.model, context.model.shape().columns + 1);
+    let projected = projection::project(context, maybe_collinear, None, rows).await;
+    newton_fits.extend(
+        projected.into_iter().map(|one| NewtonFit::new(model, one.column, vec![0.0; dimension])),
+    );
+    newton_fits.sort_by_key(|fit| fit.column.variant);
+    newton::run(context, newton_fits, budget, rows).await;
 }

@@ -1,32 +1,37 @@
-//! The stages that only some analyses ask for.
+//! The stages that only some analyses ask for: the filter for each sex, INFO, and Firth's fit on
+//! request.
 
 use cofit_core::{DisclosureThresholds, Firth, Method, Outcome, Row, SecureSum, VariantIndex};
 
-use super::calls::{self, Column};
-use super::climb::Climb;
-use super::rounds::Rounds;
-use super::{IterationBudget, full_rounds, projection};
-use crate::fixed::{Format, Width};
+use super::calls::{self, GenotypeColumn};
+use super::context::BatchContext;
+use super::newton::NewtonFit;
+use super::{IterationBudget, newton, projection};
+use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::{DosageCounts, Partials, Work, Workers};
 
-/// The two codings of X differ by the males' sums, so with males halved each sex passes the gate.
-pub(super) async fn gate_each_sex(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    rules: &DisclosureThresholds,
+/// Applies the minimum-carrier filter to males and to females separately, if males' dosages are
+/// halved.
+///
+/// Scans with the two codings of X differ by the sums over the males, so a differencing attack
+/// would give the sums of each sex.
+pub(super) async fn filter_each_sex(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
     mut passed: Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
 ) -> Vec<(VariantIndex, DosageCounts)> {
-    if !rounds.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0) {
+    if !context.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0) {
         return passed;
     }
     let variants: Vec<VariantIndex> = passed.iter().map(|&(variant, _)| variant).collect();
     let requests = variants.iter().map(|&variant| (variant, ())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
-    let males = rounds.ask(requests, |_| Work::CountMales, unpack).await;
-    let females = passed.iter().zip(&males).map(|((_, all), males)| all.less(males)).collect();
+    let males = context.ask(requests, |_| Work::CountMales, unpack).await;
+    let females = passed.iter().zip(&males).map(|((_, all), males)| all.minus(males)).collect();
     let mut withheld = Vec::new();
     for counts in [males, females] {
-        calls::gate(rounds, rules, &variants, counts, &mut withheld).await;
+        calls::filter_by_carriers(context, thresholds, &variants, counts, &mut withheld).await;
     }
     let failed =
         passed.extract_if(.., |(variant, _)| withheld.iter().any(|row| row.variant == *variant));
@@ -34,27 +39,35 @@ pub(super) async fn gate_each_sex(
     passed
 }
 
-/// The dosages' variance as a share of that of true genotypes in equilibrium, 2p(1 - p).
+/// Sets each variant's INFO: the variance of its dosages divided by 2p(1 - p), the variance of true
+/// genotypes in Hardy-Weinberg equilibrium.
 pub(super) async fn add_info(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: &mut [Column],
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: &mut [GenotypeColumn],
 ) {
     let requests = columns.iter().map(|c| (c.variant, c.genotype.clone())).collect();
     let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
-    let products = rounds.ask(requests, Work::CrossProducts, unpack).await;
-    let format = |column: &Column| Format::new([column.length * column.length], Width::Narrow);
-    let formats: Vec<Format> = columns.iter().map(format).collect();
+    let products = context.ask(requests, Work::CrossProducts, unpack).await;
+    let layout = |column: &GenotypeColumn| {
+        FixedPointLayout::new([column.length * column.length], WordCount::One)
+    };
+    let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
     let squares =
-        rounds.add(&formats, products.iter().map(|p| vec![p.with_itself]).collect()).await;
-    for (Column { calls, .. }, squares) in columns.iter_mut().zip(squares) {
+        context.add(&layouts, products.iter().map(|p| vec![p.with_itself]).collect()).await;
+    for (GenotypeColumn { calls, .. }, squares) in columns.iter_mut().zip(squares) {
         let expected = 2.0 * calls.alt_frequency * (1.0 - calls.alt_frequency);
         calls.info =
             Some(squares[0] / (f64::from(calls.people) * expected)).filter(|i| i.is_finite());
     }
 }
 
-/// Takes out the rows that the analysis wants Firth's fit for, and keeps just their `columns`.
-pub(super) fn choose_for_firth(firth: Firth, columns: &mut Vec<Column>, rows: &mut Vec<Row>) {
+/// Removes the rows whose p-value is low enough that the analysis wants Firth's fit instead, and
+/// keeps only those variants in `columns`.
+pub(super) fn choose_for_firth(
+    firth: Firth,
+    columns: &mut Vec<GenotypeColumn>,
+    rows: &mut Vec<Row>,
+) {
     let Firth::Below(p) = firth else { return columns.clear() };
     let is_below = |row: &mut Row| match row.outcome {
         Outcome::Fitted(_, fit) => {
@@ -66,18 +79,19 @@ pub(super) fn choose_for_firth(firth: Firth, columns: &mut Vec<Column>, rows: &m
     columns.retain(|column| chosen.contains(&column.variant));
 }
 
+/// Fits the variants by Firth's method, without trying maximum likelihood first.
 pub(super) async fn fit_by_firth(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: Vec<Column>,
-    patience: IterationBudget,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) {
-    let (model, order) = (rounds.model, rounds.model.shape().columns + 1);
-    let projected = projection::project(rounds, columns, None, rows).await;
-    let climb = |one: projection::Projected| {
-        let mut climb = Climb::new(model, one.column, vec![0.0; order]);
-        climb.restart_penalised();
-        climb
+    let (model, dimension) = (context.model, context.model.shape().columns + 1);
+    let projected = projection::project(context, columns, None, rows).await;
+    let fit = |one: projection::Projected| {
+        let mut fit = NewtonFit::new(model, one.column, vec![0.0; dimension]);
+        fit.restart_penalised();
+        fit
     };
-    full_rounds::run(rounds, projected.into_iter().map(climb).collect(), patience, rows).await;
+    newton::run(context, projected.into_iter().map(fit).collect(), budget, rows).await;
 }

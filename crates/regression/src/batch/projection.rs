@@ -1,141 +1,154 @@
-//! Each variant's unweighted regression on the design. It finds the collinear variants, and for a
-//! linear trait it is the whole fit.
+//! Regresses each variant on the design, without weights.
+//!
+//! This finds the collinear variants. For a quantitative trait it also gives β and its standard
+//! error, by the Frisch-Waugh-Lovell theorem. `journal/fit-numerics.md` explains the error control.
 
 use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
-use super::calls::Column;
-use super::rounds::Rounds;
-use super::surveys::BatchNullStats;
-use crate::fixed::{Format, Width};
+use super::calls::GenotypeColumn;
+use super::context::BatchContext;
+use super::null_stats::BatchNullStats;
+use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
-use crate::tails::student_log10p;
-use crate::{COLLINEAR_BELOW, CrossProducts, NullModel, Partials, SiteModel, Work, Workers};
+use crate::p_value::student_log10p;
+use crate::{CrossProducts, MIN_INDEPENDENT_SHARE, NullModel, Partials, SiteModel, Work, Workers};
 
-/// Below this 1 - R², a variant is replaced by its residual, since sums over it would cancel.
-const NEARLY_COLLINEAR: f64 = 1e-3;
-/// The error in a least-squares BETA or SE that is worth a second, wider round.
-const TOLERATED_ERROR: f64 = 1e-8;
-/// The error in a BETA or SE that no published estimate may have.
-const PROMISED_ERROR: f64 = 1e-6;
-/// The relative rounding error of a site's sums.
-const SUM_ERROR: f64 = 4e-15;
+/// If 1 - R² is below this, the variant is replaced by its residual, because sums over the variant
+/// itself would cancel. Tuned; the `pooled` tests of `cofit-kernels` check it.
+const MIN_UNEXPLAINED_SHARE: f64 = 1e-3;
+/// If rounding may change a least-squares β or SE by more than this, the round is repeated with two
+/// words per number. The value leaves a margin of 100 to [`MAX_PUBLISHED_ERROR`].
+const MAX_ONE_WORD_ERROR: f64 = 1e-8;
+/// The accuracy that cofit promises for every published β and SE.
+const MAX_PUBLISHED_ERROR: f64 = 1e-6;
+/// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
+/// the `pooled` tests of `cofit-kernels` check.
+const SUM_RELATIVE_ERROR: f64 = 4e-15;
 
-// The numbers that a site sends. The products with the shared columns follow.
+// These are the positions of the numbers that a site sends. The products with the shared columns
+// start at `WITH_COLUMNS`.
 const SQUARES: usize = 0;
 const SQUARES_WITHIN_SITES: usize = 1;
 const WITH_OUTCOME: usize = 2;
 const WITH_COLUMNS: usize = 3;
 
+/// The regression of one variant on the design.
 pub(crate) struct Projected {
-    pub column: Column,
-    /// The column's sum of squares, and what the design leaves of it.
+    pub column: GenotypeColumn,
+    /// The column's pooled sum of squares.
     squares: f64,
+    /// The residual sum of squares after regressing the column on the design.
     unexplained: f64,
     with_outcome: f64,
     /// This site's coefficients for the design's columns.
     projection_coefficients: Vec<f64>,
-    /// The errors in `unexplained` and `with_outcome`.
+    /// The rounding errors of `unexplained` and of `with_outcome`.
     errors: [f64; 2],
     /// The length of the terms that cancel to leave the column's residual.
     cancelled: f64,
 }
 
-/// Returns the variants that are not collinear, in order.
+/// Returns the variants that are not collinear, in order. The others get a row that says so.
 pub(crate) async fn project(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: Vec<Column>,
-    surveys: Option<&BatchNullStats<'_>>,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) -> Vec<Projected> {
-    let null = &rounds.model.null;
-    let mut collinear = |column: &Column| {
+    let null = &context.model.null;
+    let mut collinear = |column: &GenotypeColumn| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
-    let (mut clear, mut doubtful, mut originals) = (Vec::new(), Vec::new(), Vec::new());
-    for mut one in round(rounds, columns, surveys, Width::Narrow).await {
-        if one.squares <= 1e-20 * f64::from(null.people()) {
+    let (mut accepted, mut inexact, mut originals) = (Vec::new(), Vec::new(), Vec::new());
+    for mut one in round(context, columns, null_stats, WordCount::One).await {
+        if one.squares <= 1e-20 * f64::from(null.sample_count()) {
             collinear(&one.column);
         } else if one.is_exact_enough(null) {
-            clear.push(one);
+            accepted.push(one);
         } else {
             one.column.genotype.projection_coefficients = one.projection_coefficients;
-            // A residual is no longer than its column. Wide words can spare the margin.
+            // A residual is no longer than its column. Two words have enough bits for a wide
+            // margin.
             one.column.length *= 1024.0;
-            doubtful.push(one.column);
+            inexact.push(one.column);
             originals.push((one.squares, one.cancelled));
         }
     }
     for (one, (variation, cancelled)) in
-        round(rounds, doubtful, None, Width::Wide).await.into_iter().zip(originals)
+        round(context, inexact, None, WordCount::Two).await.into_iter().zip(originals)
     {
-        if one.unexplained < COLLINEAR_BELOW * variation {
+        if one.unexplained < MIN_INDEPENDENT_SHARE * variation {
             collinear(&one.column);
         } else {
-            clear.push(Projected { cancelled, ..one });
+            accepted.push(Projected { cancelled, ..one });
         }
     }
-    clear.sort_by_key(|one| one.column.variant);
-    clear
+    accepted.sort_by_key(|one| one.column.variant);
+    accepted
 }
 
-/// This site's products, from the surveys where they are exact enough, and else from its workers.
+/// Returns this site's cross products. They come from `null_stats` where those are accurate enough,
+/// and otherwise from the workers.
 async fn products(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: &[Column],
-    surveys: Option<&BatchNullStats<'_>>,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: &[GenotypeColumn],
+    null_stats: Option<&BatchNullStats<'_>>,
 ) -> Vec<CrossProducts> {
-    let model = rounds.model;
-    let surveyed = |c: &Column| surveys?.of(c.variant).centred_exactly(c.genotype.mean, model);
-    let known: Vec<Option<CrossProducts>> = columns.iter().map(surveyed).collect();
+    let model = context.model;
+    let from_stats =
+        |c: &GenotypeColumn| null_stats?.of(c.variant).centred_exactly(c.genotype.mean, model);
+    let known: Vec<Option<CrossProducts>> = columns.iter().map(from_stats).collect();
     let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
     let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();
     let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
-    let mut asked = rounds.ask(requests, Work::CrossProducts, unpack).await.into_iter();
+    let mut asked = context.ask(requests, Work::CrossProducts, unpack).await.into_iter();
     known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect()
 }
 
+/// Pools the cross products in one round, and regresses each variant on the design.
 async fn round(
-    rounds: &mut Rounds<'_, impl SecureSum, impl Workers>,
-    columns: Vec<Column>,
-    surveys: Option<&BatchNullStats<'_>>,
-    width: Width,
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    null_stats: Option<&BatchNullStats<'_>>,
+    word_count: WordCount,
 ) -> Vec<Projected> {
-    let (model, site_count) = (rounds.model, rounds.sum.site_count());
-    let products = products(rounds, &columns, surveys).await;
-    // By Cauchy and Schwarz. Centring a column within its site only shortens it.
-    let format = |&Column { length, .. }: &Column| {
+    let (model, site_count) = (context.model, context.sum.site_count());
+    let products = products(context, &columns, null_stats).await;
+    // The bounds follow from the Cauchy-Schwarz inequality. Centring a column within its site only
+    // shortens it.
+    let layout = |&GenotypeColumn { length, .. }: &GenotypeColumn| {
         let with_columns = model.null.lengths.iter().map(|other| other * length);
-        Format::new(
+        FixedPointLayout::new(
             [length * length, length * length, length].into_iter().chain(with_columns),
-            width,
+            word_count,
         )
     };
-    let formats: Vec<Format> = columns.iter().map(format).collect();
+    let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
     let mine = products.iter().map(|products| contribution(model, products)).collect();
-    let totals = rounds.add(&formats, mine).await;
+    let totals = context.add(&layouts, mine).await;
 
     let mut projected = Vec::with_capacity(columns.len());
-    for (((mut column, mine), format), totals) in
-        columns.into_iter().zip(products).zip(formats).zip(totals)
+    for (((mut column, mine), layout), totals) in
+        columns.into_iter().zip(products).zip(layouts).zip(totals)
     {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
         let mut projection_coefficients = model.null.to_orthonormal.transposed_times(&orthonormal);
-        let error = |index| format.error(index, site_count);
+        let error = |index| layout.error(index, site_count);
         let from_columns: f64 = projection_coefficients
             .iter()
             .enumerate()
             .map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j))
             .sum();
         let terms = model.null.basis.terms_along(&projection_coefficients)
-            * f64::from(model.null.people()).sqrt();
+            * f64::from(model.null.sample_count()).sqrt();
         if model.null.site_intercepts {
-            let mean = mine.with_columns[0] / model.people().max(1) as f64;
+            let mean = mine.with_columns[0] / model.sample_count().max(1) as f64;
             projection_coefficients
                 .insert(0, mean - dot(&projection_coefficients, &model.column_means[1..]));
         }
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
-        // Columns made from nearly collinear covariates are only so orthonormal.
+        // Columns made from nearly collinear covariates are orthonormal only up to this error.
         let from_basis = 2.0 * f64::EPSILON * terms * column.length;
         projected.push(Projected {
             squares,
@@ -143,7 +156,10 @@ async fn round(
             with_outcome: totals[WITH_OUTCOME],
             projection_coefficients,
             errors: [
-                error(SQUARES_WITHIN_SITES) + from_columns + from_basis + SUM_ERROR * squares,
+                error(SQUARES_WITHIN_SITES)
+                    + from_columns
+                    + from_basis
+                    + SUM_RELATIVE_ERROR * squares,
                 error(WITH_OUTCOME),
             ],
             cancelled: column.length + terms,
@@ -153,13 +169,14 @@ async fn round(
     projected
 }
 
+/// Returns the numbers that this site sends for one variant.
 fn contribution(model: &SiteModel, products: &CrossProducts) -> Vec<f64> {
-    let own = model.null.own_columns();
+    let local = model.null.local_columns();
     let total = if model.null.site_intercepts { products.with_columns[0] } else { 0.0 };
-    let between = total * total / model.people().max(1) as f64;
+    let between = total * total / model.sample_count().max(1) as f64;
     let with_outcome =
         if model.null.family == Family::Linear { products.with_outcome } else { 0.0 };
-    let shared = products.with_columns.iter().zip(&model.column_means).skip(own);
+    let shared = products.with_columns.iter().zip(&model.column_means).skip(local);
     [products.with_itself, products.with_itself - between, with_outcome]
         .into_iter()
         .chain(shared.map(|(product, mean)| product - total * mean))
@@ -168,37 +185,40 @@ fn contribution(model: &SiteModel, products: &CrossProducts) -> Vec<f64> {
 
 impl Projected {
     fn is_exact_enough(&self, null: &NullModel) -> bool {
-        if self.unexplained < NEARLY_COLLINEAR * self.squares + 1e6 * self.errors[0] {
+        if self.unexplained < MIN_UNEXPLAINED_SHARE * self.squares + 1e6 * self.errors[0] {
             return false;
         }
         null.family == Family::Logistic
             || self.least_squares(null).is_some_and(|estimate| {
                 let relative = self.errors[0] / self.unexplained;
                 let absolute = trait_length(null) * self.errors[1] / self.unexplained;
-                (estimate.beta.abs() + estimate.se) * relative + absolute < TOLERATED_ERROR
+                (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
             })
     }
 
-    /// `None` if the variant explains the trait so exactly that rounding is all that is left, or if
-    /// the estimate is too large for float64 to give it as well as promised.
-    pub fn least_squares(&self, null: &NullModel) -> Option<Estimate> {
+    /// Returns the least-squares estimate.
+    ///
+    /// Returns `None` if the variant explains the trait so well that the residual is only rounding
+    /// error, or if the estimate is too large for float64 to give it to the promised accuracy.
+    pub(super) fn least_squares(&self, null: &NullModel) -> Option<Estimate> {
         let slope = self.with_outcome / self.unexplained;
         let left = 1.0 - slope * self.with_outcome;
-        let freedom = f64::from(null.people() - null.rank());
+        let freedom = f64::from(null.sample_count() - null.rank());
         let beta = trait_length(null) * slope;
         let se = trait_length(null) * (left / freedom / self.unexplained).sqrt();
-        // A typical error, not a bound: a bound would turn away many estimates that are right.
+        // This is a typical error and not a bound, because a bound would reject many correct
+        // estimates.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
         let magnified = libm::hypot(se * self.cancelled, in_trait) / self.unexplained.sqrt();
         let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
-        (left > 1e-13 && rounding < PROMISED_ERROR).then(|| {
+        (left > 1e-13 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             Estimate { beta, se, log10p, method: Method::LeastSquares }
         })
     }
 }
 
-/// The length of the null fit's residual, in the trait's own units.
+/// Returns the length of the null fit's residual, in the trait's own units.
 fn trait_length(null: &NullModel) -> f64 {
     null.outcome_scale.spread * null.loss.sqrt()
 }

@@ -1,31 +1,34 @@
-//! From raw covariates to well-conditioned columns with the same span.
+//! Turns the covariates into well-conditioned columns with the same span, by Cholesky QR.
 
 use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
-use super::{Sample, add, add_matrices, centre};
-use crate::COLLINEAR_BELOW;
+use super::{AnalysedData, add, add_matrices, centre};
+use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, total};
 
-/// A pivot below this share of its diagonal has lost too many digits to be judged.
-const TRUSTED_PIVOT: f64 = 1e-4;
+/// A Cholesky pivot below this share of its diagonal entry has lost too many digits to decide
+/// collinearity. Tuned; `journal/fit-numerics.md` gives the reasons.
+const MIN_TRUSTED_PIVOT_SHARE: f64 = 1e-4;
 
+/// The pooled mean and spread that standardise a column.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Scale {
+pub(crate) struct ColumnScale {
     pub centre: f64,
-    /// The mean absolute deviation, which unlike the variance cannot leave the range of the sum.
+    /// The mean absolute deviation. Unlike the variance, it cannot overflow the range of a secure
+    /// sum.
     pub spread: f64,
 }
 
-impl Scale {
-    /// `None` for a constant column.
-    pub async fn pooled(
+impl ColumnScale {
+    /// Returns the scale of each of the `raw` columns, or `None` for a constant column.
+    pub(crate) async fn pooled(
         raw: &[&[f64]],
-        people: f64,
+        samples: f64,
         sum: &mut impl SecureSum,
     ) -> Vec<Option<Self>> {
         let totals = add(sum, raw.iter().map(|column| total(column)).collect()).await;
-        let centres: Vec<f64> = totals.iter().map(|total| total / people).collect();
+        let centres: Vec<f64> = totals.iter().map(|total| total / samples).collect();
         let deviations = raw.iter().zip(&centres).flat_map(|(column, centre)| {
             column.iter().fold([0.0; 2], |[above, below], value| {
                 [above + (value - centre).max(0.0), below + (centre - value).max(0.0)]
@@ -34,13 +37,13 @@ impl Scale {
         let deviations = add(sum, deviations.collect()).await;
         // A constant can miss its rounded mean, but only on one side.
         let scale = |(sides, &centre): (&[f64], &f64)| {
-            let spread = (sides[0] + sides[1]) / people;
+            let spread = (sides[0] + sides[1]) / samples;
             (sides[0] > 0.0 && sides[1] > 0.0).then_some(Self { centre, spread })
         };
         deviations.chunks(2).zip(&centres).map(scale).collect()
     }
 
-    pub fn apply(&self, raw: &[f64]) -> Vec<f64> {
+    pub(crate) fn apply(&self, raw: &[f64]) -> Vec<f64> {
         raw.iter().map(|value| (value - self.centre) / self.spread).collect()
     }
 }
@@ -49,107 +52,118 @@ impl Scale {
 /// covariates, standardised and then mixed by a triangular matrix.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Basis {
-    sources: Vec<Source>,
+    sources: Vec<BasisColumn>,
+    /// Row i gives shared column i as a combination of the standardised `sources`.
     mix: PackedTriangle,
 }
 
+/// A standardised column, before mixing. `place` is a covariate's index among those requested.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Source {
+enum BasisColumn {
     Intercept,
-    Covariate { place: usize, scale: Scale },
+    Covariate { place: usize, scale: ColumnScale },
 }
 
-/// How far a Cholesky factorisation got.
-enum Sweep {
-    Whole,
-    /// This column must be replaced by its residual before it can be judged.
-    Doubtful(usize),
+/// The reason why [`partial_cholesky`] stopped.
+enum CholeskyOutcome {
+    /// Every column was factored.
+    Complete,
+    /// This column must be replaced by its residual before its collinearity can be decided.
+    IllConditioned(usize),
+    /// This column is collinear with the columns before it.
     Collinear(usize),
 }
 
 impl Basis {
-    /// Drops collinear covariates in order, and returns the others' basis with this site's columns.
+    /// Drops collinear covariates in order, and returns an orthonormal basis of the others together
+    /// with this site's part of its columns.
     ///
-    /// This is Cholesky QR, repeated on the new columns whenever cancellation leaves a doubt.
-    pub async fn orthonormal(
-        sample: &Sample,
-        scales: &[Option<Scale>],
-        people: f64,
+    /// This is Cholesky QR. It is repeated on the new columns whenever a pivot has lost too many
+    /// digits.
+    pub(crate) async fn orthonormal(
+        data: &AnalysedData,
+        scales: &[Option<ColumnScale>],
+        samples: f64,
         sum: &mut impl SecureSum,
     ) -> (Self, Vec<Vec<f64>>) {
         let varying = scales.iter().enumerate();
         let covariates =
-            varying.filter_map(|(place, s)| Some(Source::Covariate { place, scale: (*s)? }));
-        let intercept = (!sample.site_intercepts).then_some(Source::Intercept);
-        let sources: Vec<Source> = intercept.into_iter().chain(covariates).collect();
+            varying.filter_map(|(place, s)| Some(BasisColumn::Covariate { place, scale: (*s)? }));
+        let intercept = (!data.site_intercepts).then_some(BasisColumn::Intercept);
+        let sources: Vec<BasisColumn> = intercept.into_iter().chain(covariates).collect();
         let mut basis = Self { mix: PackedTriangle::identity(sources.len()), sources };
 
         // R² is measured against the variation about the pooled mean, site intercepts or not.
-        let mut columns = basis.standardised(sample);
+        let mut columns = basis.standardised(data);
         let moments = columns.iter().flat_map(|column| [total(column), dot(column, column)]);
         let moments = add(sum, moments.collect()).await;
         let mut variation: Vec<f64> =
-            moments.chunks(2).map(|m| m[1] - m[0] * m[0] / people).collect();
-        if sample.site_intercepts {
+            moments.chunks(2).map(|m| m[1] - m[0] * m[0] / samples).collect();
+        if data.site_intercepts {
             columns.iter_mut().for_each(|column| centre(column));
         }
 
-        let ones = vec![1.0; sample.outcome.len()];
-        let mut settled = usize::from(!sample.site_intercepts);
+        let ones = vec![1.0; data.outcome.len()];
+        let mut settled = usize::from(!data.site_intercepts);
         let mut polished = false;
         loop {
             let gram = add_matrices(sum, PackedTriangle::gram(&columns, &ones)).await;
-            let floor =
-                |j: usize| COLLINEAR_BELOW * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)];
-            let (factor, sweep) = sweep(&gram, |j| if j < settled { 0.0 } else { floor(j) });
+            let floor = |j: usize| {
+                MIN_INDEPENDENT_SHARE * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)]
+            };
+            let (factor, outcome) =
+                partial_cholesky(&gram, |j| if j < settled { 0.0 } else { floor(j) });
             let whitener = factor.inverse();
             basis.remix(&whitener);
             mix_columns(&whitener, &mut columns);
-            match sweep {
-                Sweep::Doubtful(j) => settled = settled.max(j),
-                Sweep::Collinear(j) => {
+            match outcome {
+                CholeskyOutcome::IllConditioned(j) => settled = settled.max(j),
+                CholeskyOutcome::Collinear(j) => {
                     basis.sources.remove(j);
                     basis.mix = basis.mix.without(j);
                     variation.remove(j);
                     columns.remove(j);
                     settled = settled.max(j);
                 }
-                Sweep::Whole if polished || is_well_conditioned(&gram, &factor) => {
+                CholeskyOutcome::Complete if polished || is_well_conditioned(&gram, &factor) => {
                     return (basis, columns);
                 }
-                Sweep::Whole => (settled, polished) = (columns.len(), true),
+                CholeskyOutcome::Complete => (settled, polished) = (columns.len(), true),
             }
         }
     }
 
-    /// The places of the kept covariates among those asked for.
-    pub fn covariates(&self) -> impl Iterator<Item = usize> {
-        self.sources.iter().filter_map(Source::place)
+    /// Returns the indices of the kept covariates among those requested.
+    pub(crate) fn covariates(&self) -> impl Iterator<Item = usize> {
+        self.sources.iter().filter_map(BasisColumn::place)
     }
 
-    /// Makes `whitener` times the old columns the new ones.
-    pub fn remix(&mut self, whitener: &PackedTriangle) {
+    /// Changes the basis, so that the new columns are `whitener` times the old ones.
+    pub(crate) fn remix(&mut self, whitener: &PackedTriangle) {
         self.mix = whitener.compose(&self.mix);
     }
 
-    pub fn columns(&self, sample: &Sample) -> Vec<Vec<f64>> {
-        let mut columns = self.standardised(sample);
-        if sample.site_intercepts {
+    /// Returns this site's part of the shared columns.
+    pub(crate) fn columns(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
+        let mut columns = self.standardised(data);
+        if data.site_intercepts {
             columns.iter_mut().for_each(|column| centre(column));
         }
         substitute_columns(&self.mix.inverse(), &mut columns);
         columns
     }
 
-    /// The size, for one person, of the standardised covariates' terms in a direction in the shared
-    /// columns. It is far above that of their sum if they nearly cancel.
-    pub fn terms_along(&self, direction: &[f64]) -> f64 {
+    /// Returns the length of a combination of the shared columns, when it is written as
+    /// coefficients of the standardised covariates. A large value means that the terms nearly
+    /// cancel.
+    pub(crate) fn terms_along(&self, direction: &[f64]) -> f64 {
         let terms = self.mix.transposed_times(direction);
         dot(&terms, &terms).sqrt()
     }
 
-    /// The covariates that make up most of a direction in the shared columns.
-    pub fn covariates_along(&self, direction: &[f64]) -> Vec<usize> {
+    /// Returns the indices of the covariates that contribute most to a combination of the shared
+    /// columns.
+    pub(crate) fn covariates_along(&self, direction: &[f64]) -> Vec<usize> {
         let parts = self.sources.iter().zip(self.mix.transposed_times(direction));
         let parts: Vec<(usize, f64)> =
             parts.filter_map(|(source, part)| Some((source.place()?, part.abs()))).collect();
@@ -157,16 +171,16 @@ impl Basis {
         parts.iter().filter(|&&(_, part)| part >= 0.25 * largest).map(|&(place, _)| place).collect()
     }
 
-    fn standardised(&self, sample: &Sample) -> Vec<Vec<f64>> {
-        let column = |source: &Source| match source {
-            Source::Intercept => vec![1.0; sample.outcome.len()],
-            Source::Covariate { place, scale } => scale.apply(&sample.covariates[*place]),
+    fn standardised(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
+        let column = |source: &BasisColumn| match source {
+            BasisColumn::Intercept => vec![1.0; data.outcome.len()],
+            BasisColumn::Covariate { place, scale } => scale.apply(&data.covariates[*place]),
         };
         self.sources.iter().map(column).collect()
     }
 }
 
-impl Source {
+impl BasisColumn {
     fn place(&self) -> Option<usize> {
         match *self {
             Self::Intercept => None,
@@ -175,33 +189,40 @@ impl Source {
     }
 }
 
-/// Factors `gram` up to the first column that is in doubt or below its `floor`. The factor's rows
-/// from there on are the identity's, but for a doubtful column's projection.
-fn sweep(gram: &PackedTriangle, floor: impl Fn(usize) -> f64) -> (PackedTriangle, Sweep) {
+/// Factors `gram` up to the first column that is ill-conditioned or whose pivot is below its
+/// `floor`. That column's row holds its projection on the earlier ones, and later rows are the
+/// identity's.
+fn partial_cholesky(
+    gram: &PackedTriangle,
+    floor: impl Fn(usize) -> f64,
+) -> (PackedTriangle, CholeskyOutcome) {
     let mut factor = PackedTriangle::identity(gram.dimension());
     for j in 0..gram.dimension() {
         let pivot = factor.eliminate_row(gram, j);
-        if gram[(j, j)] > floor(j) && pivot < TRUSTED_PIVOT * gram[(j, j)] {
-            return (factor, Sweep::Doubtful(j));
+        if gram[(j, j)] > floor(j) && pivot < MIN_TRUSTED_PIVOT_SHARE * gram[(j, j)] {
+            return (factor, CholeskyOutcome::IllConditioned(j));
         }
         if pivot <= floor(j) {
-            return (factor, Sweep::Collinear(j));
+            return (factor, CholeskyOutcome::Collinear(j));
         }
         factor[(j, j)] = pivot.sqrt();
     }
-    (factor, Sweep::Whole)
+    (factor, CholeskyOutcome::Complete)
 }
 
+/// Returns whether every Cholesky pivot kept more than 1% of its diagonal entry.
 pub(super) fn is_well_conditioned(gram: &PackedTriangle, factor: &PackedTriangle) -> bool {
     (0..gram.dimension()).all(|j| factor[(j, j)] * factor[(j, j)] > 0.01 * gram[(j, j)])
 }
 
-/// Mixes by the inverse of `factor`. Each column is reduced by the earlier ones as they were rounded,
-/// so the span stays that of the covariates even when some are nearly collinear.
+/// Multiplies the columns by the inverse of `factor`, by forward substitution.
+///
+/// Each column is reduced by the earlier ones as they were rounded, so the span stays that of the
+/// covariates even if some are nearly collinear.
 fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64>]) {
-    let people = columns.first().map_or(0, Vec::len);
-    for start in (0..people).step_by(BLOCK) {
-        let block = start..people.min(start + BLOCK);
+    let samples = columns.first().map_or(0, Vec::len);
+    for start in (0..samples).step_by(BLOCK) {
+        let block = start..samples.min(start + BLOCK);
         for i in 0..columns.len() {
             let (earlier, rest) = columns.split_at_mut(i);
             let column = &mut rest[0][block.clone()];
@@ -214,10 +235,11 @@ fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64>]) {
     }
 }
 
+/// Multiplies the columns by `mix`, in place.
 fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
-    let people = columns.first().map_or(0, Vec::len);
-    for start in (0..people).step_by(BLOCK) {
-        let block = start..people.min(start + BLOCK);
+    let samples = columns.first().map_or(0, Vec::len);
+    for start in (0..samples).step_by(BLOCK) {
+        let block = start..samples.min(start + BLOCK);
         for i in (0..columns.len()).rev() {
             let (earlier, rest) = columns.split_at_mut(i);
             let column = &mut rest[0][block.clone()];

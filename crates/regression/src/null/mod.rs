@@ -1,101 +1,131 @@
-//! The fit without any variant, once per scan. It fixes the basis and the ranges of all later sums.
+//! Fits the null model, which has the covariates but no variant, once per scan.
+//!
+//! The fit also fixes the basis of the design and the bounds of all later fixed-point sums.
 
 mod basis;
 mod case_rates;
 mod leverage;
 mod newton;
 mod segments;
+mod site_model;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum};
 use serde::{Deserialize, Serialize};
 
-use self::basis::{Basis, Scale};
-use self::leverage::Leverage;
-use self::segments::Offset;
+use self::basis::{Basis, ColumnScale};
+use self::leverage::LeverageMoments;
+use self::segments::ChromosomeOffset;
+pub use self::site_model::SiteModel;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 use crate::logistic::solve_intercept;
-use crate::{SiteModel, stall};
+use crate::stall;
 
-/// Pooled quantities only, with the same bits at every site.
+/// The fitted null model of a scan.
+///
+/// It holds only pooled quantities, so it has the same bits at every site. Its *shared columns* are
+/// those whose coefficients all sites have in common: the covariates, and the intercept unless each
+/// site has its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NullModel {
     pub(crate) family: Family,
     pub(crate) site_intercepts: bool,
-    people: u32,
-    /// One, or the number of sites that analyse anybody.
+    /// The pooled number of analysed samples.
+    samples: u32,
+    /// The number of intercepts: one, or with site intercepts one per site that analyses any
+    /// sample.
     intercepts: u32,
+    /// The names of the covariates that were dropped as collinear.
     dropped: Vec<String>,
     pub(crate) basis: Basis,
-    /// Turns the shared columns into ones that are orthonormal without weights.
+    /// The matrix that turns the shared columns into ones that are orthonormal without weights.
     pub(crate) to_orthonormal: PackedTriangle,
-    /// Of the shared columns. Sites' own intercepts are never pooled.
+    /// The coefficients of the shared columns. The sites' own intercepts are never pooled.
     pub(crate) coefficients: Vec<f64>,
-    /// Standardises a linear trait.
-    pub(crate) outcome_scale: Scale,
-    /// Minus the log likelihood, or the standardised trait's residual sum of squares.
+    /// The outcome's pooled mean and spread, which standardise a quantitative trait.
+    pub(crate) outcome_scale: ColumnScale,
+    /// The negative log-likelihood, or the standardised trait's residual sum of squares.
     pub(crate) loss: f64,
     /// The pooled, unweighted length of each shared column.
     pub(crate) lengths: Vec<f64>,
-    pub(crate) leverage: Leverage,
-    /// Whether variants are fitted by light rounds and expansions where their errors allow.
+    pub(crate) leverage: LeverageMoments,
+    /// Whether variants may be fitted by profile rounds and Taylor series, where the error bounds
+    /// allow.
     pub(crate) shortcuts: bool,
     pub(crate) firth: Firth,
+    /// Whether the rows report each variant's imputation quality, INFO.
     pub(crate) info: bool,
-    pub(crate) offset: Option<Offset>,
+    pub(crate) offset: Option<ChromosomeOffset>,
     /// The share of males, where their dosages are halved.
     pub(crate) male_share: Option<f64>,
     case_rates_differ: bool,
 }
 
+/// The reason why the null model has no fit. Every site reaches the same one.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum NullFitError {
+    /// No site has a sample to analyse.
     #[error(
         "nobody can be analysed: check that the phenotype files' IIDs match the genotype files', \
          that some people have the trait and every covariate, and, with --site-intercepts, that \
          some site has both cases and controls"
     )]
     NoPeople,
+    /// All analysed samples have the same value of the trait.
     #[error("the trait is constant among the analysed people: check the column given to --pheno")]
     ConstantTrait,
+    /// The model leaves no residual degrees of freedom.
     #[error("{people} people are too few to fit {terms} terms: use fewer covariates")]
-    TooFewPeople { people: u32, terms: u32 },
+    TooFewPeople {
+        /// The pooled number of analysed samples.
+        people: u32,
+        /// The number of coefficients, counting the genotype and every intercept.
+        terms: u32,
+    },
+    /// The covariates fit a quantitative trait exactly.
     #[error(
         "the covariates and intercepts explain the trait exactly, so nothing is left to test: \
          remove the trait, or what it was computed from, from --covar"
     )]
     TraitExplained,
+    /// The logistic likelihood has no maximum, because covariates separate cases from controls.
     #[error(
         "separation by the covariate {}: some of its values occur only in cases or only in \
          controls, so the model has no fit. Remove it from --covar, or merge its rare levels",
         .covariates.join(", ")
     )]
-    Separation { covariates: Vec<String> },
+    Separation {
+        /// The names of the covariates that contribute most to the separation.
+        covariates: Vec<String>,
+    },
 }
 
 impl NullModel {
-    pub fn people(&self) -> u32 {
-        self.people
+    /// Returns the number of analysed samples at all sites together.
+    pub fn sample_count(&self) -> u32 {
+        self.samples
     }
 
-    /// The reference: every variant takes full Newton rounds from the null fit.
+    /// Turns off profile rounds and Taylor series, so that every logistic fit takes Newton-Raphson
+    /// rounds from the null fit. Tests use this as the reference.
     pub fn without_shortcuts(self) -> Self {
         Self { shortcuts: false, ..self }
     }
 
-    /// NullStats, and series for those who carry nothing, work from each site's commoner homozygote.
-    /// Halved males do not share it.
-    pub(crate) fn leans_on_homozygotes(&self) -> bool {
+    /// Returns whether workers may treat non-carriers as having the site's major homozygote, as
+    /// [`NullStats`](crate::NullStats) and the non-carriers' Taylor series do. That does not hold
+    /// where the males' dosages are halved.
+    pub(crate) fn uses_sparse_shortcuts(&self) -> bool {
         self.shortcuts && self.male_share.is_none()
     }
 
-    /// Roughly Σ w' / Σ w, from the case rate and how far the people's risks spread about it.
+    /// Estimates Σ w' / Σ w from the case rate and from how much the samples' risks vary around it.
     pub(crate) fn weight_growth(&self) -> f64 {
         let rate = self.outcome_scale.centre;
-        let evenness = self.leverage.weight / (f64::from(self.people) * rate * (1.0 - rate));
+        let evenness = self.leverage.weight / (f64::from(self.samples) * rate * (1.0 - rate));
         ((1.0 - 2.0 * rate) * evenness * evenness).clamp(-1.0, 1.0)
     }
 
-    /// Takes on the options that bear on the variants' fits only.
+    /// Copies the options of `analysis` that affect the variants' fits but not the null fit.
     pub fn with_options(self, analysis: &Analysis) -> Self {
         Self {
             shortcuts: !analysis.full_newton,
@@ -105,6 +135,8 @@ impl NullModel {
         }
     }
 
+    /// Returns warnings for the analyst, about dropped covariates and about case rates that differ
+    /// between the sites.
     pub fn notices(&self) -> Vec<String> {
         let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
         let notice = |name| {
@@ -121,17 +153,31 @@ impl NullModel {
             .collect()
     }
 
-    /// The columns of a variant's fit, with the genotype and every intercept.
+    /// Returns the number of coefficients in a variant's fit, counting the genotype and every
+    /// intercept.
     pub(crate) fn rank(&self) -> u32 {
         self.intercepts.saturating_add(self.basis.covariates().count() as u32 + 1)
     }
 
-    /// How many of the design's first columns belong to each site alone.
-    pub(crate) fn own_columns(&self) -> usize {
+    /// Returns how many of the design's first columns belong to this site alone: one with site
+    /// intercepts, and otherwise none.
+    pub(crate) fn local_columns(&self) -> usize {
         usize::from(self.site_intercepts)
     }
 }
 
+/// Fits the null model to all sites' samples. Every site calls this at once, and gets the same
+/// result.
+///
+/// The future never completes if a total has the wrong length.
+///
+/// # Errors
+///
+/// Returns a [`NullFitError`] if the pooled data do not allow a fit.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn fit_null(
     columns: &Columns,
     sum: &mut impl SecureSum,
@@ -141,22 +187,22 @@ pub async fn fit_null(
 
 async fn fit_with(
     columns: &Columns,
-    offset: Option<Offset>,
+    offset: Option<ChromosomeOffset>,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    let sample = Sample::of(columns, offset);
-    let mine = sample.outcome.len() as f64;
+    let data = AnalysedData::of(columns, offset);
+    let mine = data.outcome.len() as f64;
     let counts = add(sum, vec![mine, mine.min(1.0)]).await;
-    let people = counts[0];
-    if people < 1.0 {
+    let samples = counts[0];
+    if samples < 1.0 {
         return Err(NullFitError::NoPeople);
     }
     let raw: Vec<&[f64]> =
-        [&sample.outcome].into_iter().chain(&sample.covariates).map(Vec::as_slice).collect();
-    let scales = Scale::pooled(&raw, people, sum).await;
+        [&data.outcome].into_iter().chain(&data.covariates).map(Vec::as_slice).collect();
+    let scales = ColumnScale::pooled(&raw, samples, sum).await;
     let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
-    let (basis, shared) = Basis::orthonormal(&sample, &scales[1..], people, sum).await;
-    // Only a lying site's totals can leave even the intercept with no length.
+    let (basis, shared) = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
+    // Only false totals from another site can make even the intercept look collinear.
     if shared.is_empty() && !columns.site_intercepts {
         return Err(NullFitError::NoPeople);
     }
@@ -166,7 +212,7 @@ async fn fit_with(
     let mut null = NullModel {
         family: columns.family,
         site_intercepts: columns.site_intercepts,
-        people: people as u32,
+        samples: samples as u32,
         intercepts: if columns.site_intercepts { counts[1] as u32 } else { 1 },
         dropped: dropped.map(|(_, name)| name).collect(),
         basis,
@@ -175,7 +221,7 @@ async fn fit_with(
         outcome_scale,
         loss: 0.0,
         lengths: vec![1.0; shared.len()],
-        leverage: Leverage::default(),
+        leverage: LeverageMoments::default(),
         shortcuts: true,
         firth: Firth::Fallback,
         info: false,
@@ -183,36 +229,38 @@ async fn fit_with(
         male_share: None,
         case_rates_differ: false,
     };
-    if null.people <= null.rank() {
-        return Err(NullFitError::TooFewPeople { people: null.people, terms: null.rank() });
+    if null.samples <= null.rank() {
+        return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
     }
     match columns.family {
-        Family::Linear => fit_linear(&mut null, &sample, sum).await?,
+        Family::Linear => fit_linear(&mut null, &data, sum).await?,
         Family::Logistic => {
             let name = |place: usize| columns.covariates[place].name.clone();
-            newton::fit_logistic(&mut null, &sample, shared, sum).await.map_err(|places| {
+            newton::fit_logistic(&mut null, &data, shared, sum).await.map_err(|places| {
                 NullFitError::Separation { covariates: places.into_iter().map(name).collect() }
             })?;
             let model = SiteModel::new(&null, columns);
-            let shared = &model.design().columns[null.own_columns()..];
+            let shared = &model.design().columns[null.local_columns()..];
             let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
             null.lengths = squares.into_iter().map(f64::sqrt).collect();
-            null.leverage = Leverage::pooled(&model, sum).await;
+            null.leverage = LeverageMoments::pooled(&model, sum).await;
             null.case_rates_differ = !null.site_intercepts
-                && case_rates::differ(&sample.outcome, outcome_scale.centre, counts[1], sum).await;
+                && case_rates::differ(&data.outcome, outcome_scale.centre, counts[1], sum).await;
         }
     }
     Ok(null)
 }
 
+/// Fits the linear null model by projecting the outcome on the orthonormal shared columns.
 async fn fit_linear(
     null: &mut NullModel,
-    sample: &Sample,
+    data: &AnalysedData,
     sum: &mut impl SecureSum,
 ) -> Result<(), NullFitError> {
-    // The residual must be orthogonal to the columns that the variants will meet, to the last bit.
-    let shared = null.basis.columns(sample);
-    let mut residual = null.outcome_scale.apply(&sample.outcome);
+    // The residual must be orthogonal to the exact columns that the variants' fits will use, so
+    // they are recomputed here in the same way.
+    let shared = null.basis.columns(data);
+    let mut residual = null.outcome_scale.apply(&data.outcome);
     if null.site_intercepts {
         centre(&mut residual);
     }
@@ -223,27 +271,28 @@ async fn fit_linear(
         add_scaled(&mut null.coefficients, 1.0, &step);
     }
     null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
-    if null.loss > 1e-20 * f64::from(null.people) {
+    if null.loss > 1e-20 * f64::from(null.samples) {
         Ok(())
     } else {
         Err(NullFitError::TraitExplained)
     }
 }
 
-/// A site's analysed people, on their raw scales.
-pub(crate) struct Sample {
+/// The outcome and covariates of one site's analysed samples, on their original scales.
+pub(crate) struct AnalysedData {
     pub outcome: Vec<f64>,
     covariates: Vec<Vec<f64>>,
-    /// For a linear trait it is taken off the outcome instead.
+    /// The offset of the log odds. For a quantitative trait it is zero, and the offset is
+    /// subtracted from the outcome instead.
     offset: Vec<f64>,
     site_intercepts: bool,
 }
 
-impl Sample {
-    pub fn of(columns: &Columns, offset: Option<Offset>) -> Self {
+impl AnalysedData {
+    pub(crate) fn of(columns: &Columns, offset: Option<ChromosomeOffset>) -> Self {
         let mut outcome = columns.of_analysed(&columns.outcome);
         let mut logits = vec![0.0; outcome.len()];
-        if let Some(Offset { chromosome, unit }) = offset
+        if let Some(ChromosomeOffset { chromosome, unit }) = offset
             && let Some(column) = columns.offsets.get(&chromosome)
         {
             let values = columns.of_analysed(&column.values);
@@ -260,8 +309,9 @@ impl Sample {
         }
     }
 
-    /// With site intercepts, the site's own is solved for, from and into `intercept`.
-    pub fn logistic_predictor(
+    /// Returns each sample's linear predictor. With site intercepts, it first solves for this
+    /// site's intercept, starting from `intercept` and storing the solution there.
+    pub(crate) fn logistic_predictor(
         &self,
         shared: &[Vec<f64>],
         coefficients: &[f64],
@@ -277,14 +327,16 @@ impl Sample {
     }
 }
 
+/// Subtracts the mean from `values`.
 pub(crate) fn centre(values: &mut [f64]) {
-    // Twice, since the first mean is only as exact as the values are large.
+    // The second pass removes the rounding error of the first, which grows with the values.
     for _ in 0..2 {
         let mean = total(values) / values.len() as f64;
         values.iter_mut().for_each(|value| *value -= mean);
     }
 }
 
+/// Adds `mine` across the sites in one round. It never returns if the total has the wrong length.
 pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     let length = mine.len();
     let totals = sum.sum_f64(mine).await;

@@ -1,4 +1,4 @@
-//! Null models for stretches of the genome with their own offset, or their own coding of males.
+//! Null models for segments of the genome that have their own offset or their own coding of males.
 
 use cofit_core::{Columns, Family, SecureSum, Segment};
 use serde::{Deserialize, Serialize};
@@ -6,15 +6,27 @@ use serde::{Deserialize, Serialize};
 use super::{NullFitError, NullModel, add, fit_with};
 use crate::linalg::total;
 
+/// Selects the offset column of one chromosome, such as REGENIE's leave-one-chromosome-out
+/// prediction.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Offset {
+pub(crate) struct ChromosomeOffset {
     pub chromosome: u8,
-    /// What one unit of the offset is on the scale of the linear predictor.
+    /// The factor that converts the offset to the scale of the linear predictor.
     pub unit: f64,
 }
 
 impl NullModel {
-    /// The model for one segment, where this is the model for the rest of the genome.
+    /// Returns the null model for one segment, given that `self` is the model for the rest of the
+    /// genome.
+    ///
+    /// # Errors
+    ///
+    /// Returns a [`NullFitError`] if the model cannot be fitted with the segment's offset.
+    ///
+    /// # Cancel safety
+    ///
+    /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used
+    /// again.
     pub async fn for_segment(
         &self,
         segment: &Segment,
@@ -22,21 +34,23 @@ impl NullModel {
         sum: &mut impl SecureSum,
     ) -> Result<Self, NullFitError> {
         let mut null = if columns.offsets.contains_key(&segment.chromosome) {
-            let offset = Offset { chromosome: segment.chromosome, unit: self.offset_unit() };
+            let offset =
+                ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { shortcuts, firth, info, .. } = *self;
             Self { shortcuts, firth, info, ..fit_with(columns, Some(offset), sum).await? }
         } else {
             self.clone()
         };
         if let Some(male) = columns.male.as_ref().filter(|_| segment.hemizygous) {
-            null.male_share = Some(add(sum, vec![total(male)]).await[0] / f64::from(self.people));
+            null.male_share = Some(add(sum, vec![total(male)]).await[0] / f64::from(self.samples));
         }
         Ok(null)
     }
 
-    /// REGENIE predicts a quantitative trait's residual on the covariates, scaled to unit variance.
+    /// Returns the unit of REGENIE's predictions. For a quantitative trait, REGENIE predicts the
+    /// residual on the covariates, scaled to unit variance.
     fn offset_unit(&self) -> f64 {
-        let freedom = f64::from(self.people - self.rank() + 1);
+        let freedom = f64::from(self.samples - self.rank() + 1);
         match self.family {
             Family::Logistic => 1.0,
             Family::Linear => self.outcome_scale.spread * (self.loss / freedom).sqrt(),

@@ -1,45 +1,53 @@
-//! An analysis with everything settled, and the columns that it makes of a site's table.
+//! The resolved model, and the columns that it selects from one site's phenotype table.
 
 use cofit_core::{Analysis, Columns, Covariate, Family};
 use serde::{Deserialize, Serialize};
 
-use crate::records::Records;
-use crate::table::Fault;
+use crate::records::SampleRecords;
+use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError};
 
-/// The same at every site.
+/// An analysis together with its family and categorical levels, as
+/// [`resolve_model`](crate::resolve_model) decided them. It is the same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResolvedModel {
     pub(crate) analysis: Analysis,
     pub(crate) family: Family,
-    /// Of each categorical covariate. The first is the reference.
+    /// The levels of each categorical covariate. The first of each is the reference level.
     pub(crate) levels: Vec<Vec<String>>,
     pub(crate) notices: Vec<String>,
 }
 
 impl ResolvedModel {
+    /// Returns whether the regression is linear or logistic.
     pub fn family(&self) -> Family {
         self.family
     }
 
-    /// What the analyst should know, such as which sites lack a column.
+    /// Returns warnings for the analyst, such as which sites lack a column.
     pub fn notices(&self) -> &[String] {
         &self.notices
     }
 }
 
-/// `people` are the IIDs in the store's order.
+/// Builds this site's columns for `model`, with one dummy column for each level but the reference.
+/// `samples` are the IIDs in the store's order.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if a needed column or the offsets cannot be read, or if a binary trait
+/// is no longer coded 0/1.
 pub fn columns(
     table: &PhenotypeTable,
-    people: &[String],
-    recipe: &ResolvedModel,
+    samples: &[String],
+    model: &ResolvedModel,
 ) -> Result<Columns, TableError> {
-    let ResolvedModel { analysis, family, levels, .. } = recipe;
-    let Records { outcome, covariates, categorical, offsets, male, eligible, complete } =
-        Records::read(table, people, analysis)?.with_offsets(table, people, analysis)?;
+    let ResolvedModel { analysis, family, levels, .. } = model;
+    let SampleRecords { outcome, covariates, categorical, offsets, male, eligible, complete } =
+        SampleRecords::read(table, samples, analysis)?.with_offsets(table, samples, analysis)?;
     let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
     if *family == Family::Logistic && outcome.iter().zip(&complete).any(is_not_binary) {
-        return Err(table.error(Fault::NotBinary(analysis.phenotype.clone())));
+        return Err(table.error(TableErrorKind::NotBinary(analysis.phenotype.clone())));
     }
     let named = analysis.covariates.iter().cloned().zip(covariates);
     let mut covariates: Vec<_> = named.map(|(name, values)| Covariate { name, values }).collect();

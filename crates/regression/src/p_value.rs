@@ -1,10 +1,11 @@
-//! Two-sided tail probabilities as -log10 p, which stays finite long after p underflows.
+//! Two-sided p-values, computed as -log10 p so that they stay finite where p itself underflows.
 
 use std::f64::consts::{LN_10, PI, SQRT_2};
 
 use libm::{erf, erfc, exp, lgamma, log, log1p};
 
-pub fn normal_log10p(z: f64) -> f64 {
+/// Returns -log10 of the two-sided p-value of a standard normal statistic.
+pub(crate) fn normal_log10p(z: f64) -> f64 {
     let x = z.abs() / SQRT_2;
     let log_p = if x < 0.5 {
         log1p(-erf(x))
@@ -18,8 +19,10 @@ pub fn normal_log10p(z: f64) -> f64 {
     log_p.abs() / LN_10
 }
 
+/// Returns -log10 of the two-sided p-value of Student's t with `freedom` degrees of freedom.
+///
 /// p is the incomplete beta function I_x(freedom / 2, 1 / 2), at x = freedom / (freedom + t²).
-pub fn student_log10p(t: f64, freedom: f64) -> f64 {
+pub(crate) fn student_log10p(t: f64, freedom: f64) -> f64 {
     let (a, ratio) = (0.5 * freedom, t * t / freedom);
     if ratio == 0.0 {
         return 0.0;
@@ -34,7 +37,8 @@ pub fn student_log10p(t: f64, freedom: f64) -> f64 {
     log_p.abs() / LN_10
 }
 
-/// ln B(a, 1/2). For large `a` the two log gammas would cancel, so Stirling's series is used.
+/// Returns ln B(a, 1/2). For large `a` the two log gammas would cancel, so it uses Stirling's
+/// series.
 fn log_beta_half(a: f64) -> f64 {
     if a < 500.0 {
         lgamma(a) + lgamma(0.5) - lgamma(a + 0.5)
@@ -43,7 +47,7 @@ fn log_beta_half(a: f64) -> f64 {
     }
 }
 
-/// The denominator 1 + d1 / (1 + d2 / ...) of DLMF 8.17.22, by Lentz's method.
+/// Evaluates the continued fraction 1 + d1 / (1 + d2 / ...) of DLMF 8.17.22, by Lentz's method.
 fn beta_fraction(a: f64, b: f64, x: f64) -> f64 {
     let away_from_zero = |value: f64| if value.abs() < 1e-300 { 1e-300 } else { value };
     let (mut value, mut upper, mut lower) = (1.0, 1.0, 0.0);
@@ -85,7 +89,7 @@ mod tests {
     }
 
     #[test]
-    fn so_is_students() {
+    fn the_t_tail_is_right_far_beyond_underflow() {
         for (t, freedom, expected) in [
             (0.01, 1.0, 0.00277354997359697),
             (300.0, 1.0, 2.67324274024015),

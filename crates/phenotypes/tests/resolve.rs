@@ -1,10 +1,13 @@
+//! Checks that several sites resolve an analysis to the same model, or reject it with the same
+//! error.
+
 use cofit_core::sum::local_sums;
 use cofit_core::{Analysis, DisclosureThresholds, Family};
 use cofit_phenotypes::{ModelError, PhenotypeTable, ResolvedModel, columns, resolve_model};
 use futures::executor::block_on;
 use futures::future::join_all;
 
-fn people() -> Vec<String> {
+fn samples() -> Vec<String> {
     ["p", "q", "r"].map(String::from).into()
 }
 
@@ -13,15 +16,16 @@ fn analysis(covariates: &[&str]) -> Analysis {
     Analysis { phenotype: "y".into(), covariates, ..Analysis::default() }
 }
 
-/// Sites `s0`, `s1`, ... with these files, written with spaces for tabs and `;` for line ends.
-fn agreed(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, ModelError> {
+/// Resolves `analysis` at sites `s0`, `s1`, ... that have these files, which are written with
+/// spaces for tabs and `;` for line ends.
+fn resolved(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, ModelError> {
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
     let mut all = block_on(join_all(sites.map(|(site_index, (mut sum, file))| async move {
         let site = format!("s{site_index}").as_str().into();
         resolve_model(
             table(file).as_ref(),
             &site,
-            &people(),
+            &samples(),
             analysis,
             &DisclosureThresholds { min_difference: 0, ..DisclosureThresholds::default() },
             &mut sum,
@@ -36,15 +40,15 @@ fn table(file: &str) -> Result<PhenotypeTable, cofit_phenotypes::TableError> {
     PhenotypeTable::parse("p.tsv", file.replace(' ', "\t").replace(';', "\n").as_bytes())
 }
 
-fn analysed(file: &str, recipe: &ResolvedModel) -> Vec<bool> {
-    columns(&table(file).unwrap(), &people(), recipe).unwrap().analysed
+fn analysed(file: &str, model: &ResolvedModel) -> Vec<bool> {
+    columns(&table(file).unwrap(), &samples(), model).unwrap().analysed
 }
 
 #[test]
 fn the_values_at_all_sites_decide_the_family() {
     let family = |other: &str, family| {
         let analysis = Analysis { family, ..analysis(&[]) };
-        agreed(&["IID y;p 1;q NA", other], &analysis).map(|recipe| recipe.family())
+        resolved(&["IID y;p 1;q NA", other], &analysis).map(|model| model.family())
     };
     assert_eq!(family("IID y;p 0;ungenotyped 7", None), Ok(Family::Logistic));
     assert_eq!(family("IID y;p 0.5", None), Ok(Family::Linear));
@@ -55,51 +59,52 @@ fn the_values_at_all_sites_decide_the_family() {
 
 #[test]
 fn a_bad_file_at_one_site_stops_all() {
-    let problem = agreed(&["IID y;p 1", "IID y;p one"], &analysis(&[])).unwrap_err().to_string();
-    assert!(problem.starts_with("at site s1, p.tsv: line 2, column y"), "{problem}");
+    let error = resolved(&["IID y;p 1", "IID y;p one"], &analysis(&[])).unwrap_err().to_string();
+    assert!(error.starts_with("at site s1, p.tsv: line 2, column y"), "{error}");
 }
 
 #[test]
 fn a_column_is_unknown_only_if_no_site_has_it() {
     let files = ["IID y Age;p 1 50;q 0 NA;r 0 60", "IID y;p 0;q 1"];
-    let problem = agreed(&files, &analysis(&["age"])).unwrap_err().to_string();
-    assert!(problem.contains("unknown column age") && problem.contains("mean Age?"), "{problem}");
+    let error = resolved(&files, &analysis(&["age"])).unwrap_err().to_string();
+    assert!(error.contains("unknown column age") && error.contains("mean Age?"), "{error}");
 
-    let recipe = agreed(&files, &analysis(&["Age"])).unwrap();
-    assert_eq!(recipe.notices(), ["site s1 has no column Age, so it analyses nobody"]);
-    assert_eq!(analysed(files[0], &recipe), [true, false, true]);
-    assert_eq!(analysed(files[1], &recipe), [false; 3]);
+    let model = resolved(&files, &analysis(&["Age"])).unwrap();
+    assert_eq!(model.notices(), ["site s1 has no column Age, so it analyses nobody"]);
+    assert_eq!(analysed(files[0], &model), [true, false, true]);
+    assert_eq!(analysed(files[1], &model), [false; 3]);
 }
 
 #[test]
 fn a_site_needs_cases_and_controls_for_its_own_intercept() {
     let files = ["IID y x;p 1 1;q 0 2", "IID y x;p 0 1;q 0 2;r 1 NA"];
     for site_intercepts in [false, true] {
-        let recipe = agreed(&files, &Analysis { site_intercepts, ..analysis(&["x"]) }).unwrap();
-        assert_eq!(analysed(files[0], &recipe), [true, true, false]);
-        assert_eq!(analysed(files[1], &recipe), [!site_intercepts, !site_intercepts, false]);
+        let model = resolved(&files, &Analysis { site_intercepts, ..analysis(&["x"]) }).unwrap();
+        assert_eq!(analysed(files[0], &model), [true, true, false]);
+        assert_eq!(analysed(files[1], &model), [!site_intercepts, !site_intercepts, false]);
     }
 }
 
-/// Twelve people a site, with `column` holding these labels in turn.
+/// Returns the dummy columns' names for two sites of twelve samples, whose column `batch` cycles
+/// through these labels.
 fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, ModelError> {
-    let people: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
+    let samples: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
     let analysis = Analysis { categorical: vec![column.into()], ..analysis(&[]) };
-    let (people, analysis) = (&people, &analysis);
+    let (samples, analysis) = (&samples, &analysis);
     let runs = local_sums(2).into_iter().zip(sites).map(|(mut sum, labels)| async move {
         let line = |(id, label)| format!(";{id} 1 {label}");
-        let lines: String = people.iter().zip(labels.iter().cycle()).map(line).collect();
+        let lines: String = samples.iter().zip(labels.iter().cycle()).map(line).collect();
         let table = table(&format!("IID y batch{lines}")).unwrap();
-        let recipe = resolve_model(
+        let model = resolve_model(
             Ok(&table),
             &"s".into(),
-            people,
+            samples,
             analysis,
             &DisclosureThresholds::default(),
             &mut sum,
         )
         .await?;
-        Ok(columns(&table, people, &recipe)
+        Ok(columns(&table, samples, &model)
             .unwrap()
             .covariates
             .into_iter()
@@ -123,5 +128,5 @@ fn levels_are_pooled_but_a_rare_one_is_never_named() {
 #[test]
 fn offsets_cannot_name_a_path() {
     let analysis = Analysis { offsets: Some("../other".into()), ..analysis(&[]) };
-    assert!(matches!(agreed(&["IID y;p 1"], &analysis), Err(ModelError::Unsupported(_))));
+    assert!(matches!(resolved(&["IID y;p 1"], &analysis), Err(ModelError::Unsupported(_))));
 }

@@ -1,19 +1,21 @@
-//! The two things that a stage can do: ask the site's workers, and add across the sites.
+//! The two operations that every stage uses: asking this site's workers, and adding across the
+//! sites.
 
 use std::borrow::Borrow;
 
 use cofit_core::{CHUNK_VARIANTS, SecureSum, VariantIndex};
 
-use crate::fixed::Format;
+use crate::fixed_point::FixedPointLayout;
 use crate::{Partials, SiteModel, Task, Work, Workers, stall};
 
-pub(crate) struct Rounds<'a, S, W> {
+/// The model, the secure sum and the workers that the stages of one batch share.
+pub(crate) struct BatchContext<'a, S, W> {
     pub model: &'a SiteModel,
     pub sum: &'a mut S,
     pub workers: &'a mut W,
 }
 
-/// One for each chunk of the `requests`.
+/// Groups the `requests` into tasks, one for each run of variants in the same chunk.
 pub(crate) fn tasks<Request>(
     requests: Vec<(VariantIndex, Request)>,
     work: fn(Vec<Request>) -> Work,
@@ -28,9 +30,9 @@ pub(crate) fn tasks<Request>(
     variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS).map(task).collect()
 }
 
-impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
-    /// Returns the answers in the order of the `requests`.
-    pub async fn ask<Request, Answer>(
+impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
+    /// Sends the `requests` to the workers, and returns the answers in the same order.
+    pub(super) async fn ask<Request, Answer>(
         &mut self,
         requests: Vec<(VariantIndex, Request)>,
         work: fn(Vec<Request>) -> Work,
@@ -39,8 +41,9 @@ impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
         self.run(tasks(requests, work), answers).await
     }
 
-    /// Returns the answers in the order of the tasks' variants.
-    pub async fn run<Answer>(
+    /// Runs the tasks, checks the replies, and returns the answers in the order of the tasks'
+    /// variants.
+    pub(super) async fn run<Answer>(
         &mut self,
         tasks: Vec<Task>,
         answers: fn(Partials) -> Option<Vec<Answer>>,
@@ -57,27 +60,30 @@ impl<S: SecureSum, W: Workers> Rounds<'_, S, W> {
         replies.into_iter().filter_map(answers).flatten().collect()
     }
 
-    /// One round, unless there is nothing to add. Returns each variant's totals.
-    pub async fn add(
+    /// Adds each variant's numbers across the sites in one round, and returns each variant's
+    /// totals.
+    pub(super) async fn add(
         &mut self,
-        formats: &[impl Borrow<Format> + Sync],
+        layouts: &[impl Borrow<FixedPointLayout> + Sync],
         mine: Vec<Vec<f64>>,
     ) -> Vec<Vec<f64>> {
-        let formats: Vec<&Format> = formats.iter().map(Borrow::borrow).collect();
-        if !formats.iter().zip(&mine).all(|(format, numbers)| format.holds(numbers)) {
-            return stall("a worker's sums are outside their proved range").await;
+        let layouts: Vec<&FixedPointLayout> = layouts.iter().map(Borrow::borrow).collect();
+        if !layouts.iter().zip(&mine).all(|(layout, numbers)| layout.holds(numbers)) {
+            return stall("a worker's sums exceed the bounds that correct sums cannot exceed")
+                .await;
         }
-        let mut words = Vec::with_capacity(formats.iter().map(|format| format.words()).sum());
-        formats.iter().zip(mine).for_each(|(format, mine)| format.encode(&mine, &mut words));
+        let mut words = Vec::with_capacity(layouts.iter().map(|layout| layout.words()).sum());
+        layouts.iter().zip(mine).for_each(|(layout, mine)| layout.encode(&mine, &mut words));
         let totals = self.add_words(words).await;
         let mut rest = &totals[..];
-        let decode = |format: &Format| {
-            format.decode(rest.split_off(..format.words()).expect("the length was checked"))
+        let decode = |layout: &FixedPointLayout| {
+            layout.decode(rest.split_off(..layout.words()).expect("the length was checked"))
         };
-        formats.into_iter().map(decode).collect()
+        layouts.into_iter().map(decode).collect()
     }
 
-    pub async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    /// Adds `mine` across the sites. It takes no round if `mine` is empty.
+    pub(super) async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {
         let length = mine.len();
         let totals = if length == 0 { mine } else { self.sum.sum_i64(mine).await };
         if totals.len() == length { totals } else { stall("a total has the wrong length").await }

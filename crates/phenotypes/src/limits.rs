@@ -1,0 +1,15 @@
+//! Limits on the size of a model, and on what a site reveals about its columns.
+
+/// The most columns that a model may have. The value is far above any real analysis, and bounds the
+/// memory that a request can make a site allocate.
+pub(crate) const MAX_COLUMNS: usize = 500;
+/// The most genome segments that an analysis may have, which allows one for each human chromosome.
+pub(crate) const MAX_SEGMENTS: usize = 32;
+/// The most memory that one site's list of columns or levels may take once it is decoded.
+pub(crate) const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The fewest samples that a scan may analyse, and the fewest that must have a level at one site
+/// before that site names it. The value is a policy choice, and is not derived.
+pub(crate) const MIN_SAMPLES: usize = 5;
+/// The most distinct values in a column that is used as a category. A column with more is likely to
+/// identify participants. The value is a policy choice, and is not derived.
+pub(crate) const MAX_LEVELS: usize = 100;

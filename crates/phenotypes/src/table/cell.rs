@@ -1,0 +1,83 @@
+//! Splits a line of a phenotype file into cells, and parses a cell as a number or a label.
+
+/// The largest absolute value of a number. Larger ones could overflow the range of a secure sum,
+/// and are not real measurements.
+const MAX_ABS_VALUE: f64 = 1e60;
+
+/// Splits a line at its tabs.
+pub(super) fn cells(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(|&byte| byte == b'\t').map(unquoted)
+}
+
+/// Returns the cell without padding, a carriage return, or the quotes that R and spreadsheets add.
+pub(super) fn unquoted(cell: &[u8]) -> &[u8] {
+    match cell.trim_ascii() {
+        [b'"', inner @ .., b'"'] => inner,
+        trimmed => trimmed,
+    }
+}
+
+fn is_missing(cell: &[u8]) -> bool {
+    matches!(cell, b"NA" | b"" | b"." | b"NaN" | b"nan" | b"na" | b"N/A")
+}
+
+/// Returns the cell as a label, or `None` if it is missing. Numbers get one spelling, so that one
+/// site's 1.0 matches another's 1.
+pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
+    match number(cell) {
+        Some(value) if value.is_nan() => None,
+        Some(value) if value.abs() < 1e15 => Some(value.to_string()),
+        _ => Some(String::from_utf8_lossy(cell).into()),
+    }
+}
+
+/// Returns the cell's number, NaN if it is missing, or `None` if it is not a number in range.
+pub(crate) fn number(cell: &[u8]) -> Option<f64> {
+    if is_missing(cell) {
+        return Some(f64::NAN);
+    }
+    let parsed = || str::from_utf8(cell).ok()?.parse().ok();
+    short_decimal(cell).or_else(parsed).filter(|value: &f64| value.abs() <= MAX_ABS_VALUE)
+}
+
+/// Parses a plain decimal of at most 15 characters, as most cells are (Clinger's fast path). Both
+/// operands of the division are exact, so the result is correctly rounded.
+fn short_decimal(cell: &[u8]) -> Option<f64> {
+    let (sign, text) = cell.strip_prefix(b"-").map_or((1.0, cell), |text| (-1.0, text));
+    if text.len() > 15 || !text.last()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut digits, mut divisor) = (0i64, 0i64);
+    for &byte in text {
+        match byte {
+            b'0'..=b'9' => (digits, divisor) = (10 * digits + i64::from(byte - b'0'), 10 * divisor),
+            b'.' if divisor == 0 => divisor = 1,
+            _ => return None,
+        }
+    }
+    Some(sign * digits as f64 / divisor.max(1) as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_decimals_are_read_as_any_other_number() {
+        for text in [
+            "0",
+            "-0",
+            "-.5",
+            "0.3",
+            "-0.0042712",
+            "999999999999999",
+            "1.0000000000001",
+            "1.2.3",
+            "-",
+            "5.",
+        ] {
+            let wanted = text.parse::<f64>().ok().map(f64::to_bits);
+            assert_eq!(number(text.as_bytes()).map(f64::to_bits), wanted, "{text}");
+        }
+    }
+}

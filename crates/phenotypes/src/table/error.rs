@@ -1,0 +1,60 @@
+//! Errors in a site's phenotype and offset files.
+
+use std::path::Path;
+
+/// An error in one of a site's files.
+///
+/// Its text is sent to the analyst, so it gives the file, line and column, but never a value or an
+/// id.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{file}: {kind}")]
+pub struct TableError {
+    pub(super) file: String,
+    pub(super) kind: TableErrorKind,
+}
+
+/// What is wrong with the file. Each message continues a sentence that starts with the file's name.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum TableErrorKind {
+    #[error("cannot be read: {0}. Check the path in the gateway's configuration")]
+    Unreadable(String),
+    #[error("line 1 has no IID column. It must name the columns, with tabs between them")]
+    NoIdColumn,
+    #[error(
+        "line {line} has {found} columns but the header has {expected}. Check that the file is \
+         whole and tab-separated, and write NA for a missing value"
+    )]
+    Ragged { line: usize, found: usize, expected: usize },
+    #[error("line {line} has an empty IID. Fill it in or remove the line")]
+    EmptyId { line: usize },
+    #[error("line {line} has a duplicate IID, that of line {first}. Keep one line per person")]
+    DuplicateId { line: usize, first: usize },
+    #[error("line 1 has two columns named {0}. Rename one")]
+    DuplicateColumn(String),
+    #[error(
+        "line {line}, column {column} is not a finite number. Write a number, or NA if missing; a covariate of labels goes in --cat-covar"
+    )]
+    NotANumber { line: usize, column: String },
+    #[error("column {0} is no longer coded 0/1. Restore the file, or submit a new scan")]
+    NotBinary(String),
+    #[error(
+        "column {0} has too many different values to pick people by. Add a column of broad classes"
+    )]
+    Identifying(String),
+    #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
+    NoOffsets(String),
+    #[error("does not list the trait {0}. Run REGENIE's step 1 for it")]
+    Unlisted(String),
+    #[error("line 1 does not start with FID_IID. Use a .loco file as REGENIE's step 1 wrote it")]
+    NotPredictions,
+    #[error("line 1, column {0} is a person who has an earlier column. Make the IIDs unique")]
+    DuplicateSample(usize),
+    #[error("has no line for chromosome {0}. Check that the file is whole")]
+    NoChromosome(u8),
+}
+
+impl TableError {
+    pub(crate) fn new(file: &Path, kind: TableErrorKind) -> Self {
+        Self { file: file.display().to_string(), kind }
+    }
+}

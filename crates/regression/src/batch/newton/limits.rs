@@ -1,0 +1,48 @@
+//! The tolerances and limits of Newton-Raphson fits.
+//!
+//! The tuned values are checked by the `pooled` tests of `cofit-kernels` and by
+//! `bench/accuracy.py`. `journal/firth.md` and `journal/numerics-review.md` have the measurements
+//! behind them.
+
+/// The maximum-likelihood estimate is published if |β| and SE are at most this, and otherwise
+/// Firth's. The value is part of the model's definition.
+pub(super) const MAX_ML_BETA_OR_SE: f64 = 5.0;
+/// A maximum-likelihood fit ends when its remaining step is this small, in units of β. Tuned.
+pub(super) const ML_TOLERANCE: f64 = 1e-8;
+/// Firth's fit ends when its remaining step is this small, in units of β. Tuned.
+pub(super) const FIRTH_TOLERANCE: f64 = 2e-9;
+/// The tolerance for a rare variant, in units of β. It is looser because the last steps read every
+/// sample, and cost more than all earlier ones. Tuned.
+pub(super) const BOUNDED_STAGE_TOLERANCE: f64 = 2e-8;
+/// The approximate stage ends at a Newton decrement this small, in standard errors. Tuned for
+/// speed.
+pub(super) const APPROXIMATE_STAGE_DECREMENT: f64 = 3e-6;
+/// The approximate stage uses 32-bit fields while the Newton decrement is above this and their
+/// rounding error is below it, both in standard errors. Tuned for bandwidth.
+pub(super) const MIN_32_BIT_DECREMENT: f64 = 1e-2;
+/// The tolerance, in units of β, once rounding keeps Firth's steps from shrinking. Tuned.
+pub(super) const STALLED_TOLERANCE: f64 = 1e-7;
+/// Firth's fit counts as stalled after this many rounds without a new shortest step. Tuned.
+pub(super) const MAX_ROUNDS_WITHOUT_PROGRESS: u32 = 40;
+/// The smallest Newton decrement that a fit must reach, in standard errors. Shorter steps are lost
+/// in the rounding of the sums. Tuned.
+pub(super) const MIN_DECREMENT: f64 = 1e-12;
+/// The size of the perturbation that moves Firth's steps off saddle points, relative to the step.
+/// Tuned.
+pub(super) const PERTURBATION_SHARE: f64 = 1e-4;
+/// In one of Firth's steps, the covariates may always move by this share of their distance from the
+/// null fit, or of one standard error if that is more. Tuned.
+pub(super) const MIN_COVARIATE_STEP_SHARE: f64 = 0.05;
+/// The genotype is residualised again once its SE has grown by this factor, and exceeds this value.
+/// Tuned.
+pub(super) const MAX_SE_GROWTH: f64 = 30.0;
+/// Firth's fit uses Fisher scoring while its steps are longer than this, in standard errors. Tuned.
+pub(super) const MIN_SCORING_STEP_SE: f64 = 0.5;
+/// Fisher scoring ends after this many rounds, because it can oscillate around a maximum for ever.
+/// Tuned.
+pub(super) const MAX_SCORING_ROUNDS: u32 = 400;
+/// A maximum-likelihood fit that has not converged after this many rounds restarts with Firth's
+/// penalty.
+pub(super) const MAX_ML_ROUNDS: u32 = 100;
+/// Firth's fit is reported as not converged after this many rounds.
+pub(super) const MAX_FIRTH_ROUNDS: u32 = 6000;

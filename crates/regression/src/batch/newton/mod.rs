@@ -1,0 +1,73 @@
+//! Newton-Raphson rounds, in which every site sends its whole score and information matrix.
+//!
+//! They cost O(k²) numbers per variant for k covariates. They fit the variants that profile rounds
+//! cannot, and compute all fits with Firth's penalty.
+
+mod approximation;
+mod fit;
+mod lbfgs;
+mod limits;
+mod remainder;
+mod system;
+
+use cofit_core::{Firth, Row, SecureSum};
+
+pub(super) use self::fit::{NewtonFit, wald};
+use self::system::{LocalIntercept, NewtonSystem};
+use super::IterationBudget;
+use super::context::BatchContext;
+use crate::Workers;
+use crate::fixed_point::FixedPointLayout;
+
+/// The most rounds that a first pass spends on maximum likelihood. Tuned for speed: ordinary
+/// variants need three or four.
+const MAX_FIRST_PASS_ROUNDS: usize = 6;
+/// The most rounds that a first pass spends on Firth's fit, if the analysis asks for that fit. Each
+/// step takes two rounds. Tuned for speed.
+const MAX_FIRST_PASS_FIRTH_ROUNDS: usize = 30;
+
+/// Advances the fits, which must be in the order of their variants, as far as `budget` allows. Adds
+/// a row for each fit that ends.
+pub(crate) async fn run(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    mut newton_fits: Vec<NewtonFit>,
+    budget: IterationBudget,
+    rows: &mut Vec<Row>,
+) {
+    let (model, site_count) = (context.model, context.sum.site_count());
+    for round in 1.. {
+        if budget == IterationBudget::FirstPass {
+            newton_fits.retain(|fit| match fit.is_penalised() {
+                true => round <= MAX_FIRST_PASS_FIRTH_ROUNDS && model.null.firth != Firth::Fallback,
+                false => round <= MAX_FIRST_PASS_ROUNDS,
+            });
+        }
+        if newton_fits.is_empty() {
+            break;
+        }
+        let requests = newton_fits.iter_mut().map(NewtonFit::request).collect();
+        let mut evaluations = remainder::evaluate(context, requests).await;
+        newton_fits
+            .iter_mut()
+            .zip(&mut evaluations)
+            .for_each(|(fit, one)| fit.choose_information(one));
+        let layouts: Vec<FixedPointLayout> =
+            newton_fits.iter().map(|fit| fit.layout(&model.null, site_count)).collect();
+        let (locals, mine): (Vec<LocalIntercept>, Vec<Vec<f64>>) = evaluations
+            .iter()
+            .map(|evaluation| LocalIntercept::eliminate(model, evaluation))
+            .unzip();
+        let totals = context.add(&layouts, mine).await;
+
+        let mut pooled = locals.into_iter().zip(totals).zip(&layouts);
+        newton_fits.retain_mut(|fit| {
+            let ((local, totals), layout) = pooled.next().expect("one total per variant");
+            let outcome = fit.advance(
+                &model.null,
+                NewtonSystem::from_totals(&model.null, local, totals, layout, site_count),
+            );
+            rows.extend(outcome.map(|outcome| Row { variant: fit.column.variant, outcome }));
+            outcome.is_none()
+        });
+    }
+}

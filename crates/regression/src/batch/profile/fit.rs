@@ -1,0 +1,397 @@
+//! The state of one variant's fit during profile rounds.
+//!
+//! Every decision here depends on pooled totals only, so all sites take the same one. The entry for
+//! a site's own intercept differs between the sites, and never enters a decision.
+//!
+//! The tuned constants are checked by `bench/accuracy.py`, and `journal/light-rounds.md` has the
+//! measurements behind them.
+
+use cofit_core::{Estimate, Method};
+
+use super::bound::{self, UniformBounds};
+use super::pooled::{ExpansionPoint, PooledDerivatives};
+use crate::batch::calls::GenotypeColumn;
+use crate::batch::newton::{NewtonFit, wald};
+use crate::linalg::add_scaled;
+use crate::{GenotypeCoding, NullModel, ProfilePoint, SiteModel};
+
+/// A fit ends when the bounds on the errors of β and SE are below this. Tuned: the promised
+/// accuracy is 1e-6, and the true errors are several times smaller than their bounds.
+const MAX_ERROR_BOUND: f64 = 4e-7;
+/// From this SE on, a few samples decide the fit and the error bound is nearly tight, so it is
+/// multiplied by four. Tuned.
+const MIN_SPARSE_SE: f64 = 0.2;
+/// Multiplies the error bound away from the null fit. The step from a guessed start can be long,
+/// and the bound is then tighter than at the null fit. Tuned.
+const POINT_SAFETY_FACTOR: f64 = 1.5;
+/// The error in β or SE that all sites together may cause by taking their non-carriers' sums from a
+/// Taylor series. Tuned to be a small part of [`MAX_ERROR_BOUND`].
+const MAX_SERIES_ERROR: f64 = 3e-8;
+/// The relative error that is assumed for sums in float32. Tuned, not proved.
+const F32_RELATIVE_ERROR: f64 = 3e-7;
+/// Workers use float64 once |β| + SE + [`RESIDUAL_ROUNDING_MAGNITUDE`] exceeds this, or sooner if
+/// the sums cancel. Tuned.
+const MAX_F32_MAGNITUDE: f64 = 0.45;
+/// Is added to |β| + SE in the float32 allowance, for the rounding error that scales with the
+/// residuals and not with β. Tuned.
+const RESIDUAL_ROUNDING_MAGNITUDE: f64 = 0.05;
+/// A fit whose |β| or SE reaches this falls back to Newton-Raphson, which decides between maximum
+/// likelihood and Firth's method at the slightly higher limit of 5.
+const MAX_BETA_OR_SE: f64 = 4.5;
+/// No estimate is accepted if a linear predictor may have changed from the null fit by this much.
+/// Derived: kernels know the null fit's probabilities only to 1e-16.
+const MAX_PREDICTOR_CHANGE: f64 = 20.0;
+/// The longest step in β for which the Taylor polynomials are solved. Tuned.
+const MAX_TAYLOR_STEP: f64 = 0.6;
+/// The longest step in β of any kind. Tuned.
+const MAX_BETA_STEP: f64 = 1.5;
+/// From this mean dosage of the minor allele, a variant counts as common, and the expansion at the
+/// null fit may be enough for it. Tuned for speed.
+const MIN_COMMON_MEAN_DOSAGE: f64 = 0.04;
+/// The expansion at the null fit is skipped if its predicted error exceeds this. Tuned for speed:
+/// beyond it, the expansion ends fewer than half of the fits.
+const MAX_NULL_EXPANSION_ERROR: f64 = 2.2e-7;
+/// The largest share of the information that the columns dropped by [`ProfileFit::trim`] may
+/// explain. Tuned for speed.
+const MAX_TRIMMED_INFORMATION_SHARE: f64 = 3e-5;
+/// [`ProfileFit::warm_start`] does nothing if the logarithm of the information is predicted to
+/// change by more than this. Tuned for speed.
+const MAX_LOG_INFORMATION_CHANGE: f64 = 2.0;
+
+/// One variant's regression on the design with the null fit's weights, from the first round.
+pub(super) struct NullProjection {
+    /// The coefficients of the design's columns at this site.
+    pub projection_coefficients: Vec<f64>,
+    /// An upper bound on the absolute value of any sample's residualised genotype.
+    pub largest: f64,
+    /// The length of `projection_coefficients`, in whitened columns.
+    pub projection_length: f64,
+    pub score: f64,
+    pub information: f64,
+    /// The derivative of the information in β. It is accurate only for a rare variant.
+    pub third_moment: f64,
+    /// The raw sum of squares divided by the information.
+    pub cancellation: f64,
+}
+
+/// One variant's fit while it is in profile rounds.
+pub(super) struct ProfileFit {
+    pub column: GenotypeColumn,
+    /// The genotype, residualised on the covariates.
+    pub residualised: GenotypeCoding,
+    /// The cross information at the null fit that [`Self::trim`] left, in the units of
+    /// [`PooledDerivatives`].
+    pub cross_information: Vec<f64>,
+    /// The information at the null fit. Sums are sent as multiples of it.
+    pub scale: f64,
+    /// The coefficient of the residualised genotype at the next point.
+    beta: f64,
+    /// The change from the null fit of the other coefficients at the next point.
+    covariate_change: Vec<f64>,
+    /// The latest estimate of the standard error.
+    se: f64,
+    /// An upper bound on the absolute value of any sample's residualised genotype.
+    max_genotype: f64,
+    /// An upper bound on the change of any sample's linear predictor from the null fit.
+    max_predictor_change: f64,
+    cancellation: f64,
+    /// An estimate of the information's relative change per unit of β, at the null fit.
+    growth: f64,
+    /// An upper bound on the part of any sample's genotype that the design explains, at the null
+    /// fit.
+    max_projection: f64,
+}
+
+/// What follows from one round for one variant.
+pub(super) enum StepResult {
+    /// The estimate is accurate enough to publish.
+    Converged(Estimate),
+    /// The fit needs another profile round.
+    Continue,
+    /// The fit needs Newton-Raphson rounds.
+    FallBack,
+}
+
+impl ProfileFit {
+    /// Starts a fit at the β that the first round suggests.
+    pub(super) fn new(null: &NullModel, column: GenotypeColumn, start: NullProjection) -> Self {
+        let is_rare = column.minor_mean() < MIN_COMMON_MEAN_DOSAGE;
+        let growth = match is_rare {
+            true => start.third_moment / start.information,
+            // In Hardy-Weinberg equilibrium, the third central moment is the variance times 1 -
+            // mean.
+            false => null.weight_growth() * (1.0 - column.genotype.mean),
+        };
+        let newton = start.score / start.information;
+        let beta = exponential_step(newton, growth);
+        // For a common variant, the estimate of `growth` is too rough to conclude separation.
+        let beta = if is_rare || beta.is_finite() { beta } else { newton };
+        Self {
+            residualised: GenotypeCoding {
+                mean: column.genotype.mean,
+                projection_coefficients: start.projection_coefficients,
+            },
+            column,
+            cross_information: Vec::new(),
+            scale: start.information,
+            beta,
+            covariate_change: Vec::new(),
+            se: 1.0 / start.information.sqrt(),
+            max_genotype: start.largest,
+            max_predictor_change: beta.abs() * start.largest,
+            cancellation: start.cancellation,
+            growth,
+            max_projection: start
+                .largest
+                .min(start.projection_length * null.leverage.longest_row()),
+        }
+    }
+
+    /// Returns whether β and SE are small enough for profile rounds.
+    pub(super) fn is_in_range(&self) -> bool {
+        self.beta.abs() < MAX_BETA_OR_SE && self.se < MAX_BETA_OR_SE
+    }
+
+    /// Predicts whether the Taylor expansion at the null fit will end the fit. Its error grows with
+    /// β and with the slope of the cross information.
+    pub(super) fn suits_null_expansion(&self, null: &NullModel) -> bool {
+        let variance = self.scale / null.leverage.weight;
+        let (step, cross_information_slope) =
+            (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
+        let error = step * step * step * (self.se + 0.25 * step) * (cross_information_slope + 0.2);
+        self.column.minor_mean() >= MIN_COMMON_MEAN_DOSAGE && error < MAX_NULL_EXPANSION_ERROR
+    }
+
+    /// Leaves the last columns out of the residualisation, as long as they explain almost nothing.
+    ///
+    /// This saves the workers those columns' products. The dropped coefficients become the cross
+    /// information at the null fit, which is therefore known without another sum.
+    pub(super) fn trim(&mut self) {
+        let (projection_coefficients, mut room) = (
+            &mut self.residualised.projection_coefficients,
+            MAX_TRIMMED_INFORMATION_SHARE * self.scale,
+        );
+        self.cross_information = vec![0.0; projection_coefficients.len()];
+        for (part, cross_information) in
+            projection_coefficients.iter_mut().zip(&mut self.cross_information).skip(1).rev()
+        {
+            room -= *part * *part;
+            if room < 0.0 {
+                break;
+            }
+            *cross_information = std::mem::take(part) / self.scale.sqrt();
+        }
+    }
+
+    /// Moves the covariates and updates the residualisation to suit the starting β, as a round at
+    /// the null fit would have done.
+    ///
+    /// That needs the slope of the cross information, which is guessed. If a variant is rare or in
+    /// Hardy-Weinberg equilibrium, its variance changes with its mean by the factor `growth`. The
+    /// slope is then that multiple of the projection coefficients, plus a constant. A wrong guess
+    /// can cost a round, but never accuracy.
+    pub(super) fn warm_start(&mut self, model: &SiteModel) {
+        let (null, beta, change) = (&model.null, self.beta, self.growth * self.beta);
+        if change.abs() > MAX_LOG_INFORMATION_CHANGE {
+            return;
+        }
+        let (cross_information_after, covariate_step) = match change.abs() < 1e-4 {
+            true => (beta, -0.5 * beta * beta),
+            false => {
+                let cross_information_after = libm::expm1(change) / self.growth;
+                (cross_information_after, (beta - cross_information_after) / self.growth)
+            }
+        };
+        let constant = null.weight_growth() * self.scale / null.leverage.weight;
+        let mut cross_information_slope: Vec<f64> =
+            self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
+        cross_information_slope[0] += constant / model.shape().constant;
+        let largest = self.growth.abs() * self.max_projection + constant.abs();
+        add_scaled(
+            &mut self.residualised.projection_coefficients,
+            cross_information_after,
+            &cross_information_slope,
+        );
+        self.covariate_change = cross_information_slope
+            .iter()
+            .map(|part| (covariate_step + beta * cross_information_after) * part)
+            .collect();
+        self.max_predictor_change += covariate_step.abs() * largest;
+        self.max_genotype += cross_information_after.abs() * largest;
+        self.se *= libm::exp(-0.5 * change);
+    }
+
+    /// Returns the relative error to allow for if this variant's sums are computed in float32.
+    fn f32_error(&self) -> f64 {
+        F32_RELATIVE_ERROR * (self.cancellation / 4.0).max(1.0).sqrt()
+    }
+
+    /// Returns whether the next point needs sums in float64.
+    fn is_precise(&self) -> bool {
+        self.f32_error() * (self.beta.abs() + self.se + RESIDUAL_ROUNDING_MAGNITUDE)
+            > F32_RELATIVE_ERROR * MAX_F32_MAGNITUDE
+    }
+
+    /// Returns the point at which the next round needs the derivatives.
+    pub(super) fn point(&self, site_count: usize) -> ProfilePoint {
+        let per_information = MAX_SERIES_ERROR / (self.beta.abs() + self.se) / site_count as f64;
+        ProfilePoint {
+            genotype: self.residualised.clone(),
+            beta: self.beta,
+            covariate_change: self.covariate_change.clone(),
+            precise: self.is_precise(),
+            series_tolerance: per_information / (self.se * self.se),
+        }
+    }
+
+    /// Uses one round's pooled derivatives to end the fit or to move to the next point.
+    pub(super) fn advance(
+        &mut self,
+        model: &SiteModel,
+        derivatives: &PooledDerivatives,
+    ) -> StepResult {
+        let is_f32 = derivatives.expansion_point == ExpansionPoint::Null || !self.is_precise();
+        if derivatives.expansion_point == ExpansionPoint::Null {
+            (self.beta, self.max_predictor_change) = (0.0, 0.0);
+        }
+        let (slope, information) = derivatives.profile(0.0);
+        if information.is_nan() || information <= 0.0 {
+            return StepResult::FallBack;
+        }
+        let (t, information) = match solve_score_equation(derivatives) {
+            Some((t, information)) => {
+                if let Some(estimate) =
+                    self.accept_if_accurate(model, derivatives, t, information, is_f32)
+                {
+                    return StepResult::Converged(estimate);
+                }
+                (t, information)
+            }
+            None => {
+                let t =
+                    exponential_step(slope / information, derivatives.information[1] / information);
+                (t.clamp(-MAX_BETA_STEP, MAX_BETA_STEP), information)
+            }
+        };
+        self.se = 1.0 / (self.scale * information).sqrt();
+        self.step(model, derivatives, t);
+        if self.is_in_range() { StepResult::Continue } else { StepResult::FallBack }
+    }
+
+    /// Returns the estimate after a step `t`, if the bounds on its errors are small enough.
+    fn accept_if_accurate(
+        &self,
+        model: &SiteModel,
+        derivatives: &PooledDerivatives,
+        t: f64,
+        information: f64,
+        is_f32: bool,
+    ) -> Option<Estimate> {
+        // At the null fit, kernels add more float32 terms in a row than at other points.
+        let runs = if derivatives.expansion_point == ExpansionPoint::Null { 3.0 } else { 1.0 };
+        let rounding = if is_f32 { runs * self.f32_error() } else { 0.0 };
+        let bounds = UniformBounds {
+            residualised: self.max_genotype,
+            predictor_change: self.max_predictor_change,
+            noise: 2.0 * rounding,
+        };
+        let (beta, se) = (self.beta + t, 1.0 / (self.scale * information).sqrt());
+        let errors = bound::errors(&model.null, derivatives, self.scale, bounds, t);
+        let times = match derivatives.expansion_point {
+            _ if se >= MIN_SPARSE_SE => 4.0,
+            ExpansionPoint::Current => POINT_SAFETY_FACTOR,
+            ExpansionPoint::Null => 1.0,
+        };
+        let [in_slope, in_information] = errors.map(|error| times * error);
+        let expansion = if derivatives.expansion_point == ExpansionPoint::Current {
+            MAX_SERIES_ERROR * (se * se) / (self.se * self.se)
+        } else {
+            0.0
+        };
+        let in_beta = in_slope / information
+            + rounding * (beta.abs() + se + RESIDUAL_ROUNDING_MAGNITUDE)
+            + expansion;
+        let steepness = derivatives.information[1].abs() + 1.0;
+        let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
+        let is_accurate = in_beta < MAX_ERROR_BOUND
+            && in_se < MAX_ERROR_BOUND
+            && bounds.predictor_change < MAX_PREDICTOR_CHANGE;
+        (is_accurate && beta.abs() < MAX_BETA_OR_SE && se < MAX_BETA_OR_SE)
+            .then(|| wald(beta, se, Method::MaximumLikelihood))
+    }
+
+    /// Moves β by `t`, moves the covariates with it, and residualises the genotype for the new
+    /// weights.
+    fn step(&mut self, model: &SiteModel, derivatives: &PooledDerivatives, t: f64) {
+        let (covariate_step, cross_information_after, unit) = (
+            PooledDerivatives::covariate_step(t),
+            PooledDerivatives::cross_information_after(t),
+            self.scale.sqrt(),
+        );
+        self.beta += t;
+        self.covariate_change.resize(self.residualised.projection_coefficients.len(), 0.0);
+        for ((vector, covariate_step), cross_information_after) in
+            derivatives.vectors.iter().zip(covariate_step).zip(cross_information_after)
+        {
+            let mut vector = vector.clone();
+            vector[..model.null.local_columns()]
+                .iter_mut()
+                .for_each(|local| *local *= model.local_intercept_scale());
+            add_scaled(
+                &mut self.residualised.projection_coefficients,
+                unit * cross_information_after,
+                &vector,
+            );
+            add_scaled(
+                &mut self.covariate_change,
+                unit * (covariate_step + self.beta * cross_information_after),
+                &vector,
+            );
+        }
+        let longest = unit * model.null.leverage.longest_row();
+        self.max_predictor_change +=
+            t.abs() * self.max_genotype + derivatives.length(covariate_step) * longest;
+        self.max_genotype += derivatives.length(cross_information_after) * longest;
+    }
+
+    /// Continues with Newton-Raphson, from the current point if that is plausible and otherwise
+    /// from the null fit.
+    pub(super) fn into_newton_fit(self, model: &SiteModel) -> NewtonFit {
+        let mut start = vec![0.0; self.residualised.projection_coefficients.len()];
+        let is_warm = self.is_in_range() && self.max_predictor_change < 10.0;
+        if is_warm {
+            add_scaled(&mut start, 1.0, &self.covariate_change);
+            add_scaled(&mut start, -self.beta, &self.residualised.projection_coefficients);
+        }
+        start.push(if is_warm { self.beta } else { 0.0 });
+        NewtonFit::new(model, self.column, start)
+    }
+}
+
+/// Returns the step to the maximum, assuming that the information grows exponentially in β at the
+/// rate `slope`. That nearly holds for a rare variant.
+///
+/// `newton` is the Newton-Raphson step. The result is infinite if the outcome looks separated.
+fn exponential_step(newton: f64, slope: f64) -> f64 {
+    match slope * newton {
+        change if change.abs() < 1e-6 => newton,
+        change if change < -0.95 => newton * f64::INFINITY,
+        change => libm::log1p(change) / slope,
+    }
+}
+
+/// Finds the root of the profile score's polynomial by Newton-Raphson. Returns the step to it and
+/// the information there, or `None` if there is no root within [`MAX_TAYLOR_STEP`].
+fn solve_score_equation(derivatives: &PooledDerivatives) -> Option<(f64, f64)> {
+    let mut t: f64 = 0.0;
+    for _ in 0..12 {
+        let (slope, information) = derivatives.profile(t);
+        if !(information > 0.0 && t.abs() < MAX_TAYLOR_STEP) {
+            break;
+        } else if slope.abs() < 1e-11 * information {
+            return Some((t, information));
+        }
+        t += slope / information;
+    }
+    None
+}

@@ -1,0 +1,52 @@
+//! The inputs of a task for one variant: how to code its genotype, and where to evaluate the
+//! likelihood.
+
+use serde::{Deserialize, Serialize};
+
+use crate::linalg::PackedTriangle;
+
+/// Says how a variant's dosages become a column of the regression.
+///
+/// The column is `dosage - mean`, or zero where the dosage is missing (mean imputation), minus a
+/// linear combination of the design's columns. By the Frisch-Waugh-Lovell theorem, that combination
+/// changes neither β nor its standard error.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GenotypeCoding {
+    /// The value that is subtracted from every dosage, normally the pooled mean.
+    pub mean: f64,
+    /// The coefficient of each of the design's columns in the combination. Empty if there is none.
+    pub projection_coefficients: Vec<f64>,
+}
+
+/// A point at which a Newton-Raphson round needs an [`Evaluation`](crate::Evaluation).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewtonPoint {
+    /// The coding of the genotype column.
+    pub genotype: GenotypeCoding,
+    /// The change of each coefficient from the null fit: the design's columns, then the genotype.
+    pub coefficients: Vec<f64>,
+    /// For Firth's fit, the matrix A that gives a sample the hat value h = w |Ax|².
+    ///
+    /// With it, each sample adds h (1/2 - p) x to the score, and its weight in the information
+    /// becomes w (1 + h).
+    pub hat_root: Option<PackedTriangle>,
+    /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
+    /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
+    pub series_radius: f64,
+}
+
+/// A point at which a profile-likelihood round needs the [`Derivatives`](crate::Derivatives).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ProfilePoint {
+    /// The coding of the genotype column.
+    pub genotype: GenotypeCoding,
+    /// The coefficient of the genotype column.
+    pub beta: f64,
+    /// The change from the null fit of the coefficients of the design's columns. Empty means zero.
+    pub covariate_change: Vec<f64>,
+    /// Whether the sums must be computed in float64, because float32 would round too much.
+    pub precise: bool,
+    /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if the
+    /// error that this causes in the information is at most this.
+    pub series_tolerance: f64,
+}

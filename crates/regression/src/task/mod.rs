@@ -1,0 +1,181 @@
+//! The tasks that a gateway sends to its workers, and the workers' replies.
+//!
+//! The replies are one site's unmasked sums, so they never leave the site.
+
+mod inputs;
+mod sums;
+
+use std::sync::Arc;
+
+use cofit_core::VariantIndex;
+use serde::{Deserialize, Serialize};
+
+pub use self::inputs::{GenotypeCoding, NewtonPoint, ProfilePoint};
+pub use self::sums::{CrossProducts, Derivatives, DosageCounts, Evaluation, NullStats};
+use crate::DesignShape;
+
+/// Computes sums over one site's genotypes, on behalf of [`fit_batch`](crate::fit_batch).
+pub trait Workers: Send {
+    /// Runs the tasks and returns one reply per task, in order.
+    ///
+    /// Each reply must satisfy [`Partials::answers`]. If one does not, the site stops taking part
+    /// in the job.
+    fn run(&mut self, tasks: Vec<Task>) -> impl Future<Output = Vec<Partials>> + Send;
+}
+
+/// A request for one kind of sums over some variants of one chunk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Task {
+    pub(crate) chunk: u32,
+    pub(crate) variants: Vec<VariantIndex>,
+    /// This is behind an `Arc` because a task is cloned several times on its way to a worker.
+    pub(crate) work: Arc<Work>,
+}
+
+/// The kind of sums that a [`Task`] asks for. Each list has one entry per variant of the task.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Work {
+    /// Asks for the [`DosageCounts`] of the analysed samples.
+    Count,
+    /// Asks for the [`DosageCounts`] of the analysed males. The design must have
+    /// [`MaleSamples`](crate::MaleSamples).
+    CountMales,
+    /// Asks for the [`NullStats`].
+    NullStats {
+        /// The worker may stop counting carriers once it has found this many.
+        enough: u32,
+    },
+    /// Asks for the unweighted [`CrossProducts`] of each coded genotype.
+    CrossProducts(Vec<GenotypeCoding>),
+    /// Asks for the [`Derivatives`] at the null fit, in float32. The trait must be binary.
+    DerivativesAtNull(Vec<GenotypeCoding>),
+    /// Asks for the [`Derivatives`] at the given points. The trait must be binary.
+    DerivativesAt(Vec<ProfilePoint>),
+    /// Asks for the whole [`Evaluation`] at the given points. The trait must be binary.
+    Evaluate(Vec<NewtonPoint>),
+}
+
+/// A worker's reply to a [`Task`]: this site's partial sums, with one entry per variant.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Partials {
+    /// Answers [`Work::Count`] and [`Work::CountMales`].
+    Counts(Vec<DosageCounts>),
+    /// Answers [`Work::NullStats`].
+    NullStats(Vec<NullStats>),
+    /// Answers [`Work::CrossProducts`].
+    CrossProducts(Vec<CrossProducts>),
+    /// Answers [`Work::DerivativesAtNull`] and [`Work::DerivativesAt`].
+    Derivatives(Vec<Derivatives>),
+    /// Answers [`Work::Evaluate`].
+    Evaluations(Vec<Evaluation>),
+}
+
+impl Task {
+    /// Returns the index of the chunk that holds the variants.
+    pub fn chunk(&self) -> u32 {
+        self.chunk
+    }
+
+    /// Returns the variants, in the order that the reply must follow.
+    pub fn variants(&self) -> &[VariantIndex] {
+        &self.variants
+    }
+
+    /// Returns the kind of sums that the task asks for.
+    pub fn work(&self) -> &Work {
+        &self.work
+    }
+
+    /// Returns whether the task's vectors have the right lengths for a design with this many
+    /// columns.
+    pub fn suits(&self, columns: usize) -> bool {
+        let genotype_suits = |g: &GenotypeCoding| {
+            g.projection_coefficients.is_empty() || g.projection_coefficients.len() == columns
+        };
+        let point_suits = |point: &NewtonPoint| {
+            genotype_suits(&point.genotype)
+                && point.coefficients.len() == columns + 1
+                && point.hat_root.as_ref().is_none_or(|root| root.dimension() == columns + 1)
+        };
+        match self.work() {
+            Work::Count | Work::CountMales | Work::NullStats { .. } => true,
+            Work::CrossProducts(genotypes) | Work::DerivativesAtNull(genotypes) => {
+                self.has_one_each(genotypes, genotype_suits)
+            }
+            Work::DerivativesAt(points) => self.has_one_each(points, |point| {
+                genotype_suits(&point.genotype)
+                    && [0, columns].contains(&point.covariate_change.len())
+            }),
+            Work::Evaluate(points) => self.has_one_each(points, point_suits),
+        }
+    }
+
+    fn has_one_each<T>(&self, items: &[T], sound: impl Fn(&T) -> bool) -> bool {
+        items.len() == self.variants.len() && items.iter().all(sound)
+    }
+}
+
+impl Partials {
+    /// Returns roughly how much memory the reply takes.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Counts(counts) => size_of_val(&counts[..]),
+            Self::NullStats(all) => {
+                all.iter().map(|one| size_of_val(one) + 16 * one.centred.with_columns.len()).sum()
+            }
+            Self::Derivatives(all) => {
+                let numbers = |one: &Derivatives| {
+                    one.covariate_score.len()
+                        + one.cross_information.len()
+                        + one.cross_information_slope.len()
+                };
+                all.iter().map(|one| size_of_val(one) + 8 * numbers(one)).sum()
+            }
+            Self::CrossProducts(all) => {
+                all.iter().map(|one| size_of_val(one) + 8 * one.with_columns.len()).sum()
+            }
+            Self::Evaluations(all) => {
+                let numbers = |one: &Evaluation| one.score.len() + one.information.packed().len();
+                all.iter().map(|one| size_of_val(one) + 8 * numbers(one)).sum()
+            }
+        }
+    }
+
+    /// Returns whether this reply has the kind and the lengths that `task` asks for, and whether
+    /// its counts are possible for the design.
+    pub fn answers(&self, task: &Task, design: DesignShape) -> bool {
+        let columns = design.columns;
+        let possible = |one: &DosageCounts| {
+            one.called as usize <= design.samples
+                && one.away_from_zero.max(one.away_from_two) <= one.called
+                && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
+        };
+        let lengths = |one: &Derivatives| {
+            [
+                one.covariate_score.len(),
+                one.cross_information.len(),
+                one.cross_information_slope.len(),
+            ]
+        };
+        match (self, task.work()) {
+            (Self::Counts(all), Work::Count | Work::CountMales) => task.has_one_each(all, possible),
+            (Self::NullStats(all), Work::NullStats { .. }) => task.has_one_each(all, |one| {
+                let mut both = one.missing.iter().chain([&one.centred]);
+                possible(&one.counts) && both.all(|each| each.with_columns.len() == columns)
+            }),
+            (Self::Derivatives(all), Work::DerivativesAtNull(_)) => {
+                task.has_one_each(all, |one| lengths(one) == [0, 0, columns])
+            }
+            (Self::Derivatives(all), Work::DerivativesAt(_)) => {
+                task.has_one_each(all, |one| lengths(one) == [columns; 3])
+            }
+            (Self::CrossProducts(all), Work::CrossProducts(_)) => {
+                task.has_one_each(all, |one| one.with_columns.len() == columns)
+            }
+            (Self::Evaluations(all), Work::Evaluate(_)) => task.has_one_each(all, |one| {
+                one.score.len() == columns + 1 && one.information.dimension() == columns + 1
+            }),
+            _ => false,
+        }
+    }
+}
