@@ -149,12 +149,12 @@ impl Analyst {
     /// Returns [`Error::Unavailable`] if a site stays unready, and [`Error::Rejected`] if one
     /// declines.
     pub async fn freeze(&mut self, list: &VariantList) -> Result<FreezeSummary, Error> {
-        let mut pieces = Vec::new();
+        let mut parts = Vec::new();
         for part in list.to_bytes().chunks(MAX_LIST_PART_BYTES) {
             self.ask_for_done(Request::PutListPart(part.to_vec().into())).await?;
-            pieces.push(keys::list_part_digest(part));
+            parts.push(keys::list_part_digest(part));
         }
-        let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), pieces };
+        let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), parts };
         self.ask_for_done(Request::Freeze(Signed::new(request, &self.identity))).await?;
         self.current_freeze().await
     }

@@ -100,7 +100,7 @@ pub async fn frozen(
 ) -> Result<FrozenVariants, Error> {
     let Freeze { request, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
-    for part in &request.pieces {
+    for part in &request.parts {
         bytes.extend(document(source, keys::list_part(part)).await?);
         if bytes.len() > MAX_LIST_BYTES {
             return Err(untrusted("the variant list is larger than any real one"));
@@ -250,7 +250,7 @@ impl ScanReader {
             if let Verdict::Admitted(admitted) = plan.verdict {
                 let fields = &mut results.provenance.fields;
                 if self.plans.is_empty() {
-                    let family = format!("{:?}", admitted.recipe.family()).to_lowercase();
+                    let family = format!("{:?}", admitted.model.family()).to_lowercase();
                     fields.push(("model".into(), family));
                 }
                 fields

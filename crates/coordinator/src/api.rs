@@ -176,7 +176,7 @@ impl RequestHandler<'_> {
         let digest = certified.digest();
         self.record_entries(vec![
             Entry::Document { key: keys::freeze(&digest), body: certified.to_bytes() },
-            LedgerEvent::Frozen(FreezeSummary { digest, variants: record.census.variants() })
+            LedgerEvent::Frozen(FreezeSummary { digest, variants: record.eligibility.variants() })
                 .entry(Some(event_key)),
         ])
         .await
@@ -309,7 +309,7 @@ impl RequestHandler<'_> {
     /// Describes a failure of the ledger or of a site's disk that keeps a scan from progressing.
     fn storage_error(&self, sites: &SiteSet) -> Option<String> {
         let Coordinator { view, site_connections, .. } = self.coordinator;
-        let failing = sites.iter().find(|site| site_connections.health(site).has_disk_trouble);
+        let failing = sites.iter().find(|site| site_connections.health(site).has_disk_error);
         let describe = |site| {
             format!(
                 "the disk of site {site} is full or failing; the scan continues once that is fixed"
@@ -321,8 +321,8 @@ impl RequestHandler<'_> {
     /// Returns a site that is not ready, or else the one with the most pending rounds.
     fn slowest_site(&self, sites: &SiteSet) -> Option<SiteName> {
         let healths = sites.iter().map(|site| self.coordinator.site_connections.health(site));
-        let behind = healths.filter(|site| !site.is_ready() || site.owed_rounds > 0);
-        behind.max_by_key(|site| (!site.is_ready(), site.owed_rounds)).map(|site| site.name)
+        let behind = healths.filter(|site| !site.is_ready() || site.pending_rounds > 0);
+        behind.max_by_key(|site| (!site.is_ready(), site.pending_rounds)).map(|site| site.name)
     }
 }
 

@@ -49,7 +49,7 @@ impl Coordinator {
             let labels = [("site", site.name.to_string())];
             gauge!("cofit_site_ready", &labels).set(u8::from(site.is_ready()));
             gauge!("cofit_site_worker_threads", &labels).set(site.worker_threads);
-            gauge!("cofit_site_pending_rounds", &labels).set(site.owed_rounds);
+            gauge!("cofit_site_pending_rounds", &labels).set(site.pending_rounds);
             counter!("cofit_site_received_bytes_total", &labels).absolute(site.bytes_up);
         }
         for state in STATES {

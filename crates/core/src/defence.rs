@@ -12,7 +12,7 @@ pub enum Defence {
     /// An upload is masked with a pairwise keystream for each other site.
     PairMasks,
     /// A total carries a group mask that only the sites can remove.
-    Pad,
+    GroupMask,
     /// A total must match its linear tag.
     Tag,
     /// A round's header depends on the job's id.
@@ -46,12 +46,12 @@ pub enum Defence {
     /// A stratum is a value of a column that has few distinct values.
     BroadStrata,
     /// A scan of only a few participants fails in the same way as a scan of none.
-    Headcount,
+    MinSampleCount,
     /// Genotype stores and scan histories match their checksums. The fuzzer disables this to reach
     /// the decoders.
     RecordChecksums,
     /// Admission's Gram matrices carry multiplicative noise.
-    Blur,
+    GramNoise,
 }
 
 /// An unmasked vector at a site, in fixed point. Attack tests compare what they recover with it.

@@ -30,7 +30,8 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CallStats {
     /// The number of analysed samples whose dosage is not missing.
-    pub people: u32,
+    #[serde(rename = "people")]
+    pub samples: u32,
     /// The frequency of the ALT allele among those samples.
     pub alt_frequency: f64,
     /// The imputation quality (INFO) score, if the scan asked for it.

@@ -94,7 +94,7 @@ impl KeyExchange {
         site_index: usize,
         members: &[PublicKey],
         offers: &[Offer],
-    ) -> Result<Paired, MaskError> {
+    ) -> Result<PairedExchange, MaskError> {
         if Defence::SignedOffers.is_enabled() {
             self.check(site_index, members, offers)?;
         }
@@ -111,7 +111,7 @@ impl KeyExchange {
             pair_keys.push(expand(&hkdf, "cofit 1 pair key", site_index, peer));
             sealing_keys.push(expand(&hkdf, "cofit 1 sealing key", site_index, peer));
         }
-        Ok(Paired { id, site_index, pair_keys, sealing_keys, group_key: self.group_key })
+        Ok(PairedExchange { id, site_index, pair_keys, sealing_keys, group_key: self.group_key })
     }
 
     fn check(
@@ -146,7 +146,7 @@ fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, site_index: usize, peer: usize) ->
 }
 
 /// The second state of a key exchange: this site has its pair keys and waits for the group key.
-pub struct Paired {
+pub struct PairedExchange {
     id: Digest,
     site_index: usize,
     pair_keys: Vec<Secret>,
@@ -154,7 +154,7 @@ pub struct Paired {
     group_key: Secret,
 }
 
-impl Paired {
+impl PairedExchange {
     /// Encrypts the group key for each site in site order, this one included.
     ///
     /// Only site 0 chooses the group key, so at any other site the result is empty.

@@ -4,9 +4,9 @@
 //! a group mask hides each total from the coordinator, and a linear tag lets the sites check it.
 //! No masks are recovered when a site drops out. The remaining sites start a new epoch instead.
 //!
-//! The types follow the protocol. A [`KeyExchange`] becomes [`Paired`] and then an [`Epoch`], which
-//! starts one [`MaskingSession`] for each job. A [`Masked`] vector can be serialised and a plaintext
-//! [`Contribution`] cannot. The crate does no I/O other than reading and writing key files.
+//! The types follow the protocol. A [`KeyExchange`] becomes [`PairedExchange`] and then an
+//! [`Epoch`], which starts one [`MaskingSession`] for each job. A [`Masked`] vector can be
+//! serialised and a plaintext [`Contribution`] cannot. The crate's only I/O is on key files.
 //!
 //! # Example
 //!
@@ -48,7 +48,7 @@ mod tag;
 #[cfg(test)]
 mod vectors;
 
-pub use epoch::{Epoch, KeyExchange, Offer, Paired, SealedGroupKey};
+pub use epoch::{Epoch, KeyExchange, Offer, PairedExchange, SealedGroupKey};
 pub use error::MaskError;
 pub use identity::{Identity, KeyError, PublicKey, Signature};
 pub use masked::Masked;

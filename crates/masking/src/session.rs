@@ -158,7 +158,7 @@ impl MaskingSession {
     /// Adds or subtracts the group mask, which hides a total's words and tag from the coordinator.
     /// The check word is left readable.
     fn apply_group_mask(&self, vector: &mut Masked, sign: Sign, header: Digest) {
-        if !Defence::Pad.is_enabled() {
+        if !Defence::GroupMask.is_enabled() {
             return;
         }
         let check = *vector.parts().check;

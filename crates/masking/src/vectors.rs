@@ -38,7 +38,11 @@ fn contribution(kind: &Value, values: &Value) -> Contribution {
 }
 
 /// Runs one site's key exchange with the recorded offers, or with `offers` in their place.
-fn pair(vectors: &Value, site_index: usize, offers: Option<&Value>) -> Result<Paired, MaskError> {
+fn pair(
+    vectors: &Value,
+    site_index: usize,
+    offers: Option<&Value>,
+) -> Result<PairedExchange, MaskError> {
     let site = &vectors["sites"][site_index];
     let (exchange, offer) = KeyExchange::begin_with(
         &Identity::from_seed(parse(&site["identity_seed"])),

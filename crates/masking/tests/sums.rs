@@ -20,7 +20,7 @@ fn begin(sites: usize) -> (Vec<KeyExchange>, Vec<Offer>) {
     identities(sites).iter().map(|identity| KeyExchange::begin(identity, CONTEXT)).unzip()
 }
 
-fn pair(sites: usize) -> Vec<Paired> {
+fn pair(sites: usize) -> Vec<PairedExchange> {
     let ((exchanges, offers), members) = (begin(sites), members(sites));
     let sites = exchanges.into_iter().enumerate();
     sites

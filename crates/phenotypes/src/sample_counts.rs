@@ -31,7 +31,7 @@ impl SampleCounts {
         thresholds: &DisclosureThresholds,
         sum: &mut impl SecureSum,
     ) -> Self {
-        let is_on = thresholds.min_difference > 0 && Defence::Headcount.is_enabled();
+        let is_on = thresholds.min_difference > 0 && Defence::MinSampleCount.is_enabled();
         let minimum = if is_on { MIN_SAMPLES } else { 0 };
         let samples = records.complete.iter().filter(|&&is| is).take(minimum).count();
         let males = records.male.iter().flatten().filter(|&&is| is == 1.0).take(minimum).count();

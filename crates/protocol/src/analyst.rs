@@ -116,11 +116,13 @@ pub struct SiteHealth {
     /// Whether the site is connected and has sent something recently.
     pub reachable: bool,
     /// Whether the site has reported that it cannot write to its state directory.
-    pub has_disk_trouble: bool,
+    #[serde(rename = "has_disk_trouble")]
+    pub has_disk_error: bool,
     /// The number of worker threads that the site has reported.
     pub worker_threads: u32,
     /// The number of rounds that are waiting for the site's reply.
-    pub owed_rounds: u32,
+    #[serde(rename = "owed_rounds")]
+    pub pending_rounds: u32,
     /// The number of the site's uploads that advanced a job, since the coordinator started.
     pub useful_uploads: u64,
     /// The number of bytes received from the site, since the coordinator started.
@@ -130,7 +132,7 @@ pub struct SiteHealth {
 impl SiteHealth {
     /// Returns whether the site can take part in a job now.
     pub fn is_ready(&self) -> bool {
-        self.reachable && !self.has_disk_trouble && self.worker_threads > 0
+        self.reachable && !self.has_disk_error && self.worker_threads > 0
     }
 }
 

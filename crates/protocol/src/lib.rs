@@ -21,7 +21,7 @@
 //! #   custodian: None,
 //! };
 //!
-//! let request = FreezeRequest { nonce: [7; 16], list: Digest::default(), pieces: vec![] };
+//! let request = FreezeRequest { nonce: [7; 16], list: Digest::default(), parts: vec![] };
 //! let mut signed = Signed::new(request, &ada);
 //! assert_eq!(signed.analyst(&charter).unwrap(), "ada");
 //!
@@ -43,7 +43,7 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use health::HealthReport;
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
-pub use signed::{Certified, Record, Signable, Signed, VerificationError};
+pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
 
 /// The number of consecutive variants in a batch, which is four chunks of a genotype store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

@@ -11,7 +11,7 @@ use cofit_phenotypes::ResolvedModel;
 use cofit_regression::NullModel;
 use serde::{Deserialize, Serialize};
 
-use crate::{FreezeRequest, Record, Signable};
+use crate::{FreezeRequest, JobRecord, Signable};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
@@ -28,12 +28,12 @@ pub struct Freeze {
     /// The digest of the model with which sites imputed their genotypes, if the charter names one.
     pub model: Option<String>,
     /// Which variants the disclosure rules allow scans to report on.
-    pub census: VariantEligibility,
+    pub eligibility: VariantEligibility,
 }
 
 impl Freeze {
     /// Returns the genotype fingerprints together with their sites' names.
-    pub fn seals(&self) -> GenotypeFingerprints {
+    pub fn fingerprints(&self) -> GenotypeFingerprints {
         GenotypeFingerprints::new(&self.sites, &self.genotypes)
     }
 }
@@ -80,7 +80,7 @@ impl fmt::Display for Verdict {
 #[derive(Serialize, Deserialize)]
 pub struct Admitted {
     /// The model that the sites agreed on, with its family and categories resolved.
-    pub recipe: ResolvedModel,
+    pub model: ResolvedModel,
     /// A keyed digest of the columns that each site uses, in site order. It lets a site notice that
     /// its phenotypes changed during the scan.
     pub columns: Vec<Digest>,
@@ -112,12 +112,12 @@ impl Admissions {
     /// Returns whether admission lets `variant` go on to the minimum-carrier filter.
     pub fn allow(
         &self,
-        census: &VariantEligibility,
+        eligibility: &VariantEligibility,
         analysis: &Analysis,
         variant: VariantIndex,
     ) -> bool {
         let males = self.males.iter().filter(|_| analysis.is_hemizygous(variant));
-        males.chain([&self.scan]).all(|admission| admission.allows(census, variant))
+        males.chain([&self.scan]).all(|admission| admission.allows(eligibility, variant))
     }
 
     /// Returns whether a scan that has lost a privacy group must leave `variant` until the group is
@@ -126,19 +126,19 @@ impl Admissions {
     /// Withholding the variant would be final, and an outage must cost only time.
     pub fn defer(
         &self,
-        census: &VariantEligibility,
+        eligibility: &VariantEligibility,
         analysis: &Analysis,
         variant: VariantIndex,
     ) -> bool {
-        census.needs_every_group(variant)
-            || (census.carried_widely(variant) && !self.allow(census, analysis, variant))
+        eligibility.needs_every_group(variant)
+            || (eligibility.carried_widely(variant) && !self.allow(eligibility, analysis, variant))
     }
 }
 
 impl Admitted {
     /// Returns the warnings about the model and its null fit that the analyst should read.
     pub fn notices(&self) -> Vec<String> {
-        [self.recipe.notices(), &self.null_model.notices()].concat()
+        [self.model.notices(), &self.null_model.notices()].concat()
     }
 }
 
@@ -159,7 +159,7 @@ macro_rules! record {
             const DOMAIN: &'static str = $domain;
         }
 
-        impl Record for $record {
+        impl JobRecord for $record {
             fn sites(&self) -> &SiteSet {
                 &self.sites
             }

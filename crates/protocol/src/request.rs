@@ -20,7 +20,7 @@ pub struct FreezeRequest {
     /// The digest of the consortium's variant list.
     pub list: Digest,
     /// The digests of the list's parts, in order. The ledger stores each part as a document.
-    pub pieces: Vec<Digest>,
+    pub parts: Vec<Digest>,
 }
 
 impl Signable for FreezeRequest {

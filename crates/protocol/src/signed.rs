@@ -29,7 +29,7 @@ pub trait Signable: Serialize + DeserializeOwned {
 }
 
 /// The result of a job, which is valid once every site that took part has signed it.
-pub trait Record: Signable {
+pub trait JobRecord: Signable {
     /// Returns the sites whose signatures the record needs.
     fn sites(&self) -> &SiteSet;
 }
@@ -111,7 +111,7 @@ pub struct Certified<T> {
     kind: PhantomData<fn() -> T>,
 }
 
-impl<T: Record> Certified<T> {
+impl<T: JobRecord> Certified<T> {
     /// Combines an encoded record with its signatures in site order, without checking them.
     pub fn new(record: Vec<u8>, signatures: Vec<Signature>) -> Self {
         Self { record, signatures, kind: PhantomData }

@@ -164,7 +164,7 @@ impl Results {
             }
         };
         if let Some(calls) = calls {
-            (stored.called, stored.alt_frequency) = (calls.people, calls.alt_frequency);
+            (stored.called, stored.alt_frequency) = (calls.samples, calls.alt_frequency);
             if let Some((infos, info)) = self.infos.as_mut().zip(calls.info) {
                 infos[row.variant as usize] = info;
             }
@@ -202,7 +202,7 @@ impl Results {
         let StoredRow { beta, se, log10p, alt_frequency, called, site_set, state } =
             self.rows[variant as usize];
         let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
-        let calls = CallStats { people: called, alt_frequency, info };
+        let calls = CallStats { samples: called, alt_frequency, info };
         let outcome = match state {
             RowState::Unasked => return VariantStatus::Unasked,
             RowState::Pending => return VariantStatus::Pending,

@@ -1,6 +1,6 @@
 //! Defines the ways in which a link can end.
 
-use crate::DEAD_AFTER;
+use crate::SILENCE_TIMEOUT;
 
 /// The reason why a link ended. Every error is final, so the caller must open a new link.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -8,8 +8,8 @@ pub enum LinkError {
     /// One of the two ends closed the link.
     #[error("the link was closed")]
     Closed,
-    /// Nothing arrived for [`DEAD_AFTER`], not even a heartbeat.
-    #[error("the peer has sent nothing for {} seconds", DEAD_AFTER.as_secs())]
+    /// Nothing arrived for [`SILENCE_TIMEOUT`], not even a heartbeat.
+    #[error("the peer has sent nothing for {} seconds", SILENCE_TIMEOUT.as_secs())]
     TimedOut,
     /// The underlying stream failed with this I/O error.
     #[error("the link broke: {0}")]

@@ -3,6 +3,6 @@
 use std::time::Duration;
 
 /// How often each end of a link sends a heartbeat.
-pub const HEARTBEAT: Duration = Duration::from_secs(1);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a link waits without receiving a byte before it ends.
-pub const DEAD_AFTER: Duration = Duration::from_secs(10);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);

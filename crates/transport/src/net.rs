@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::tls::{self, Allowed};
+use crate::tls::{self, KeyFilter};
 use crate::{AbortOnDrop, Link, spawn};
 
 /// How long connecting and the TLS handshake may take together.
@@ -71,7 +71,7 @@ impl Dial for TlsDialer {
 pub async fn listen(
     address: &str,
     identity: Identity,
-    allowed: Allowed,
+    allowed: KeyFilter,
 ) -> io::Result<mpsc::Receiver<Link>> {
     Ok(Listener::bind(address).await?.serve(identity, allowed))
 }
@@ -106,7 +106,7 @@ impl Listener {
     /// # Panics
     ///
     /// Panics if it is called outside a Tokio runtime.
-    pub fn serve(self, identity: Identity, allowed: Allowed) -> mpsc::Receiver<Link> {
+    pub fn serve(self, identity: Identity, allowed: KeyFilter) -> mpsc::Receiver<Link> {
         let (links, accepted) = mpsc::channel(64);
         tokio::spawn(async move {
             tokio::select! {
@@ -118,7 +118,7 @@ impl Listener {
         accepted
     }
 
-    async fn accept_all(self, identity: Identity, allowed: Allowed, links: &mpsc::Sender<Link>) {
+    async fn accept_all(self, identity: Identity, allowed: KeyFilter, links: &mpsc::Sender<Link>) {
         let mut pending = VecDeque::<AbortOnDrop<()>>::new();
         loop {
             let (stream, from) = match self.0.accept().await {

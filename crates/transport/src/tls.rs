@@ -25,7 +25,7 @@ use crate::Link;
 
 /// Decides whether a key may connect. It is called at every TLS handshake, so its answers may
 /// change over time.
-pub type Allowed = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+pub type KeyFilter = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 
 /// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself (RFC 8410).
 const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
@@ -59,7 +59,7 @@ pub(crate) async fn connect(
 pub(crate) async fn accept(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     identity: &Identity,
-    allowed: Allowed,
+    allowed: KeyFilter,
 ) -> io::Result<Link> {
     let pin = KeyPin::new(allowed);
     let config = server_config(pin.clone(), certified_key(identity))?;
@@ -146,13 +146,13 @@ impl Signer for OwnKey {
 
 /// Checks the peer's key in one TLS handshake, and remembers it for the link or the error message.
 struct KeyPin {
-    allowed: Allowed,
+    allowed: KeyFilter,
     provider: Arc<CryptoProvider>,
     verdict: OnceLock<Result<PublicKey, PublicKey>>,
 }
 
 impl KeyPin {
-    fn new(allowed: Allowed) -> Arc<Self> {
+    fn new(allowed: KeyFilter) -> Arc<Self> {
         #[allow(deprecated, reason = "it has no post-quantum exchange, and nor have the masks")]
         let mut provider = ring::default_provider();
         provider.cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -255,7 +255,7 @@ mod tests {
 
     use super::*;
 
-    fn only(identity: &Identity) -> Allowed {
+    fn only(identity: &Identity) -> KeyFilter {
         let allowed = identity.public();
         Arc::new(move |key| *key == allowed)
     }

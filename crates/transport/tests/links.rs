@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cofit_masking::Identity;
-use cofit_transport::{DEAD_AFTER, HEARTBEAT, Link, LinkError, spawn};
+use cofit_transport::{HEARTBEAT_INTERVAL, Link, LinkError, SILENCE_TIMEOUT, spawn};
 use serde_bytes::ByteBuf;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, advance, sleep, timeout};
@@ -45,10 +45,10 @@ async fn a_silent_peer_times_out_even_in_the_middle_of_a_frame() {
     let (mut link, mut peer) = link_and_raw_peer();
     let start = Instant::now();
     peer.write_all(&[9, 0, 0, 0, 1]).await.unwrap();
-    sleep(HEARTBEAT * 9 / 2).await;
-    assert_eq!(link.sender.silent_for(), HEARTBEAT * 3);
+    sleep(HEARTBEAT_INTERVAL * 9 / 2).await;
+    assert_eq!(link.sender.silent_for(), HEARTBEAT_INTERVAL * 3);
     assert_eq!(link.receiver.recv::<u8>().await, Err(LinkError::TimedOut));
-    assert!((DEAD_AFTER..=DEAD_AFTER + HEARTBEAT).contains(&start.elapsed()));
+    assert!((SILENCE_TIMEOUT..=SILENCE_TIMEOUT + HEARTBEAT_INTERVAL).contains(&start.elapsed()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,12 +56,12 @@ async fn a_frame_that_trickles_in_is_alive_and_survives_cancelled_receives() {
     let (mut link, mut peer) = link_and_raw_peer();
     let _trickle = spawn(async move {
         for byte in [32, 0, 0, 0].into_iter().chain(0..32) {
-            sleep(DEAD_AFTER - HEARTBEAT).await;
+            sleep(SILENCE_TIMEOUT - HEARTBEAT_INTERVAL).await;
             peer.write_u8(byte).await.unwrap();
         }
     });
     let message = loop {
-        if let Ok(message) = timeout(HEARTBEAT, link.receiver.recv::<[u8; 32]>()).await {
+        if let Ok(message) = timeout(HEARTBEAT_INTERVAL, link.receiver.recv::<[u8; 32]>()).await {
             break message;
         }
     };
@@ -71,9 +71,9 @@ async fn a_frame_that_trickles_in_is_alive_and_survives_cancelled_receives() {
 #[tokio::test(start_paused = true)]
 async fn our_own_pause_is_not_the_peers_silence() {
     let (mut link, mut peer) = link_and_raw_peer();
-    sleep(HEARTBEAT).await;
+    sleep(HEARTBEAT_INTERVAL).await;
     advance(10 * MINUTE).await;
-    sleep(2 * HEARTBEAT).await;
+    sleep(2 * HEARTBEAT_INTERVAL).await;
     peer.write_all(&[1, 0, 0, 0, 42]).await.unwrap();
     assert_eq!(link.receiver.recv().await, Ok(42u8));
 }
@@ -141,7 +141,7 @@ async fn a_closed_link_lets_go_of_a_peer_that_is_stuck() {
     let (link, mut peer) = link_and_raw_peer();
     link.sender.send(&bytes(MIB));
     link.sender.close();
-    sleep(DEAD_AFTER / 2).await;
+    sleep(SILENCE_TIMEOUT / 2).await;
     assert!(peer.read_to_end(&mut Vec::new()).await.unwrap() < MIB);
 }
 

@@ -5,7 +5,7 @@ use cofit_imputation::model::Release;
 use cofit_masking::KeyExchange;
 use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::site::{FromSite, JobContext, Reply, ToSite};
-use cofit_protocol::{Batch, Certified, Freeze, HealthReport, Plan, Record, ScanRequest};
+use cofit_protocol::{Batch, Certified, Freeze, HealthReport, JobRecord, Plan, ScanRequest};
 use cofit_site::worker::messages::{ToWorker, WorkerHello, WorkerResponse};
 use cofit_transport::Link;
 use serde::de::DeserializeOwned;
@@ -62,7 +62,7 @@ fn examine(request: &ScanRequest) {
     }
 }
 
-fn refuse<R: Record>(certified: &Certified<R>) {
+fn refuse<R: JobRecord>(certified: &Certified<R>) {
     assert!(certified.verify(&charter()).is_err(), "a forged record was opened");
 }
 

@@ -180,7 +180,7 @@ fn clock(
 /// Records one site's health as a coordinator sees it.
 fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
     let (state, remedy) = match health {
-        SiteHealth { has_disk_trouble: true, .. } => {
+        SiteHealth { has_disk_error: true, .. } => {
             ("cannot write to its disk", "free disk space in its gateway's `state_dir`")
         }
         SiteHealth { reachable: false, .. } => {

@@ -101,7 +101,7 @@ impl ScanDriver {
 
 impl BatchRunner {
     async fn run(self: Arc<Self>, registration: Registration) -> Result<(), RunError> {
-        let variants = self.driver.freeze.record.census.variants();
+        let variants = self.driver.freeze.record.eligibility.variants();
         let has_work = |&batch: &u32| self.variants_to_fit(batch).next().is_some();
         let batches: BTreeSet<u32> =
             (0..variants.div_ceil(BATCH_VARIANTS)).filter(has_work).collect();
@@ -155,7 +155,7 @@ impl BatchRunner {
     /// Returns a batch's requested and unpublished variants. On a reduced site set, it omits those
     /// that the disclosure rules do not allow there.
     fn variants_to_fit(&self, batch: u32) -> impl Iterator<Item = VariantIndex> {
-        let (request, census) = (self.driver.request(), &self.driver.freeze.record.census);
+        let (request, census) = (self.driver.request(), &self.driver.freeze.record.eligibility);
         let is_reduced = self.sites != request.sites;
         (batch * BATCH_VARIANTS..(batch + 1) * BATCH_VARIANTS)
             .filter(|&variant| {

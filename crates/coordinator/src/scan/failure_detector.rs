@@ -117,7 +117,7 @@ impl SiteLiveness {
             != health.useful_uploads;
         match &mut self.ready_for {
             None if was_useful => self.waited = Duration::ZERO,
-            None if !health.is_ready() || health.owed_rounds > 0 => {
+            None if !health.is_ready() || health.pending_rounds > 0 => {
                 self.waited += TICK;
                 if self.waited > timeout {
                     self.ready_for = Some(Duration::ZERO);
@@ -147,16 +147,16 @@ mod tests {
         liveness: &mut SiteLiveness,
         seconds: u32,
         reachable: bool,
-        owed_rounds: u32,
+        pending_rounds: u32,
         useful_uploads: u64,
     ) {
         let name = "a".into();
         let health = SiteHealth {
-            has_disk_trouble: false,
+            has_disk_error: false,
             name,
             reachable,
             worker_threads: 1,
-            owed_rounds,
+            pending_rounds,
             useful_uploads,
             bytes_up: 0,
         };

@@ -35,7 +35,7 @@ pub(crate) struct SiteConnection {
     pub sender: Sender,
     pub counters: Arc<SiteCounters>,
     /// How many exchanges are waiting for a reply on this connection.
-    pub owed_rounds: AtomicU32,
+    pub pending_rounds: AtomicU32,
     worker_threads: AtomicU32,
     is_open: AtomicBool,
 }
@@ -91,7 +91,7 @@ impl SiteConnections {
             counters: self.counters[&site].clone(),
             site,
             sender,
-            owed_rounds: AtomicU32::new(0),
+            pending_rounds: AtomicU32::new(0),
             worker_threads: AtomicU32::new(0),
             is_open: AtomicBool::new(true),
         });
@@ -195,10 +195,10 @@ impl SiteConnections {
     pub(crate) fn health(&self, site: &SiteName) -> SiteHealth {
         let connection = self.connections.borrow().get(site).cloned();
         let counters = self.counters.get(site).cloned().unwrap_or_default();
-        let has_disk_trouble = lock(&counters.last_disk_error)
+        let has_disk_error = lock(&counters.last_disk_error)
             .is_some_and(|reported| reported.elapsed() < MAX_SILENCE);
         SiteHealth {
-            has_disk_trouble,
+            has_disk_error,
             name: site.clone(),
             reachable: connection
                 .as_ref()
@@ -206,9 +206,9 @@ impl SiteConnections {
             worker_threads: connection
                 .as_ref()
                 .map_or(0, |connection| connection.worker_threads.load(Relaxed)),
-            owed_rounds: connection
+            pending_rounds: connection
                 .as_ref()
-                .map_or(0, |connection| connection.owed_rounds.load(Relaxed)),
+                .map_or(0, |connection| connection.pending_rounds.load(Relaxed)),
             useful_uploads: counters.useful_uploads.load(Relaxed),
             bytes_up: counters.bytes_up.load(Relaxed),
         }

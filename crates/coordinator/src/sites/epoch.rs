@@ -12,7 +12,7 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
 use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
-use cofit_protocol::{Certified, Charter, Record};
+use cofit_protocol::{Certified, Charter, JobRecord};
 
 use super::exchange::{Exchange, ExchangeError};
 use super::{SharedJobContext, SiteConnections};
@@ -100,7 +100,7 @@ impl EpochManager {
     /// Runs a job once, in the current epoch of its sites. `None` means that it should be retried.
     ///
     /// It waits for disconnected sites without a time limit, so the caller must cancel it.
-    pub(crate) async fn attempt<R: Record>(
+    pub(crate) async fn attempt<R: JobRecord>(
         &self,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Option<CertifiedOutput<R>>, JobFailure> {
@@ -189,7 +189,7 @@ impl EpochManager {
     }
 
     /// Adds each round's uploads and broadcasts the total, until every site signs the job's record.
-    async fn run<R: Record>(
+    async fn run<R: JobRecord>(
         &self,
         epoch: &Epoch,
         attempts: &mut JobAttempts<'_>,

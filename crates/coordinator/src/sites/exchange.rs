@@ -112,7 +112,7 @@ impl Exchange {
     }
 
     fn set_awaited(&mut self, site_index: usize, awaited: bool) {
-        let pending = &self.connections[site_index].owed_rounds;
+        let pending = &self.connections[site_index].pending_rounds;
         match (std::mem::replace(&mut self.awaited[site_index], awaited), awaited) {
             (false, true) => drop(pending.fetch_add(1, Relaxed)),
             (true, false) => drop(pending.fetch_sub(1, Relaxed)),

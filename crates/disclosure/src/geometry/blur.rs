@@ -34,7 +34,7 @@ pub(crate) fn blur(gram: &Matrix, scale: &[f64], seed: Digest) -> Matrix {
     // Entries of variance s² give a norm near 2 s sqrt(rank), and a uniform's variance is a²/3.
     let amplitude = BLUR / 2.0 * (3.0 / rank as f64).sqrt();
     let stretch = Matrix::from_triangle(rank, &mut noise(seed).map(|u| u * amplitude));
-    gram.plus(Defence::Blur.is_enabled().into(), &stretch.in_basis(&factor.transposed()))
+    gram.plus(Defence::GramNoise.is_enabled().into(), &stretch.in_basis(&factor.transposed()))
 }
 
 #[cfg(test)]

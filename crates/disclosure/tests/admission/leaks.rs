@@ -50,7 +50,7 @@ fn two_dry_runs_that_differ_by_one_person_do_not_show_their_record() {
 #[test]
 fn without_the_blur_they_do() {
     use cofit_core::defence::{Defence, remove};
-    assert!(error_in_height(|| remove(Some(Defence::Blur))) < 1e-6);
+    assert!(error_in_height(|| remove(Some(Defence::GramNoise))) < 1e-6);
 }
 
 #[test]

@@ -43,7 +43,8 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
         _ => return f64::INFINITY,
     };
     let (called, mean) = oracle.calls(row.variant as usize);
-    let right = calls.people as usize == called && (2.0 * calls.alt_frequency - mean).abs() < 1e-11;
+    let right =
+        calls.samples as usize == called && (2.0 * calls.alt_frequency - mean).abs() < 1e-11;
     if right && !error.is_nan() { error } else { f64::INFINITY }
 }
 

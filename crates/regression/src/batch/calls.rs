@@ -71,7 +71,7 @@ pub(crate) async fn pool(
         let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
         GenotypeColumn {
             variant,
-            calls: CallStats { people: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
+            calls: CallStats { samples: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
             genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
             // Dosages in [0, 2] have a variance of at most mean (2 - mean).
             length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt() + from_halving * mean,

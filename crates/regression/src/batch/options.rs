@@ -57,7 +57,7 @@ pub(super) async fn add_info(
     for (GenotypeColumn { calls, .. }, squares) in columns.iter_mut().zip(squares) {
         let expected = 2.0 * calls.alt_frequency * (1.0 - calls.alt_frequency);
         calls.info =
-            Some(squares[0] / (f64::from(calls.people) * expected)).filter(|i| i.is_finite());
+            Some(squares[0] / (f64::from(calls.samples) * expected)).filter(|i| i.is_finite());
     }
 }
 

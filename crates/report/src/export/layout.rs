@@ -91,7 +91,7 @@ impl Layout for NativeLayout {
             variant.reference.into(),
             variant.alternate.into(),
             site_set.map(|site_set| site_set.people).into(),
-            calls.map(|calls| calls.people).into(),
+            calls.map(|calls| calls.samples).into(),
             calls.map(|calls| calls.alt_frequency).filter(|frequency| !frequency.is_nan()).into(),
             estimate.map(|estimate| estimate.beta).into(),
             estimate.map(|estimate| estimate.se).into(),

@@ -80,7 +80,7 @@ pub(crate) fn scan(variants: u32) -> Results {
 
 fn outcome(variant: u32, variants: u32) -> Outcome {
     let calls =
-        CallStats { people: 580_000, alt_frequency: uniform(variant, 1).powi(2), info: None };
+        CallStats { samples: 580_000, alt_frequency: uniform(variant, 1).powi(2), info: None };
     let radius = (-2.0 * uniform(variant, 2).ln()).sqrt();
     let mut z = radius * (std::f64::consts::TAU * uniform(variant, 3)).cos();
     for (share, peak) in LOCI {

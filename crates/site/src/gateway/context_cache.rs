@@ -161,7 +161,7 @@ impl ContextCache {
         };
         charter.check_site_set(&request.sites)?;
         request.analysis.check_size()?;
-        if !request.variants.is_within(freeze.record.census.variants()) {
+        if !request.variants.is_within(freeze.record.eligibility.variants()) {
             return Err("the scan's variants are not in its freeze".into());
         }
         let kind = if request.dry_run { "dry run" } else { "scan" };
@@ -225,7 +225,7 @@ impl ContextCache {
             );
         }
         let digest = certified.digest();
-        let census = sender.link.reserve(record.census.unpacked_bytes());
+        let census = sender.link.reserve(record.eligibility.unpacked_bytes());
         self.freezes
             .intern(digest, VerifiedFreeze { digest, record, _reservation: [reservation, census] })
             .map(VerifiedContext::Freeze)

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use cofit_core::{LedgerPosition, SiteSet};
-use cofit_masking::{Epoch, KeyExchange, Offer, Paired, SealedGroupKey};
+use cofit_masking::{Epoch, KeyExchange, Offer, PairedExchange, SealedGroupKey};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed};
 use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
@@ -120,7 +120,7 @@ enum KeyAgreement {
     /// This site has sent its ephemeral public key, and is waiting for the others'.
     Offered(KeyExchange),
     /// This site shares a secret with each other site, and is waiting for the group key.
-    Paired(Paired),
+    Paired(PairedExchange),
     /// The epoch has all its keys, and can run jobs.
     Agreed(Epoch),
 }

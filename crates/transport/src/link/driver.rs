@@ -11,7 +11,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
 use super::queues::LinkQueues;
 use crate::frame::{HEARTBEAT_PREFIX, PREFIX_BYTES};
-use crate::{DEAD_AFTER, HEARTBEAT, LinkError};
+use crate::{HEARTBEAT_INTERVAL, LinkError, SILENCE_TIMEOUT};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// The memory that is charged for a link's two buffers and those of TLS.
@@ -50,7 +50,7 @@ pub(super) async fn run(stream: impl AsyncRead + AsyncWrite, queues: Arc<LinkQue
 /// Returns a heartbeat timer that does not make up for missed ticks, so that a pause of this
 /// process counts as one tick.
 fn ticks() -> Interval {
-    let mut ticks = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
+    let mut ticks = interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
@@ -133,7 +133,7 @@ impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
                     silent_ticks.store(0, Relaxed);
                 }
                 _ = self.ticks.tick() => {
-                    if HEARTBEAT * silent_ticks.fetch_add(1, Relaxed) >= DEAD_AFTER {
+                    if HEARTBEAT_INTERVAL * silent_ticks.fetch_add(1, Relaxed) >= SILENCE_TIMEOUT {
                         return Err(LinkError::TimedOut);
                     }
                 }

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame, PREFIX_BYTES};
-use crate::{HEARTBEAT, LinkError};
+use crate::{HEARTBEAT_INTERVAL, LinkError};
 pub use budget::{MemoryBudget, Reservation};
 use queues::LinkQueues;
 
@@ -95,7 +95,7 @@ impl Sender {
     /// Returns how long the peer has sent nothing, in whole heartbeat intervals. Time for which
     /// this process was paused does not count.
     pub fn silent_for(&self) -> Duration {
-        HEARTBEAT * self.queues.silent_ticks.load(Relaxed).saturating_sub(1)
+        HEARTBEAT_INTERVAL * self.queues.silent_ticks.load(Relaxed).saturating_sub(1)
     }
 
     /// Returns the number of queued bytes that have not yet been written to the stream.

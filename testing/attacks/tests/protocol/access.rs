@@ -45,7 +45,7 @@ fn an_analyst_cannot_contribute_and_a_site_cannot_ask() {
 
         let impostor = connect(&world, "colleague").await.unwrap();
         impostor.sender.send(&FromSite::Capacity(4));
-        tokio::time::sleep(cofit_transport::HEARTBEAT).await;
+        tokio::time::sleep(cofit_transport::HEARTBEAT_INTERVAL).await;
         assert!(!analyst.overview().await.unwrap().sites[0].is_ready());
 
         let mut site = connect(&world, "a").await.unwrap();

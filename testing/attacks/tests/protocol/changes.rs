@@ -65,7 +65,7 @@ fn a_running_scan_goes_on_with_somebody_who_has_withdrawn() {
         liar.world.withdraw("c", &[PEOPLE, 17]);
         let outcome = liar.run(epoch, plan.batch(COMMON + 2)).await?.row().outcome;
         let everybody = (SITES.len() * PEOPLE) as u32;
-        achieved(matches!(outcome, Fitted(calls, _) if calls.people == everybody), "they are out")
+        achieved(matches!(outcome, Fitted(calls, _) if calls.samples == everybody), "they are out")
     });
 }
 

@@ -76,7 +76,9 @@ async fn read_a_genome() -> Outcome {
 /// it took the step. Either one stops it.
 #[test]
 fn crafted_coefficients_give_one_persons_genotypes() {
-    assert_eq!(run([Defence::SignedRecords, Defence::Pad], read_a_genome()), Ok(()));
-    assert!(run([Defence::Pad], read_a_genome()).unwrap_err().contains("a record was altered"));
+    assert_eq!(run([Defence::SignedRecords, Defence::GroupMask], read_a_genome()), Ok(()));
+    assert!(
+        run([Defence::GroupMask], read_a_genome()).unwrap_err().contains("a record was altered")
+    );
     assert!(run([Defence::SignedRecords], read_a_genome()).unwrap_err().contains("noise"));
 }

@@ -78,14 +78,14 @@ fn a_freeze_whose_census_opens_every_variant() {
         let mut forged: Freeze = honest.decode();
         let (charter, sites) = (&liar.world.charter, &forged.sites);
         let carried = VariantCounts { present: true, carriers: 100, missing: 0 };
-        let counts = vec![carried; forged.census.variants() as usize];
+        let counts = vec![carried; forged.eligibility.variants() as usize];
         let censuses =
             local_sums(sites.len()).into_iter().zip(sites.iter()).map(async |(mut sum, me)| {
                 let consortium =
                     Consortium { rules: &charter.rules, groups: &charter.groups, sites, me };
                 take_census(&consortium, PEOPLE as u32, &counts, &mut sum).await
             });
-        forged.census = join_all(censuses).await.remove(0);
+        forged.eligibility = join_all(censuses).await.remove(0);
 
         let forged = Finished { record: postcard::to_stdvec(&forged).unwrap(), ..honest };
         let freeze = liar.show_freeze(forged.certified());

@@ -9,7 +9,7 @@ use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::site::{
     AnyId, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
 };
-use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, Record, ScanRequest, Signed};
+use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, JobRecord, ScanRequest, Signed};
 use cofit_transport::{Link, handshake};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -39,11 +39,11 @@ pub struct Finished {
 }
 
 impl Finished {
-    pub fn certified<R: Record>(&self) -> Certified<R> {
+    pub fn certified<R: JobRecord>(&self) -> Certified<R> {
         Certified::new(self.record.clone(), self.signatures.clone())
     }
 
-    pub fn decode<R: Record>(&self) -> R {
+    pub fn decode<R: JobRecord>(&self) -> R {
         postcard::from_bytes(&self.record).unwrap()
     }
 
@@ -76,7 +76,7 @@ pub fn signed(request: ScanRequest) -> Signed<ScanRequest> {
 /// The allele count in a row, unless it is withheld.
 pub fn copies(row: &Row) -> Option<i32> {
     let Fitted(calls, _) = row.outcome else { return None };
-    Some((2.0 * calls.alt_frequency * f64::from(calls.people)).round() as i32)
+    Some((2.0 * calls.alt_frequency * f64::from(calls.samples)).round() as i32)
 }
 
 pub fn add(uploads: &[Masked]) -> Masked {
@@ -242,7 +242,7 @@ impl Liar {
 
     pub fn freeze_request(&self) -> Signed<FreezeRequest> {
         let request =
-            FreezeRequest { nonce: [0; 16], list: self.world.list.digest(), pieces: Vec::new() };
+            FreezeRequest { nonce: [0; 16], list: self.world.list.digest(), parts: Vec::new() };
         Signed::new(request, &identity("analyst"))
     }
 

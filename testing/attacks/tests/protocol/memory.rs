@@ -130,7 +130,7 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
         let mut links = Vec::new();
         for number in 0..50 {
             let request =
-                FreezeRequest { nonce: [number; 16], list: Digest::default(), pieces: Vec::new() };
+                FreezeRequest { nonce: [number; 16], list: Digest::default(), parts: Vec::new() };
             let link = dial(&world, "analyst").await;
             link.sender.send(&Request::Freeze(Signed::new(request, &identity("analyst"))));
             links.push(link);

@@ -30,8 +30,10 @@ async fn find_person(column: &str, present: String, absent: String) -> Outcome {
 fn a_stratum_by_a_known_measurement_tells_who_takes_part() {
     let age = |site| measurements(site, 5)[0].clone();
     let attack = || find_person("age", age("c"), age("elsewhere"));
-    assert_eq!(run([Defence::BroadStrata, Defence::Headcount], attack()), Ok(()));
-    assert!(run([Defence::Headcount], attack()).unwrap_err().contains("too many different values"));
+    assert_eq!(run([Defence::BroadStrata, Defence::MinSampleCount], attack()), Ok(()));
+    assert!(
+        run([Defence::MinSampleCount], attack()).unwrap_err().contains("too many different values")
+    );
     assert!(run([Defence::BroadStrata], attack()).unwrap_err().contains("fewer than 5 people"));
 }
 
@@ -72,7 +74,7 @@ fn a_stratum_by_a_rare_label_tells_whether_that_person_has_a_value() {
         |analysis| analysis.offsets = Some("absent".into()),
     ];
     for add in additions {
-        needs(Defence::Headcount, "fewer than 5 people", async || {
+        needs(Defence::MinSampleCount, "fewer than 5 people", async || {
             find_value(|analysis, level| {
                 analysis.stratum = Some(level);
                 add(analysis);
@@ -84,7 +86,7 @@ fn a_stratum_by_a_rare_label_tells_whether_that_person_has_a_value() {
 
 #[test]
 fn a_rare_label_for_males_tells_the_same() {
-    needs(Defence::Headcount, "--males", async || {
+    needs(Defence::MinSampleCount, "--males", async || {
         find_value(|analysis, level| analysis.males = Some(level)).await
     });
 }

@@ -32,7 +32,7 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
 
 #[test]
 fn the_coordinator_reads_the_carriers_of_a_withheld_variant() {
-    needs(Defence::Pad, "noise", async || {
+    needs(Defence::GroupMask, "noise", async || {
         let (mut liar, epoch, plan) = Liar::planned().await;
         take_plaintexts();
         liar.run(epoch, plan.batch(RARE)).await?;

@@ -47,7 +47,7 @@ pub(super) async fn of_scan(
             columns: &columns.as_weights(),
             recipe: &recipe_of(false),
             rebuild: &|recipe| rebuild(site, people, recipe),
-            census: &scan.freeze.record.census,
+            census: &scan.freeze.record.eligibility,
             dry_run: scan.request.dry_run,
             has_lost_sites: *sites != scan.request.sites,
         };
@@ -74,7 +74,7 @@ fn note_freeze(
     history: &History,
     scan: &VerifiedScan,
 ) -> Result<(), DeclineReason> {
-    let seals = scan.freeze.record.seals();
+    let seals = scan.freeze.record.fingerprints();
     if seals.are_too_alike(consortium, history) {
         return Err(Refusal::FewStoresDiffer.to_string().into());
     }
@@ -95,7 +95,7 @@ pub(super) fn allows(
     admissions: &Admissions,
     variant: VariantIndex,
 ) -> bool {
-    let census = &scan.freeze.record.census;
+    let census = &scan.freeze.record.eligibility;
     admissions.allow(census, &scan.request.analysis, variant)
         && (!site.consortium(sites).is_reduced() || census.reducible(variant))
 }

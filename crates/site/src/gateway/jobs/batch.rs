@@ -44,7 +44,7 @@ pub(super) async fn fit(
     if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
         return Err(refusal.into());
     }
-    let census = &plan.scan.freeze.record.census;
+    let census = &plan.scan.freeze.record.eligibility;
     let (analysis, admissions) = (&request.analysis, &plan.admitted.admissions);
     let must_wait =
         sites != request.sites && variants.iter().any(|&v| admissions.defer(census, analysis, v));
@@ -117,7 +117,7 @@ async fn build_model(
     let mut columns = site
         .phenotypes()
         .and_then(|table| {
-            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.recipe)
+            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.model)
         })
         .map_err(|e| e.to_string())?;
     let withdrawn = admission::withdrawn(site)?;

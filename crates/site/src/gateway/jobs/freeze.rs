@@ -49,7 +49,7 @@ pub(super) async fn take(
     };
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
-    let census = take_census(&site.consortium(&sites), sample_count, &counts, sum).await;
+    let eligibility = take_census(&site.consortium(&sites), sample_count, &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
-    Ok(Freeze { request: request.body, terms, sites, genotypes, model, census })
+    Ok(Freeze { request: request.body, terms, sites, genotypes, model, eligibility })
 }

@@ -24,7 +24,7 @@ pub(super) async fn too_narrow(
         let analysed = design.analysed.iter().map(|&is| is && indicator.next() == Some(&1.0));
         scans.push((admission, Cow::Owned(analysed.collect())));
     }
-    let (census, people) = (&plan.scan.freeze.record.census, &shared.manifest.samples);
+    let (census, people) = (&plan.scan.freeze.record.eligibility, &shared.manifest.samples);
     let mut narrow = Vec::new();
     for ((admission, analysed), watch) in scans.into_iter().zip(&plan.watches) {
         let mut suspects = variants.to_vec();

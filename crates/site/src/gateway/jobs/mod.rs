@@ -16,7 +16,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::GenotypeFingerprint;
 use cofit_protocol::site::{Job, Reply, record_sender};
-use cofit_protocol::{FreezeRequest, Plan, Record, Signable, Signed};
+use cofit_protocol::{FreezeRequest, JobRecord, Plan, Signable, Signed};
 use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -108,7 +108,7 @@ impl fmt::Display for ResolvedJob {
 }
 
 /// Sends a job's last reply. Every site sends its signature, and one of them also sends the record.
-fn finish<R: Record>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
+fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
     let reply = match record {
         Ok(record) => {
             let bytes = postcard::to_stdvec(&record).expect("our own records serialise");

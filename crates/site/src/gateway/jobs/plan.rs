@@ -86,7 +86,7 @@ async fn evaluate_request(
     let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
     let contributing = sites.iter().zip(analyses_anybody);
     Ok(Verdict::Admitted(Box::new(Admitted {
-        recipe: model,
+        model: model,
         contributing: contributing.filter(|&(_, does)| does).map(|(s, _)| s.clone()).collect(),
         columns: digests,
         withdrawals,
@@ -123,7 +123,7 @@ async fn admit(
     }
     let is_withheld = |&&NamedVariant { variant, .. }: &&NamedVariant| {
         !admission::allows(site, scan, sites, &admissions, variant)
-            || admissions.scan.has_wide_gaps(&scan.freeze.record.census, variant)
+            || admissions.scan.has_wide_gaps(&scan.freeze.record.eligibility, variant)
     };
     let means = match analysis.conditioning.iter().find(is_withheld) {
         Some(withheld) => Err(withheld),
