@@ -26,7 +26,7 @@ const FAILED_CHECK_PAUSE: Duration = Duration::from_millis(200);
 /// With more site sets than this, the epochs that no job is setting up are dropped from the cache.
 const MAX_IDLE_EPOCHS: usize = 32;
 
-type EpochSlot = tokio::sync::Mutex<Option<Arc<Epoch>>>;
+type EpochSlot = tokio::sync::Mutex<Option<Arc<ActiveEpoch>>>;
 
 /// Keeps the current epoch of each site set, and replaces it when it ends.
 pub(crate) struct EpochManager {
@@ -35,7 +35,8 @@ pub(crate) struct EpochManager {
     current: Mutex<BTreeMap<SiteSet, Arc<EpochSlot>>>,
 }
 
-struct Epoch {
+/// The coordinator's handle on an epoch. It holds the connections, and none of the keys.
+struct ActiveEpoch {
     /// The exchange that agreed the keys. Its id is the epoch's, and dropping it ends the epoch.
     key_exchange: Exchange,
     is_invalidated: AtomicBool,
@@ -132,7 +133,7 @@ impl EpochManager {
     }
 
     /// Returns the current epoch of `sites`, and sets up a new one if there is none.
-    async fn epoch(&self, sites: &SiteSet) -> Result<Arc<Epoch>, ExchangeError> {
+    async fn epoch(&self, sites: &SiteSet) -> Result<Arc<ActiveEpoch>, ExchangeError> {
         let slot = {
             let mut current = lock(&self.current);
             if current.len() > MAX_IDLE_EPOCHS {
@@ -152,7 +153,7 @@ impl EpochManager {
 
     /// Relays the key exchange. Every site gets all the offers, and then the group key that the
     /// first site encrypted for it.
-    async fn agree_keys(&self, sites: &SiteSet) -> Result<Epoch, ExchangeError> {
+    async fn agree_keys(&self, sites: &SiteSet) -> Result<ActiveEpoch, ExchangeError> {
         let connections = self.site_connections.ready_connections(sites).await;
         let mut key_exchange = Exchange::open(&self.site_connections, connections.into());
         let id = EpochId::from(key_exchange.id);
@@ -181,7 +182,7 @@ impl EpochManager {
         }
         key_exchange.stop_listening();
         tracing::info!(id = id.0, sites = sites.len(), "started a new epoch");
-        Ok(Epoch {
+        Ok(ActiveEpoch {
             key_exchange,
             is_invalidated: AtomicBool::new(false),
             starting: Mutex::default(),
@@ -191,7 +192,7 @@ impl EpochManager {
     /// Adds each round's uploads and broadcasts the total, until every site signs the job's record.
     async fn run<R: JobRecord>(
         &self,
-        epoch: &Epoch,
+        epoch: &ActiveEpoch,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<CertifiedOutput<R>, ExchangeError> {
         let mut exchange = self.start(epoch, attempts);
@@ -226,7 +227,7 @@ impl EpochManager {
         }
     }
 
-    fn start(&self, epoch: &Epoch, attempts: &JobAttempts) -> Exchange {
+    fn start(&self, epoch: &ActiveEpoch, attempts: &JobAttempts) -> Exchange {
         let connections = &epoch.key_exchange.connections;
         if let Some(context) = attempts.context {
             connections.iter().for_each(|connection| context.send_once(connection));
