@@ -20,8 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (files, store) = (find_genotype_files(Path::new(site))?, Path::new(store));
     let list = timed("list the variants", || VariantList::of_files(&files))?;
-    let bytes = timed("pack the list", || list.to_bytes());
-    let list = timed("unpack it", || VariantList::from_bytes(&bytes))?;
+    let bytes = timed("compress the list", || list.to_bytes());
+    let list = timed("decompress the list", || VariantList::from_bytes(&bytes))?;
     let import = Import {
         files: &files,
         list: &list,

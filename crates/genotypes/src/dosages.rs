@@ -1,26 +1,37 @@
-/// The code of a person without a dosage.
+//! The in-memory form of one variant's dosages.
+
+/// The code that stands for a missing dosage.
 pub const MISSING: u16 = u16::MAX;
 
-/// One variant's dosages of ALT, one per person. On a grid, dosage = code / denominator.
+/// One variant's dosages of the ALT allele, one for each sample.
 ///
-/// The denominator is at most [`Dosages::MAX_DENOMINATOR`], and a code at most twice that.
+/// `Dense` and `Sparse` dosages are *quantised*: each is an integer code, and equals code /
+/// denominator exactly. The denominator is at most [`Dosages::MAX_DENOMINATOR`], and a code is
+/// [`MISSING`] or at most twice the denominator.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Dosages {
+    /// Quantised dosages with a code for every sample.
     Dense {
+        /// Each sample's code.
         codes: Vec<u16>,
+        /// The code of a dosage of 1.
         denominator: u16,
     },
-    /// Everyone has the code `base`, but for the people `at` (ascending), who have `codes`.
-    ///
-    /// Out of a store, `base` is the commoner homozygote, or `MISSING` if nobody has a dosage.
+    /// Quantised dosages in which all samples but those listed have the same code.
     Sparse {
+        /// The number of samples, listed or not.
         sample_count: u32,
+        /// The code of every sample that is not listed. In dosages decoded from a store it is the
+        /// major homozygote, or [`MISSING`] if no sample has a dosage.
         base: u16,
+        /// The indices of the listed samples, in ascending order.
         indices: Vec<u32>,
+        /// The codes of the listed samples.
         codes: Vec<u16>,
+        /// The code of a dosage of 1.
         denominator: u16,
     },
-    /// Values that fit no 16-bit grid. NaN is missing.
+    /// Dosages that 16-bit codes cannot represent exactly. NaN stands for a missing dosage.
     Float(Vec<f64>),
 }
 
@@ -31,18 +42,23 @@ impl Default for Dosages {
 }
 
 impl Dosages {
+    /// The same code as the crate's [`MISSING`].
     pub const MISSING: u16 = MISSING;
+    /// The largest denominator for which the code of a dosage of 2 is below [`MISSING`].
     pub const MAX_DENOMINATOR: u16 = 32_767;
 
+    /// Returns the number of samples, including those whose dosage is missing.
     pub fn sample_count(&self) -> usize {
         match self {
             Self::Dense { codes, .. } => codes.len(),
-            Self::Sparse { sample_count: people, .. } => *people as usize,
+            Self::Sparse { sample_count, .. } => *sample_count as usize,
             Self::Float(values) => values.len(),
         }
     }
 
-    /// Who has no dosage: bit `i % 64` of word `i / 64` for person `i`.
+    /// Returns a bit mask of the samples whose dosage is missing.
+    ///
+    /// Sample `i` has bit `i % 64` of word `i / 64`.
     pub fn missing_mask(&self) -> Vec<u64> {
         fn words<T>(values: &[T], is_missing: impl Fn(&T) -> bool) -> Vec<u64> {
             let word =
@@ -52,32 +68,32 @@ impl Dosages {
         match self {
             Self::Dense { codes, .. } => words(codes, |&code| code == MISSING),
             Self::Float(values) => words(values, |value| value.is_nan()),
-            Self::Sparse { sample_count: people, base, indices: at, codes, .. } => {
-                let mut all = vec![*base; *people as usize];
-                at.iter().zip(codes).for_each(|(&person, &code)| all[person as usize] = code);
+            Self::Sparse { sample_count, base, indices, codes, .. } => {
+                let mut all = vec![*base; *sample_count as usize];
+                indices.iter().zip(codes).for_each(|(&sample, &code)| all[sample as usize] = code);
                 words(&all, |&code| code == MISSING)
             }
         }
     }
 
-    /// Replaces `values` with one dosage per person, NaN where it is missing.
+    /// Replaces the contents of `values` with one dosage for each sample, NaN where it is missing.
     pub fn to_f64(&self, values: &mut Vec<f64>) {
         values.clear();
         match self {
             Self::Dense { codes, denominator } => {
                 values.extend(codes.iter().map(|&code| value_of(code, *denominator)));
             }
-            Self::Sparse { sample_count: people, base, indices: at, codes, denominator } => {
-                values.resize(*people as usize, value_of(*base, *denominator));
-                for (&person, &code) in at.iter().zip(codes) {
-                    values[person as usize] = value_of(code, *denominator);
+            Self::Sparse { sample_count, base, indices, codes, denominator } => {
+                values.resize(*sample_count as usize, value_of(*base, *denominator));
+                for (&sample, &code) in indices.iter().zip(codes) {
+                    values[sample as usize] = value_of(code, *denominator);
                 }
             }
-            Self::Float(real) => values.extend_from_slice(real),
+            Self::Float(floats) => values.extend_from_slice(floats),
         }
     }
 
-    /// The buffer of codes, for reuse, with whatever it held.
+    /// Takes the buffer of codes, with its old contents, so that its memory can be reused.
     pub(crate) fn take_codes(&mut self) -> Vec<u16> {
         match self {
             Self::Dense { codes, .. } | Self::Sparse { codes, .. } => std::mem::take(codes),
@@ -85,15 +101,16 @@ impl Dosages {
         }
     }
 
+    /// Takes the buffer of floats, with its old contents, so that its memory can be reused.
     pub(crate) fn take_values(&mut self) -> Vec<f64> {
         if let Self::Float(values) = self { std::mem::take(values) } else { Vec::new() }
     }
 
-    /// Reals as codes, if one of the grids that files use gives back every one of them exactly.
-    pub(crate) fn on_grid(values: &[f64]) -> Option<Self> {
-        /// Four decimals, PGEN and 8-bit BGEN.
-        const GRIDS: [u16; 3] = [10_000, 16_384, 255];
-        GRIDS.into_iter().find_map(|denominator| {
+    /// Converts floats to codes, if one of the usual denominators represents all of them exactly.
+    pub(crate) fn quantise(values: &[f64]) -> Option<Self> {
+        /// The denominators of four-decimal text, of PGEN, and of 8-bit BGEN.
+        const DENOMINATORS: [u16; 3] = [10_000, 16_384, 255];
+        DENOMINATORS.into_iter().find_map(|denominator| {
             let mut codes = Vec::with_capacity(values.len());
             for block in values.chunks(256) {
                 let mut exact = true;
@@ -111,7 +128,7 @@ impl Dosages {
         })
     }
 
-    /// Counts the other allele: d becomes 2 - d.
+    /// Makes the dosages count the other allele, so that each dosage d becomes 2 - d.
     pub(crate) fn swap_alleles(&mut self) {
         let swap = |code: &mut u16, denominator: u16| {
             *code = if *code == MISSING { MISSING } else { (2 * denominator).wrapping_sub(*code) };

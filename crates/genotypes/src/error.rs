@@ -1,12 +1,15 @@
+//! The errors of reading genotype files, of the store, and of an import.
+
 use std::io;
 use std::path::{Path, PathBuf};
 
-/// Something is wrong with a file that a person supplied.
+/// A file that the user supplied cannot be read or is malformed.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", file.display())]
 pub struct InputError {
+    /// The file that has the problem.
     pub file: PathBuf,
-    /// Where in the file, what is wrong, and the remedy.
+    /// The place in the file, what is wrong there, and what to do about it.
     pub problem: String,
 }
 
@@ -20,28 +23,64 @@ impl InputError {
     }
 }
 
+/// A store cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
+    /// The folder has no index, because no import into it has finished.
     #[error("{}: there is no finished store; import the site's genotypes", .0.display())]
     Unfinished(PathBuf),
+    /// The index fails its checksum, which also happens if it has another format version.
     #[error("{}: the index is damaged, or from another version; import the genotypes again", .0.display())]
     CorruptIndex(PathBuf),
+    /// A chunk is unreadable or fails a checksum.
     #[error("{}: chunk {chunk} is damaged ({problem}); import it again", store.display())]
-    CorruptChunk { store: PathBuf, chunk: u32, problem: String },
+    CorruptChunk {
+        /// The store's folder.
+        store: PathBuf,
+        /// The chunk's number.
+        chunk: u32,
+        /// What is wrong.
+        problem: String,
+    },
+    /// An import has replaced the store with different contents since it was opened.
     #[error("{}: other genotypes were imported since the store was opened; open it again", .0.display())]
     Replaced(PathBuf),
+    /// The chunk belongs to another shard, or lies beyond the end of the variant list.
     #[error("{}: chunk {chunk} is not in this store; ask the worker that has its shard", store.display())]
-    NotHeld { store: PathBuf, chunk: u32 },
+    NotHeld {
+        /// The store's folder.
+        store: PathBuf,
+        /// The chunk's number.
+        chunk: u32,
+    },
+    /// The variant is not in the chunk, or its record was not among those that were read.
     #[error("variant {variant} was not read with chunk {chunk}")]
-    NotRead { variant: u32, chunk: u32 },
+    NotRead {
+        /// The variant's index in the list.
+        variant: u32,
+        /// The chunk's number.
+        chunk: u32,
+    },
+    /// The data that was given to a writer is incomplete or out of range.
     #[error("{}: cannot be stored: {problem}", store.display())]
-    Invalid { store: PathBuf, problem: String },
+    Invalid {
+        /// The store's folder.
+        store: PathBuf,
+        /// What is wrong.
+        problem: String,
+    },
+    /// The operating system reported an error that does not indicate damaged data.
     #[error("{}: {source}; check the disk's space and permissions", path.display())]
-    Io { path: PathBuf, source: io::Error },
+    Io {
+        /// The file or folder that was being accessed.
+        path: PathBuf,
+        /// The operating system's error.
+        source: io::Error,
+    },
 }
 
 impl StoreError {
-    /// Whether importing again is the cure.
+    /// Returns whether stored data is damaged, so that importing it again would fix the error.
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Self::CorruptIndex(_) | Self::CorruptChunk { .. })
     }
@@ -51,38 +90,52 @@ impl StoreError {
     }
 }
 
+/// An import or a repair failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
+    /// A genotype file cannot be read or is malformed.
     #[error(transparent)]
     Input(#[from] InputError),
+    /// The store cannot be read or written.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A repair found that the genotype files no longer hold what was imported from them.
     #[error("{}: the genotype files no longer give chunk {chunk} as it was imported; put the original files back, or import them all and make a new freeze", store.display())]
-    FilesChanged { store: PathBuf, chunk: u32 },
-    #[error("the import's threads cannot start ({0}); ask for fewer")]
+    FilesChanged {
+        /// The store's folder.
+        store: PathBuf,
+        /// The chunk's number.
+        chunk: u32,
+    },
+    /// The import's thread pool cannot be started.
+    #[error("cannot start the import's threads ({0}); ask for fewer threads")]
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
 
-/// What is wrong with some bytes, and the remedy. Whoever knows the file and the place adds them.
+/// Describes what is wrong with some bytes, and what to do about it.
+///
+/// Parsers do not know which file they are reading. Their callers add the file and the place, which
+/// makes an [`InputError`].
 #[derive(Debug)]
-pub(crate) struct Problem(pub String);
+pub(crate) struct ParseError(pub String);
 
-impl Problem {
-    pub fn damaged(what: impl std::fmt::Display) -> Self {
+impl ParseError {
+    /// Makes an error for bytes that no correct writer produces.
+    pub(crate) fn damaged(what: impl std::fmt::Display) -> Self {
         Self(format!("{what}; the file is damaged or cut short, so copy or export it again"))
     }
 
-    pub fn in_file(self, file: &Path) -> InputError {
+    pub(crate) fn in_file(self, file: &Path) -> InputError {
         InputError::new(file, self.0)
     }
 
-    /// `unit` is "line" or "variant".
-    pub fn at(self, file: &Path, unit: &str, number: impl Into<u64>) -> InputError {
+    /// Adds the file and the place. `unit` is what `number` counts, such as "line" or "variant".
+    pub(crate) fn at(self, file: &Path, unit: &str, number: impl Into<u64>) -> InputError {
         InputError::new(file, format!("{unit} {}: {}", number.into(), self.0))
     }
 }
 
-impl From<io::Error> for Problem {
+impl From<io::Error> for ParseError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::UnexpectedEof => Self::damaged("it ends too soon"),

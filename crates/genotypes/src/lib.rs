@@ -1,7 +1,33 @@
-//! From a site's genotype files to a lossless store that is aligned to the consortium's variants.
+//! Reads a site's genotype files into a lossless store that is aligned to the consortium's variants.
 //!
-//! [`GenotypeFile`] reads any of the formats. [`Import`] matches the files' variants to a
-//! [`VariantList`] and fills a [`StoreWriter`]. Scans read the [`Store`], a [`Chunk`] at a time.
+//! [`GenotypeFile`] reads PGEN, BED, BGEN, VCF and BCF files. [`Import`] matches their variants to a
+//! [`VariantList`] and writes the dosages through a [`StoreWriter`]. A scan then reads the [`Store`]
+//! one [`Chunk`] of consecutive variants at a time.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_genotypes::{Dosages, Import, Shard, Store, VariantList};
+//!
+//! let folder = tempfile::tempdir()?;
+//! let files = [folder.path().join("genotypes.vcf")];
+//! let vcf = "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT a b c\n\
+//!            1 100 rs1 A G . . . DS 0 1.25 2\n";
+//! std::fs::write(&files[0], vcf.replace(' ', "\t"))?;
+//!
+//! let list = VariantList::of_files(&files)?;
+//! let store = folder.path().join("store");
+//! Import { files: &files, list: &list, store: &store, shard: Shard::WHOLE, threads: 1 }.run()?;
+//!
+//! // Read variant 0, which is in chunk 0.
+//! let (mut dosages, mut values) = (Dosages::default(), Vec::new());
+//! Store::open(&store)?.read(0, &[0])?.decode(0, &mut dosages)?;
+//! dosages.to_f64(&mut values);
+//! assert_eq!(values, [0.0, 1.25, 2.0]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod dosages;
 mod error;

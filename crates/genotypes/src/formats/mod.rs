@@ -1,7 +1,8 @@
-//! Readers of the genotype formats.
+//! Readers for PGEN, BED, BGEN, VCF and BCF files.
 //!
-//! Each lists its variants in one pass, with a [`Locator`] for each, and then reads any of them on
-//! demand. So the files' order need not be the consortium's, and chunks are imported in parallel.
+//! Each reader first lists the file's variants, with a [`Locator`] for each, and can then read any
+//! of them on demand. The files therefore need not be in the order of the variant list, and chunks
+//! can be imported in parallel.
 
 mod bgen;
 mod paths;
@@ -15,86 +16,106 @@ use std::path::{Path, PathBuf};
 pub use paths::{GenotypeFormat, find_genotype_files, with_sidecar_files};
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 
-use crate::error::Problem;
-use crate::input::Input;
+use crate::error::ParseError;
+use crate::input::InputFile;
 use crate::{Dosages, InputError, Variant, VariantList, VariantListBuilder};
 
-/// Where a file has the dosages of one ALT allele.
+/// Says where a file holds the dosages of one ALT allele.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Locator {
     /// The record's position in the stream, in formats that have no index of their own.
     pub offset: u64,
-    /// The line, or the variant's number in the file, from 1.
+    /// The line number, or the record's number in the file, counted from 1.
     pub number: u32,
-    /// From 1 to `alternates`.
+    /// Which ALT allele is meant, from 1 to `alternates`.
     pub allele: u16,
+    /// The number of ALT alleles in the record.
     pub alternates: u16,
 }
 
-type Visitor<'a> = &'a mut dyn FnMut(Variant, Locator);
+type VariantVisitor<'a> = &'a mut dyn FnMut(Variant, Locator);
 
-trait Source: Send + Sync {
-    fn list(&self, visit: Visitor) -> Result<(), InputError>;
+/// The operations that each file format implements.
+trait VariantSource: Send + Sync {
+    /// Visits every variant in the file's order, without decoding its dosages.
+    fn list(&self, visit: VariantVisitor) -> Result<(), InputError>;
 
-    fn reader(&self) -> Box<dyn Reader + '_>;
+    /// Makes a reader for one thread.
+    fn reader(&self) -> Box<dyn DosageReader + '_>;
 
-    /// Pays once for reading in any order, where that would otherwise be slow.
+    /// Prepares the file for random access, if that would otherwise be slow. It may write a
+    /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
         Ok(())
     }
 }
 
-/// One thread's buffers for reading a file.
-pub(crate) trait Reader {
-    /// Gives `Dense` or `Float` dosages in the file's order of people, all between 0 and 2.
+/// Reads dosages from a file, with buffers that belong to one thread.
+pub(crate) trait DosageReader {
+    /// Reads one variant as `Dense` or `Float` dosages between 0 and 2, in the file's order of
+    /// samples.
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError>;
 }
 
-/// An open genotype file, with the files that name its variants and people.
+/// An open genotype file, with the sidecar files that list its variants and samples.
 ///
-/// A multiallelic record counts as one variant per ALT allele. A haploid call is 0 or 2.
+/// A multiallelic record counts as one variant for each ALT allele. A haploid call has a dosage of
+/// 0 or 2.
 pub struct GenotypeFile {
     pub(crate) paths: Vec<PathBuf>,
-    people: Vec<String>,
-    source: Box<dyn Source>,
+    sample_ids: Vec<String>,
+    source: Box<dyn VariantSource>,
 }
 
 impl GenotypeFile {
-    /// Takes the path of the .pgen, .bed, .bgen, .vcf, .vcf.gz or .bcf.
+    /// Opens a `.pgen`, `.bed`, `.bgen`, `.vcf`, `.vcf.gz` or `.bcf` file, and reads its sample
+    /// IDs.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file or a sidecar file that it needs is missing or malformed, or if there are
+    /// no samples or duplicate IDs.
     pub fn open(path: &Path) -> Result<Self, InputError> {
         let format = GenotypeFormat::of(path)?;
-        let main = Input::open(path)?;
-        let beside =
-            |suffixes| paths::companion(path, suffixes).as_deref().map(Input::open).transpose();
+        let main = InputFile::open(path)?;
+        let open_sidecar = |suffixes| {
+            paths::sidecar_file(path, suffixes).as_deref().map(InputFile::open).transpose()
+        };
         Self::of_inputs(
             format,
             main,
-            beside(format.variant_suffixes())?,
-            beside(format.people_suffixes())?,
+            open_sidecar(format.variant_suffixes())?,
+            open_sidecar(format.sample_suffixes())?,
         )
     }
 
-    /// Opens files that are in memory. `variants` is a .pvar or .bim, and `people` a .psam, .fam or
-    /// .sample; they are empty where there is none.
+    /// Opens files that are held in memory, for tests and fuzzing.
+    ///
+    /// `variants` is a `.pvar` or `.bim`, and `samples` is a `.psam`, `.fam` or `.sample`. An empty
+    /// slice stands for no file.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`open`](Self::open) does.
     pub fn of_bytes(
         format: GenotypeFormat,
         genotypes: &[u8],
         variants: &[u8],
-        people: &[u8],
+        samples: &[u8],
     ) -> Result<Self, InputError> {
         let optional =
-            |name, bytes: &[u8]| (!bytes.is_empty()).then(|| Input::of_bytes(name, bytes));
-        let main = Input::of_bytes("genotypes", genotypes);
-        Self::of_inputs(format, main, optional("variants", variants), optional("people", people))
+            |name, bytes: &[u8]| (!bytes.is_empty()).then(|| InputFile::of_bytes(name, bytes));
+        let main = InputFile::of_bytes("genotypes", genotypes);
+        Self::of_inputs(format, main, optional("variants", variants), optional("samples", samples))
     }
 
     fn of_inputs(
         format: GenotypeFormat,
-        main: Input,
-        variants: Option<Input>,
-        people: Option<Input>,
+        main: InputFile,
+        variants: Option<InputFile>,
+        sample_file: Option<InputFile>,
     ) -> Result<Self, InputError> {
-        let inputs = [Some(&main), variants.as_ref(), people.as_ref()];
+        let inputs = [Some(&main), variants.as_ref(), sample_file.as_ref()];
         let paths: Vec<_> = inputs.into_iter().flatten().map(|input| input.path.clone()).collect();
         let lacking = |suffixes: &[&str]| {
             InputError::new(
@@ -102,27 +123,31 @@ impl GenotypeFile {
                 format!("needs its {} file; put that beside it", suffixes[0]),
             )
         };
-        let (people, source) = match format {
+        let (sample_ids, source) = match format {
             GenotypeFormat::Pgen | GenotypeFormat::Bed => {
                 let variants = variants.ok_or_else(|| lacking(format.variant_suffixes()))?;
-                let people = people.ok_or_else(|| lacking(format.people_suffixes()))?;
-                pgen::open(main, variants, &people)?
+                let sample_file = sample_file.ok_or_else(|| lacking(format.sample_suffixes()))?;
+                pgen::open(main, variants, &sample_file)?
             }
-            GenotypeFormat::Bgen => bgen::open(main, people.as_ref())?,
+            GenotypeFormat::Bgen => bgen::open(main, sample_file.as_ref())?,
             GenotypeFormat::Vcf | GenotypeFormat::Bcf => vcf::open(main)?,
         };
-        if people.is_empty() {
-            return Err(InputError::new(&paths[0], "holds no people; export it with genotypes"));
+        if sample_ids.is_empty() {
+            return Err(InputError::new(&paths[0], "holds no samples; export it with genotypes"));
         }
-        Ok(Self { paths, people, source })
+        Ok(Self { paths, sample_ids, source })
     }
 
-    /// The IIDs, in the order of the dosages.
+    /// Returns the samples' IIDs, in the order of the dosages.
     pub fn sample_ids(&self) -> &[String] {
-        &self.people
+        &self.sample_ids
     }
 
     /// Visits every variant with its dosages, in the file's order.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a record cannot be read or is malformed. No later variant is visited.
     pub fn for_each(&self, mut visit: impl FnMut(Variant, &Dosages)) -> Result<(), InputError> {
         let (mut reader, mut dosages, mut outcome) = (self.reader(), Dosages::default(), Ok(()));
         let listed = self.list(&mut |variant, at| {
@@ -133,11 +158,11 @@ impl GenotypeFile {
         outcome.and(listed)
     }
 
-    pub(crate) fn list(&self, visit: Visitor) -> Result<(), InputError> {
+    pub(crate) fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         self.source.list(visit)
     }
 
-    pub(crate) fn reader(&self) -> Box<dyn Reader + '_> {
+    pub(crate) fn reader(&self) -> Box<dyn DosageReader + '_> {
         self.source.reader()
     }
 
@@ -147,7 +172,11 @@ impl GenotypeFile {
 }
 
 impl VariantList {
-    /// The variants of one site's genotype files.
+    /// Lists the variants of one site's genotype files.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read or is malformed.
     pub fn of_files(files: &[PathBuf]) -> Result<Self, InputError> {
         let mut builder = VariantListBuilder::default();
         for path in files {
@@ -157,60 +186,66 @@ impl VariantList {
     }
 }
 
-type Opened = (Vec<String>, Box<dyn Source>);
+/// A file's sample IDs, and access to its variants.
+type OpenedFile = (Vec<String>, Box<dyn VariantSource>);
 
-/// Visits a record once per ALT allele, of which `variant.alternate` is a comma-separated list.
+/// Visits a record once for each ALT allele in the comma-separated list `variant.alternate`.
 fn visit_alleles(
     variant: Variant,
     offset: u64,
     number: u32,
-    visit: Visitor,
-) -> Result<(), Problem> {
+    visit: VariantVisitor,
+) -> Result<(), ParseError> {
     let alternates = u16::try_from(variant.alternate.split(',').count())
-        .map_err(|_| Problem("there are too many ALT alleles; split the record".into()))?;
+        .map_err(|_| ParseError("there are too many ALT alleles; split the record".into()))?;
     for (allele, alternate) in (1..=alternates).zip(variant.alternate.split(',')) {
         visit(Variant { alternate, ..variant }, Locator { offset, number, allele, alternates });
     }
     Ok(())
 }
 
-/// A file's IIDs. Errors give places rather than the IIDs, since they may be read outside the site.
+/// Collects a file's IIDs, and rejects duplicates.
+///
+/// Its errors give positions in the file instead of the IIDs, because they may be read outside the
+/// site.
 #[derive(Default)]
-struct People {
+struct SampleIds {
     ids: Vec<String>,
     places: HashMap<String, u64>,
 }
 
-impl People {
-    const MAX: usize = 1 << 26;
+impl SampleIds {
+    /// Limits the memory that a malformed file can take. It is far above the size of any cohort.
+    const MAX_SAMPLES: usize = 1 << 26;
 
-    /// `unit` and `place` say where the IID is: "line" 7.
-    fn push(&mut self, id: &str, unit: &str, place: u64) -> Result<(), Problem> {
+    /// Adds an IID. `unit` and `place` say where the file has it, such as "line" and 7.
+    fn push(&mut self, id: &str, unit: &str, place: u64) -> Result<(), ParseError> {
         if let Some(first) = self.places.insert(id.into(), place) {
-            return Err(Problem(format!(
-                "duplicate sample id at {unit} {first} and {unit} {place}; give each person their own IID"
+            return Err(ParseError(format!(
+                "duplicate sample id at {unit} {first} and {unit} {place}; give each sample its own IID"
             )));
-        } else if self.ids.len() == Self::MAX {
-            return Err(Problem::damaged("there are too many people"));
+        } else if self.ids.len() == Self::MAX_SAMPLES {
+            return Err(ParseError::damaged("there are too many samples"));
         }
         self.ids.push(id.into());
         Ok(())
     }
 }
 
-fn text(bytes: &[u8]) -> Result<&str, Problem> {
-    str::from_utf8(bytes).map_err(|_| Problem::damaged("some text is not UTF-8"))
+fn text(bytes: &[u8]) -> Result<&str, ParseError> {
+    str::from_utf8(bytes).map_err(|_| ParseError::damaged("some text is not UTF-8"))
 }
 
-fn parse_position(field: &str) -> Result<u32, Problem> {
+fn parse_position(field: &str) -> Result<u32, ParseError> {
     field
         .parse()
-        .map_err(|_| Problem(format!("POS is `{field:.20}`; make it a whole number from 0 up")))
+        .map_err(|_| ParseError(format!("POS is `{field:.20}`; make it a whole number from 0 up")))
 }
 
-fn next_number(number: &mut u32) -> Result<(), Problem> {
+/// Increments a line or record number, and fails if it would overflow.
+fn next_number(number: &mut u32) -> Result<(), ParseError> {
     *number = number
         .checked_add(1)
-        .ok_or_else(|| Problem("there are too many; split the file".into()))?;
+        .ok_or_else(|| ParseError("there are too many records; split the file".into()))?;
     Ok(())
 }

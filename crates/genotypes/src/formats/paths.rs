@@ -1,20 +1,26 @@
-//! Which files in a folder hold genotypes, and which belong together.
+//! Finds a site's genotype files and their sidecar files by name.
 
 use std::path::{Path, PathBuf};
 
 use crate::InputError;
 
+/// The format of a genotype file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GenotypeFormat {
+    /// PLINK 2's `.pgen`, with a `.pvar` and a `.psam`.
     Pgen,
+    /// PLINK 1's `.bed`, with a `.bim` and a `.fam`.
     Bed,
+    /// BGEN 1.2 or 1.3, with or without a `.sample`.
     Bgen,
+    /// Text VCF, compressed or not.
     Vcf,
+    /// BCF 2, the binary form of VCF.
     Bcf,
 }
 
-const STEM: &str = "genotypes";
-const KNOWN: &str = ".pgen, .bed, .bgen, .vcf, .vcf.gz or .bcf";
+const FILE_STEM: &str = "genotypes";
+const KNOWN_SUFFIXES: &str = ".pgen, .bed, .bgen, .vcf, .vcf.gz or .bcf";
 const SUFFIXES: [(&str, GenotypeFormat); 7] = [
     (".pgen", GenotypeFormat::Pgen),
     (".bed", GenotypeFormat::Bed),
@@ -26,9 +32,18 @@ const SUFFIXES: [(&str, GenotypeFormat); 7] = [
 ];
 
 impl GenotypeFormat {
+    /// Returns the format that a file's name indicates.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the name has no known suffix.
     pub fn of(path: &Path) -> Result<Self, InputError> {
-        let unknown =
-            || InputError::new(path, format!("is in no known format; give a {KNOWN} file"));
+        let unknown = || {
+            InputError::new(
+                path,
+                format!("is not in a supported format; give a {KNOWN_SUFFIXES} file"),
+            )
+        };
         split_name(path).map(|(_, format)| format).ok_or_else(unknown)
     }
 
@@ -40,7 +55,7 @@ impl GenotypeFormat {
         }
     }
 
-    pub(super) fn people_suffixes(self) -> &'static [&'static str] {
+    pub(super) fn sample_suffixes(self) -> &'static [&'static str] {
         match self {
             Self::Pgen => &[".psam", ".fam"],
             Self::Bed => &[".fam"],
@@ -55,11 +70,13 @@ fn split_name(path: &Path) -> Option<(&str, GenotypeFormat)> {
     SUFFIXES.iter().find_map(|&(suffix, format)| Some((name.strip_suffix(suffix)?, format)))
 }
 
-/// The file with the same stem and one of the suffixes. Files by chromosome may share the
-/// `genotypes.sample` or the like that names their people.
-pub(super) fn companion(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
+/// Finds the file that has the same stem as `path` and one of the `suffixes`.
+///
+/// Per-chromosome files may instead share one sample file, such as `genotypes.sample`.
+pub(super) fn sidecar_file(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
     let (stem, format) = split_name(path)?;
-    let shared = (stem.starts_with(STEM) && suffixes == format.people_suffixes()).then_some(STEM);
+    let shared =
+        (stem.starts_with(FILE_STEM) && suffixes == format.sample_suffixes()).then_some(FILE_STEM);
     let names = [stem]
         .into_iter()
         .chain(shared)
@@ -67,30 +84,44 @@ pub(super) fn companion(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
     names.map(|name| path.with_file_name(name)).find(|path| path.exists())
 }
 
-/// A genotype file, and those beside it that name its variants and people.
+/// Returns `path`, followed by the existing sidecar files that list its variants and samples.
 pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
-    let suffixes = split_name(path).map(|(_, f)| [f.variant_suffixes(), f.people_suffixes()]);
-    let companions = suffixes.into_iter().flatten().filter_map(|kind| companion(path, kind));
-    std::iter::once(path.to_owned()).chain(companions).collect()
+    let suffixes = split_name(path).map(|(_, f)| [f.variant_suffixes(), f.sample_suffixes()]);
+    let sidecars = suffixes.into_iter().flatten().filter_map(|kind| sidecar_file(path, kind));
+    std::iter::once(path.to_owned()).chain(sidecars).collect()
 }
 
-/// A site's `genotypes.pgen` or the like, or its `genotypes.chr1.pgen`, `genotypes.chr2.pgen`, ...
+/// Finds the genotype files in `dir` whose names start with `genotypes`.
+///
+/// That is one file, such as `genotypes.pgen`, or several, such as `genotypes.chr1.pgen` and
+/// `genotypes.chr2.pgen`.
+///
+/// # Errors
+///
+/// Fails if the folder cannot be read, has no such file, or has two that differ only in their
+/// format.
 pub fn find_genotype_files(dir: &Path) -> Result<Vec<PathBuf>, InputError> {
     let unreadable = |error| InputError::unreadable(dir, error);
     let mut found = Vec::new();
     for entry in std::fs::read_dir(dir).map_err(unreadable)? {
         let path = entry.map_err(unreadable)?.path();
-        if let Some((stem, _)) = split_name(&path).filter(|(stem, _)| stem.starts_with(STEM)) {
+        if let Some((stem, _)) = split_name(&path).filter(|(stem, _)| stem.starts_with(FILE_STEM)) {
             // Shorter names first, so that chromosome 2 comes before 10.
             found.push((stem.len(), stem.to_owned(), path));
         }
     }
     found.sort();
     if let Some([one, other]) = found.windows(2).find(|two| two[0].1 == two[1].1) {
-        let problem = format!("is there as {} too; keep only one of them", other.2.display());
+        let problem = format!(
+            "has the same name as {} in another format; keep only one of them",
+            other.2.display()
+        );
         return Err(InputError::new(&one.2, problem));
     } else if found.is_empty() {
-        return Err(InputError::new(dir, format!("has no genotypes; add a {STEM}{KNOWN} file")));
+        return Err(InputError::new(
+            dir,
+            format!("has no genotypes; add a {FILE_STEM}{KNOWN_SUFFIXES} file"),
+        ));
     }
     Ok(found.into_iter().map(|(_, _, path)| path).collect())
 }

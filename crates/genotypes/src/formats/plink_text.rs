@@ -1,19 +1,19 @@
-//! The text files beside a .pgen, .bed or .bgen, which name its variants and people.
+//! Reads the sidecar files that list the variants and samples of a `.pgen`, `.bed` or `.bgen`.
 
-use super::{People, Visitor, next_number, parse_position, text, visit_alleles};
-use crate::error::Problem;
-use crate::input::{Input, Packing, Stream};
+use super::{SampleIds, VariantVisitor, next_number, parse_position, text, visit_alleles};
+use crate::error::ParseError;
+use crate::input::{Compression, InputFile, InputStream};
 use crate::{InputError, Variant};
 
 /// Visits each line that is neither blank nor a `##` comment, with its number.
 fn for_each_line(
-    input: &Input,
-    mut visit: impl FnMut(&str, u64) -> Result<(), Problem>,
+    input: &InputFile,
+    mut visit: impl FnMut(&str, u64) -> Result<(), ParseError>,
 ) -> Result<(), InputError> {
-    let mut stream = Stream::sequential(input, Packing::of(input)?);
+    let mut stream = InputStream::sequential(input, Compression::of(input)?);
     let mut line = Vec::new();
     for number in 1u64.. {
-        let here = |problem: Problem| problem.at(&input.path, "line", number);
+        let here = |problem: ParseError| problem.at(&input.path, "line", number);
         if !stream.line(&mut line).map_err(here)? {
             break;
         } else if !line.starts_with(b"##") && !line.trim_ascii().is_empty() {
@@ -23,32 +23,33 @@ fn for_each_line(
     Ok(())
 }
 
-fn column_named(header: &str, name: &str) -> Result<usize, Problem> {
+fn column_named(header: &str, name: &str) -> Result<usize, ParseError> {
     let column = header[1..].split_ascii_whitespace().position(|field| field == name);
-    column.ok_or_else(|| Problem(format!("the header has no column {name}; add it")))
+    column.ok_or_else(|| ParseError(format!("the header has no column {name}; add it")))
 }
 
-fn field(line: &str, column: usize) -> Result<&str, Problem> {
-    line.split_ascii_whitespace().nth(column).ok_or_else(|| Problem::damaged("too few columns"))
+fn field(line: &str, column: usize) -> Result<&str, ParseError> {
+    line.split_ascii_whitespace().nth(column).ok_or_else(|| ParseError::damaged("too few columns"))
 }
 
-/// The IIDs of a .psam or .fam.
-pub(super) fn read_psam(input: &Input) -> Result<Vec<String>, InputError> {
-    let (mut people, mut column) = (People::default(), 1);
+/// Reads the IIDs of a `.psam` or `.fam`.
+pub(super) fn read_psam(input: &InputFile) -> Result<Vec<String>, InputError> {
+    let (mut samples, mut column) = (SampleIds::default(), 1);
     for_each_line(input, |line, number| {
-        if !people.ids.is_empty() || !line.starts_with('#') {
-            people.push(field(line, column)?, "line", number)?;
+        if !samples.ids.is_empty() || !line.starts_with('#') {
+            samples.push(field(line, column)?, "line", number)?;
         } else if line.starts_with("#FID") || line.starts_with("#IID") {
             column = column_named(line, "IID")?;
         }
         Ok(())
     })?;
-    Ok(people.ids)
+    Ok(samples.ids)
 }
 
-/// The IIDs of an Oxford .sample: its column ID_2 if it has one, else the first.
-pub(super) fn read_sample(input: &Input) -> Result<Vec<String>, InputError> {
-    let (mut people, mut column, mut lines) = (People::default(), 0, 0u64);
+/// Reads the IIDs of an Oxford `.sample`, from the column ID_2 if there is one, and otherwise from
+/// the first.
+pub(super) fn read_sample(input: &InputFile) -> Result<Vec<String>, InputError> {
+    let (mut samples, mut column, mut lines) = (SampleIds::default(), 0, 0u64);
     for_each_line(input, |line, number| {
         lines += 1;
         match lines {
@@ -59,19 +60,19 @@ pub(super) fn read_sample(input: &Input) -> Result<Vec<String>, InputError> {
             }
             2 if field(line, 0)? == "0" => {}
             2 => {
-                return Err(Problem(
+                return Err(ParseError(
                     "the line of column types (`0 0 0`) is missing; add it".into(),
                 ));
             }
-            _ => people.push(field(line, column)?, "line", number)?,
+            _ => samples.push(field(line, column)?, "line", number)?,
         }
         Ok(())
     })?;
-    Ok(people.ids)
+    Ok(samples.ids)
 }
 
-/// Visits the variants of a .pvar or .bim, and gives the number of its records.
-pub(super) fn list_pvar(input: &Input, visit: Visitor) -> Result<u32, InputError> {
+/// Visits the variants of a `.pvar` or `.bim`, and returns the number of its records.
+pub(super) fn list_pvar(input: &InputFile, visit: VariantVisitor) -> Result<u32, InputError> {
     let (mut columns, mut records) = (None, 0);
     for_each_line(input, |line, _| {
         if records == 0 && line.starts_with('#') {
@@ -82,7 +83,7 @@ pub(super) fn list_pvar(input: &Input, visit: Visitor) -> Result<u32, InputError
             }
             return Ok(());
         }
-        // Without a header: CHROM ID [CM] POS ALT REF.
+        // A file without a header has the columns of a .bim: CHROM ID [CM] POS ALT REF.
         let bim = || if field(line, 5).is_ok() { [0, 3, 1, 5, 4] } else { [0, 2, 1, 4, 3] };
         let [chromosome, position, id, reference, alternate] =
             columns.get_or_insert_with(bim).map(|column| field(line, column));

@@ -1,4 +1,4 @@
-//! Finds the record that gives each of the list's variants.
+//! Matches the variants of a site's files to those of the list, by position and alleles.
 
 use std::collections::BTreeMap;
 
@@ -6,26 +6,31 @@ use super::ImportReport;
 use crate::formats::Locator;
 use crate::{GenotypeFile, InputError, VariantList, chromosome_key};
 
+/// The record of a site's files that supplies one variant of the list.
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub(super) struct SourceRecord {
     pub at: Locator,
+    /// The index of the file.
     pub file: u32,
+    /// Whether the record has REF and ALT the other way round from the list.
     pub swapped: bool,
 }
 
-/// One entry per variant of the list.
+/// Returns the source record, if any, of each variant of the list, and fills in the report's
+/// counts.
 ///
-/// A record gives at most one variant: the one with its own orientation if the list has that. Of
-/// two records for one variant, that with the list's orientation wins, and else the earlier.
+/// A record supplies at most one variant, and prefers the one with the same REF and ALT to the
+/// swapped one. If two records match one variant, one that is not swapped wins, and otherwise the
+/// earlier.
 pub(super) fn match_variants(
     files: &[GenotypeFile],
     list: &VariantList,
     report: &mut ImportReport,
-) -> Result<Vec<Option<Origin>>, InputError> {
+) -> Result<Vec<Option<SourceRecord>>, InputError> {
     let chromosomes = list.chromosomes().into_iter();
     let chromosomes: BTreeMap<_, _> =
         chromosomes.map(|(name, range)| (chromosome_key(&name), range)).collect();
-    let mut origins: Vec<Option<Origin>> = vec![None; list.len() as usize];
+    let mut sources: Vec<Option<SourceRecord>> = vec![None; list.len() as usize];
     let mut current = (None::<String>, 0..0);
     for (file, genotypes) in (0..).zip(files) {
         genotypes.list(&mut |variant, at| {
@@ -42,22 +47,22 @@ pub(super) fn match_variants(
                     ))
                 },
             );
-            let Some((index, swapped)) = found else { return report.note_unplaced(variant) };
-            let origin = &mut origins[index as usize];
-            if origin.is_some() {
+            let Some((index, swapped)) = found else { return report.note_unmatched(variant) };
+            let source = &mut sources[index as usize];
+            if source.is_some() {
                 report.note_duplicate(variant);
             }
-            if origin.is_none_or(|earlier| earlier.swapped && !swapped) {
-                *origin = Some(Origin { at, file, swapped });
+            if source.is_none_or(|earlier| earlier.swapped && !swapped) {
+                *source = Some(SourceRecord { at, file, swapped });
             }
         })?;
     }
-    for (index, origin) in (0..).zip(&origins) {
-        match origin {
-            Some(Origin { swapped: false, .. }) => report.matched += 1,
-            Some(Origin { swapped: true, .. }) => report.swapped += 1,
+    for (index, source) in (0..).zip(&sources) {
+        match source {
+            Some(SourceRecord { swapped: false, .. }) => report.matched += 1,
+            Some(SourceRecord { swapped: true, .. }) => report.swapped += 1,
             None => report.note_absent(|| list.get(index)),
         }
     }
-    Ok(origins)
+    Ok(sources)
 }

@@ -1,36 +1,51 @@
+//! The summary of an import that is shown to the site's administrator.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Variant;
 
+/// The number of example variants that the report keeps of each kind.
 const MAX_EXAMPLES: usize = 5;
 
-/// How a site's files compare with the whole variant list, whichever shard was imported.
+/// Says how a site's files compare with the whole variant list, whichever shard was imported.
+///
+/// Its serialised field names are those of `cofit import`'s JSON output, and must not change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportReport {
-    pub people: u32,
-    /// People whom some of the files lack. They have no dosages at those files' variants.
-    pub people_in_some_files: u32,
-    /// The list's variants that the files have with the same REF and ALT.
+    /// The number of samples in any of the files.
+    #[serde(rename = "people")]
+    pub sample_count: u32,
+    /// The number of samples that some file lacks. Their dosages are missing at that file's
+    /// variants.
+    #[serde(rename = "people_in_some_files")]
+    pub samples_in_some_files: u32,
+    /// The number of the list's variants that the files have with the same REF and ALT.
     pub matched: u64,
-    /// Those that the files have with REF and ALT the other way round.
+    /// The number of the list's variants that the files have with REF and ALT swapped.
     pub swapped: u64,
-    /// Those that the files lack.
+    /// The number of the list's variants that the files lack.
     pub absent: u64,
-    /// The files' variants that are not on the list.
-    pub unplaced: u64,
-    /// The files' variants that were left out because another record gives the same one.
+    /// The number of the files' variants that are not on the list.
+    #[serde(rename = "unplaced")]
+    pub unmatched: u64,
+    /// The number of the files' variants that were left out because another record supplies the
+    /// same one.
     pub duplicates: u64,
+    /// The first few absent variants, as `CHROM:POS:REF:ALT`.
     pub absent_examples: Vec<String>,
-    pub unplaced_examples: Vec<String>,
+    /// The first few unmatched variants.
+    #[serde(rename = "unplaced_examples")]
+    pub unmatched_examples: Vec<String>,
+    /// The first few duplicated variants.
     pub duplicate_examples: Vec<String>,
 }
 
 impl ImportReport {
-    pub(super) fn note_unplaced(&mut self, variant: Variant) {
-        self.unplaced += 1;
-        keep_example(&mut self.unplaced_examples, || variant);
+    pub(super) fn note_unmatched(&mut self, variant: Variant) {
+        self.unmatched += 1;
+        keep_example(&mut self.unmatched_examples, || variant);
     }
 
     pub(super) fn note_duplicate(&mut self, variant: Variant) {
@@ -52,19 +67,19 @@ fn keep_example<'a>(examples: &mut Vec<String>, variant: impl FnOnce() -> Varian
 
 impl fmt::Display for ImportReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { people, matched, swapped, .. } = self;
-        write!(f, "{people} people; {matched} variants matched, {swapped} swapped")?;
+        let Self { sample_count, matched, swapped, .. } = self;
+        write!(f, "{sample_count} samples; {matched} variants matched, {swapped} swapped")?;
         for (count, what, examples) in [
             (self.absent, "absent from the files", &self.absent_examples),
-            (self.unplaced, "not on the list", &self.unplaced_examples),
+            (self.unmatched, "not on the list", &self.unmatched_examples),
             (self.duplicates, "left out as duplicates", &self.duplicate_examples),
         ] {
             if let Some(example) = examples.first() {
                 write!(f, ", {count} {what} (such as {example})")?;
             }
         }
-        if self.people_in_some_files > 0 {
-            write!(f, "; {} people are in only some of the files", self.people_in_some_files)?;
+        if self.samples_in_some_files > 0 {
+            write!(f, "; {} samples are in only some of the files", self.samples_in_some_files)?;
         }
         Ok(())
     }

@@ -1,38 +1,40 @@
-use crate::error::Problem;
+//! Parses binary fields from a byte slice, with bounds checks.
 
-/// Takes little-endian fields from the front of a record.
-pub(crate) struct Cursor<'a>(pub &'a [u8]);
+use crate::error::ParseError;
 
-impl<'a> Cursor<'a> {
-    pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], Problem> {
-        self.0.split_off(..count).ok_or_else(|| Problem::damaged("the record ends too soon"))
+/// Reads little-endian fields from the front of a slice, which it shortens as it goes.
+pub(crate) struct ByteCursor<'a>(pub &'a [u8]);
+
+impl<'a> ByteCursor<'a> {
+    pub(crate) fn bytes(&mut self, count: usize) -> Result<&'a [u8], ParseError> {
+        self.0.split_off(..count).ok_or_else(|| ParseError::damaged("the record ends too soon"))
     }
 
-    /// The bytes that hold so many bits.
-    pub fn bits(&mut self, count: usize) -> Result<&'a [u8], Problem> {
+    /// Takes the whole bytes that hold `count` bits.
+    pub(crate) fn bits(&mut self, count: usize) -> Result<&'a [u8], ParseError> {
         self.bytes(count.div_ceil(8))
     }
 
-    /// An integer of at most eight bytes.
-    pub fn unsigned(&mut self, width: usize) -> Result<u64, Problem> {
+    /// Reads an unsigned integer of `width` bytes, at most eight.
+    pub(crate) fn unsigned(&mut self, width: usize) -> Result<u64, ParseError> {
         Ok(self.bytes(width)?.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte)))
     }
 
-    pub fn u8(&mut self) -> Result<u8, Problem> {
+    pub(crate) fn u8(&mut self) -> Result<u8, ParseError> {
         Ok(self.unsigned(1)? as u8)
     }
 
-    pub fn u16(&mut self) -> Result<u16, Problem> {
+    pub(crate) fn u16(&mut self) -> Result<u16, ParseError> {
         Ok(self.unsigned(2)? as u16)
     }
 
-    pub fn u32(&mut self) -> Result<u32, Problem> {
+    pub(crate) fn u32(&mut self) -> Result<u32, ParseError> {
         Ok(self.unsigned(4)? as u32)
     }
 
-    /// A base-128 integer of at most five bytes.
+    /// Reads an unsigned LEB128 integer of at most five bytes.
     #[inline]
-    pub fn varint(&mut self) -> Result<u64, Problem> {
+    pub(crate) fn varint(&mut self) -> Result<u64, ParseError> {
         if let [byte @ ..0x80, rest @ ..] = self.0 {
             self.0 = rest;
             return Ok(u64::from(*byte));
@@ -45,13 +47,14 @@ impl<'a> Cursor<'a> {
                 return Ok(value);
             }
         }
-        Err(Problem::damaged("a number is too long"))
+        Err(ParseError::damaged("a number is too long"))
     }
 }
 
-/// Element `index` of an array of `width`-bit integers, lowest bit first. `width` is at most 32.
+/// Returns element `index` of an array of `width`-bit integers that starts at the lowest bit.
+/// `width` is at most 32.
 #[inline]
-pub(crate) fn packed(bytes: &[u8], width: usize, index: usize) -> u64 {
+pub(crate) fn bit_field(bytes: &[u8], width: usize, index: usize) -> u64 {
     let rest = &bytes[index * width / 8..];
     let word = match rest.first_chunk() {
         Some(word) => u64::from_le_bytes(*word),

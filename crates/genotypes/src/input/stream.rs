@@ -1,27 +1,33 @@
+//! Reads a file as a seekable stream of decompressed bytes.
+
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, Read};
 
 use flate2::bufread::MultiGzDecoder;
 use rayon::prelude::*;
 
-use super::{Input, Sequential, bgzf};
+use super::{InputFile, SequentialReader, bgzf};
 use crate::InputError;
-use crate::error::Problem;
+use crate::error::ParseError;
 
-/// Room for 2 million people with a dozen FORMAT fields each.
+/// Limits the memory that one line can take. It allows for 2 million samples with a dozen FORMAT
+/// fields each.
 const MAX_LINE_BYTES: u64 = 1 << 29;
 
+/// The compression of a whole file.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Packing {
+pub(crate) enum Compression {
     Plain,
     Bgzf,
     Gzip,
     Zstd,
 }
 
-impl Packing {
-    /// Goes by the file's first bytes, not by its name.
-    pub fn of(input: &Input) -> Result<Self, InputError> {
+impl Compression {
+    /// Detects the compression from the file's first bytes, not from its name.
+    ///
+    /// A BGZF file must also have its end-of-file block, which shows that it was not truncated.
+    pub(crate) fn of(input: &InputFile) -> Result<Self, InputError> {
         let failed = |error| InputError::unreadable(&input.path, error);
         let mut bytes = Vec::new();
         input.read_up_to(0, bgzf::HEADER_BYTES, &mut bytes).map_err(failed)?;
@@ -35,23 +41,27 @@ impl Packing {
         let end = bgzf::END.len() as u64;
         input.read_up_to(input.size.saturating_sub(end), end, &mut bytes).map_err(failed)?;
         if bytes != bgzf::END {
-            return Err(Problem::damaged("the end-of-file block is missing").in_file(&input.path));
+            return Err(
+                ParseError::damaged("the end-of-file block is missing").in_file(&input.path)
+            );
         }
         Ok(Self::Bgzf)
     }
 
-    pub fn seeks_quickly(self) -> bool {
+    /// Returns whether a stream can seek without decompressing from the start of the file.
+    pub(crate) fn seeks_quickly(self) -> bool {
         matches!(self, Self::Plain | Self::Bgzf)
     }
 }
 
-/// An input's unpacked bytes, with positions that can be returned to.
-pub(crate) struct Stream<'a> {
-    input: &'a Input,
-    packing: Packing,
-    /// How many blocks to fetch at once.
-    stride: u64,
-    /// Offsets count the file's bytes in BGZF, and unpacked bytes otherwise.
+/// A stream of a file's decompressed bytes, which can return to an earlier position.
+pub(crate) struct InputStream<'a> {
+    input: &'a InputFile,
+    compression: Compression,
+    /// The number of blocks that are fetched at once.
+    read_ahead_blocks: u64,
+    /// The offset of the current block. Offsets count compressed bytes in BGZF, and decompressed
+    /// bytes otherwise.
     block_offset: u64,
     next_offset: u64,
     block: Vec<u8>,
@@ -60,14 +70,14 @@ pub(crate) struct Stream<'a> {
     decoder: Option<Box<dyn Read + 'a>>,
 }
 
-impl<'a> Stream<'a> {
-    /// For jumping from record to record.
-    pub fn random(input: &'a Input, packing: Packing) -> Self {
+impl<'a> InputStream<'a> {
+    /// Opens a stream for seeking from record to record, which does not read ahead.
+    pub(crate) fn random(input: &'a InputFile, compression: Compression) -> Self {
         let (block, inflated) = (Vec::new(), VecDeque::new());
         Self {
             input,
-            packing,
-            stride: 1,
+            compression,
+            read_ahead_blocks: 1,
             block_offset: 0,
             next_offset: 0,
             block,
@@ -77,40 +87,43 @@ impl<'a> Stream<'a> {
         }
     }
 
-    /// For reading all of it: inflates blocks ahead, on the current pool's threads.
-    pub fn sequential(input: &'a Input, packing: Packing) -> Self {
-        Self { stride: 128, ..Self::random(input, packing) }
+    /// Opens a stream for reading the whole file. It decompresses BGZF blocks ahead, on the current
+    /// Rayon pool.
+    pub(crate) fn sequential(input: &'a InputFile, compression: Compression) -> Self {
+        Self { read_ahead_blocks: 128, ..Self::random(input, compression) }
     }
 
-    pub fn position(&self) -> u64 {
-        match self.packing {
-            Packing::Bgzf if self.consumed == self.block.len() => {
+    /// Returns a position for [`seek`](Self::seek). In BGZF it is a virtual offset: the block's
+    /// offset shifted left by 16 bits, plus the offset within the block.
+    pub(crate) fn position(&self) -> u64 {
+        match self.compression {
+            Compression::Bgzf if self.consumed == self.block.len() => {
                 self.inflated.front().map_or(self.next_offset, |(offset, _)| *offset) << 16
             }
-            Packing::Bgzf => self.block_offset << 16 | self.consumed as u64,
+            Compression::Bgzf => self.block_offset << 16 | self.consumed as u64,
             _ => self.block_offset + self.consumed as u64,
         }
     }
 
-    pub fn seek(&mut self, position: u64) -> io::Result<()> {
+    pub(crate) fn seek(&mut self, position: u64) -> io::Result<()> {
         if position == self.position() {
             return Ok(());
         }
-        let within = match self.packing {
-            Packing::Bgzf => {
+        let within = match self.compression {
+            Compression::Bgzf => {
                 if position >> 16 != self.block_offset || self.block.is_empty() {
                     self.restart_at(position >> 16);
                     self.next_block()?;
                 }
                 position & 0xffff
             }
-            Packing::Plain => {
+            Compression::Plain => {
                 if !(self.block_offset..=self.next_offset).contains(&position) {
                     self.restart_at(position);
                 }
                 position - self.block_offset
             }
-            Packing::Gzip | Packing::Zstd => {
+            Compression::Gzip | Compression::Zstd => {
                 if position < self.block_offset {
                     self.restart_at(0);
                 }
@@ -125,31 +138,36 @@ impl<'a> Stream<'a> {
         Ok(())
     }
 
-    pub fn at_end(&mut self) -> io::Result<bool> {
+    pub(crate) fn at_end(&mut self) -> io::Result<bool> {
         Ok(self.fill_buf()?.is_empty())
     }
 
     /// Replaces `into` with the next `length` bytes. Memory grows only as they arrive.
-    pub fn bytes<'b>(&mut self, length: u64, into: &'b mut Vec<u8>) -> Result<&'b [u8], Problem> {
+    pub(crate) fn bytes<'b>(
+        &mut self,
+        length: u64,
+        into: &'b mut Vec<u8>,
+    ) -> Result<&'b [u8], ParseError> {
         into.clear();
         if (self.take(length).read_to_end(into)? as u64) < length {
-            return Err(Problem::damaged("it ends too soon"));
+            return Err(ParseError::damaged("it ends too soon"));
         }
         Ok(into)
     }
 
-    pub fn u16(&mut self) -> io::Result<u16> {
+    pub(crate) fn u16(&mut self) -> io::Result<u16> {
         let mut bytes = [0; 2];
         self.read_exact(&mut bytes).map(|()| u16::from_le_bytes(bytes))
     }
 
-    pub fn u32(&mut self) -> io::Result<u32> {
+    pub(crate) fn u32(&mut self) -> io::Result<u32> {
         let mut bytes = [0; 4];
         self.read_exact(&mut bytes).map(|()| u32::from_le_bytes(bytes))
     }
 
-    /// Replaces `line` with the next one and its line break, if there is one.
-    pub fn line(&mut self, line: &mut Vec<u8>) -> Result<bool, Problem> {
+    /// Replaces `line` with the next line, including any line break. Returns `false` at the end of
+    /// the file.
+    pub(crate) fn line(&mut self, line: &mut Vec<u8>) -> Result<bool, ParseError> {
         line.clear();
         loop {
             let bytes = self.fill_buf()?;
@@ -160,7 +178,7 @@ impl<'a> Stream<'a> {
             if end.is_some() || length == 0 {
                 return Ok(!line.is_empty());
             } else if line.len() as u64 > MAX_LINE_BYTES {
-                return Err(Problem::damaged("the line does not end"));
+                return Err(ParseError::damaged("the line does not end"));
             }
         }
     }
@@ -172,9 +190,9 @@ impl<'a> Stream<'a> {
         self.decoder = None;
     }
 
-    /// Gives `false` at the end of the file.
+    /// Loads the next block, or returns `false` at the end of the file.
     fn next_block(&mut self) -> io::Result<bool> {
-        if self.packing == Packing::Bgzf {
+        if self.compression == Compression::Bgzf {
             if self.inflated.is_empty() {
                 self.inflate_ahead()?;
             }
@@ -182,9 +200,9 @@ impl<'a> Stream<'a> {
             (self.block_offset, self.block, self.consumed) = (offset, block?, 0);
             return Ok(true);
         }
-        let length = self.stride << 13;
+        let length = self.read_ahead_blocks << 13;
         (self.block_offset, self.consumed) = (self.next_offset, 0);
-        if self.packing == Packing::Plain {
+        if self.compression == Compression::Plain {
             self.input.read_up_to(self.next_offset, length, &mut self.block)?;
         } else {
             let mut decoder = self.decoder.take().map_or_else(|| self.new_decoder(), Ok)?;
@@ -197,17 +215,17 @@ impl<'a> Stream<'a> {
     }
 
     fn new_decoder(&self) -> io::Result<Box<dyn Read + 'a>> {
-        let file = Sequential { input: self.input, offset: 0, buffer: Vec::new() };
+        let file = SequentialReader { input: self.input, offset: 0, buffer: Vec::new() };
         let file = BufReader::with_capacity(1 << 16, file);
-        Ok(match self.packing {
-            Packing::Zstd => Box::new(zstd::Decoder::with_buffer(file)?),
+        Ok(match self.compression {
+            Compression::Zstd => Box::new(zstd::Decoder::with_buffer(file)?),
             _ => Box::new(MultiGzDecoder::new(file)),
         })
     }
 
     fn inflate_ahead(&mut self) -> io::Result<()> {
         let mut blocks = Vec::new();
-        while (blocks.len() as u64) < self.stride && self.next_offset < self.input.size {
+        while (blocks.len() as u64) < self.read_ahead_blocks && self.next_offset < self.input.size {
             let (offset, mut block) = (self.next_offset, Vec::new());
             self.input.read_at(offset, bgzf::HEADER_BYTES, &mut block)?;
             let lost = || io::Error::other(format!("no compressed block starts at byte {offset}"));
@@ -225,7 +243,7 @@ impl<'a> Stream<'a> {
     }
 }
 
-impl BufRead for Stream<'_> {
+impl BufRead for InputStream<'_> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         while self.consumed == self.block.len() && self.next_block()? {}
         Ok(&self.block[self.consumed..])
@@ -236,7 +254,7 @@ impl BufRead for Stream<'_> {
     }
 }
 
-impl Read for Stream<'_> {
+impl Read for InputStream<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let length = self.fill_buf()?.read(into)?;
         self.consume(length);

@@ -1,116 +1,132 @@
-use super::reals::{FloatDecoder, set_bits};
+//! Parses a record's header, and decodes the record whole or starts an incremental decoder on it.
+
+use super::floats::{FloatDecoder, set_bits};
+use super::quantised::QuantisedDecoder;
 use super::simd::InstructionSet;
-use super::walk::{QuantisedDecoder, Walk};
-use super::{SPARSE_ONE_IN, form, gaps, layer_codes};
-use crate::input::Cursor;
+use super::state::DecoderState;
+use super::{MIN_SAMPLES_PER_SPARSE_ENTRY, fill_codes, form, gaps};
+use crate::input::ByteCursor;
 use crate::{Dosages, MISSING};
 
-struct Record<'a> {
+/// A record's header fields, and the bytes that follow them.
+struct ParsedRecord<'a> {
     form: u8,
     homozygote: u8,
-    layers: u8,
-    tail: u8,
+    /// Bit `i` is set if the record has a bitmap for fill value `i`.
+    bitmaps: u8,
+    literals: u8,
     denominator: u16,
-    body: Cursor<'a>,
+    body: ByteCursor<'a>,
 }
 
-impl<'a> Record<'a> {
+impl<'a> ParsedRecord<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let (&[form, homozygote, layers, tail, low, high], body) = bytes.split_first_chunk()?;
+        let (&[form, homozygote, bitmaps, literals, low, high], body) =
+            bytes.split_first_chunk()?;
         let denominator = u16::from_le_bytes([low, high]);
         let valid =
             (1..=Dosages::MAX_DENOMINATOR).contains(&denominator) && matches!(homozygote, 0 | 2);
-        valid.then_some(Self { form, homozygote, layers, tail, denominator, body: Cursor(body) })
+        valid.then_some(Self {
+            form,
+            homozygote,
+            bitmaps,
+            literals,
+            denominator,
+            body: ByteCursor(body),
+        })
     }
 
     fn fills(&self) -> [u16; 4] {
-        layer_codes(self.homozygote, self.denominator)
+        fill_codes(self.homozygote, self.denominator)
     }
 
     fn is_all_missing(&self) -> bool {
         self.form == form::DENSE
-            && self.layers == 0
-            && self.fills().get(usize::from(self.tail)) == Some(&MISSING)
+            && self.bitmaps == 0
+            && self.fills().get(usize::from(self.literals)) == Some(&MISSING)
     }
 
-    fn walk(self, values: usize) -> Option<Walk<'a>> {
+    fn start(self, values: usize) -> Option<DecoderState<'a>> {
         let fills = self.fills();
-        Walk::start(self.body, self.layers, self.tail, fills, values)
+        DecoderState::start(self.body, self.bitmaps, self.literals, fills, values)
     }
 
     fn float_decoder(self, values: usize) -> Option<FloatDecoder<'a>> {
-        Self { denominator: 1, ..self }.walk(values).map(FloatDecoder::new)
+        Self { denominator: 1, ..self }.start(values).map(FloatDecoder::new)
     }
 }
 
-/// Gives `None` unless the record would decode as `Dense`.
-pub(crate) fn walk(bytes: &[u8], people: u32) -> Option<QuantisedDecoder<'_>> {
-    let record = Record::parse(bytes).filter(|r| r.form == form::DENSE && !r.is_all_missing())?;
-    Some(QuantisedDecoder { denominator: record.denominator, walk: record.walk(people as usize)? })
+/// Starts an incremental decoder, if the record would decode as `Dense`.
+pub(crate) fn quantised_decoder(bytes: &[u8], sample_count: u32) -> Option<QuantisedDecoder<'_>> {
+    let record =
+        ParsedRecord::parse(bytes).filter(|r| r.form == form::DENSE && !r.is_all_missing())?;
+    Some(QuantisedDecoder {
+        denominator: record.denominator,
+        state: record.start(sample_count as usize)?,
+    })
 }
 
-/// Gives `None` unless the record would decode as `Float`.
-pub(crate) fn float_decoder(bytes: &[u8], people: u32) -> Option<FloatDecoder<'_>> {
-    Record::parse(bytes).filter(|record| record.form == form::REAL)?.float_decoder(people as usize)
+/// Starts an incremental decoder, if the record would decode as `Float`.
+pub(crate) fn float_decoder(bytes: &[u8], sample_count: u32) -> Option<FloatDecoder<'_>> {
+    ParsedRecord::parse(bytes)
+        .filter(|record| record.form == form::FLOAT)?
+        .float_decoder(sample_count as usize)
 }
 
-/// The people who differ from the commoner homozygote and their dosages, if these are reals and
-/// as few as a sparse record's.
-pub(crate) fn sparse_floats(bytes: &[u8], people: u32) -> Option<(Vec<u32>, Vec<f64>)> {
-    let mut record = Record::parse(bytes).filter(|r| r.form == form::REAL && r.layers & 1 == 1)?;
+/// Returns the indices and dosages of the samples that differ from the major homozygote, if the
+/// record holds floats and those samples are as few as in a sparse record.
+pub(crate) fn sparse_floats(bytes: &[u8], sample_count: u32) -> Option<(Vec<u32>, Vec<f64>)> {
+    let mut record =
+        ParsedRecord::parse(bytes).filter(|r| r.form == form::FLOAT && r.bitmaps & 1 == 1)?;
     let count = record.body.u32().ok()? as usize;
-    if count * SPARSE_ONE_IN > people as usize {
+    if count * MIN_SAMPLES_PER_SPARSE_ENTRY > sample_count as usize {
         return None;
     }
-    let (whole, rest) = record.body.bytes(people.div_ceil(8) as usize).ok()?.as_chunks();
+    let (whole, rest) = record.body.bytes(sample_count.div_ceil(8) as usize).ok()?.as_chunks();
     let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
     let words = whole.iter().copied().map(u64::from_le_bytes).chain([last]);
-    let mut at = Vec::with_capacity(count + 1);
-    at.extend(set_bits(words).take(count + 1).map(|person| person as u32));
+    let mut indices = Vec::with_capacity(count + 1);
+    indices.extend(set_bits(words).take(count + 1).map(|sample| sample as u32));
     let mut values = vec![0.0; count];
-    Record { layers: record.layers & !1, ..record }
+    ParsedRecord { bitmaps: record.bitmaps & !1, ..record }
         .float_decoder(count)?
         .next_floats(&mut values)?;
-    (at.len() == count && at.last() < Some(&people)).then_some((at, values))
+    (indices.len() == count && indices.last() < Some(&sample_count)).then_some((indices, values))
 }
 
-/// An empty record is a variant that the site lacks. Gives `None` if the bytes are no record.
-pub(crate) fn decode(bytes: &[u8], people: u32, into: &mut Dosages) -> Option<()> {
-    let mut at = if let Dosages::Sparse { indices: at, .. } = into {
-        std::mem::take(at)
+/// Decodes a whole record, or returns `None` if it is malformed.
+///
+/// An empty record stands for a variant that the site lacks, and decodes as all missing.
+pub(crate) fn decode(bytes: &[u8], sample_count: u32, into: &mut Dosages) -> Option<()> {
+    let mut indices = if let Dosages::Sparse { indices, .. } = into {
+        std::mem::take(indices)
     } else {
         Vec::new()
     };
     let mut codes = into.take_codes();
-    if bytes.is_empty() || Record::parse(bytes)?.is_all_missing() {
-        at.clear();
+    if bytes.is_empty() || ParsedRecord::parse(bytes)?.is_all_missing() {
+        indices.clear();
         codes.clear();
-        *into = Dosages::Sparse {
-            sample_count: people,
-            base: MISSING,
-            indices: at,
-            codes,
-            denominator: 1,
-        };
+        *into = Dosages::Sparse { sample_count, base: MISSING, indices, codes, denominator: 1 };
         return Some(());
     }
-    let mut record = Record::parse(bytes)?;
+    let mut record = ParsedRecord::parse(bytes)?;
     let (base, denominator) = (record.fills()[0], record.denominator);
     *into = match record.form {
         form::DENSE => {
-            codes.resize(people as usize, 0);
-            record.walk(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
+            codes.resize(sample_count as usize, 0);
+            record.start(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
             Dosages::Dense { codes, denominator }
         }
         form::SPARSE => {
-            gaps::read(&mut record.body, people as usize, &mut at)?;
-            codes.resize(at.len(), 0);
-            record.walk(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
-            Dosages::Sparse { sample_count: people, base, indices: at, codes, denominator }
+            gaps::read(&mut record.body, sample_count as usize, &mut indices)?;
+            codes.resize(indices.len(), 0);
+            record.start(codes.len())?.next_codes(InstructionSet::best(), &mut codes)?;
+            Dosages::Sparse { sample_count, base, indices, codes, denominator }
         }
-        form::REAL => {
+        form::FLOAT => {
             let mut values = into.take_values();
-            values.resize(people as usize, 0.0);
+            values.resize(sample_count as usize, 0.0);
             record.float_decoder(values.len())?.next_floats(&mut values)?;
             Dosages::Float(values)
         }

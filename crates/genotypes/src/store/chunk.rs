@@ -1,7 +1,8 @@
-//! A chunk is a table with one entry per variant, and then the variants' records.
+//! The stored form of a chunk: a table with one entry for each variant, followed by the variants'
+//! records.
 //!
-//! The chunk's digest hashes the table, and the table has each record's checksum. So one record can
-//! be checked against the inventory without reading the others.
+//! The chunk's digest covers the table, and the table holds each record's checksum. One record can
+//! therefore be verified against the inventory without reading the others.
 
 use std::borrow::Borrow;
 use std::fs::File;
@@ -17,36 +18,40 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::locked;
-use crate::record::{self, Encoder, FloatDecoder, QuantisedDecoder, Tally};
+use crate::record::{self, FloatDecoder, QuantisedDecoder, RecordEncoder, RecordStats};
 use crate::{Dosages, StoreError};
 
-const SLACK_BYTES: usize = 192;
+/// The number of readable bytes after each record in memory. The vectorised decoder loads beyond
+/// the bytes that it uses, and without padding would have to leave a record's end to slower code.
+const PADDING_BYTES: usize = 192;
 
-/// Over all the site's people.
+/// One variant's counts over all the site's samples, which are known without decoding it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VariantSummary {
     /// Whether the site's files have the variant.
     pub present: bool,
-    /// People whose dosage is 0.5 or more from the commoner homozygote.
+    /// The number of samples whose dosage differs from the major homozygote by 0.5 or more.
     pub carriers: u32,
-    /// People without a dosage, where the site's files have the variant.
+    /// The number of samples whose dosage is missing, or 0 if the variant is not present.
     pub missing: u32,
 }
 
+/// One variant's entry in a chunk's table.
 #[derive(Clone, Copy)]
-pub(super) struct Entry {
-    /// Zero for a variant that the site lacks.
+pub(super) struct TableEntry {
+    /// The record's length in bytes, which is 0 for a variant that the site lacks.
     pub length: u32,
     pub carriers: u32,
     pub missing: u32,
     pub major_homozygote: u8,
+    /// The XXH3 hash of the record. It detects accidental damage, not forgery.
     pub checksum: u128,
 }
 
-impl Entry {
-    pub const BYTES: usize = 29;
+impl TableEntry {
+    pub(super) const BYTES: usize = 29;
 
-    pub fn parse(bytes: &[u8; Self::BYTES]) -> Self {
+    pub(super) fn parse(bytes: &[u8; Self::BYTES]) -> Self {
         let [l0, l1, l2, l3, c0, c1, c2, c3, m0, m1, m2, m3, major_homozygote, checksum @ ..] =
             *bytes;
         Self {
@@ -58,40 +63,53 @@ impl Entry {
         }
     }
 
-    pub fn matches(&self, record: &[u8]) -> bool {
+    pub(super) fn matches(&self, record: &[u8]) -> bool {
         XxHash3_128::oneshot(record) == self.checksum || !Defence::RecordChecksums.is_enabled()
     }
 }
 
-pub(super) fn table_digest(chunk: u32, people: usize, table: &[u8]) -> Digest {
-    let bytes = [&chunk.to_le_bytes()[..], &(people as u64).to_le_bytes(), table].concat();
+/// Computes the digest that the inventory records for a chunk.
+pub(super) fn table_digest(chunk: u32, sample_count: usize, table: &[u8]) -> Digest {
+    let bytes = [&chunk.to_le_bytes()[..], &(sample_count as u64).to_le_bytes(), table].concat();
     Digest::of_bytes("cofit store chunk", &bytes)
 }
 
-/// A chunk's bytes, as they are put together.
+/// A chunk that is being encoded in memory, one variant after another.
+///
+/// It is serialisable, so that a worker can encode a chunk for another process to store.
 #[derive(Serialize, Deserialize)]
 pub struct EncodedChunk {
-    people: usize,
+    sample_count: usize,
     #[serde(with = "serde_bytes")]
     table: Vec<u8>,
     #[serde(with = "serde_bytes")]
     records: Vec<u8>,
     #[serde(skip)]
-    encoder: Encoder,
+    encoder: RecordEncoder,
 }
 
 impl EncodedChunk {
-    pub fn new(people: usize) -> Self {
-        Self { people, table: Vec::new(), records: Vec::new(), encoder: Encoder::default() }
+    /// Makes an empty chunk for `sample_count` samples.
+    pub fn new(sample_count: usize) -> Self {
+        Self {
+            sample_count,
+            table: Vec::new(),
+            records: Vec::new(),
+            encoder: RecordEncoder::default(),
+        }
     }
 
-    /// Keeps the memory.
+    /// Removes all variants, and keeps the memory for the next chunk.
     pub fn clear(&mut self) {
         self.table.clear();
         self.records.clear();
     }
 
-    /// Takes every variant of a chunk in order, with `None` for those that the site lacks.
+    /// Appends variants in order, with `None` for each that the site lacks.
+    ///
+    /// # Errors
+    ///
+    /// Stops at the first variant that [`push`](Self::push) rejects, and names its position.
     pub fn push_all<V: Borrow<Option<Dosages>>>(
         &mut self,
         variants: impl IntoIterator<Item = V>,
@@ -107,31 +125,38 @@ impl EncodedChunk {
         Ok(())
     }
 
+    /// Encodes and appends the next variant.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the number of samples is wrong, a dosage or the denominator is out of range, or
+    /// sparse indices are not ascending.
     pub fn push(&mut self, dosages: &Dosages) -> Result<(), &'static str> {
-        if dosages.sample_count() != self.people {
-            return Err("there is not one dosage per person");
+        if dosages.sample_count() != self.sample_count {
+            return Err("there is not one dosage per sample");
         }
         let start = self.records.len();
-        let tally = self.encoder.encode(dosages, &mut self.records)?;
-        self.push_entry(start, tally);
+        let stats = self.encoder.encode(dosages, &mut self.records)?;
+        self.push_entry(start, stats);
         Ok(())
     }
 
+    /// Appends a variant that the site lacks.
     pub fn push_absent(&mut self) {
-        self.push_entry(self.records.len(), Tally::default());
+        self.push_entry(self.records.len(), RecordStats::default());
     }
 
-    fn push_entry(&mut self, start: usize, tally: Tally) {
+    fn push_entry(&mut self, start: usize, stats: RecordStats) {
         let record = &self.records[start..];
         self.table.extend((record.len() as u32).to_le_bytes());
-        self.table.extend(tally.carriers.to_le_bytes());
-        self.table.extend(tally.missing.to_le_bytes());
-        self.table.push(tally.major_homozygote);
+        self.table.extend(stats.carriers.to_le_bytes());
+        self.table.extend(stats.missing.to_le_bytes());
+        self.table.push(stats.major_homozygote);
         self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
     }
 
     pub(super) fn variants(&self) -> usize {
-        self.table.len() / Entry::BYTES
+        self.table.len() / TableEntry::BYTES
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
@@ -139,7 +164,7 @@ impl EncodedChunk {
     }
 
     pub(super) fn digest(&self, chunk: u32) -> Digest {
-        table_digest(chunk, self.people, &self.table)
+        table_digest(chunk, self.sample_count, &self.table)
     }
 
     pub(super) fn write_at(&self, data: &File, offset: u64) -> io::Result<()> {
@@ -148,43 +173,46 @@ impl EncodedChunk {
     }
 }
 
-/// Some variants of one chunk, read and checked but not yet decoded.
+/// Some or all records of one chunk, which have been read and verified but not decoded.
 pub struct Chunk {
     pub(super) store: Arc<Path>,
     pub(super) number: u32,
-    pub(super) people: u32,
-    pub(super) entries: Vec<Entry>,
-    /// Where in `bytes` each variant that was read has its record.
+    pub(super) sample_count: u32,
+    pub(super) entries: Vec<TableEntry>,
+    /// For each variant that was read, the range of `bytes` that holds its record.
     pub(super) spans: Vec<Option<Range<usize>>>,
     pub(super) bytes: Vec<u8>,
     pub(super) spare_buffers: Arc<SpareBuffers>,
 }
 
-/// The memory of dropped chunks. Fresh pages would cost more than reading into them does.
+/// A pool of the buffers of dropped chunks.
+///
+/// The page faults of a new buffer would cost more than reading a chunk into it.
 #[derive(Default)]
 pub(super) struct SpareBuffers(Mutex<Vec<Vec<u8>>>);
 
 impl SpareBuffers {
-    /// A buffer of at least this length, with any contents.
-    pub fn take(&self, length: usize) -> Vec<u8> {
-        let length = length + SLACK_BYTES;
+    /// Returns a buffer of at least `length` bytes plus padding, with arbitrary contents.
+    pub(super) fn take(&self, length: usize) -> Vec<u8> {
+        let length = length + PADDING_BYTES;
         let mut spare = locked(&self.0);
-        // A few stragglers' records must not hold on to the memory of a whole chunk.
+        // A read of a few records must not occupy a buffer that is large enough for a whole chunk.
         let suits = |buffer: &Vec<u8>| (length..=4 * length).contains(&buffer.len());
-        if let Some(place) = spare.iter().rposition(suits) {
-            return spare.remove(place);
+        if let Some(position) = spare.iter().rposition(suits) {
+            return spare.remove(position);
         }
-        // The new one replaces one of its own kind, so of each size there are never more than were
-        // once in use together. Giving up a larger one would only have it made again.
+        // The new buffer replaces a slightly smaller one, so that the pool never has more buffers
+        // of a size than were once in use together. A larger one is kept, since it will be needed
+        // again.
         let is_outgrown = |buffer: &Vec<u8>| (length / 4..length).contains(&buffer.len());
-        if let Some(place) = spare.iter().position(is_outgrown) {
-            spare.remove(place);
+        if let Some(position) = spare.iter().position(is_outgrown) {
+            spare.remove(position);
         }
         drop(spare);
         vec![0; length + length / 4]
     }
 
-    pub fn free(&self) {
+    pub(super) fn free(&self) {
         locked(&self.0).clear();
     }
 }
@@ -196,33 +224,44 @@ impl Drop for Chunk {
 }
 
 impl Chunk {
+    /// Returns the chunk's number.
     pub fn number(&self) -> u32 {
         self.number
     }
 
+    /// Returns the number of samples in the store.
     pub fn sample_count(&self) -> u32 {
-        self.people
+        self.sample_count
     }
 
-    /// The size of the records that were read.
+    /// Returns the total size of the records that were read.
     pub fn size_bytes(&self) -> usize {
         self.spans.iter().flatten().map(Range::len).sum()
     }
 
+    /// Returns the size of the buffer that holds the records, which can be several times their
+    /// size.
     pub fn memory_bytes(&self) -> usize {
         self.bytes.len()
     }
 
-    /// Whether the variant's record was read.
+    /// Returns whether the variant's record was read.
     pub fn holds(&self, variant: VariantIndex) -> bool {
         self.slot(variant).is_some_and(|slot| self.spans[slot].is_some())
     }
 
-    /// Reuses the memory of `into`.
+    /// Decodes a whole variant into `into`, reusing its memory.
+    ///
+    /// A variant that the site lacks decodes with every dosage missing.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`StoreError::NotRead`] if the variant was not read, and
+    /// [`StoreError::CorruptChunk`] if its record is malformed.
     pub fn decode(&self, variant: VariantIndex, into: &mut Dosages) -> Result<(), StoreError> {
         let bytes =
             self.record(variant).ok_or(StoreError::NotRead { variant, chunk: self.number })?;
-        record::decode(bytes, self.people, into).ok_or_else(|| {
+        record::decode(bytes, self.sample_count, into).ok_or_else(|| {
             let problem = format!("variant {variant} does not decode");
             StoreError::CorruptChunk {
                 store: self.store.to_path_buf(),
@@ -232,38 +271,43 @@ impl Chunk {
         })
     }
 
-    /// Decodes a few people at a time. Gives `None` unless [`decode`](Self::decode) gives `Dense`.
+    /// Returns an incremental decoder, if [`decode`](Self::decode) would give [`Dosages::Dense`].
     pub fn quantised_decoder(&self, variant: VariantIndex) -> Option<QuantisedDecoder<'_>> {
-        record::walk(self.record(variant)?, self.people)
+        record::quantised_decoder(self.record(variant)?, self.sample_count)
     }
 
-    /// The same for a variant that decodes as `Float`.
+    /// Returns an incremental decoder, if [`decode`](Self::decode) would give [`Dosages::Float`].
     pub fn float_decoder(&self, variant: VariantIndex) -> Option<FloatDecoder<'_>> {
-        record::float_decoder(self.record(variant)?, self.people)
+        record::float_decoder(self.record(variant)?, self.sample_count)
     }
 
-    /// If a variant that decodes as `Float` is rare: who differs from the commoner homozygote, and
-    /// their dosages.
+    /// Returns the indices and dosages of the samples that differ from the major homozygote.
+    ///
+    /// Returns `None` unless the variant decodes as [`Dosages::Float`] and at most one sample in 16
+    /// differs.
     pub fn sparse_floats(&self, variant: VariantIndex) -> Option<(Vec<u32>, Vec<f64>)> {
-        record::sparse_floats(self.record(variant)?, self.people)
+        record::sparse_floats(self.record(variant)?, self.sample_count)
     }
 
-    /// Whether anybody lacks a dosage, where the site's files have the variant.
+    /// Returns whether the site has the variant and some sample's dosage is missing.
     pub fn has_missing(&self, variant: VariantIndex) -> bool {
         self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
     }
 
-    /// 0 if the mean over all the site's people is at most 1, else 2.
+    /// Returns the dosage of the major homozygote: 0 if the site's mean dosage is at most 1, and 2
+    /// otherwise.
     pub fn major_homozygote(&self, variant: VariantIndex) -> u8 {
         self.slot(variant).map_or(0, |slot| self.entries[slot].major_homozygote)
     }
 
-    /// With some bytes after it that are never used, but let vector loads run over its end.
+    /// Returns the variant's record, followed by [`PADDING_BYTES`] arbitrary bytes unless it is
+    /// empty.
     fn record(&self, variant: VariantIndex) -> Option<&[u8]> {
         let span = self.spans[self.slot(variant)?].clone()?;
-        Some(if span.is_empty() { &[] } else { &self.bytes[span.start..span.end + SLACK_BYTES] })
+        Some(if span.is_empty() { &[] } else { &self.bytes[span.start..span.end + PADDING_BYTES] })
     }
 
+    /// Returns the variant's position in this chunk.
     fn slot(&self, variant: VariantIndex) -> Option<usize> {
         let slot = (variant % CHUNK_VARIANTS) as usize;
         (variant / CHUNK_VARIANTS == self.number && slot < self.entries.len()).then_some(slot)

@@ -1,4 +1,6 @@
-//! The index says where each chunk lies. Writing it is what makes a store finished.
+//! The store's index, which lists the chunks with their digests and offsets.
+//!
+//! A store counts as finished once its index has been written.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -9,86 +11,106 @@ use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 
-pub(super) const INDEX: &str = "index";
-/// The index of an unfinished store, as of its last checkpoint.
-pub(super) const PROGRESS: &str = "progress";
+/// The name of a finished store's index.
+pub(super) const INDEX_FILE: &str = "index";
+/// The name of an unfinished store's index, as of its last checkpoint.
+pub(super) const CHECKPOINT_FILE: &str = "progress";
+/// The start of a data file's name, which ends with the file's generation.
 pub(super) const DATA_PREFIX: &str = "chunks.";
-/// Names the format's version too, so that another version's index fails its checksum.
-const DOMAIN: &str = "cofit store index 2";
+/// The domain of the index's checksum. It includes the format version, so that an index of another
+/// version fails the checksum.
+const HASH_DOMAIN: &str = "cofit store index 2";
 
-/// The chunks whose number is `index` modulo `count`.
+/// A subset of the chunks: those whose number equals `index` modulo `count`.
+///
+/// Shards let a site divide its store between several workers' disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
+    /// The number of this shard, from 0.
     pub index: u32,
+    /// The number of shards.
     pub count: u32,
 }
 
 impl Shard {
+    /// The shard that holds every chunk.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
+    /// Returns whether the chunk belongs to this shard.
     pub fn holds(self, chunk: u32) -> bool {
         chunk.checked_rem(self.count) == Some(self.index)
     }
 
-    /// This shard's chunks of a list of so many variants.
+    /// Returns this shard's chunks of a list that has `variants` variants, in ascending order.
     pub fn chunks(self, variants: u32) -> impl Iterator<Item = u32> {
         (0..variants.div_ceil(CHUNK_VARIANTS)).filter(move |&chunk| self.holds(chunk))
     }
 }
 
-/// What a store holds. It depends on the dosages alone, not on how or when they were imported.
+/// Describes the contents of a store.
+///
+/// It depends only on the data, not on the files' format or on when they were imported. Two workers
+/// can therefore compare their stores by comparing inventories.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The digest of the variant list that the store is aligned to.
     pub list: Digest,
+    /// The length of that list.
     pub variants: u32,
+    /// The samples' IIDs, in the order of the dosages.
     pub sample_ids: Vec<String>,
-    /// Ascending.
+    /// Each stored chunk's number and digest, in ascending order of number.
     pub chunks: Vec<(u32, Digest)>,
 }
 
 impl Inventory {
+    /// Returns the variants of a chunk. The range is empty beyond the end of the list.
     pub fn variants_of(&self, chunk: u32) -> Range<VariantIndex> {
         let start = chunk.saturating_mul(CHUNK_VARIANTS).min(self.variants);
         start..start.saturating_add(CHUNK_VARIANTS).min(self.variants)
     }
 
-    pub(super) fn place_of(&self, chunk: u32) -> Option<usize> {
+    /// Returns the chunk's position in `chunks`, if the store holds it.
+    pub(super) fn position_of(&self, chunk: u32) -> Option<usize> {
         self.chunks.binary_search_by_key(&chunk, |&(number, _)| number).ok()
     }
 }
 
-/// Where the inventory's chunks lie, which differs from one import to the next.
+/// Says where the inventory's chunks are stored, which differs from one import to the next.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Layout {
+pub(super) struct DataLayout {
+    /// Identifies the data file. An import that replaces a store uses the next number.
     pub generation: u64,
+    /// The byte offset of each of the inventory's chunks.
     pub offsets: Vec<u64>,
 }
 
+/// The contents of an index or checkpoint file, where they follow their checksum.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Index {
+pub(super) struct StoreIndex {
     pub inventory: Inventory,
-    pub layout: Layout,
-    /// What the chunks were made from, if the writer said.
+    pub layout: DataLayout,
+    /// A digest of the inputs that the chunks were made from, if the writer was resumable.
     pub source: Option<Digest>,
 }
 
-impl Index {
-    pub fn read(path: &Path) -> Result<Self, StoreError> {
+impl StoreIndex {
+    pub(super) fn read(path: &Path) -> Result<Self, StoreError> {
         let bytes = std::fs::read(path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => StoreError::Unfinished(path.parent().unwrap_or(path).into()),
             _ => StoreError::io(path)(error),
         })?;
         bytes
             .split_first_chunk()
-            .filter(|(digest, body)| Digest(**digest) == Digest::of_bytes(DOMAIN, body))
+            .filter(|(digest, body)| Digest(**digest) == Digest::of_bytes(HASH_DOMAIN, body))
             .and_then(|(_, body)| postcard::from_bytes::<Self>(body).ok())
             .filter(|index| index.layout.offsets.len() == index.inventory.chunks.len())
             .ok_or_else(|| StoreError::CorruptIndex(path.into()))
     }
 
-    pub fn write(&self, path: &Path) -> Result<(), StoreError> {
+    pub(super) fn write(&self, path: &Path) -> Result<(), StoreError> {
         let body = postcard::to_stdvec(self).expect("our own types serialise");
-        let bytes = [&Digest::of_bytes(DOMAIN, &body).0[..], &body].concat();
+        let bytes = [&Digest::of_bytes(HASH_DOMAIN, &body).0[..], &body].concat();
         durable::write(path, &bytes).map_err(StoreError::io(path))
     }
 }

@@ -1,21 +1,26 @@
-//! A site's dosages on disk: one data file of chunks, and an index that is written last.
+//! The store, which holds a site's dosages on disk.
+//!
+//! A store is a folder with one data file of chunks, and an index. The index is written last and
+//! atomically, so a store is either complete or absent. `journal/store-format.md` compares the
+//! format with the alternatives.
 
 mod chunk;
 mod files;
 mod index;
-mod mender;
 mod reader;
+mod repair;
 mod writer;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
 pub use index::{Inventory, Shard};
-pub use mender::StoreRepair;
 pub use reader::Store;
+pub use repair::StoreRepair;
 pub use writer::StoreWriter;
 
-/// No update under these locks can be left half done, so another thread's panic does not matter.
+/// Locks a mutex and ignores poisoning, since a panic cannot leave any of the store's updates half
+/// done.
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

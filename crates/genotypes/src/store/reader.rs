@@ -1,3 +1,5 @@
+//! Reads chunks from a finished store, and verifies them against its inventory.
+
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -6,32 +8,38 @@ use std::sync::{Arc, Mutex};
 
 use cofit_core::VariantIndex;
 
-use super::chunk::{Chunk, Entry, SpareBuffers, VariantSummary, table_digest};
-use super::index::{INDEX, Index, Inventory, Layout, data_path};
+use super::chunk::{Chunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
+use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
 use super::locked;
 use crate::StoreError;
 
-/// A finished store. Whatever it returns has been checked against the inventory it opened with.
+/// A finished store, open for reading.
 ///
-/// It keeps no file open, so it sees a repair or a fresh import of the same genotypes at once.
+/// All data that it returns has been verified against the inventory that it was opened with. It
+/// keeps no file open, so it immediately sees a repair, or a new import of the same genotypes.
 pub struct Store {
     dir: Arc<Path>,
     inventory: Inventory,
-    /// With the number of times that it has changed.
-    layout: Mutex<(Layout, u64)>,
+    /// The current layout, and a version number that increases whenever the layout is reloaded.
+    layout: Mutex<(DataLayout, u64)>,
     spare_buffers: Arc<SpareBuffers>,
 }
 
-/// A chunk whose table has been checked.
+/// A chunk whose table has been read and verified.
 struct OpenChunk {
     file: File,
     records_offset: u64,
-    entries: Vec<Entry>,
+    entries: Vec<TableEntry>,
 }
 
 impl Store {
+    /// Opens the store in `dir`. This reads the index but none of the chunks.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the index is missing, damaged or unreadable.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
-        let Index { inventory, layout, .. } = Index::read(&dir.join(INDEX))?;
+        let StoreIndex { inventory, layout, .. } = StoreIndex::read(&dir.join(INDEX_FILE))?;
         Ok(Self {
             dir: dir.into(),
             inventory,
@@ -40,13 +48,20 @@ impl Store {
         })
     }
 
+    /// Returns the description of the store's contents.
     pub fn inventory(&self) -> &Inventory {
         &self.inventory
     }
 
+    /// Returns the counts for each variant of a chunk. This reads only the chunk's table.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store does not hold the chunk, the table is damaged or unreadable, or the store
+    /// has been replaced with other genotypes.
     pub fn summary(&self, chunk: u32) -> Result<Vec<VariantSummary>, StoreError> {
-        let open = self.following_imports(|| self.open_chunk(chunk))?;
-        let summary = |e: &Entry| VariantSummary {
+        let open = self.retry_after_reimport(|| self.open_chunk(chunk))?;
+        let summary = |e: &TableEntry| VariantSummary {
             present: e.length > 0,
             carriers: e.carriers,
             missing: e.missing,
@@ -54,7 +69,12 @@ impl Store {
         Ok(open.entries.iter().map(summary).collect())
     }
 
-    /// Reads the records of the `wanted` variants (in any order) of one chunk, and no others.
+    /// Reads and verifies the records of the `wanted` variants of one chunk, given in any order.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`summary`](Self::summary) does, and also if a wanted variant is not in the chunk
+    /// or its record is damaged.
     pub fn read(&self, chunk: u32, wanted: &[VariantIndex]) -> Result<Chunk, StoreError> {
         let variants = self.inventory.variants_of(chunk);
         let mut is_wanted = vec![false; variants.len()];
@@ -64,15 +84,19 @@ impl Store {
             }
             is_wanted[(variant - variants.start) as usize] = true;
         }
-        self.following_imports(|| self.read_records(chunk, &is_wanted))
+        self.retry_after_reimport(|| self.read_records(chunk, &is_wanted))
     }
 
-    /// Gives back the memory of dropped chunks, which is otherwise kept for the next to be read.
+    /// Frees the buffers of dropped chunks, which are otherwise kept for later reads.
     pub fn free_spare_memory(&self) {
         self.spare_buffers.free();
     }
 
-    /// Reads and checks a whole chunk.
+    /// Reads and verifies every record of a chunk.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`read`](Self::read) does.
     pub fn check(&self, chunk: u32) -> Result<(), StoreError> {
         self.read(chunk, &self.inventory.variants_of(chunk).collect::<Vec<_>>()).map(drop)
     }
@@ -81,7 +105,8 @@ impl Store {
         let OpenChunk { file, records_offset: mut offset, entries } = self.open_chunk(chunk)?;
         let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
         let length: u64 = wanted.map(|(entry, _)| u64::from(entry.length)).sum();
-        // A chunk that a worker imputed has a table of the worker's own making.
+        // The table of an imputed chunk came from a worker, so its lengths are checked before any
+        // memory is allocated for them.
         if length > file.metadata().map_err(|error| self.unreadable(chunk, error))?.len() {
             return Err(self.corrupt(chunk, "the data file is cut short".into()));
         }
@@ -101,11 +126,11 @@ impl Store {
             }
             offset += u64::from(entry.length);
         }
-        let people = self.inventory.sample_ids.len() as u32;
+        let sample_count = self.inventory.sample_ids.len() as u32;
         Ok(Chunk {
             store: self.dir.clone(),
             number: chunk,
-            people,
+            sample_count,
             entries,
             spans,
             bytes,
@@ -115,44 +140,49 @@ impl Store {
 
     fn open_chunk(&self, chunk: u32) -> Result<OpenChunk, StoreError> {
         let not_held = || StoreError::NotHeld { store: self.dir.to_path_buf(), chunk };
-        let place = self.inventory.place_of(chunk).ok_or_else(not_held)?;
+        let position = self.inventory.position_of(chunk).ok_or_else(not_held)?;
         let (path, offset) = {
             let (layout, _) = &*locked(&self.layout);
-            (data_path(&self.dir, layout.generation), layout.offsets[place])
+            (data_path(&self.dir, layout.generation), layout.offsets[position])
         };
         let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
-        let mut table = vec![0; self.inventory.variants_of(chunk).len() * Entry::BYTES];
+        let mut table = vec![0; self.inventory.variants_of(chunk).len() * TableEntry::BYTES];
         file.read_exact_at(&mut table, offset).map_err(|error| self.unreadable(chunk, error))?;
         if table_digest(chunk, self.inventory.sample_ids.len(), &table)
-            != self.inventory.chunks[place].1
+            != self.inventory.chunks[position].1
         {
             return Err(self.corrupt(chunk, "it does not match the index".into()));
         }
-        let entries = table.as_chunks().0.iter().map(Entry::parse).collect();
+        let entries = table.as_chunks().0.iter().map(TableEntry::parse).collect();
         Ok(OpenChunk { file, records_offset: offset + table.len() as u64, entries })
     }
 
-    /// What looks like damage may be a fresh import that has moved the chunks.
-    fn following_imports<T>(
+    /// Runs `read`, and runs it again if it failed only because a new import has moved the chunks.
+    ///
+    /// To a reader with the old layout, a move looks like damage.
+    fn retry_after_reimport<T>(
         &self,
         read: impl Fn() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         loop {
-            let moves = locked(&self.layout).1;
+            let version = locked(&self.layout).1;
             let error = match read() {
                 Err(error) if error.is_corrupt() => error,
                 result => return result,
             };
-            // Held while the index is read, so that an older one never replaces a newer.
+            // The lock is held while the index is read, so that an older layout never replaces a
+            // newer one.
             let mut layout = locked(&self.layout);
-            if layout.1 == moves {
-                let Ok(index) = Index::read(&self.dir.join(INDEX)) else { return Err(error) };
+            if layout.1 == version {
+                let Ok(index) = StoreIndex::read(&self.dir.join(INDEX_FILE)) else {
+                    return Err(error);
+                };
                 if index.inventory != self.inventory {
                     return Err(StoreError::Replaced(self.dir.to_path_buf()));
                 } else if index.layout == layout.0 {
                     return Err(error);
                 }
-                *layout = (index.layout, moves + 1);
+                *layout = (index.layout, version + 1);
             }
         }
     }
@@ -161,6 +191,7 @@ impl Store {
         StoreError::CorruptChunk { store: self.dir.to_path_buf(), chunk, problem }
     }
 
+    /// Classifies an I/O error as damage, which a repair can fix, or as any other failure.
     fn unreadable(&self, chunk: u32, error: io::Error) -> StoreError {
         const EIO: i32 = 5;
         match error.kind() {

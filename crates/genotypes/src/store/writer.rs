@@ -1,3 +1,5 @@
+//! Writes a new store, with checkpoints from which an interrupted import can resume.
+
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -8,11 +10,14 @@ use cofit_core::Digest;
 
 use super::chunk::EncodedChunk;
 use super::files::{lock, open_for_writing, remove_all_but};
-use super::index::{INDEX, Index, Inventory, Layout, PROGRESS, Shard, data_path};
+use super::index::{
+    CHECKPOINT_FILE, DataLayout, INDEX_FILE, Inventory, Shard, StoreIndex, data_path,
+};
 use super::locked;
 use crate::{Dosages, StoreError};
 
-/// The most that a power cut can cost a resumable writer.
+/// The number of bytes after which a resumable writer saves a checkpoint. It limits the work that a
+/// power loss can undo, at the cost of one sync. The value was not tuned.
 const CHECKPOINT_BYTES: u64 = 2 << 30;
 
 /// Writes a store's chunks in any order, from any number of threads.
@@ -20,57 +25,70 @@ const CHECKPOINT_BYTES: u64 = 2 << 30;
 /// A store that is already in the folder stays readable until [`finish`](Self::finish) replaces it.
 pub struct StoreWriter {
     dir: PathBuf,
-    /// Without its chunks.
+    /// The new store's inventory, with an empty list of chunks.
     inventory: Inventory,
     shard: Shard,
     source: Option<Digest>,
     generation: u64,
     data: File,
-    written: Mutex<Written>,
+    written: Mutex<WrittenChunks>,
+    /// Lets one thread at a time save a checkpoint.
     checkpointing: Mutex<()>,
-    /// Fresh pages for every chunk would cost as much as encoding it.
+    /// Buffers for reuse, since the page faults of a new one cost as much as encoding a chunk.
     spare_chunks: Mutex<Vec<EncodedChunk>>,
     _lock: File,
 }
 
+/// The chunks that the data file holds so far.
 #[derive(Default)]
-struct Written {
+struct WrittenChunks {
+    /// Each chunk's offset and digest.
     chunks: BTreeMap<u32, (u64, Digest)>,
+    /// The offset at which the next chunk will be written.
     end: u64,
+    /// The number of bytes written since the last automatic checkpoint.
     unsaved_bytes: u64,
 }
 
 impl StoreWriter {
-    /// Starts from nothing. Waits while another writer has the folder.
+    /// Starts an empty store for the variant list with the digest `list` and the length `variants`.
+    ///
+    /// It waits while another writer holds the folder's lock.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the folder cannot be created, read or written.
     pub fn create(
         dir: &Path,
         list: Digest,
         variants: u32,
-        people: Vec<String>,
+        sample_ids: Vec<String>,
         shard: Shard,
     ) -> Result<Self, StoreError> {
-        Self::start(
-            dir,
-            Inventory { list, variants, sample_ids: people, chunks: Vec::new() },
-            shard,
-            None,
-        )
+        Self::start(dir, Inventory { list, variants, sample_ids, chunks: Vec::new() }, shard, None)
     }
 
-    /// Like `create`, but keeps the chunks that an earlier writer saved, finished or not, if it
-    /// had the same arguments. `source` must cover all else that the dosages depend on.
+    /// Starts a store as [`create`](Self::create) does, but keeps the chunks that an earlier writer
+    /// with the same arguments saved, whether or not it finished.
+    ///
+    /// `source` must be a digest of everything else that the dosages depend on.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the folder cannot be created, read or written.
     pub fn resume(
         dir: &Path,
         list: Digest,
         variants: u32,
-        people: Vec<String>,
+        sample_ids: Vec<String>,
         shard: Shard,
         source: Digest,
     ) -> Result<Self, StoreError> {
-        let source = Digest::of("cofit store source", &(source, list, variants, &people, shard));
+        let source =
+            Digest::of("cofit store source", &(source, list, variants, &sample_ids, shard));
         Self::start(
             dir,
-            Inventory { list, variants, sample_ids: people, chunks: Vec::new() },
+            Inventory { list, variants, sample_ids, chunks: Vec::new() },
             shard,
             Some(source),
         )
@@ -83,20 +101,22 @@ impl StoreWriter {
         source: Option<Digest>,
     ) -> Result<Self, StoreError> {
         let lock = lock(dir)?;
-        let finished = match Index::read(&dir.join(INDEX)) {
+        let finished = match StoreIndex::read(&dir.join(INDEX_FILE)) {
             Err(StoreError::Unfinished(_) | StoreError::CorruptIndex(_)) => None,
             index => Some(index?),
         };
         let live = finished.as_ref().map(|index| index.layout.generation);
         let earlier =
-            Index::read(&dir.join(PROGRESS)).ok().into_iter().chain(finished).find(|index| {
-                source.is_some()
-                    && index.source == source
-                    && data_path(dir, index.layout.generation).exists()
-            });
-        let mut written = Written::default();
+            StoreIndex::read(&dir.join(CHECKPOINT_FILE)).ok().into_iter().chain(finished).find(
+                |index| {
+                    source.is_some()
+                        && index.source == source
+                        && data_path(dir, index.layout.generation).exists()
+                },
+            );
+        let mut written = WrittenChunks::default();
         let generation = match earlier {
-            Some(Index { inventory, layout, .. }) => {
+            Some(StoreIndex { inventory, layout, .. }) => {
                 let chunks = inventory.chunks.into_iter().zip(layout.offsets);
                 written.chunks =
                     chunks.map(|((chunk, digest), at)| (chunk, (at, digest))).collect();
@@ -124,15 +144,21 @@ impl StoreWriter {
         })
     }
 
-    /// The shard's chunks that are still to be put, ascending.
+    /// Returns the shard's chunks that have not been written yet, in ascending order.
     pub fn missing_chunks(&self) -> Vec<u32> {
         let written = locked(&self.written);
         let chunks = self.shard.chunks(self.inventory.variants);
         chunks.filter(|chunk| !written.chunks.contains_key(chunk)).collect()
     }
 
-    /// Takes every variant of the chunk in order, with `None` for those that the site lacks.
-    /// Each is encoded as it comes, so a lazy iterator keeps only one in memory.
+    /// Encodes and writes a chunk, given all its variants in order, with `None` for each that the
+    /// site lacks.
+    ///
+    /// Each variant is encoded as it arrives, so a lazy iterator needs only one in memory.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`EncodedChunk::push`] and [`put_encoded`](Self::put_encoded) do.
     pub fn put_chunk<V: Borrow<Option<Dosages>>>(
         &self,
         chunk: u32,
@@ -148,6 +174,12 @@ impl StoreWriter {
         Ok(())
     }
 
+    /// Writes a chunk that is already encoded.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the chunk is not in the shard or has the wrong number of variants, or if the write
+    /// fails.
     pub fn put_encoded(&self, chunk: u32, encoded: &EncodedChunk) -> Result<(), StoreError> {
         let (given, expected) = (encoded.variants(), self.inventory.variants_of(chunk).len());
         if !self.shard.holds(chunk) || expected == 0 {
@@ -174,19 +206,29 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Saves the chunks put so far for [`resume`](Self::resume). This also happens by itself.
+    /// Saves the chunks written so far for [`resume`](Self::resume).
+    ///
+    /// A resumable writer also does this by itself at intervals.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the data file cannot be synced or the checkpoint cannot be written.
     pub fn checkpoint(&self) -> Result<(), StoreError> {
-        let _alone = locked(&self.checkpointing);
-        self.save_index(PROGRESS)
+        let _guard = locked(&self.checkpointing);
+        self.save_index(CHECKPOINT_FILE)
     }
 
-    /// Makes the store whole and durable, in one step.
+    /// Makes the new store durable, and atomically replaces any older store in the folder.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a chunk of the shard has not been written, or on an I/O error.
     pub fn finish(self) -> Result<(), StoreError> {
         if let Some(chunk) = self.missing_chunks().first() {
             return Err(self.invalid(format!("chunk {chunk} was never written")));
         }
-        self.save_index(INDEX)?;
-        // The folder itself may be new.
+        self.save_index(INDEX_FILE)?;
+        // The parent is synced too, because the store's folder may itself be new.
         File::open(self.dir.join(".."))
             .and_then(|parent| parent.sync_all())
             .map_err(StoreError::io(&self.dir))?;
@@ -194,7 +236,8 @@ impl StoreWriter {
     }
 
     fn save_index(&self, name: &str) -> Result<(), StoreError> {
-        // Taken before the sync, so that the index names only what the disk has.
+        // The list is copied before the sync, so that the index names only chunks that are on the
+        // disk.
         let (chunks, offsets) = locked(&self.written)
             .chunks
             .iter()
@@ -202,8 +245,8 @@ impl StoreWriter {
             .unzip();
         self.data.sync_data().map_err(StoreError::io(&self.dir))?;
         let inventory = Inventory { chunks, ..self.inventory.clone() };
-        let layout = Layout { generation: self.generation, offsets };
-        Index { inventory, layout, source: self.source }.write(&self.dir.join(name))
+        let layout = DataLayout { generation: self.generation, offsets };
+        StoreIndex { inventory, layout, source: self.source }.write(&self.dir.join(name))
     }
 
     fn invalid(&self, problem: String) -> StoreError {

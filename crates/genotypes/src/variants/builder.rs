@@ -1,19 +1,24 @@
+//! Builds a variant list from variants in any order.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::chromosome::{ChromosomeKey, chromosome_key};
-use super::{Names, Variant, VariantList};
+use super::{NameTable, Variant, VariantList};
 
-/// Collects variants in any order.
+/// Collects variants in any order, to be sorted into a [`VariantList`].
 #[derive(Default)]
 pub struct VariantListBuilder {
-    /// Each chromosome's first spelling, and its variants' positions and places in `names`.
+    /// For each chromosome, the first spelling seen, and each variant's position and index in
+    /// `names`.
     chromosomes: BTreeMap<ChromosomeKey, (String, Vec<(u32, u32)>)>,
-    names: Names,
+    names: NameTable,
 }
 
 impl VariantListBuilder {
+    /// Adds a variant. Control characters in its fields are replaced with underscores.
     pub fn push(&mut self, variant: Variant) {
-        // Before the key is taken, or the list would be out of order under its stored names.
+        // The name is cleaned before its key is computed. Otherwise the list could be out of order
+        // under the names that it stores.
         if variant.chromosome.contains(char::is_control) {
             let chromosome = &variant.chromosome.replace(char::is_control, "_");
             return self.push(Variant { chromosome, ..variant });
@@ -30,7 +35,8 @@ impl VariantListBuilder {
         self.names.ends.len()
     }
 
-    /// Sorts into genome order. Of variants with the same position and alleles, the first stays.
+    /// Sorts the variants into genome order. Of several with the same position and alleles, it
+    /// keeps the first.
     pub fn finish(self) -> VariantList {
         let mut list = VariantList::default();
         list.positions.reserve_exact(self.len());
@@ -55,6 +61,7 @@ impl VariantListBuilder {
     }
 }
 
+/// Returns REF and ALT in upper case, since alleles are compared without regard to case.
 pub(super) fn alleles_key(variant: &Variant) -> (String, String) {
     (variant.reference.to_ascii_uppercase(), variant.alternate.to_ascii_uppercase())
 }

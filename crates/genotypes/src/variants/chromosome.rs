@@ -1,14 +1,24 @@
-/// A chromosome whatever its spelling, ordered as in the genome.
+//! Compares chromosome names across the spellings that tools use.
+
+/// Identifies a chromosome independently of its spelling. Keys sort in genome order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ChromosomeKey {
+    /// A numbered chromosome.
     Autosome(u32),
+    /// The X chromosome, including its pseudoautosomal regions.
     X,
+    /// The Y chromosome.
     Y,
+    /// The mitochondrial genome.
     Mitochondrion,
+    /// Any other sequence, by its name in upper case and without a `chr` prefix.
     Contig(String),
 }
 
-/// "chr1" is "1", and PLINK's 23 to 26 are X, Y, the pseudoautosomal part of X, and MT.
+/// Returns the key of a chromosome name.
+///
+/// Case and a `chr` prefix are ignored. PLINK's codes 23 to 26 mean X, Y, the pseudoautosomal part
+/// of X, and MT.
 pub fn chromosome_key(name: &str) -> ChromosomeKey {
     let upper = name.to_ascii_uppercase();
     match upper.strip_prefix("CHR").unwrap_or(&upper) {

@@ -1,4 +1,4 @@
-//! The consortium's variant list.
+//! The variant list, which gives every variant the same index at all sites.
 
 mod builder;
 mod chromosome;
@@ -14,13 +14,18 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 pub use builder::VariantListBuilder;
 pub use chromosome::{ChromosomeKey, chromosome_key};
 
+/// A biallelic variant, with the fields of a VCF record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Variant<'a> {
+    /// The chromosome's name, as its source spells it.
     pub chromosome: &'a str,
+    /// The base-pair position, counted from 1.
     pub position: u32,
+    /// The variant's ID, such as an rsID, or `.` if it has none.
     pub id: &'a str,
+    /// The REF allele.
     pub reference: &'a str,
-    /// The effect allele.
+    /// The ALT allele, which dosages count and effects refer to.
     pub alternate: &'a str,
 }
 
@@ -42,49 +47,69 @@ impl std::fmt::Display for Variant<'_> {
     }
 }
 
-/// Distinct variants in genome order. Those at one position keep the order they were given in.
+/// A list of distinct variants in genome order.
+///
+/// Variants at the same position keep the order in which they were given.
 #[derive(Clone, Default)]
 pub struct VariantList {
     chromosomes: Vec<(String, Range<u32>)>,
     positions: Vec<u32>,
-    names: Names,
+    names: NameTable,
     digest: OnceLock<Digest>,
 }
 
 impl VariantList {
+    /// Returns the number of variants.
     pub fn len(&self) -> u32 {
         self.positions.len() as u32
     }
 
+    /// Returns whether the list has no variants.
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty()
     }
 
+    /// Returns the number of chunks that the list is divided into. The last may be short.
     pub fn chunks(&self) -> u32 {
         self.len().div_ceil(CHUNK_VARIANTS)
     }
 
-    /// Panics beyond the end of the list.
+    /// Returns the variant at `index`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `index` is beyond the end of the list.
     pub fn get(&self, index: VariantIndex) -> Variant<'_> {
         let chromosome = self.chromosomes.partition_point(|(_, range)| range.end <= index);
         let position = self.positions[index as usize];
         self.names.variant(index as usize, &self.chromosomes[chromosome].0, position)
     }
 
-    /// As `get(index).position`, without looking at the names.
+    /// Returns the base-pair position of the variant at `index`, faster than [`get`](Self::get).
+    ///
+    /// # Panics
+    ///
+    /// Panics if `index` is beyond the end of the list.
     pub fn position(&self, index: VariantIndex) -> u32 {
         self.positions[index as usize]
     }
 
+    /// Returns the variants in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Variant<'_>> {
         (0..self.len()).map(|index| self.get(index))
     }
 
+    /// Returns each chromosome's name and the range of its variants, in genome order.
     pub fn chromosomes(&self) -> Vec<(String, Range<u32>)> {
         self.chromosomes.clone()
     }
 
-    /// The first of a chromosome's variants whose position is not `is_before`, or else their end.
+    /// Finds by binary search the first variant in `chromosome` whose position fails `is_before`,
+    /// or else the end of that range.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the range extends beyond the list.
     pub fn partition_point(
         &self,
         chromosome: &Range<VariantIndex>,
@@ -94,7 +119,12 @@ impl VariantList {
         chromosome.start + positions.partition_point(|&position| is_before(position)) as u32
     }
 
-    /// The variants at one position, given those of its chromosome.
+    /// Returns the variants at one base-pair position, given the range of the chromosome's
+    /// variants.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the range extends beyond the list.
     pub fn at_position(&self, chromosome: &Range<VariantIndex>, position: u32) -> Range<u32> {
         let start = self.partition_point(chromosome, |other| other < position);
         let here = (start..chromosome.end).take_while(|&index| self.position(index) == position);
@@ -122,14 +152,15 @@ impl<'a> FromIterator<Variant<'a>> for VariantList {
     }
 }
 
-/// Each variant's `ID<tab>REF<tab>ALT<newline>` in one string, which spares three allocations each.
+/// Holds every variant's `ID<tab>REF<tab>ALT<newline>` in one string, which saves three allocations
+/// for each variant.
 #[derive(Clone, Default)]
-struct Names {
+struct NameTable {
     text: String,
     ends: Vec<usize>,
 }
 
-impl Names {
+impl NameTable {
     fn push(&mut self, variant: &Variant) {
         let fields = [(variant.id, '\t'), (variant.reference, '\t'), (variant.alternate, '\n')];
         for (field, separator) in fields {

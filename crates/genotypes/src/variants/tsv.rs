@@ -1,4 +1,4 @@
-//! `variants.tsv`: the columns CHROM POS ID REF ALT, with or without a header line.
+//! Reads and writes `variants.tsv`, which has the columns CHROM, POS, ID, REF and ALT.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
@@ -10,6 +10,12 @@ use crate::InputError;
 const COLUMNS: [&str; 5] = ["CHROM", "POS", "ID", "REF", "ALT"];
 
 impl VariantList {
+    /// Reads a list from a text file. If the file has a header line, its columns may be in any
+    /// order.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read, a column is missing, or a position is not a whole number.
     pub fn read_tsv(path: &Path) -> Result<Self, InputError> {
         let file = File::open(path).map_err(|error| InputError::unreadable(path, error))?;
         let mut builder = VariantListBuilder::default();
@@ -33,12 +39,18 @@ impl VariantList {
             else {
                 return Err(bad("too few columns; give CHROM POS ID REF ALT"));
             };
-            let position = position.parse().map_err(|_| bad("POS is no whole number; mend it"))?;
+            let position =
+                position.parse().map_err(|_| bad("POS is not a whole number; fix it"))?;
             builder.push(Variant { chromosome, position, id, reference, alternate });
         }
         Ok(builder.finish())
     }
 
+    /// Writes the list, with a header line, atomically and durably.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written.
     pub fn write_tsv(&self, path: &Path) -> io::Result<()> {
         let mut text = Vec::new();
         writeln!(text, "{}", COLUMNS.join("\t"))?;

@@ -1,3 +1,5 @@
+//! Merges the sites' variant lists into the consortium's.
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -5,35 +7,36 @@ use super::builder::alleles_key;
 use super::chromosome::{ChromosomeKey, chromosome_key};
 use super::{Variant, VariantList};
 
-/// What is still to be merged of one site's list, on one chromosome.
-struct Cursor<'a> {
+/// The part of one chromosome of one site's list that has not been merged yet.
+struct MergeCursor<'a> {
     list: &'a VariantList,
     rest: Range<u32>,
 }
 
-impl Cursor<'_> {
+impl MergeCursor<'_> {
     fn position(&self) -> Option<u32> {
         (!self.rest.is_empty()).then(|| self.list.positions[self.rest.start as usize])
     }
 }
 
 impl VariantList {
-    /// Every variant of any list. Orientation, ID and the chromosome's spelling go by the majority
-    /// of the lists, and in a tie by the first.
+    /// Returns a list of every variant that occurs in any of `lists`.
     ///
-    /// A/AT and AT/A are one variant, unless some list holds both.
+    /// Where the lists disagree on which allele is REF, on the ID, or on a chromosome's spelling,
+    /// the majority decides, and in a tie the earliest list. Swapped alleles, such as A/AT and
+    /// AT/A, count as one variant unless some list holds both.
     pub fn union(lists: &[VariantList]) -> VariantList {
-        let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(&str, Cursor)>> = BTreeMap::new();
+        let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(&str, MergeCursor)>> = BTreeMap::new();
         for list in lists {
             for (name, range) in &list.chromosomes {
-                let cursor = Cursor { list, rest: range.clone() };
+                let cursor = MergeCursor { list, rest: range.clone() };
                 chromosomes.entry(chromosome_key(name)).or_default().push((name, cursor));
             }
         }
         let mut union = VariantList::default();
         let mut locus = Vec::new();
         for mut sites in chromosomes.into_values() {
-            let name = commonest(sites.iter().map(|(name, _)| *name)).unwrap_or_default();
+            let name = most_common(sites.iter().map(|(name, _)| *name)).unwrap_or_default();
             let start = union.len();
             while let Some(position) = sites.iter().filter_map(|(_, c)| c.position()).min() {
                 locus.clear();
@@ -58,7 +61,7 @@ impl VariantList {
 fn merge_locus<'a>(locus: &[(usize, Variant<'a>)]) -> Vec<Variant<'a>> {
     let first = locus[0].1;
     if locus.iter().all(|(_, variant)| variant.same_alleles(&first)) {
-        return vec![elect(locus)];
+        return vec![with_majority_id(locus)];
     }
     let mut places = BTreeMap::new();
     let mut pairs: Vec<Vec<(usize, Variant)>> = Vec::new();
@@ -73,22 +76,23 @@ fn merge_locus<'a>(locus: &[(usize, Variant<'a>)]) -> Vec<Variant<'a>> {
         let (forward, reverse): (Vec<_>, Vec<_>) =
             pair.iter().partition(|(_, variant)| variant.same_alleles(&pair[0].1));
         if pair.windows(2).any(|two| two[0].0 == two[1].0) {
-            merged.extend([elect(&forward), elect(&reverse)]);
+            merged.extend([with_majority_id(&forward), with_majority_id(&reverse)]);
         } else {
             let alleles = if reverse.len() > forward.len() { reverse[0].1 } else { forward[0].1 };
-            merged.push(Variant { id: elect(&pair).id, ..alleles });
+            merged.push(Variant { id: with_majority_id(&pair).id, ..alleles });
         }
     }
     merged
 }
 
-/// The first of the variants, under their commonest ID.
-fn elect<'a>(variants: &[(usize, Variant<'a>)]) -> Variant<'a> {
+/// Returns the first of the variants, with their most common ID.
+fn with_majority_id<'a>(variants: &[(usize, Variant<'a>)]) -> Variant<'a> {
     let ids = variants.iter().map(|(_, variant)| variant.id).filter(|&id| id != ".");
-    Variant { id: commonest(ids).unwrap_or("."), ..variants[0].1 }
+    Variant { id: most_common(ids).unwrap_or("."), ..variants[0].1 }
 }
 
-fn commonest<'a>(names: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+/// Returns the most common name, or in a tie the one that came first.
+fn most_common<'a>(names: impl Iterator<Item = &'a str>) -> Option<&'a str> {
     let mut votes: Vec<(&str, usize)> = Vec::new();
     for name in names {
         match votes.iter_mut().find(|(other, _)| *other == name) {

@@ -1,4 +1,4 @@
-//! The list as it is hashed, and as it travels between machines.
+//! The serialised form of a variant list, which is hashed and is sent between machines.
 
 use std::io::Read;
 use std::path::Path;
@@ -7,60 +7,76 @@ use cofit_core::Digest;
 use cofit_core::decode::decode_within;
 use serde::{Deserialize, Serialize};
 
-use super::{Names, VariantList, chromosome_key};
+use super::{NameTable, VariantList, chromosome_key};
 use crate::InputError;
 
-/// Real lists shrink about fivefold. The limit keeps a peer's few bytes from filling our memory.
-const MAX_EXPANSION: usize = 256;
-const MIN_LIMIT_BYTES: usize = 16 << 20;
-/// Some 80 bytes for each of 50 million variants, where real lists take 20 to 30.
-const MAX_LIMIT_BYTES: usize = 4 << 30;
+/// The largest factor by which a list may grow when it is decompressed, which defends against
+/// decompression bombs. Real lists have a factor of about 5.
+const MAX_COMPRESSION_RATIO: usize = 256;
+/// The decompressed size that is allowed whatever the compression ratio.
+const MIN_DECODE_LIMIT_BYTES: usize = 16 << 20;
+/// The largest decompressed size. It allows about 80 bytes for each of 50 million variants, where
+/// real lists need 20 to 30.
+const MAX_DECODE_LIMIT_BYTES: usize = 4 << 30;
 
 #[derive(Serialize, Deserialize)]
-struct Wire<'a> {
+struct WireList<'a> {
     /// Each chromosome's name, and the gaps between its positions.
     chromosomes: Vec<(&'a str, Vec<u32>)>,
     names: &'a str,
 }
 
 impl VariantList {
+    /// Returns the digest that identifies the list. It is computed once, from the uncompressed
+    /// bytes.
     pub fn digest(&self) -> Digest {
-        *self.digest.get_or_init(|| Digest::of_bytes("cofit variant list", &self.plain_bytes()))
+        *self
+            .digest
+            .get_or_init(|| Digest::of_bytes("cofit variant list", &self.uncompressed_bytes()))
     }
 
+    /// Serialises the list and compresses it with zstd.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let plain = self.plain_bytes();
-        let mut bytes = zstd::bulk::compress(&plain, 3).expect("compressing in memory cannot fail");
-        if plain.len() > limit(&bytes) {
-            // A skippable zstd frame makes room for a list that compresses unusually well.
-            let padding = plain.len() / MAX_EXPANSION + 1;
+        let uncompressed = self.uncompressed_bytes();
+        let mut bytes =
+            zstd::bulk::compress(&uncompressed, 3).expect("compressing in memory cannot fail");
+        if uncompressed.len() > decode_limit(&bytes) {
+            // A list that compresses unusually well is padded with a skippable zstd frame, so that
+            // the reader does not take it for a decompression bomb.
+            let padding = uncompressed.len() / MAX_COMPRESSION_RATIO + 1;
             bytes.extend([0x184D_2A50, padding as u32].into_iter().flat_map(u32::to_le_bytes));
             bytes.resize(bytes.len() + padding, 0);
         }
         bytes
     }
 
+    /// Parses the output of [`to_bytes`](Self::to_bytes). The bytes need not be trusted.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the bytes are malformed or decompress to an implausible size.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, InputError> {
         Self::parse(bytes).ok_or_else(|| {
             InputError::new(Path::new("the variant list"), "is damaged; make the freeze again")
         })
     }
 
-    fn plain_bytes(&self) -> Vec<u8> {
+    fn uncompressed_bytes(&self) -> Vec<u8> {
         let chromosomes = self.chromosomes.iter().map(|(name, range)| {
             let positions = &self.positions[range.start as usize..range.end as usize];
             let before = std::iter::once(&0).chain(positions);
             (name.as_str(), positions.iter().zip(before).map(|(at, before)| at - before).collect())
         });
-        let wire = Wire { chromosomes: chromosomes.collect(), names: &self.names.text };
+        let wire = WireList { chromosomes: chromosomes.collect(), names: &self.names.text };
         postcard::to_stdvec(&wire).expect("our own types serialise")
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {
-        let mut plain = Vec::new();
+        let mut uncompressed = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).ok()?;
-        decoder.take(limit(bytes) as u64).read_to_end(&mut plain).ok()?;
-        let wire: Wire = decode_within(&plain, 2 * plain.len() + MIN_LIMIT_BYTES)?;
+        decoder.take(decode_limit(bytes) as u64).read_to_end(&mut uncompressed).ok()?;
+        let wire: WireList =
+            decode_within(&uncompressed, 2 * uncompressed.len() + MIN_DECODE_LIMIT_BYTES)?;
         let mut list = Self::default();
         for (name, gaps) in wire.chromosomes {
             let last = list.chromosomes.last().map(|(name, _)| chromosome_key(name));
@@ -81,11 +97,11 @@ impl VariantList {
             }
             ends.push(ends.last().unwrap_or(&0) + line.len());
         }
-        list.names = Names { text: wire.names.into(), ends };
+        list.names = NameTable { text: wire.names.into(), ends };
         (list.names.ends.len() == list.positions.len()).then_some(list)
     }
 }
 
-fn limit(compressed: &[u8]) -> usize {
-    (compressed.len() * MAX_EXPANSION).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES)
+fn decode_limit(compressed: &[u8]) -> usize {
+    (compressed.len() * MAX_COMPRESSION_RATIO).clamp(MIN_DECODE_LIMIT_BYTES, MAX_DECODE_LIMIT_BYTES)
 }

@@ -1,3 +1,5 @@
+//! Tests that truncated and malformed files give useful errors and never cause a panic.
+
 use std::sync::LazyLock;
 
 use cofit_genotypes::{GenotypeFile, GenotypeFormat, InputError};
@@ -7,15 +9,15 @@ use proptest::sample::Index;
 use crate::by_hand::bgen;
 use crate::support::*;
 
-/// The genotypes, the variants and the people.
+/// The genotypes, the variants and the samples.
 type Parts = [Vec<u8>; 3];
 
 /// Reads everything, and checks what every reader promises of its dosages.
 fn read(
     format: GenotypeFormat,
-    [genotypes, variants, people]: &Parts,
+    [genotypes, variants, samples]: &Parts,
 ) -> Result<usize, InputError> {
-    let (file, mut count) = (GenotypeFile::of_bytes(format, genotypes, variants, people)?, 0);
+    let (file, mut count) = (GenotypeFile::of_bytes(format, genotypes, variants, samples)?, 0);
     file.for_each(|_, dosages| {
         assert_eq!(dosages.sample_count(), file.sample_ids().len());
         assert!(row_of(dosages).iter().flatten().all(|dosage| (0.0..=2.0).contains(dosage)));
@@ -24,7 +26,7 @@ fn read(
     Ok(count)
 }
 
-static SAMPLES: LazyLock<Vec<(&str, GenotypeFormat, Parts)>> = LazyLock::new(|| {
+static EXAMPLE_FILES: LazyLock<Vec<(&str, GenotypeFormat, Parts)>> = LazyLock::new(|| {
     let folder = Folder::new();
     folder.write("in.vcf", Cohort::new(35, 16).vcf);
     folder.write(
@@ -60,7 +62,7 @@ static SAMPLES: LazyLock<Vec<(&str, GenotypeFormat, Parts)>> = LazyLock::new(|| 
 
 #[test]
 fn a_file_cut_anywhere_is_an_error() {
-    for (name, format, parts) in &*SAMPLES {
+    for (name, format, parts) in &*EXAMPLE_FILES {
         let whole = read(*format, parts).unwrap();
         // With neither a count nor an end mark, these can be cut between records unnoticed.
         let is_unmarked = matches!(*name, "plain.bcf" | "in.vcf" | "multi.vcf");
@@ -79,8 +81,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
 
     #[test]
-    fn no_bytes_cause_a_panic(sample: Index, part in 0..8usize, changes in prop::collection::vec(any::<(Index, u8, u8)>(), 1..4)) {
-        let (_, format, parts) = sample.get(&SAMPLES);
+    fn no_bytes_cause_a_panic(example: Index, part in 0..8usize, changes in prop::collection::vec(any::<(Index, u8, u8)>(), 1..4)) {
+        let (_, format, parts) = example.get(&EXAMPLE_FILES);
         let mut parts = parts.clone();
         let part = if parts.get(part).is_some_and(|bytes| !bytes.is_empty()) { part } else { 0 };
         let bytes = &mut parts[part];
@@ -101,8 +103,8 @@ proptest! {
 
 #[test]
 fn errors_name_the_place_and_the_remedy() {
-    let vcf = |people, record| {
-        read(GenotypeFormat::Vcf, &[small_vcf(people, &[record]).into(), vec![], vec![]])
+    let vcf = |samples, record| {
+        read(GenotypeFormat::Vcf, &[small_vcf(samples, &[record]).into(), vec![], vec![]])
             .unwrap_err()
     };
     assert_says(
@@ -118,15 +120,15 @@ fn errors_name_the_place_and_the_remedy() {
     assert_says(vcf("a", "1 1 A C DS high"), &["not a number"]);
     assert_says(vcf("a", "1 1 A C,G DS 0.5"), &["one value per ALT"]);
 
-    let (_, format, pgen) = &SAMPLES[0];
+    let (_, format, pgen) = &EXAMPLE_FILES[0];
     let with = |part: usize, extra: &str| {
         let mut parts = pgen.clone();
         parts[part].extend(extra.bytes());
         read(*format, &parts).unwrap_err()
     };
     assert_says(with(1, "1\t999\tv\tA\tC\n"), &["holds 16 variants, but variants lists 17"]);
-    assert_says(with(2, "new\tNA\n"), &["holds 35 people, but people lists 36"]);
-    assert_says(with(2, "p0\tNA\n"), &["people: line 37", "line 2 and line 37"]);
+    assert_says(with(2, "new\tNA\n"), &["holds 35 samples, but samples lists 36"]);
+    assert_says(with(2, "p0\tNA\n"), &["samples: line 37", "line 2 and line 37"]);
     assert_says(
         read(*format, &[pgen[0].clone(), vec![], vec![]]).unwrap_err(),
         &["needs its .pvar"],

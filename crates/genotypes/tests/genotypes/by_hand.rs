@@ -1,14 +1,14 @@
-//! What the specifications allow and the usual tools do not write.
+//! Tests on hand-built files, for what the specifications allow but the usual tools do not write.
 
 use cofit_genotypes::{GenotypeFile, GenotypeFormat};
 
 use crate::support::*;
 
-/// An uncompressed BGEN of one variant, which names its people itself. Each has a ploidy byte and
+/// An uncompressed BGEN of one variant, which names its samples itself. Each has a ploidy byte and
 /// their stored probabilities.
-pub fn bgen(alleles: &str, phased: bool, bits: usize, people: &[(u8, &[u64])]) -> Vec<u8> {
+pub(crate) fn bgen(alleles: &str, phased: bool, bits: usize, samples: &[(u8, &[u64])]) -> Vec<u8> {
     let (short, long) = (|n: usize| (n as u16).to_le_bytes(), |n: usize| (n as u32).to_le_bytes());
-    let count = people.len();
+    let count = samples.len();
     let mut file =
         [long(28 + 3 * count), long(20), long(1), long(count), *b"bgen", long(1 << 31 | 2 << 2)]
             .concat();
@@ -18,8 +18,8 @@ pub fn bgen(alleles: &str, phased: bool, bits: usize, people: &[(u8, &[u64])]) -
     file.extend(alleles.bytes().flat_map(|allele| [1, 0, 0, 0, allele]));
 
     let mut block = [&long(count)[..], &short(alleles.len()), &[0, 2]].concat();
-    block.extend(people.iter().map(|person| person.0).chain([u8::from(phased), bits as u8]));
-    let values = people.iter().flat_map(|person| person.1);
+    block.extend(samples.iter().map(|sample| sample.0).chain([u8::from(phased), bits as u8]));
+    let values = samples.iter().flat_map(|sample| sample.1);
     let bits: Vec<u8> =
         values.flat_map(|value| (0..bits).map(move |bit| (value >> bit & 1) as u8)).collect();
     block.extend(
@@ -28,9 +28,10 @@ pub fn bgen(alleles: &str, phased: bool, bits: usize, people: &[(u8, &[u64])]) -
     [file, long(block.len()).into(), block].concat()
 }
 
-fn read(format: GenotypeFormat, genotypes: &[u8], variants: &str, people: &str) -> Vec<Row> {
+fn read(format: GenotypeFormat, genotypes: &[u8], variants: &str, samples: &str) -> Vec<Row> {
     rows_of_file(
-        &GenotypeFile::of_bytes(format, genotypes, variants.as_bytes(), people.as_bytes()).unwrap(),
+        &GenotypeFile::of_bytes(format, genotypes, variants.as_bytes(), samples.as_bytes())
+            .unwrap(),
     )
 }
 
@@ -42,16 +43,16 @@ fn bgen_probabilities_are_exact_at_every_depth() {
         let row = |copies: [u64; 3]| {
             [None].into_iter().chain(copies.map(|c| Some(c as f64 / one as f64))).collect::<Row>()
         };
-        let people: [(u8, &[u64]); 4] = [(0x82, &[0, 0]), (2, &[a, b]), (1, &[a]), (2, &[0, 0])];
+        let samples: [(u8, &[u64]); 4] = [(0x82, &[0, 0]), (2, &[a, b]), (1, &[a]), (2, &[0, 0])];
         let unphased = row([b + 2 * (one - a - b), 2 * (one - a), 2 * one]);
         let phased = row([2 * one - a - b, 2 * (one - a), 2 * one]);
         assert_same(
-            &read(GenotypeFormat::Bgen, &bgen("AC", false, bits, &people), "", ""),
+            &read(GenotypeFormat::Bgen, &bgen("AC", false, bits, &samples), "", ""),
             &[unphased],
             "unphased",
         );
         assert_same(
-            &read(GenotypeFormat::Bgen, &bgen("AC", true, bits, &people), "", ""),
+            &read(GenotypeFormat::Bgen, &bgen("AC", true, bits, &samples), "", ""),
             &[phased],
             "phased",
         );

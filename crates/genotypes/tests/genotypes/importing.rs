@@ -1,3 +1,5 @@
+//! Tests of matching variants and samples during an import, and of repairs.
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cofit_genotypes::{Import, Shard, Store, StoreError, find_genotype_files};
@@ -32,9 +34,9 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     assert!(summary.eq([(false, 0), (true, 2), (true, 1), (true, 1), (true, 1), (false, 0)]));
     assert_eq!(
         report.to_string(),
-        "4 people; 2 variants matched, 2 swapped, 2 absent from the files (such as 1:3:A:AT), \
+        "4 samples; 2 variants matched, 2 swapped, 2 absent from the files (such as 1:3:A:AT), \
          1 not on the list (such as 2:9:A:C), 2 left out as duplicates (such as 2:5:T:G); \
-         2 people are in only some of the files"
+         2 samples are in only some of the files"
     );
 }
 
@@ -45,7 +47,7 @@ fn files_that_do_not_belong_together_are_refused() {
     let one = folder.write("genotypes.vcf", small_vcf("a", &["1 1 A C GT 0/0"]));
     let other = folder.write("other.vcf", small_vcf("b", &["1 2 A C GT 0/0"]));
     let run = |files: &[_]| import(files, &list, &folder.path("store")).run().unwrap_err();
-    assert_says(run(&[one, other.clone()]), &["other.vcf", "none of the people"]);
+    assert_says(run(&[one, other.clone()]), &["other.vcf", "none of the samples"]);
     assert_says(run(&[other]), &["no variant of the list", "genome build"]);
     folder.write("genotypes.bcf", "");
     assert_says(find_genotype_files(&folder.path("")).unwrap_err(), &["keep only one"]);
@@ -97,7 +99,7 @@ fn data_file(folder: &Folder) -> String {
 }
 
 #[test]
-fn one_repair_mends_any_damage_under_an_open_store() {
+fn one_repair_fixes_any_damage_under_an_open_store() {
     let (folder, cohort) = (Folder::new(), Cohort::new(50, 2000));
     let files = [folder.write("in.vcf", &cohort.vcf)];
     let (list, dir) = (folder.list("in.vcf"), folder.path("store"));

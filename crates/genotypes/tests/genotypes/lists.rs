@@ -1,3 +1,5 @@
+//! Tests of sorting, merging and serialising variant lists.
+
 use cofit_genotypes::{Variant, VariantList};
 use proptest::prelude::*;
 

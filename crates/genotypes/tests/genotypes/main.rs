@@ -1,4 +1,8 @@
-//! The crate from outside. Needs plink2, bcftools, bgzip and Debian's shapeit4-example.
+//! Tests of the crate's public interface.
+//!
+//! They need plink2, bcftools, bgzip and Debian's shapeit4-example package.
+
+#![warn(unreachable_pub)]
 
 mod bad_files;
 mod by_hand;

@@ -1,3 +1,5 @@
+//! Tests of writing and reading a store, and of detecting damage to it.
+
 use std::path::Path;
 
 use cofit_core::Digest;
@@ -9,23 +11,23 @@ const VARIANTS: u32 = 131;
 
 fn variant(index: u32) -> Option<Dosages> {
     let codes =
-        |every| (1..=40).map(|person| if person % every == 0 { person } else { 0 }).collect();
+        |every| (1..=40).map(|sample| if sample % every == 0 { sample } else { 0 }).collect();
     match index % 128 {
         0 => Some(Dosages::Dense { codes: codes(2), denominator: 500 + index as u16 }),
         1 => Some(Dosages::Dense { codes: codes(37), denominator: 20 }),
-        2 => Some(Dosages::Float((0..40).map(|person| f64::from(person) / 21.0).collect())),
+        2 => Some(Dosages::Float((0..40).map(|sample| f64::from(sample) / 21.0).collect())),
         3 => Some(Dosages::Dense { codes: vec![MISSING; 40], denominator: 1 }),
         _ => None,
     }
 }
 
 fn writer(dir: &Path, source: u8) -> StoreWriter {
-    let people = (0..40).map(|person| person.to_string()).collect();
+    let samples = (0..40).map(|sample| sample.to_string()).collect();
     StoreWriter::resume(
         dir,
         Digest::default(),
         VARIANTS,
-        people,
+        samples,
         Shard::WHOLE,
         Digest([source; 32]),
     )
@@ -139,6 +141,6 @@ fn a_chunk_of_the_wrong_shape_is_refused() {
     assert_says(writer.put_chunk(2, [None]).unwrap_err(), &["not in this store"]);
     assert_says(
         writer.put_chunk(1, [Some(Dosages::default())]).unwrap_err(),
-        &["one dosage per person"],
+        &["one dosage per sample"],
     );
 }

@@ -1,3 +1,5 @@
+//! Test data and assertions that the other modules share.
+
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -6,35 +8,35 @@ use cofit_genotypes::{Dosages, GenotypeFile, Import, Shard, Store, Variant, Vari
 use tempfile::TempDir;
 
 /// One variant's dosages, `None` where missing.
-pub type Row = Vec<Option<f64>>;
+pub(crate) type Row = Vec<Option<f64>>;
 
-pub fn row_of(dosages: &Dosages) -> Row {
+pub(crate) fn row_of(dosages: &Dosages) -> Row {
     let mut values = Vec::new();
     dosages.to_f64(&mut values);
     values.into_iter().map(|value| Some(value).filter(|value| !value.is_nan())).collect()
 }
 
-pub fn map_rows(rows: &[Row], map: impl Fn(f64) -> f64) -> Vec<Row> {
+pub(crate) fn map_rows(rows: &[Row], map: impl Fn(f64) -> f64) -> Vec<Row> {
     rows.iter().map(|row| row.iter().map(|value| value.map(&map)).collect()).collect()
 }
 
 #[track_caller]
-pub fn assert_same(got: &[Row], expected: &[Row], what: &str) {
+pub(crate) fn assert_same(got: &[Row], expected: &[Row], what: &str) {
     assert_eq!(got.len(), expected.len(), "{what}: number of variants");
     for (variant, (got, expected)) in got.iter().zip(expected).enumerate() {
-        assert_eq!(got.len(), expected.len(), "{what}: number of people");
+        assert_eq!(got.len(), expected.len(), "{what}: number of samples");
         let wrong = got.iter().zip(expected).enumerate().find(|(_, (a, b))| a != b);
         assert_eq!(wrong, None, "{what}: variant {variant}");
     }
 }
 
-pub fn rows_of_file(file: &GenotypeFile) -> Vec<Row> {
+pub(crate) fn rows_of_file(file: &GenotypeFile) -> Vec<Row> {
     let mut rows = Vec::new();
     file.for_each(|_, dosages| rows.push(row_of(dosages))).unwrap();
     rows
 }
 
-pub fn rows_of_store(store: &Store) -> Vec<Row> {
+pub(crate) fn rows_of_store(store: &Store) -> Vec<Row> {
     let (mut rows, mut dosages) = (Vec::new(), Dosages::default());
     for &(number, _) in &store.inventory().chunks {
         let variants: Vec<u32> = store.inventory().variants_of(number).collect();
@@ -47,55 +49,59 @@ pub fn rows_of_store(store: &Store) -> Vec<Row> {
     rows
 }
 
-pub fn import<'a>(files: &'a [PathBuf], list: &'a VariantList, store: &'a Path) -> Import<'a> {
+pub(crate) fn import<'a>(
+    files: &'a [PathBuf],
+    list: &'a VariantList,
+    store: &'a Path,
+) -> Import<'a> {
     Import { files, list, store, shard: Shard::WHOLE, threads: 2 }
 }
 
-pub struct Folder(TempDir);
+pub(crate) struct Folder(TempDir);
 
 impl Folder {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
 
-    pub fn path(&self, name: &str) -> PathBuf {
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    pub fn write(&self, name: &str, bytes: impl AsRef<[u8]>) -> PathBuf {
+    pub(crate) fn write(&self, name: &str, bytes: impl AsRef<[u8]>) -> PathBuf {
         std::fs::write(self.path(name), bytes).unwrap();
         self.path(name)
     }
 
-    pub fn read(&self, name: &str) -> Vec<u8> {
+    pub(crate) fn read(&self, name: &str) -> Vec<u8> {
         std::fs::read(self.path(name)).unwrap()
     }
 
     /// Runs a shell command in the folder.
-    pub fn run(&self, command: &str) {
+    pub(crate) fn run(&self, command: &str) {
         let output =
             Command::new("sh").args(["-ec", command]).current_dir(&self.0).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "`{command}` failed (./test.sh installs it): {said}");
     }
 
-    pub fn plink2(&self, arguments: &str) {
+    pub(crate) fn plink2(&self, arguments: &str) {
         self.run(&format!("plink2 --threads 1 --memory 640 {arguments}"));
     }
 
-    /// A file's dosages by way of a store, in the list's order and orientation.
-    pub fn imported(&self, name: &str, list: &VariantList) -> Vec<Row> {
+    /// Imports a file, and returns the store's dosages in the list's order and orientation.
+    pub(crate) fn imported(&self, name: &str, list: &VariantList) -> Vec<Row> {
         import(&[self.path(name)], list, &self.path("store")).run().unwrap();
         rows_of_store(&Store::open(&self.path("store")).unwrap())
     }
 
-    pub fn list(&self, name: &str) -> VariantList {
+    pub(crate) fn list(&self, name: &str) -> VariantList {
         VariantList::of_files(&[self.path(name)]).unwrap()
     }
 }
 
-pub fn vcf_header(people: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
-    let ids: String = people.into_iter().map(|id| format!("\t{id}")).collect();
+pub(crate) fn vcf_header(samples: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    let ids: String = samples.into_iter().map(|id| format!("\t{id}")).collect();
     format!(
         "##fileformat=VCFv4.2\n##contig=<ID=1>\n##contig=<ID=2>\n##contig=<ID=X>\n\
          ##INFO=<ID=R2,Number=1,Type=Float,Description=\"A decoy: ,IDX=1,\">\n\
@@ -107,9 +113,9 @@ pub fn vcf_header(people: impl IntoIterator<Item = impl std::fmt::Display>) -> S
     )
 }
 
-/// A VCF from lines of `CHROM POS REF ALT FORMAT people...`, separated by spaces.
-pub fn small_vcf(people: &str, records: &[&str]) -> String {
-    let mut text = vcf_header(people.split(' '));
+/// A VCF from lines of `CHROM POS REF ALT FORMAT samples...`, separated by spaces.
+pub(crate) fn small_vcf(samples: &str, records: &[&str]) -> String {
+    let mut text = vcf_header(samples.split(' '));
     for record in records {
         let f: Vec<&str> = record.split(' ').collect();
         writeln!(text, "{}\t{}\t.\t{}\t{}\t.\t.\t.\t{}", f[0], f[1], f[2], f[3], f[4..].join("\t"))
@@ -118,37 +124,37 @@ pub fn small_vcf(people: &str, records: &[&str]) -> String {
     text
 }
 
-pub struct Random(pub u64);
+pub(crate) struct Random(pub u64);
 
 impl Random {
-    pub fn below(&mut self, bound: usize) -> usize {
+    pub(crate) fn below(&mut self, bound: usize) -> usize {
         self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         (self.0 >> 33) as usize % bound
     }
 
-    /// True so many times in a thousand.
-    pub fn chance(&mut self, per_mille: usize) -> bool {
+    /// Returns `true` with a probability of `per_mille` in a thousand.
+    pub(crate) fn chance(&mut self, per_mille: usize) -> bool {
         self.below(1000) < per_mille
     }
 
-    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub(crate) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
     }
 }
 
 /// A VCF with GT, DS and HDS, whose variants lead plink2 to every kind of record.
-pub struct Cohort {
+pub(crate) struct Cohort {
     pub vcf: String,
     pub calls: Vec<Row>,
     pub dosages: Vec<Row>,
 }
 
 impl Cohort {
-    pub fn new(people: usize, variants: usize) -> Self {
-        let mut random = Random(people as u64);
-        let vcf = vcf_header((0..people).map(|person| format!("p{person}")));
+    pub(crate) fn new(samples: usize, variants: usize) -> Self {
+        let mut random = Random(samples as u64);
+        let vcf = vcf_header((0..samples).map(|sample| format!("p{sample}")));
         let mut cohort = Self { vcf, calls: Vec::new(), dosages: Vec::new() };
-        let mut genotypes: Vec<Option<[usize; 2]>> = vec![None; people];
+        let mut genotypes: Vec<Option<[usize; 2]>> = vec![None; samples];
         for variant in 0..variants {
             // Some variants nearly repeat the one before, or its opposite.
             let (redrawn, flip) = random.pick(&[(1000, 0), (1000, 0), (10, 0), (10, 1)]);
@@ -163,12 +169,12 @@ impl Cohort {
             }
             write!(cohort.vcf, "1\t{}\tv{variant}\tA\tC\t.\t.\t.\tGT:DS:HDS", 100 + variant)
                 .unwrap();
-            cohort.push_people(&genotypes, &mut random);
+            cohort.push_samples(&genotypes, &mut random);
         }
         cohort
     }
 
-    fn push_people(&mut self, genotypes: &[Option<[usize; 2]>], random: &mut Random) {
+    fn push_samples(&mut self, genotypes: &[Option<[usize; 2]>], random: &mut Random) {
         let (phased, uncertain) = (random.pick(&[0, 500, 1000]), random.pick(&[0, 10, 300, 1000]));
         let mut dosages = Vec::new();
         for genotype in genotypes {
@@ -193,7 +199,7 @@ impl Cohort {
 }
 
 /// From lines of `CHROM POS ID REF ALT`.
-pub fn list_of(lines: &[&str]) -> VariantList {
+pub(crate) fn list_of(lines: &[&str]) -> VariantList {
     let variants = lines.iter().map(|line| {
         let f: Vec<&str> = line.split(' ').collect();
         Variant {
@@ -208,12 +214,12 @@ pub fn list_of(lines: &[&str]) -> VariantList {
 }
 
 /// From lines of dosages, with `.` for missing.
-pub fn rows(lines: &[&str]) -> Vec<Row> {
+pub(crate) fn rows(lines: &[&str]) -> Vec<Row> {
     lines.iter().map(|line| line.split(' ').map(|value| value.parse().ok()).collect()).collect()
 }
 
 #[track_caller]
-pub fn assert_says(error: impl ToString, phrases: &[&str]) {
+pub(crate) fn assert_says(error: impl ToString, phrases: &[&str]) {
     let message = error.to_string();
     assert!(
         phrases.iter().all(|phrase| message.contains(phrase)),

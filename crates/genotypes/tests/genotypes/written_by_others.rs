@@ -1,4 +1,4 @@
-//! Files that plink2, bcftools, bgzip and gzip wrote.
+//! Tests on files that plink2, bcftools, bgzip and gzip wrote.
 
 use std::collections::BTreeSet;
 use std::fmt::Write;
@@ -28,16 +28,16 @@ fn as_plink2_reads(folder: &Folder, input: &str) -> Vec<Row> {
 #[test]
 fn pgen_of_every_record_type() {
     let mut types = BTreeSet::new();
-    // A list's people take one more byte from 256 people on, and again from 65,536.
-    for (people, variants) in [(1, 20), (255, 150), (256, 150), (1001, 400), (65_536, 12)] {
-        let (folder, cohort) = (Folder::new(), Cohort::new(people, variants));
+    // A list's samples take one more byte from 256 samples on, and again from 65,536.
+    for (samples, variants) in [(1, 20), (255, 150), (256, 150), (1001, 400), (65_536, 12)] {
+        let (folder, cohort) = (Folder::new(), Cohort::new(samples, variants));
         folder.write("in.vcf", &cohort.vcf);
         let list = folder.list("in.vcf");
         for (field, expected) in [("", &cohort.calls), ("dosage=DS", &cohort.dosages)] {
             folder.plink2(&format!("--vcf in.vcf {field} --make-pgen --out out"));
             assert_same(&folder.imported("out.pgen", &list), &on_pgen_grid(expected), field);
         }
-        if people == 1001 {
+        if samples == 1001 {
             types.extend(record_types(&folder.read("out.pgen"), variants));
             folder.plink2("--vcf in.vcf dosage=HDS --make-pgen vzs --out phased");
             types.extend(record_types(&folder.read("phased.pgen"), variants));
@@ -76,7 +76,7 @@ fn bed_and_fixed_width_pgen() {
 #[test]
 fn multiallelic_records_are_split() {
     let (folder, mut random, mut expected) = (Folder::new(), Random(1), Vec::<Row>::new());
-    let mut vcf = vcf_header((0..500).map(|person| format!("p{person}")));
+    let mut vcf = vcf_header((0..500).map(|sample| format!("p{sample}")));
     for position in 1..=60 {
         let (alternates, later) =
             (random.pick(&[1, 2, 3, 4, 5, 6, 17, 18]), random.pick(&[0, 5, 500]));
@@ -128,7 +128,7 @@ fn bgen_at_any_depth() {
             );
             assert!(
                 (got * certain - (got * certain).round()).abs() < 1e-7,
-                "{got} is off the grid"
+                "{got} is not a multiple of the precision of the file"
             );
         }
     }
@@ -136,7 +136,7 @@ fn bgen_at_any_depth() {
 }
 
 #[test]
-fn vcf_and_bcf_however_packed() {
+fn vcf_and_bcf_however_compressed() {
     let (folder, cohort) = (Folder::new(), Cohort::new(301, 300));
     folder.write("in.vcf", &cohort.vcf);
     folder.run("gzip <in.vcf >gzip.vcf.gz; bgzip <in.vcf >bgzip.vcf.gz; bcftools view -Oz -o out.vcf.gz in.vcf");
@@ -161,7 +161,7 @@ fn vcf_and_bcf_however_packed() {
 }
 
 #[test]
-fn haploid_people_count_double_as_in_plink2() {
+fn haploid_samples_count_double_as_in_plink2() {
     let folder = Folder::new();
     let records = ["X 5000000 A C GT 0 1 . 0/1", "X 5000001 A C GT:DS 0:0.25 1:0.75 1:. 1/1:1.75"];
     folder.write("in.vcf", small_vcf("a b c d", &records));

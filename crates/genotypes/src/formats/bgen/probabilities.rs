@@ -1,77 +1,83 @@
-//! A block of probabilities: integers out of 2^bits - 1, with the last of each set left out.
+//! Converts a BGEN probability block to dosages.
+//!
+//! Probabilities are stored as integers out of 2^bits - 1. The last of each set is left out, since
+//! the set sums to 1.
 
-use crate::error::Problem;
+use crate::error::ParseError;
 use crate::formats::Locator;
-use crate::input::{Cursor, packed};
+use crate::input::{ByteCursor, bit_field};
 use crate::{Dosages, MISSING};
 
-/// The size of a block of diploid people at 32 bits, within reason.
-pub(super) fn max_bytes(people: usize, alternates: u16) -> u64 {
+/// Returns an upper bound on the size of a block of diploid samples at 32 bits, capped at 1 GiB. It
+/// defends against decompression bombs.
+pub(super) fn max_bytes(sample_count: usize, alternates: u16) -> u64 {
     let alleles = u64::from(alternates) + 1;
-    (10 + people as u64 * (1 + 4 * alleles * alleles)).min(1 << 30)
+    (10 + sample_count as u64 * (1 + 4 * alleles * alleles)).min(1 << 30)
 }
 
-/// The expected copies of `at.allele`, as an exact fraction.
+/// Computes each sample's expected number of copies of `at.allele`.
+///
+/// Up to 15 bits, the dosages are exact codes. At more bits they are floats.
 pub(super) fn to_dosages(
     block: &[u8],
-    people: usize,
+    sample_count: usize,
     at: Locator,
     into: &mut Dosages,
-) -> Result<(), Problem> {
-    let block = Block::parse(block, people, at)?;
-    match u16::try_from(block.certain) {
+) -> Result<(), ParseError> {
+    let block = ProbabilityBlock::parse(block, sample_count, at)?;
+    match u16::try_from(block.denominator) {
         Ok(denominator) if denominator <= Dosages::MAX_DENOMINATOR => {
             let mut codes = into.take_codes();
-            codes.resize(people, 0);
+            codes.resize(sample_count, 0);
             block.fill(&mut codes, MISSING, |copies| copies as u16)?;
             *into = Dosages::Dense { codes, denominator };
         }
         _ => {
             let mut values = into.take_values();
-            values.resize(people, 0.0);
-            block.fill(&mut values, f64::NAN, |copies| copies as f64 / block.certain as f64)?;
+            values.resize(sample_count, 0.0);
+            block.fill(&mut values, f64::NAN, |copies| copies as f64 / block.denominator as f64)?;
             *into = Dosages::Float(values);
         }
     }
     Ok(())
 }
 
-struct Block<'a> {
-    /// The high bit is set for a person who is missing.
+struct ProbabilityBlock<'a> {
+    /// Each sample's ploidy, with the high bit set if the sample is missing.
     ploidies: &'a [u8],
     phased: bool,
     bits: usize,
-    /// Probability 1.
-    certain: u64,
+    /// The integer that stands for a probability of 1.
+    denominator: u64,
     values: &'a [u8],
     allele: usize,
     alternates: usize,
 }
 
-impl<'a> Block<'a> {
-    fn parse(bytes: &'a [u8], people: usize, at: Locator) -> Result<Self, Problem> {
-        let mut cursor = Cursor(bytes);
-        let (held, alleles, _ploidy_range) = (cursor.u32()?, cursor.u16()?, cursor.u16()?);
-        let ploidies = cursor.bytes(people)?;
+impl<'a> ProbabilityBlock<'a> {
+    fn parse(bytes: &'a [u8], sample_count: usize, at: Locator) -> Result<Self, ParseError> {
+        let mut cursor = ByteCursor(bytes);
+        let (stored_count, alleles, _ploidy_range) = (cursor.u32()?, cursor.u16()?, cursor.u16()?);
+        let ploidies = cursor.bytes(sample_count)?;
         let (phased, bits) = (cursor.u8()?, usize::from(cursor.u8()?));
         let (allele, alternates) = (usize::from(at.allele), usize::from(at.alternates));
-        if held as usize != people
+        if stored_count as usize != sample_count
             || usize::from(alleles) != alternates + 1
             || phased > 1
             || !(1..=32).contains(&bits)
         {
-            return Err(Problem::damaged("its probabilities have a wrong header"));
+            return Err(ParseError::damaged("its probabilities have a wrong header"));
         }
         if ploidies.iter().fold(0, |most, &ploidy| most.max(ploidy & 0x7f)) > 2 {
-            return Err(Problem(
-                "someone has more than two copies of the chromosome; leave the variant out".into(),
+            return Err(ParseError(
+                "a sample has more than two copies of the chromosome; leave the variant out".into(),
             ));
         }
         let block = Self {
             ploidies,
             phased: phased == 1,
             bits,
-            certain: (1 << bits) - 1,
+            denominator: (1 << bits) - 1,
             values: cursor.0,
             allele,
             alternates,
@@ -79,11 +85,12 @@ impl<'a> Block<'a> {
         let stored = [0, 1, 2].map(|ploidy| block.stored_for(ploidy));
         let count: usize = ploidies.iter().map(|&ploidy| stored[usize::from(ploidy & 0x7f)]).sum();
         if (count * bits).div_ceil(8) != block.values.len() {
-            return Err(Problem::damaged("its probabilities have the wrong size"));
+            return Err(ParseError::damaged("its probabilities have the wrong size"));
         }
         Ok(block)
     }
 
+    /// Returns the number of probabilities that are stored for a sample of this ploidy.
     fn stored_for(&self, ploidy: u8) -> usize {
         match ploidy {
             2 if !self.phased => self.alternates * (self.alternates + 3) / 2,
@@ -96,7 +103,7 @@ impl<'a> Block<'a> {
         dosages: &mut [T],
         missing: T,
         convert: impl Fn(u64) -> T,
-    ) -> Result<(), Problem> {
+    ) -> Result<(), ParseError> {
         let mut first = 0;
         for (dosage, &ploidy) in dosages.iter_mut().zip(self.ploidies) {
             let copies = match ploidy {
@@ -114,27 +121,28 @@ impl<'a> Block<'a> {
     }
 
     fn value(&self, index: usize) -> u64 {
-        packed(self.values, self.bits, index)
+        bit_field(self.values, self.bits, index)
     }
 
-    /// The probability that is left out, given the sum of the others.
-    fn rest(&self, sum: u64) -> Result<u64, Problem> {
-        self.certain
+    /// Returns the probability that is left out, given the sum of the others.
+    fn rest(&self, sum: u64) -> Result<u64, ParseError> {
+        self.denominator
             .checked_sub(sum)
-            .ok_or_else(|| Problem::damaged("probabilities add up to more than 1"))
+            .ok_or_else(|| ParseError::damaged("probabilities add up to more than 1"))
     }
 
-    /// A haplotype has one probability per allele.
+    /// Returns the probability that a haplotype carries the allele. Its values start at `first`.
     #[inline]
-    fn haplotype(&self, first: usize) -> Result<u64, Problem> {
+    fn haplotype(&self, first: usize) -> Result<u64, ParseError> {
         let last =
             self.rest((first..first + self.alternates).map(|index| self.value(index)).sum())?;
         Ok(if self.allele == self.alternates { last } else { self.value(first + self.allele) })
     }
 
-    /// Genotypes come in the order 00, 01, 11, 02, 12, 22, ...
+    /// Returns an unphased diploid sample's expected copies of the allele. Its values start at
+    /// `first`, in the order of the genotypes 00, 01, 11, 02, 12, 22 and so on.
     #[inline]
-    fn genotype(&self, first: usize) -> Result<u64, Problem> {
+    fn genotype(&self, first: usize) -> Result<u64, ParseError> {
         if self.alternates == 1 {
             let heterozygous = self.value(first + 1);
             return Ok(heterozygous + 2 * self.rest(self.value(first) + heterozygous)?);

@@ -1,53 +1,59 @@
-//! A sparse list of people, in groups of 64: each group's first in full, the others as gaps.
+//! Reads a PGEN difflist, which is a sparse list of samples.
+//!
+//! The samples come in groups of 64. Each group's first index is stored in full, and the others as
+//! differences.
 
-use crate::error::Problem;
-use crate::input::{Cursor, packed};
+use crate::error::ParseError;
+use crate::input::{ByteCursor, bit_field};
 
-const GROUP: usize = 64;
+const GROUP_SAMPLES: usize = 64;
 
-/// Reads a list of people.
-pub(super) fn read_people(record: &mut Cursor, people: usize) -> Result<Vec<u32>, Problem> {
+/// Reads a difflist that holds only sample indices.
+pub(super) fn read_samples(
+    record: &mut ByteCursor,
+    sample_count: usize,
+) -> Result<Vec<u32>, ParseError> {
     let mut listed = Vec::new();
-    read(record, people, 0, |person, _| listed.push(person as u32))?;
+    read(record, sample_count, 0, |sample, _| listed.push(sample as u32))?;
     Ok(listed)
 }
 
-/// Visits a list of people with a hard call each.
+/// Visits each sample of a difflist that also holds hard calls.
 pub(super) fn read_calls(
-    record: &mut Cursor,
-    people: usize,
+    record: &mut ByteCursor,
+    sample_count: usize,
     visit: impl FnMut(usize, u8),
-) -> Result<(), Problem> {
-    read(record, people, 2, visit)
+) -> Result<(), ParseError> {
+    read(record, sample_count, 2, visit)
 }
 
 fn read(
-    record: &mut Cursor,
-    people: usize,
+    record: &mut ByteCursor,
+    sample_count: usize,
     value_bits: usize,
     mut visit: impl FnMut(usize, u8),
-) -> Result<(), Problem> {
+) -> Result<(), ParseError> {
     let length = record.varint()? as usize;
     if length == 0 {
         return Ok(());
     }
-    let groups = length.div_ceil(GROUP);
-    // Wide enough for the number of people itself: 256 people take two bytes.
-    let width = people.ilog2() as usize / 8 + 1;
-    let mut firsts = Cursor(record.bytes(groups * width)?);
+    let groups = length.div_ceil(GROUP_SAMPLES);
+    // An index is wide enough for the sample count itself, so 256 samples need two bytes.
+    let width = sample_count.ilog2() as usize / 8 + 1;
+    let mut firsts = ByteCursor(record.bytes(groups * width)?);
     record.bytes(groups - 1)?; // The groups' sizes, for readers that skip.
     let values = record.bits(length * value_bits)?;
     let mut previous = None;
     for entry in 0..length {
-        let person = match previous {
-            Some(previous) if entry % GROUP != 0 => previous + record.varint()? as usize,
+        let sample = match previous {
+            Some(previous) if entry % GROUP_SAMPLES != 0 => previous + record.varint()? as usize,
             _ => firsts.unsigned(width)? as usize,
         };
-        if person >= people || Some(person) <= previous {
-            return Err(Problem::damaged("a list of people is out of order"));
+        if sample >= sample_count || Some(sample) <= previous {
+            return Err(ParseError::damaged("a list of samples is out of order"));
         }
-        visit(person, packed(values, value_bits, entry) as u8);
-        previous = Some(person);
+        visit(sample, bit_field(values, value_bits, entry) as u8);
+        previous = Some(sample);
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
-//! PLINK 2's .pgen, of which PLINK 1's .bed is a special case.
+//! Reads PLINK 2's `.pgen`, of which PLINK 1's `.bed` is a special case.
 //!
-//! Follows the "PLINK 2 File Format Specification".
+//! The code follows the "PLINK 2 File Format Specification", and uses its terms.
 
 mod calls;
 mod difflist;
@@ -8,47 +8,47 @@ mod header;
 mod multiallelic;
 mod tracks;
 
-use header::{Header, RecordType};
+use header::{PgenHeader, RecordType};
 
-use super::{Locator, Opened, Reader, Source, Visitor, plink_text};
-use crate::error::Problem;
-use crate::input::{Cursor, Input};
+use super::{DosageReader, Locator, OpenedFile, VariantSource, VariantVisitor, plink_text};
+use crate::error::ParseError;
+use crate::input::{ByteCursor, InputFile};
 use crate::{Dosages, InputError};
 
-/// The code of one copy of ALT.
-const ONE: u16 = 1 << 14;
+/// The code of one copy of ALT, which is the denominator of PGEN's dosages.
+const ONE_COPY: u16 = 1 << 14;
 
 struct Pgen {
-    genotypes: Input,
-    variants: Input,
-    header: Header,
+    genotypes: InputFile,
+    variants: InputFile,
+    header: PgenHeader,
 }
 
 pub(super) fn open(
-    genotypes: Input,
-    variants: Input,
-    people: &Input,
-) -> Result<Opened, InputError> {
-    let ids = plink_text::read_psam(people)?;
+    genotypes: InputFile,
+    variants: InputFile,
+    sample_file: &InputFile,
+) -> Result<OpenedFile, InputError> {
+    let ids = plink_text::read_psam(sample_file)?;
     if ids.is_empty() {
-        return Err(Problem::damaged("it names no people").in_file(&people.path));
+        return Err(ParseError::damaged("it names no samples").in_file(&sample_file.path));
     }
-    let header = Header::read(&genotypes, ids.len(), &people.path)
-        .map_err(|p| p.in_file(&genotypes.path))?;
+    let header = PgenHeader::read(&genotypes, ids.len(), &sample_file.path)
+        .map_err(|error| error.in_file(&genotypes.path))?;
     Ok((ids, Box::new(Pgen { genotypes, variants, header })))
 }
 
-impl Source for Pgen {
-    fn list(&self, visit: Visitor) -> Result<(), InputError> {
-        let held = self.header.variants;
+impl VariantSource for Pgen {
+    fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
+        let stored_count = self.header.variants;
         let listed = plink_text::list_pvar(&self.variants, &mut |variant, at| {
-            if at.number <= held {
+            if at.number <= stored_count {
                 visit(variant, at);
             }
         })?;
-        if listed != held {
+        if listed != stored_count {
             let problem = format!(
-                "holds {held} variants, but {} lists {listed}; one of them is cut short or from another export, so copy them again",
+                "holds {stored_count} variants, but {} lists {listed}; one of them is cut short or from another export, so copy them again",
                 self.variants.path.display()
             );
             return Err(InputError::new(&self.genotypes.path, problem));
@@ -56,7 +56,7 @@ impl Source for Pgen {
         Ok(())
     }
 
-    fn reader(&self) -> Box<dyn Reader + '_> {
+    fn reader(&self) -> Box<dyn DosageReader + '_> {
         Box::new(PgenReader {
             file: self,
             record: Vec::new(),
@@ -71,60 +71,60 @@ struct PgenReader<'a> {
     file: &'a Pgen,
     record: Vec<u8>,
     calls: Vec<u8>,
-    /// The calls of the variant that LD-compressed records after it refer to.
+    /// The calls of the base variant, which the LD-compressed records after it refer to.
     base: Vec<u8>,
     base_index: Option<u32>,
 }
 
-impl Reader for PgenReader<'_> {
+impl DosageReader for PgenReader<'_> {
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError> {
         let mut codes = into.take_codes();
         self.read_codes(at, &mut codes)
-            .map_err(|p| p.at(&self.file.genotypes.path, "variant", at.number))?;
-        *into = Dosages::Dense { codes, denominator: ONE };
+            .map_err(|error| error.at(&self.file.genotypes.path, "variant", at.number))?;
+        *into = Dosages::Dense { codes, denominator: ONE_COPY };
         Ok(())
     }
 }
 
 impl PgenReader<'_> {
-    fn read_codes(&mut self, at: Locator, codes: &mut Vec<u16>) -> Result<(), Problem> {
+    fn read_codes(&mut self, at: Locator, codes: &mut Vec<u16>) -> Result<(), ParseError> {
         let (header, index) = (&self.file.header, at.number - 1);
-        let (kind, people) = (header.record_type(index), header.people);
+        let (kind, sample_count) = (header.record_type(index), header.sample_count);
         if kind.is_ld_compressed() {
             self.load_base(header.ld_base(index)?)?;
             self.calls.clone_from(&self.base);
         }
         self.load_record(index)?;
-        let mut record = Cursor(&self.record);
+        let mut record = ByteCursor(&self.record);
         if header.is_bed {
-            calls::unpack_bed(record.0, people, codes);
+            calls::unpack_bed(record.0, sample_count, codes);
             return Ok(());
         }
-        calls::read(&mut record, kind, people, &mut self.calls)?;
+        calls::read(&mut record, kind, sample_count, &mut self.calls)?;
         if !kind.is_ld_compressed() {
             self.base.clone_from(&self.calls);
             self.base_index = Some(index);
         }
-        calls::unpack(&self.calls, people, codes);
+        calls::unpack(&self.calls, sample_count, codes);
         if at.alternates > 1 || kind.has_multiallelic_calls() {
             return multiallelic::count_allele(&mut record, kind, at, codes);
         }
         tracks::apply(&mut record, kind, codes)
     }
 
-    fn load_base(&mut self, index: u32) -> Result<(), Problem> {
+    fn load_base(&mut self, index: u32) -> Result<(), ParseError> {
         if self.base_index != Some(index) {
             self.base_index = None;
             self.load_record(index)?;
             let header = &self.file.header;
             let kind: RecordType = header.record_type(index);
-            calls::read(&mut Cursor(&self.record), kind, header.people, &mut self.base)?;
+            calls::read(&mut ByteCursor(&self.record), kind, header.sample_count, &mut self.base)?;
             self.base_index = Some(index);
         }
         Ok(())
     }
 
-    fn load_record(&mut self, index: u32) -> Result<(), Problem> {
+    fn load_record(&mut self, index: u32) -> Result<(), ParseError> {
         let span = self.file.header.span(index);
         Ok(self.file.genotypes.read_at(span.start, span.end - span.start, &mut self.record)?)
     }

@@ -1,60 +1,71 @@
-//! A VCF or BCF read as haplotypes, for imputation.
+//! Reads a VCF or BCF as haplotypes, for imputation.
 
 use std::path::Path;
 
-use super::{Call, Vcf, binary, lines, read_header};
-use crate::error::Problem;
+use super::calls::HaplotypeCalls;
+use super::{Vcf, binary, lines, read_header};
+use crate::error::ParseError;
 use crate::formats::{Locator, next_number};
-use crate::input::{Input, Stream};
+use crate::input::{InputFile, InputStream};
 use crate::{InputError, Variant};
 
-/// The allele of a haplotype whose person has no whole call.
-pub const NO_CALL: u8 = 2;
-
-/// One ALT allele of one record.
+/// The haplotypes' alleles for one ALT allele of one record.
 pub struct PhasedVariant<'a> {
+    /// The variant, with that one ALT allele.
     pub variant: Variant<'a>,
-    /// Two for each person: 1 for this ALT, 0 for any other allele, or [`NO_CALL`]. A haploid call is doubled.
+    /// Two values for each sample: 1 for this ALT allele, 0 for any other allele, or
+    /// [`NO_CALL`](crate::NO_CALL). A haploid call appears twice.
     pub alleles: &'a [u8],
-    /// The first person who is heterozygous with no phase.
+    /// The index of the first sample that is heterozygous and has no phase, if there is one.
     pub unphased: Option<usize>,
 }
 
+/// An open VCF or BCF whose GT fields are read as pairs of haplotypes.
 pub struct HaplotypeFile {
     vcf: Vcf,
-    people: Vec<String>,
+    sample_ids: Vec<String>,
 }
 
 impl HaplotypeFile {
+    /// Opens the file and reads its header.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read, its header is malformed, or it has no samples.
     pub fn open(path: &Path) -> Result<Self, InputError> {
-        let (vcf, people) = Vcf::open(Input::open(path)?)?;
-        if people.is_empty() {
-            return Err(InputError::new(path, "holds no people; export it with genotypes"));
+        let (vcf, sample_ids) = Vcf::open(InputFile::open(path)?)?;
+        if sample_ids.is_empty() {
+            return Err(InputError::new(path, "holds no samples; export it with genotypes"));
         }
-        Ok(Self { vcf, people })
+        Ok(Self { vcf, sample_ids })
     }
 
+    /// Returns the sample IDs, in the order of the alleles.
     pub fn sample_ids(&self) -> &[String] {
-        &self.people
+        &self.sample_ids
     }
 
-    /// Visits every variant in the file's order, in one pass, until `visit` fails.
+    /// Visits every variant in the file's order.
+    ///
+    /// # Errors
+    ///
+    /// Stops at the first record that is malformed or lacks GT, or at the first error from `visit`.
     pub fn for_each<E: From<InputError>>(
         &self,
         mut visit: impl FnMut(&PhasedVariant) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Vcf { input, packing, header } = &self.vcf;
-        let mut stream = Stream::sequential(input, *packing);
-        read_header(&mut stream).map_err(|problem| problem.in_file(&input.path))?;
+        let Vcf { input, compression, header } = &self.vcf;
+        let mut stream = InputStream::sequential(input, *compression);
+        read_header(&mut stream).map_err(|error| error.in_file(&input.path))?;
         let mut number = if header.is_binary { 0 } else { header.lines };
-        let (mut record, mut alleles) = (Vec::new(), vec![[0; 2]; header.people]);
+        let (mut record, mut alleles) = (Vec::new(), vec![[0; 2]; header.sample_count]);
         loop {
             let listed = self.next_record(&mut stream, &mut number, &mut record);
             let Some(variants) = listed.map_err(|problem| self.vcf.locate(problem, number))? else {
                 return Ok(());
             };
             for ([chromosome, id, reference, alternate], position, at) in &variants {
-                let mut calls = Calls { alleles: &mut alleles, unphased: None };
+                let mut calls = HaplotypeCalls { alleles: &mut alleles, unphased: None };
                 let read = match header.is_binary {
                     true => binary::read_calls(&record, header, *at, &mut calls),
                     false => lines::read_calls(&record, *at, &mut calls),
@@ -72,10 +83,10 @@ impl HaplotypeFile {
 
     fn next_record(
         &self,
-        stream: &mut Stream,
+        stream: &mut InputStream,
         number: &mut u32,
         record: &mut Vec<u8>,
-    ) -> Result<Option<Vec<Listed>>, Problem> {
+    ) -> Result<Option<Vec<ListedVariant>>, ParseError> {
         next_number(number)?;
         if stream.at_end()? {
             return Ok(None);
@@ -97,31 +108,4 @@ impl HaplotypeFile {
 }
 
 /// A variant's CHROM, ID, REF and ALT, its position, and which allele of the record it is.
-type Listed = ([String; 4], u32, Locator);
-
-pub(super) struct Calls<'a> {
-    pub alleles: &'a mut [[u8; 2]],
-    unphased: Option<usize>,
-}
-
-impl Calls<'_> {
-    #[inline]
-    pub fn set(&mut self, person: usize, call: &Call) -> Result<(), Problem> {
-        let last = u8::from(call.ends_in_copy);
-        self.alleles[person] = match call.dosage(None)? {
-            dosage if dosage.is_nan() => [NO_CALL; 2],
-            1.0 => {
-                if !call.is_phased {
-                    self.unphased.get_or_insert(person);
-                }
-                [1 - last, last]
-            }
-            _ => [last; 2],
-        };
-        Ok(())
-    }
-}
-
-pub(super) fn no_calls() -> Problem {
-    Problem("FORMAT has no GT; export the file with phased genotypes".into())
-}
+type ListedVariant = ([String; 4], u32, Locator);

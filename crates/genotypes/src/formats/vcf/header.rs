@@ -1,40 +1,46 @@
+//! Parses the header of a VCF or BCF.
+
 use std::collections::HashMap;
 
-use crate::error::Problem;
-use crate::formats::{People, next_number, text};
-use crate::input::Stream;
+use crate::error::ParseError;
+use crate::formats::{SampleIds, next_number, text};
+use crate::input::InputStream;
 
-const MAX_BINARY_BYTES: u32 = 1 << 29;
+/// Limits the memory that a malformed length can take.
+const MAX_BCF_HEADER_BYTES: u32 = 1 << 29;
+/// The number of columns before the first sample's, from CHROM to FORMAT.
 const FIXED_COLUMNS: usize = 9;
 
 #[derive(Default)]
-pub(super) struct Header {
+pub(super) struct VcfHeader {
     pub is_binary: bool,
     pub lines: u32,
-    pub people: usize,
-    /// BCF records name their chromosomes and FORMAT keys by number.
+    pub sample_count: usize,
+    /// The chromosomes' names, by the numbers that BCF records use.
     pub contigs: HashMap<u32, String>,
+    /// The numbers that BCF records use for FILTER, INFO and FORMAT keys.
     pub keys: HashMap<String, u32>,
 }
 
-impl Header {
-    /// Also gives the people's ids.
-    pub fn read_text(stream: &mut Stream) -> Result<(Self, Vec<String>), Problem> {
+impl VcfHeader {
+    /// Reads a VCF's header, and also returns the sample IDs.
+    pub(super) fn read_text(stream: &mut InputStream) -> Result<(Self, Vec<String>), ParseError> {
         let (mut header, mut line) = (Self::default(), Vec::new());
         while stream.line(&mut line)? {
             if let Some(ids) = header.take_line(&line)? {
                 return Ok((header, ids));
             }
         }
-        Err(Problem::damaged("it has no #CHROM line"))
+        Err(ParseError::damaged("it has no #CHROM line"))
     }
 
-    pub fn read_binary(stream: &mut Stream) -> Result<(Self, Vec<String>), Problem> {
+    /// Reads a BCF's header, and also returns the sample IDs.
+    pub(super) fn read_binary(stream: &mut InputStream) -> Result<(Self, Vec<String>), ParseError> {
         let mut bytes = Vec::new();
         let is_bcf = stream.bytes(5, &mut bytes)?.starts_with(b"BCF\x02");
         let length = stream.u32()?;
-        if !is_bcf || length > MAX_BINARY_BYTES {
-            return Err(Problem::damaged("it does not start as a VCF or a BCF 2 does"));
+        if !is_bcf || length > MAX_BCF_HEADER_BYTES {
+            return Err(ParseError::damaged("it does not start as a VCF or a BCF 2 does"));
         }
         let mut header =
             Self { is_binary: true, keys: [("PASS".into(), 0)].into(), ..Self::default() };
@@ -45,24 +51,24 @@ impl Header {
                 return Ok((header, ids));
             }
         }
-        Err(Problem::damaged("it has no #CHROM line"))
+        Err(ParseError::damaged("it has no #CHROM line"))
     }
 
-    /// Gives the people's ids at the header's last line.
-    fn take_line(&mut self, line: &[u8]) -> Result<Option<Vec<String>>, Problem> {
+    /// Parses one line. Returns the sample IDs if it is the `#CHROM` line, which ends the header.
+    fn take_line(&mut self, line: &[u8]) -> Result<Option<Vec<String>>, ParseError> {
         next_number(&mut self.lines)?;
         let line = line.trim_ascii_end();
         if line.starts_with(b"#CHROM") {
-            let mut people = People::default();
+            let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {
-                people
+                samples
                     .push(id, "column", column)
-                    .map_err(|p| Problem(format!("line {}: {}", self.lines, p.0)))?;
+                    .map_err(|p| ParseError(format!("line {}: {}", self.lines, p.0)))?;
             }
-            self.people = people.ids.len();
-            return Ok(Some(people.ids));
+            self.sample_count = samples.ids.len();
+            return Ok(Some(samples.ids));
         } else if line.first().is_some_and(|&first| first != b'#') {
-            return Err(Problem::damaged(format!(
+            return Err(ParseError::damaged(format!(
                 "line {} comes before any #CHROM line",
                 self.lines
             )));
@@ -72,7 +78,7 @@ impl Header {
         Ok(None)
     }
 
-    /// Definitions are numbered by their IDX, or else in order of appearance.
+    /// Records a contig or a key. Its number is its IDX attribute, or else its order of appearance.
     fn define(&mut self, line: &str) {
         let Some((kind, attributes)) = line.split_once("=<") else { return };
         let Some(id) = attribute(attributes, "ID=") else { return };
@@ -86,7 +92,7 @@ impl Header {
     }
 }
 
-/// The value of `name` in `ID=DS,Description="a, b",IDX=3>`.
+/// Returns the value of `name` in a list such as `ID=DS,Description="a, b",IDX=3>`.
 fn attribute<'a>(attributes: &'a str, name: &str) -> Option<&'a str> {
     let (mut quoted, mut escaped) = (false, false);
     let separates = move |c: char| {

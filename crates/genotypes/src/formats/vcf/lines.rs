@@ -1,24 +1,24 @@
-//! The records of a text VCF.
+//! Parses the records of a text VCF.
 
-use super::haplotypes::{Calls, no_calls};
-use super::{Call, Stated, no_genotypes, of_sample};
+use super::calls::{HaplotypeCalls, no_calls};
+use super::{DsField, GtField, no_genotypes, of_sample};
 use crate::Variant;
-use crate::error::Problem;
-use crate::formats::{Locator, Visitor, parse_position, text, visit_alleles};
-use crate::input::Stream;
+use crate::error::ParseError;
+use crate::formats::{Locator, VariantVisitor, parse_position, text, visit_alleles};
+use crate::input::InputStream;
 
 pub(super) fn list_record(
-    stream: &mut Stream,
+    stream: &mut InputStream,
     number: u32,
     line: &mut Vec<u8>,
-    visit: Visitor,
-) -> Result<(), Problem> {
+    visit: VariantVisitor,
+) -> Result<(), ParseError> {
     let offset = stream.position();
     stream.line(line)?;
     if line.trim_ascii().is_empty() {
         return Ok(());
     } else if !line.ends_with(b"\n") {
-        return Err(Problem::damaged("the last line has no line break"));
+        return Err(ParseError::damaged("the last line has no line break"));
     }
     let [chromosome, position, id, reference, alternate, ..] = columns(line)?;
     let variant = Variant {
@@ -31,44 +31,50 @@ pub(super) fn list_record(
     visit_alleles(variant, offset, number, visit)
 }
 
-/// The nine fixed columns, and then all the people's as one.
-fn columns(line: &[u8]) -> Result<[&[u8]; 10], Problem> {
+/// Splits a line into its nine fixed columns, and all the samples' columns as a tenth.
+fn columns(line: &[u8]) -> Result<[&[u8]; 10], ParseError> {
     let columns: Vec<_> = line.trim_ascii_end().splitn(10, |&byte| byte == b'\t').collect();
-    columns.try_into().map_err(|_| Problem::damaged("too few tab-separated columns"))
+    columns.try_into().map_err(|_| ParseError::damaged("too few tab-separated columns"))
 }
 
-pub(super) fn read_dosages(line: &[u8], at: Locator, values: &mut [f64]) -> Result<(), Problem> {
-    let [.., format, samples] = columns(line)?;
-    let place_of = |key: &[u8]| format.split(|&byte| byte == b':').position(|other| other == key);
-    let (gt, ds) = (place_of(b"GT"), place_of(b"DS"));
-    let places = Places { gt, ds, last: gt.max(ds).ok_or_else(no_genotypes)? };
-    for_each_sample(samples, values.len(), |person, scanner| {
-        let (call, stated) = scanner.sample(&places, at)?;
-        values[person] = call.dosage(stated)?;
+pub(super) fn read_dosages(line: &[u8], at: Locator, values: &mut [f64]) -> Result<(), ParseError> {
+    let [.., format, sample_columns] = columns(line)?;
+    let position_of =
+        |key: &[u8]| format.split(|&byte| byte == b':').position(|other| other == key);
+    let (gt, ds) = (position_of(b"GT"), position_of(b"DS"));
+    let positions = FieldPositions { gt, ds, last: gt.max(ds).ok_or_else(no_genotypes)? };
+    for_each_sample(sample_columns, values.len(), |sample, scanner| {
+        let (call, ds) = scanner.sample(&positions, at)?;
+        values[sample] = call.dosage(ds)?;
         Ok(())
     })
 }
 
-pub(super) fn read_calls(line: &[u8], at: Locator, calls: &mut Calls) -> Result<(), Problem> {
-    let [.., format, samples] = columns(line)?;
-    if format == b"GT" && at.allele == 1 && read_plain_calls(samples, calls.alleles) {
+pub(super) fn read_calls(
+    line: &[u8],
+    at: Locator,
+    calls: &mut HaplotypeCalls,
+) -> Result<(), ParseError> {
+    let [.., format, sample_columns] = columns(line)?;
+    if format == b"GT" && at.allele == 1 && read_plain_calls(sample_columns, calls.alleles) {
         return Ok(());
     }
     let gt =
         format.split(|&byte| byte == b':').position(|key| key == b"GT").ok_or_else(no_calls)?;
-    let places = Places { gt: Some(gt), ds: None, last: gt };
-    for_each_sample(samples, calls.alleles.len(), |person, scanner| {
-        calls.set(person, &scanner.sample(&places, at)?.0)
+    let positions = FieldPositions { gt: Some(gt), ds: None, last: gt };
+    for_each_sample(sample_columns, calls.alleles.len(), |sample, scanner| {
+        calls.set(sample, &scanner.sample(&positions, at)?.0)
     })
 }
 
-/// The usual line of a panel, on which every call is 0|0, 0|1, 1|0 or 1|1. Gives `false` for any other.
-fn read_plain_calls(samples: &[u8], alleles: &mut [[u8; 2]]) -> bool {
-    let (whole, &[a, bar, b]) = samples.as_chunks::<4>() else { return false };
-    let (last, mut strays) = ([a, bar, b, b'\t'], 0);
+/// The fast path for a reference panel's usual line, on which every call is `0|0`, `0|1`, `1|0` or
+/// `1|1`. Returns `false` for any other line.
+fn read_plain_calls(sample_columns: &[u8], alleles: &mut [[u8; 2]]) -> bool {
+    let (whole, &[a, bar, b]) = sample_columns.as_chunks::<4>() else { return false };
+    let (last, mut mismatches) = ([a, bar, b, b'\t'], 0);
     let mut read = |pair: &mut [u8; 2], call: &[u8; 4]| {
         let call = u32::from_le_bytes(*call) ^ u32::from_le_bytes(*b"0|0\t");
-        strays |= call & !0x0001_0001;
+        mismatches |= call & !0x0001_0001;
         *pair = [call as u8, (call >> 16) as u8];
     };
     let Some((last_pair, pairs)) =
@@ -78,44 +84,48 @@ fn read_plain_calls(samples: &[u8], alleles: &mut [[u8; 2]]) -> bool {
     };
     pairs.iter_mut().zip(whole).for_each(|(pair, call)| read(pair, call));
     read(last_pair, &last);
-    strays == 0
+    mismatches == 0
 }
 
 #[inline]
 fn for_each_sample(
-    samples: &[u8],
-    people: usize,
-    mut read: impl FnMut(usize, &mut Scanner) -> Result<(), Problem>,
-) -> Result<(), Problem> {
-    let mut scanner = Scanner { bytes: samples, next: 0 };
-    for person in 0..people {
-        if scanner.next > samples.len() {
-            return Err(Problem::damaged(format!(
-                "it has {person} samples, and the header {people}"
+    sample_columns: &[u8],
+    sample_count: usize,
+    mut read: impl FnMut(usize, &mut SampleScanner) -> Result<(), ParseError>,
+) -> Result<(), ParseError> {
+    let mut scanner = SampleScanner { bytes: sample_columns, next: 0 };
+    for sample in 0..sample_count {
+        if scanner.next > sample_columns.len() {
+            return Err(ParseError::damaged(format!(
+                "it has {sample} samples, and the header {sample_count}"
             )));
         }
-        read(person, &mut scanner).map_err(of_sample(person))?;
+        read(sample, &mut scanner).map_err(of_sample(sample))?;
     }
-    if scanner.next <= samples.len() {
-        return Err(Problem::damaged(format!("it has more samples than the header's {people}")));
+    if scanner.next <= sample_columns.len() {
+        return Err(ParseError::damaged(format!(
+            "it has more samples than the header's {sample_count}"
+        )));
     }
     Ok(())
 }
 
-/// Which of a person's colon-separated fields we need.
-struct Places {
+/// The positions of GT and DS among a sample's colon-separated fields.
+struct FieldPositions {
     gt: Option<usize>,
     ds: Option<usize>,
+    /// The position of the last field that is needed.
     last: usize,
 }
 
-struct Scanner<'a> {
+/// Parses the samples' columns of one line, byte by byte.
+struct SampleScanner<'a> {
     bytes: &'a [u8],
     next: usize,
 }
 
-impl Scanner<'_> {
-    /// The end of the line reads as one more tab.
+impl SampleScanner<'_> {
+    /// Returns the next byte. The end of the line reads as a tab.
     fn peek(&self) -> u8 {
         self.bytes.get(self.next).copied().unwrap_or(b'\t')
     }
@@ -136,7 +146,7 @@ impl Scanner<'_> {
         }
     }
 
-    /// Appends digits to `value`, and gives their count. More than 19 overflow.
+    /// Appends decimal digits to `value`, and returns their number. More than 19 can wrap round.
     fn digits(&mut self, value: &mut u64) -> usize {
         let start = self.next;
         while self.peek().is_ascii_digit() {
@@ -146,15 +156,19 @@ impl Scanner<'_> {
         self.next - start
     }
 
-    /// Reads one person's column and the tab after it. Trailing fields may be left out.
+    /// Reads one sample's column and the tab after it. Trailing fields may be left out.
     #[inline]
-    fn sample(&mut self, places: &Places, at: Locator) -> Result<(Call, Option<f64>), Problem> {
-        let (mut call, mut stated) = (Call::default(), None);
-        for place in 0..=places.last {
-            if Some(place) == places.gt {
+    fn sample(
+        &mut self,
+        positions: &FieldPositions,
+        at: Locator,
+    ) -> Result<(GtField, Option<f64>), ParseError> {
+        let (mut call, mut ds) = (GtField::default(), None);
+        for position in 0..=positions.last {
+            if Some(position) == positions.gt {
                 call = self.call(at)?;
-            } else if Some(place) == places.ds {
-                stated = self.stated_dosage(at)?;
+            } else if Some(position) == positions.ds {
+                ds = self.ds_dosage(at)?;
             } else {
                 self.skip_to(|byte| byte == b':');
             }
@@ -164,12 +178,12 @@ impl Scanner<'_> {
         }
         self.skip_to(|_| false);
         self.next += 1;
-        Ok((call, stated))
+        Ok((call, ds))
     }
 
-    fn call(&mut self, at: Locator) -> Result<Call, Problem> {
-        let malformed = || Problem("GT is not a genotype such as 0/1; mend it".into());
-        let mut call = Call::default();
+    fn call(&mut self, at: Locator) -> Result<GtField, ParseError> {
+        let malformed = || ParseError("GT is not a genotype such as 0/1; fix it".into());
+        let mut call = GtField::default();
         // Since VCF 4.4 the first allele may have a phase mark too.
         let _ = self.accept(b'|') || self.accept(b'/');
         loop {
@@ -187,18 +201,20 @@ impl Scanner<'_> {
         }
     }
 
-    fn stated_dosage(&mut self, at: Locator) -> Result<Option<f64>, Problem> {
-        let mut stated = Stated::default();
+    fn ds_dosage(&mut self, at: Locator) -> Result<Option<f64>, ParseError> {
+        let mut ds_field = DsField::default();
         loop {
-            stated.push(self.number()?, at);
+            ds_field.push(self.number()?, at);
             if !self.accept(b',') {
-                return stated.dosage(at);
+                return ds_field.dosage(at);
             }
         }
     }
 
+    /// Parses a number, or returns `None` for a missing value. Short decimals take a fast path
+    /// (Clinger, "How to read floating point numbers accurately", 1990).
     #[inline]
-    fn number(&mut self) -> Result<Option<f64>, Problem> {
+    fn number(&mut self) -> Result<Option<f64>, ParseError> {
         const POWERS_OF_TEN: [f64; 8] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
         let (start, mut digits) = (self.next, 0);
         let whole = self.digits(&mut digits);
@@ -210,7 +226,7 @@ impl Scanner<'_> {
         self.skip_to(|byte| byte == b':' || byte == b',');
         let value = text(&self.bytes[start..self.next])?.parse::<f64>();
         let value =
-            value.map_err(|_| Problem("DS is not a number; mend it, or write `.`".into()))?;
+            value.map_err(|_| ParseError("DS is not a number; fix it, or write `.`".into()))?;
         Ok(Some(value).filter(|value| !value.is_nan()))
     }
 }

@@ -1,8 +1,10 @@
-//! VCF and its binary form BCF, after the VCF 4.3 specification.
+//! Reads VCF and its binary form BCF, following the VCF 4.3 specification.
 //!
-//! A person's dosage is their DS if they have one, else their GT. A haploid person's is doubled.
+//! A sample's dosage comes from its DS field if that has a value, and otherwise from GT. A haploid
+//! sample's dosage is doubled.
 
 mod binary;
+mod calls;
 mod haplotypes;
 mod header;
 mod lines;
@@ -11,51 +13,53 @@ mod typed;
 use std::io::BufRead;
 use std::path::Path;
 
-pub use haplotypes::{HaplotypeFile, NO_CALL, PhasedVariant};
-use header::Header;
+pub use calls::NO_CALL;
+pub use haplotypes::{HaplotypeFile, PhasedVariant};
+use header::VcfHeader;
 
-use super::{Locator, Opened, Reader, Source, Visitor, next_number};
-use crate::error::Problem;
-use crate::input::{Input, Packing, Stream};
+use super::{DosageReader, Locator, OpenedFile, VariantSource, VariantVisitor, next_number};
+use crate::error::ParseError;
+use crate::input::{Compression, InputFile, InputStream};
 use crate::{Dosages, InputError};
 
 struct Vcf {
-    input: Input,
-    packing: Packing,
-    header: Header,
+    input: InputFile,
+    compression: Compression,
+    header: VcfHeader,
 }
 
-pub(super) fn open(input: Input) -> Result<Opened, InputError> {
+pub(super) fn open(input: InputFile) -> Result<OpenedFile, InputError> {
     let (vcf, ids) = Vcf::open(input)?;
     Ok((ids, Box::new(vcf)))
 }
 
-fn read_header(stream: &mut Stream) -> Result<(Header, Vec<String>), Problem> {
+fn read_header(stream: &mut InputStream) -> Result<(VcfHeader, Vec<String>), ParseError> {
     if stream.fill_buf()?.starts_with(b"B") {
-        Header::read_binary(stream)
+        VcfHeader::read_binary(stream)
     } else {
-        Header::read_text(stream)
+        VcfHeader::read_text(stream)
     }
 }
 
 impl Vcf {
-    fn open(input: Input) -> Result<(Self, Vec<String>), InputError> {
-        let packing = Packing::of(&input)?;
-        let (header, ids) = read_header(&mut Stream::random(&input, packing))
-            .map_err(|p| p.in_file(&input.path))?;
-        Ok((Self { input, packing, header }, ids))
+    fn open(input: InputFile) -> Result<(Self, Vec<String>), InputError> {
+        let compression = Compression::of(&input)?;
+        let (header, ids) = read_header(&mut InputStream::random(&input, compression))
+            .map_err(|error| error.in_file(&input.path))?;
+        Ok((Self { input, compression, header }, ids))
     }
 
-    fn locate(&self, problem: Problem, number: u32) -> InputError {
+    /// Adds the file and the line or record number to an error.
+    fn locate(&self, problem: ParseError, number: u32) -> InputError {
         problem.at(&self.input.path, if self.header.is_binary { "record" } else { "line" }, number)
     }
 
     fn list_from(
         &self,
-        stream: &mut Stream,
+        stream: &mut InputStream,
         number: &mut u32,
-        visit: Visitor,
-    ) -> Result<(), Problem> {
+        visit: VariantVisitor,
+    ) -> Result<(), ParseError> {
         let mut bytes = Vec::new();
         loop {
             next_number(number)?;
@@ -70,28 +74,28 @@ impl Vcf {
     }
 }
 
-impl Source for Vcf {
-    fn list(&self, visit: Visitor) -> Result<(), InputError> {
-        let mut stream = Stream::sequential(&self.input, self.packing);
-        read_header(&mut stream).map_err(|problem| problem.in_file(&self.input.path))?;
+impl VariantSource for Vcf {
+    fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
+        let mut stream = InputStream::sequential(&self.input, self.compression);
+        read_header(&mut stream).map_err(|error| error.in_file(&self.input.path))?;
         let mut number = if self.header.is_binary { 0 } else { self.header.lines };
         self.list_from(&mut stream, &mut number, visit)
             .map_err(|problem| self.locate(problem, number))
     }
 
-    fn reader(&self) -> Box<dyn Reader + '_> {
+    fn reader(&self) -> Box<dyn DosageReader + '_> {
         Box::new(VcfReader {
             file: self,
-            stream: Stream::random(&self.input, self.packing),
+            stream: InputStream::random(&self.input, self.compression),
             record: Vec::new(),
             offset: None,
         })
     }
 
     fn prepare_to_seek(&mut self, scratch: &Path) -> Result<(), InputError> {
-        if !self.packing.seeks_quickly() {
-            self.input = self.input.copy_as_bgzf(self.packing, scratch)?;
-            self.packing = Packing::Bgzf;
+        if !self.compression.seeks_quickly() {
+            self.input = self.input.copy_as_bgzf(self.compression, scratch)?;
+            self.compression = Compression::Bgzf;
         }
         Ok(())
     }
@@ -99,16 +103,16 @@ impl Source for Vcf {
 
 struct VcfReader<'a> {
     file: &'a Vcf,
-    stream: Stream<'a>,
-    /// Kept, since a multiallelic record is read once per allele.
+    stream: InputStream<'a>,
+    /// The last record, which is kept because a multiallelic one is read once for each allele.
     record: Vec<u8>,
     offset: Option<u64>,
 }
 
-impl Reader for VcfReader<'_> {
+impl DosageReader for VcfReader<'_> {
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError> {
         let mut values = into.take_values();
-        values.resize(self.file.header.people, 0.0);
+        values.resize(self.file.header.sample_count, 0.0);
         self.read_values(at, &mut values)
             .map_err(|problem| self.file.locate(problem, at.number))?;
         *into = Dosages::Float(values);
@@ -117,7 +121,7 @@ impl Reader for VcfReader<'_> {
 }
 
 impl VcfReader<'_> {
-    fn read_values(&mut self, at: Locator, values: &mut [f64]) -> Result<(), Problem> {
+    fn read_values(&mut self, at: Locator, values: &mut [f64]) -> Result<(), ParseError> {
         let header = &self.file.header;
         if self.offset.take() != Some(at.offset) {
             self.stream.seek(at.offset)?;
@@ -136,56 +140,58 @@ impl VcfReader<'_> {
     }
 }
 
-/// One person's GT.
+/// A summary of one sample's GT field with respect to one ALT allele.
 #[derive(Default)]
-struct Call {
+struct GtField {
     ploidy: u32,
+    /// The number of the call's alleles that are that ALT allele.
     copies: u32,
-    has_gap: bool,
+    has_missing_allele: bool,
     is_phased: bool,
+    /// Whether the call's last allele is that ALT allele.
     ends_in_copy: bool,
 }
 
-impl Call {
-    fn push(&mut self, allele: Option<u32>, at: Locator) -> Result<(), Problem> {
+impl GtField {
+    fn push(&mut self, allele: Option<u32>, at: Locator) -> Result<(), ParseError> {
         if allele > Some(at.alternates.into()) {
-            return Err(Problem("GT names an allele that ALT lacks; mend the record".into()));
+            return Err(ParseError("GT names an allele that ALT lacks; fix the record".into()));
         }
         self.ploidy += 1;
         self.ends_in_copy = allele == Some(at.allele.into());
         self.copies += u32::from(self.ends_in_copy);
-        self.has_gap |= allele.is_none();
+        self.has_missing_allele |= allele.is_none();
         Ok(())
     }
 
-    /// The person's dosage, given their DS if they have one.
+    /// Returns the sample's dosage, given its DS value if it has one.
     #[inline]
-    fn dosage(&self, stated: Option<f64>) -> Result<f64, Problem> {
-        let scale = if self.ploidy == 1 && !self.has_gap { 2.0 } else { 1.0 };
-        match stated {
+    fn dosage(&self, ds: Option<f64>) -> Result<f64, ParseError> {
+        let scale = if self.ploidy == 1 && !self.has_missing_allele { 2.0 } else { 1.0 };
+        match ds {
             _ if self.ploidy > 2 => {
-                Err(Problem("GT has more than two alleles; leave the record out".into()))
+                Err(ParseError("GT has more than two alleles; leave the record out".into()))
             }
             // Adding zero turns -0 into 0.
             Some(value) if (0.0..=2.0).contains(&(scale * value)) => Ok(scale * value + 0.0),
             Some(_) => {
-                Err(Problem("DS is not between 0 and 2 (or 1, if GT is haploid); mend it".into()))
+                Err(ParseError("DS is not between 0 and 2 (or 1, if GT is haploid); fix it".into()))
             }
-            None if self.ploidy == 0 || self.has_gap => Ok(f64::NAN),
+            None if self.ploidy == 0 || self.has_missing_allele => Ok(f64::NAN),
             None => Ok(scale * f64::from(self.copies)),
         }
     }
 }
 
-/// One person's DS, which has a value for each ALT allele.
+/// Collects one sample's DS field, which has a value for each ALT allele.
 #[derive(Default)]
-struct Stated {
+struct DsField {
     wanted: Option<f64>,
     count: usize,
     has_value: bool,
 }
 
-impl Stated {
+impl DsField {
     #[inline]
     fn push(&mut self, value: Option<f64>, at: Locator) {
         self.count += 1;
@@ -196,20 +202,21 @@ impl Stated {
     }
 
     #[inline]
-    fn dosage(self, at: Locator) -> Result<Option<f64>, Problem> {
+    fn dosage(self, at: Locator) -> Result<Option<f64>, ParseError> {
         if self.has_value && self.count != usize::from(at.alternates) {
-            return Err(Problem(
-                "DS does not have one value per ALT allele; mend or split the record".into(),
+            return Err(ParseError(
+                "DS does not have one value per ALT allele; fix or split the record".into(),
             ));
         }
         Ok(self.wanted)
     }
 }
 
-fn no_genotypes() -> Problem {
-    Problem("FORMAT has neither DS nor GT; export the file with one of them".into())
+fn no_genotypes() -> ParseError {
+    ParseError("FORMAT has neither DS nor GT; export the file with one of them".into())
 }
 
-fn of_sample(person: usize) -> impl Fn(Problem) -> Problem {
-    move |problem| Problem(format!("sample {}: {}", person + 1, problem.0))
+/// Returns a function that adds a sample's number, counted from 1, to an error.
+fn of_sample(sample: usize) -> impl Fn(ParseError) -> ParseError {
+    move |problem| ParseError(format!("sample {}: {}", sample + 1, problem.0))
 }

@@ -1,26 +1,26 @@
-//! BCF's typed vectors.
+//! Parses BCF's typed values.
 
-use crate::error::Problem;
-use crate::input::Cursor;
+use crate::error::ParseError;
+use crate::input::ByteCursor;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Type {
-    /// Of so many bytes.
+pub(super) enum BcfType {
+    /// An integer of this many bytes.
     Integer(usize),
     Float,
     Text,
     Empty,
 }
 
-/// One element of a person's vector, which is padded to the length of the longest.
+/// One element of a sample's vector. All vectors are padded to the length of the longest.
 pub(super) enum Element<T> {
     Value(T),
     Missing,
     Padding,
 }
 
-impl Type {
-    pub fn bytes(self) -> usize {
+impl BcfType {
+    pub(super) fn bytes(self) -> usize {
         match self {
             Self::Integer(bytes) => bytes,
             Self::Float => 4,
@@ -29,36 +29,36 @@ impl Type {
         }
     }
 
-    fn of(descriptor: u8) -> Result<Self, Problem> {
+    fn of(descriptor: u8) -> Result<Self, ParseError> {
         Ok(match descriptor & 15 {
             0 => Self::Empty,
             code @ 1..=3 => Self::Integer(1 << (code - 1)),
             5 => Self::Float,
             7 => Self::Text,
-            _ => return Err(Problem::damaged("a field has an unknown type")),
+            _ => return Err(ParseError::damaged("a field has an unknown type")),
         })
     }
 }
 
-/// The type and length of the vector that follows.
-pub(super) fn descriptor(record: &mut Cursor) -> Result<(Type, usize), Problem> {
+/// Reads the type and the length of the vector that follows.
+pub(super) fn descriptor(record: &mut ByteCursor) -> Result<(BcfType, usize), ParseError> {
     let byte = record.u8()?;
     let length = if byte >> 4 == 15 { natural(record)? } else { u32::from(byte >> 4) };
-    Ok((Type::of(byte)?, length as usize))
+    Ok((BcfType::of(byte)?, length as usize))
 }
 
-/// A single integer that is not negative.
-pub(super) fn natural(record: &mut Cursor) -> Result<u32, Problem> {
+/// Reads a single integer that must not be negative.
+pub(super) fn natural(record: &mut ByteCursor) -> Result<u32, ParseError> {
     let byte = record.u8()?;
-    if let (Type::Integer(bytes), 1) = (Type::of(byte)?, byte >> 4)
+    if let (BcfType::Integer(bytes), 1) = (BcfType::of(byte)?, byte >> 4)
         && let Element::Value(value @ 0..) = integer(record.bytes(bytes)?)
     {
         return Ok(value as u32);
     }
-    Err(Problem::damaged("a key or a length is not a number"))
+    Err(ParseError::damaged("a key or a length is not a number"))
 }
 
-pub(super) fn string<'a>(record: &mut Cursor<'a>) -> Result<&'a str, Problem> {
+pub(super) fn string<'a>(record: &mut ByteCursor<'a>) -> Result<&'a str, ParseError> {
     let (kind, length) = descriptor(record)?;
     let string = crate::formats::text(record.bytes(length * kind.bytes())?)?.trim_end_matches('\0');
     Ok(if string.is_empty() { "." } else { string })

@@ -1,4 +1,6 @@
-//! Peeling and restoring 16-bit codes with vector instructions. The crate's only unsafe code.
+//! Chooses between the scalar and the vectorised code for records at run time.
+//!
+//! This module and its children hold all the crate's unsafe code.
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "x86_64")]
@@ -8,12 +10,11 @@ mod x86;
 
 use std::sync::LazyLock;
 
-use super::layers::{peel_from, restore_down_to};
-use super::reals::merge_down_to;
-use super::walk::Walk;
+use super::portable::{merge_down_to, pack_from, unpack_down_to};
+use super::state::DecoderState;
 use crate::SimdLevel;
 
-/// An instruction set that this CPU has. All give the same results.
+/// An instruction set that this CPU is known to support. All sets give the same results.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct InstructionSet(Instructions);
 
@@ -22,20 +23,20 @@ enum Instructions {
     Portable,
     #[cfg(target_arch = "x86_64")]
     Avx2 {
-        /// Whether BMI2 is there, and quick.
-        deposits: bool,
+        /// Whether the CPU has a fast `pdep` instruction, which the fused decoder needs.
+        fast_pdep: bool,
     },
     #[cfg(target_arch = "x86_64")]
     Avx512,
 }
 
 impl InstructionSet {
-    /// From the slowest to the fastest.
-    pub fn available() -> Vec<Self> {
+    /// Returns the sets that this CPU supports, from the slowest to the fastest.
+    pub(super) fn available() -> Vec<Self> {
         let mut levels = vec![Self(Instructions::Portable)];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
-            levels.push(Self(Instructions::Avx2 { deposits: fused::deposits_quickly() }));
+            levels.push(Self(Instructions::Avx2 { fast_pdep: fused::has_fast_pdep() }));
             if is_x86_feature_detected!("avx512vbmi2")
                 && is_x86_feature_detected!("avx512bw")
                 && is_x86_feature_detected!("bmi2")
@@ -46,8 +47,8 @@ impl InstructionSet {
         levels
     }
 
-    /// `COFIT_SIMD=avx2` or `portable` holds it back, for measuring.
-    pub fn best() -> Self {
+    /// Returns the fastest set that both the CPU and [`SimdLevel::from_env`] allow.
+    pub(super) fn best() -> Self {
         static BEST: LazyLock<InstructionSet> = LazyLock::new(|| {
             let levels = InstructionSet::available();
             levels[(SimdLevel::from_env() as usize).min(levels.len() - 1)]
@@ -55,81 +56,95 @@ impl InstructionSet {
         *BEST
     }
 
-    pub fn peel(self, values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
+    /// Moves the values that differ from `fill` to the front, sets their bits in `mask`, and
+    /// returns their number.
+    pub(super) fn pack(self, values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
         let whole = values.len() / 32 * 32;
         let (vectors, bits) = (&mut values[..whole], &mut mask[..whole / 8]);
         // SAFETY: an `InstructionSet` only names instructions that `available` has detected.
         let (done, kept) = match self.0 {
             Instructions::Portable => (0, 0),
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 { .. } => (whole, unsafe { x86::peel_avx2(vectors, fill, bits) }),
+            Instructions::Avx2 { .. } => (whole, unsafe { x86::pack_avx2(vectors, fill, bits) }),
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => (whole, unsafe { x86::peel_avx512(vectors, fill, bits) }),
+            Instructions::Avx512 => (whole, unsafe { x86::pack_avx512(vectors, fill, bits) }),
         };
-        peel_from(done, kept, values, fill, mask)
+        pack_from(done, kept, values, fill, mask)
     }
 
-    /// Decodes as many of the first codes as it has a shortcut for, and gives their number.
-    pub fn walk(self, walk: &mut Walk, codes: &mut [u16]) -> usize {
+    /// Decodes as many leading codes as the fused decoder can, which may be none, and returns their
+    /// number.
+    pub(super) fn decode_fused(self, state: &mut DecoderState, codes: &mut [u16]) -> usize {
         macro_rules! by_depth {
-            ($walk:ident) => {
-                // SAFETY: as in `peel`.
+            ($function:ident) => {
+                // SAFETY: as in `pack`.
                 unsafe {
-                    match walk.depth {
+                    match state.depth {
                         0 => 0,
-                        1 => fused::$walk::<1>(walk, codes),
-                        2 => fused::$walk::<2>(walk, codes),
-                        3 => fused::$walk::<3>(walk, codes),
-                        _ => fused::$walk::<4>(walk, codes),
+                        1 => fused::$function::<1>(state, codes),
+                        2 => fused::$function::<2>(state, codes),
+                        3 => fused::$function::<3>(state, codes),
+                        _ => fused::$function::<4>(state, codes),
                     }
                 }
             };
         }
         match self.0 {
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => by_depth!(walk_avx512),
+            Instructions::Avx512 => by_depth!(decode_avx512),
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 { deposits: true } => by_depth!(walk_avx2),
+            Instructions::Avx2 { fast_pdep: true } => by_depth!(decode_avx2),
             _ => 0,
         }
     }
 
-    /// Replaces `values` with the `calls`. Those that stand for the tail take the `listed` values
-    /// at the front, of which there is one for each.
-    pub fn merge(self, values: &mut [f64], listed: usize, calls: &[u16]) {
+    /// Fills `values` with the dosages of `calls`. Each call that marks a literal takes the next of
+    /// the `literal_count` floats at the front of `values`.
+    pub(super) fn merge(self, values: &mut [f64], literal_count: usize, calls: &[u16]) {
         let whole = if matches!(self.0, Instructions::Portable) { 0 } else { values.len() / 8 * 8 };
-        let listed = merge_down_to(whole, values, listed, calls);
-        // SAFETY: as in `peel`.
+        let literal_count = merge_down_to(whole, values, literal_count, calls);
+        // SAFETY: as in `pack`.
         match self.0 {
-            Instructions::Portable => debug_assert_eq!(listed, 0),
+            Instructions::Portable => debug_assert_eq!(literal_count, 0),
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 { .. } => unsafe {
-                x86::merge_avx2(values, listed, &calls[..whole])
+                x86::merge_avx2(values, literal_count, &calls[..whole])
             },
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => unsafe { x86::merge_avx512(values, listed, &calls[..whole]) },
+            Instructions::Avx512 => unsafe {
+                x86::merge_avx512(values, literal_count, &calls[..whole])
+            },
         }
     }
 
-    pub fn restore(self, values: &mut [u16], kept: usize, fill: u16, mask: &[u8]) -> Option<()> {
+    /// Reverses [`pack`](Self::pack). Returns `None` unless `mask` has exactly `kept` set bits.
+    pub(super) fn unpack(
+        self,
+        values: &mut [u16],
+        kept: usize,
+        fill: u16,
+        mask: &[u8],
+    ) -> Option<()> {
         let whole =
             if matches!(self.0, Instructions::Portable) { 0 } else { values.len() / 32 * 32 };
-        let kept = restore_down_to(whole, values, kept, fill, mask)?;
+        let kept = unpack_down_to(whole, values, kept, fill, mask)?;
         let (vectors, bits) = (&mut values[..whole], &mask[..whole / 8]);
-        // SAFETY: as in `peel`.
+        // SAFETY: as in `pack`.
         let left = match self.0 {
             Instructions::Portable => kept,
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2 { .. } => unsafe { x86::restore_avx2(vectors, kept, fill, bits)? },
+            Instructions::Avx2 { .. } => unsafe { x86::unpack_avx2(vectors, kept, fill, bits)? },
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx512 => unsafe { x86::restore_avx512(vectors, kept, fill, bits)? },
+            Instructions::Avx512 => unsafe { x86::unpack_avx512(vectors, kept, fill, bits)? },
         };
         (left == 0).then_some(())
     }
 }
 
-/// Asks for as many bytes again as were just used. A kernel reads hundreds of layers by turns,
-/// which is more than the CPU can follow by itself.
+/// Prefetches the bytes that follow `used`, about as many as were just used.
+///
+/// A kernel reads from hundreds of bitmaps in turn, which is more streams than the hardware
+/// prefetcher can follow.
 #[inline]
 pub(super) fn prefetch_after(used: &[u8]) {
     #[cfg(target_arch = "x86_64")]
@@ -140,9 +155,10 @@ pub(super) fn prefetch_after(used: &[u8]) {
     }
 }
 
-/// Runs a plain loop as the compiler vectorises it for AVX2, where the CPU has that.
+/// Runs `work` compiled for AVX2 if that is available, so that its loops are vectorised with
+/// 256-bit instructions.
 #[inline]
-pub(super) fn widely<R>(work: impl FnOnce() -> R) -> R {
+pub(super) fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
     match InstructionSet::best().0 {
         Instructions::Portable => work(),
         // SAFETY: the other levels include AVX2 and POPCNT.

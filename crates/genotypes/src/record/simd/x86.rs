@@ -1,10 +1,13 @@
-//! Vectors are loaded and stored through checked slices, so these need nothing but their features.
+//! Packing, unpacking and merging with AVX2 and AVX-512.
+//!
+//! All loads and stores go through bounds-checked slices, so these functions are safe to call on
+//! any CPU that has their target features.
 
 use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast, cast_slice, cast_slice_mut, pod_read_unaligned};
 
-use crate::record::reals::IN_TAIL;
+use crate::record::portable::LITERAL_CODE;
 
 fn load<V: Pod>(values: &[u16], at: usize) -> Option<V> {
     Some(pod_read_unaligned(cast_slice(values.get(at..at + size_of::<V>() / 2)?)))
@@ -16,7 +19,7 @@ fn store<V: Pod>(values: &mut [u16], at: usize, vector: V) {
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-pub fn peel_avx512(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
+pub(super) fn pack_avx512(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
     let (fill, mut kept) = (_mm512_set1_epi16(fill as i16), 0);
     for (step, bits) in mask.as_chunks_mut().0.iter_mut().enumerate() {
         let vector = load(values, 32 * step).expect("one value per bit");
@@ -29,7 +32,7 @@ pub fn peel_avx512(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-pub fn restore_avx512(
+pub(super) fn unpack_avx512(
     values: &mut [u16],
     mut kept: usize,
     fill: u16,
@@ -46,12 +49,12 @@ pub fn restore_avx512(
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-pub fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+pub(super) fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-pub fn peel_avx2(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
+pub(super) fn pack_avx2(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
     let (fill, mut kept) = (_mm_set1_epi16(fill as i16), 0);
     for (step, bits) in mask.iter_mut().enumerate() {
         let vector = load(values, 8 * step).expect("one value per bit");
@@ -64,7 +67,12 @@ pub fn peel_avx2(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-pub fn restore_avx2(values: &mut [u16], mut kept: usize, fill: u16, mask: &[u8]) -> Option<usize> {
+pub(super) fn unpack_avx2(
+    values: &mut [u16],
+    mut kept: usize,
+    fill: u16,
+    mask: &[u8],
+) -> Option<usize> {
     let fill = _mm256_set1_epi16(fill as i16);
     for (step, &[low, high]) in mask.as_chunks().0.iter().enumerate().rev() {
         kept = kept.checked_sub(u16::from_le_bytes([low, high]).count_ones() as usize)?;
@@ -80,37 +88,38 @@ pub fn restore_avx2(values: &mut [u16], mut kept: usize, fill: u16, mask: &[u8])
 }
 
 #[target_feature(enable = "avx512f,popcnt")]
-pub fn merge_avx512(values: &mut [f64], mut listed: usize, calls: &[u16]) {
+pub(super) fn merge_avx512(values: &mut [f64], mut literal_count: usize, calls: &[u16]) {
     let dosages = cast([0.0, 1.0, 2.0, 0.0, 0.0, 0.0, 0.0, f64::NAN]);
     for (step, &calls) in calls.as_chunks::<8>().0.iter().enumerate().rev() {
         let calls = _mm512_cvtepu16_epi64(cast(calls));
-        let in_tail = _mm512_cmpeq_epi64_mask(calls, _mm512_set1_epi64(IN_TAIL.into()));
-        listed -= in_tail.count_ones() as usize;
-        let own = pod_read_unaligned(cast_slice(&values[listed..listed + 8]));
-        let merged = _mm512_mask_expand_pd(_mm512_permutexvar_pd(calls, dosages), in_tail, own);
+        let is_literal = _mm512_cmpeq_epi64_mask(calls, _mm512_set1_epi64(LITERAL_CODE.into()));
+        literal_count -= is_literal.count_ones() as usize;
+        let own = pod_read_unaligned(cast_slice(&values[literal_count..literal_count + 8]));
+        let merged = _mm512_mask_expand_pd(_mm512_permutexvar_pd(calls, dosages), is_literal, own);
         values[8 * step..8 * step + 8].copy_from_slice(&cast::<_, [f64; 8]>(merged));
     }
 }
 
 #[target_feature(enable = "avx2,popcnt")]
-pub fn merge_avx2(values: &mut [f64], mut listed: usize, calls: &[u16]) {
-    // The lower half of each of these is zero, so one shuffle of upper halves looks them up.
+pub(super) fn merge_avx2(values: &mut [f64], mut literal_count: usize, calls: &[u16]) {
+    // The lower 32 bits of each of these dosages are zero, so one 32-bit shuffle can look them up.
     let upper = |dosage: f64| (dosage.to_bits() >> 32) as u32;
     let dosages = cast([0, upper(1.0), upper(2.0), 0, 0, 0, 0, upper(f64::NAN)]);
     for (step, &calls) in calls.as_chunks::<4>().0.iter().enumerate().rev() {
         let calls = _mm256_cvtepu16_epi64(_mm_cvtsi64_si128(cast(calls)));
-        let in_tail = cast(_mm256_cmpeq_epi64(calls, _mm256_set1_epi64x(IN_TAIL.into())));
-        let mask = _mm256_movemask_pd(in_tail) as usize & 15;
-        listed -= mask.count_ones() as usize;
-        let own = pod_read_unaligned(cast_slice(&values[listed..listed + 4]));
+        let is_literal = cast(_mm256_cmpeq_epi64(calls, _mm256_set1_epi64x(LITERAL_CODE.into())));
+        let mask = _mm256_movemask_pd(is_literal) as usize & 15;
+        literal_count -= mask.count_ones() as usize;
+        let own = pod_read_unaligned(cast_slice(&values[literal_count..literal_count + 4]));
         let own = _mm256_permutevar8x32_epi32(own, cast(SPREAD_DOUBLES[mask]));
         let whole = _mm256_permutevar8x32_epi32(dosages, _mm256_slli_epi64::<32>(calls));
-        let merged = _mm256_blendv_pd(cast(whole), cast(own), in_tail);
+        let merged = _mm256_blendv_pd(cast(whole), cast(own), is_literal);
         values[4 * step..4 * step + 4].copy_from_slice(&cast::<_, [f64; 4]>(merged));
     }
 }
 
-/// For each mask of four doubles, the shuffle of halves that spreads values to the set lanes.
+/// For each mask of four doubles, the 32-bit shuffle that moves consecutive values to the set
+/// lanes.
 static SPREAD_DOUBLES: [[u32; 8]; 16] = {
     let (mut table, mut entry) = ([[0; 8]; 16], 0);
     while entry < 16 * 8 {
@@ -121,9 +130,10 @@ static SPREAD_DOUBLES: [[u32; 8]; 16] = {
     table
 };
 
-/// For each mask of eight lanes, the byte shuffle that packs the set lanes, and its inverse.
+/// For each mask of eight lanes, the byte shuffle that moves the set lanes to the front.
 static GATHER: [[u16; 8]; 256] = shuffles(true);
-pub static SPREAD: [[u16; 8]; 256] = shuffles(false);
+/// The inverse of each shuffle in [`GATHER`].
+pub(super) static SPREAD: [[u16; 8]; 256] = shuffles(false);
 
 const fn shuffles(gather: bool) -> [[u16; 8]; 256] {
     let mut table = [[0x8080; 8]; 256];

@@ -1,26 +1,14 @@
-//! Peeling a value off a vector, and putting it back. Both work in place.
+//! The scalar code for packing, unpacking and merging.
+//!
+//! It does all the work on CPUs without suitable vector instructions, and elsewhere handles the
+//! values after the last whole vector.
 
-use super::simd;
+/// The code that marks a sample whose dosage is a literal, while floats are being decoded.
+pub(super) const LITERAL_CODE: u16 = 3;
 
-pub(super) trait Value: Copy + PartialEq {
-    /// Moves the values that differ from `fill` to the front, and sets their bits in `mask`, which
-    /// has one bit per value. Gives their number.
-    fn peel(values: &mut [Self], fill: Self, mask: &mut [u8]) -> usize {
-        peel_from(0, 0, values, fill, mask)
-    }
-}
-
-/// The bits of a real.
-impl Value for u64 {}
-
-impl Value for u16 {
-    fn peel(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
-        simd::InstructionSet::best().peel(values, fill, mask)
-    }
-}
-
-/// Peels `values[start..]`, when `kept` values are at the front already. `start` is a multiple of 8.
-pub(super) fn peel_from<T: Value>(
+/// Packs `values[start..]`, given that `kept` values are at the front already, and returns the new
+/// number of those. `start` must be a multiple of 8.
+pub(super) fn pack_from<T: Copy + PartialEq>(
     start: usize,
     mut kept: usize,
     values: &mut [T],
@@ -40,8 +28,11 @@ pub(super) fn peel_from<T: Value>(
     kept
 }
 
-/// Restores `values[start..]` from the back, and gives how many kept values are left before it.
-pub(super) fn restore_down_to<T: Value>(
+/// Unpacks `values[start..]` from back to front, out of the `kept` packed values at the front.
+///
+/// Returns the number of packed values that remain, or `None` if the mask does not agree with
+/// `kept`.
+pub(super) fn unpack_down_to<T: Copy + PartialEq>(
     start: usize,
     values: &mut [T],
     mut kept: usize,
@@ -65,7 +56,8 @@ pub(super) fn restore_down_to<T: Value>(
     Some(kept)
 }
 
-/// For each mask of eight values: how many are set, and each one's rank among those, or else 8.
+/// For each mask of eight values, the number of set bits, and each value's rank among them (8 if
+/// its bit is clear).
 static SOURCES: [(u8, [u8; 8]); 256] = {
     let mut table = [(0, [8; 8]); 256];
     let mut entry = 0;
@@ -80,11 +72,18 @@ static SOURCES: [(u8, [u8; 8]); 256] = {
     table
 };
 
-pub(super) fn count<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> usize {
-    // Narrow counters let the compiler use narrow lanes.
-    let add = |sum: u16, &value: &T| sum.wrapping_add(u16::from(test(value)));
-    values
-        .chunks(1 << 15)
-        .map(|block| usize::from(simd::widely(|| block.iter().fold(0, add))))
-        .sum()
+/// Fills `values[start..]` from back to front, out of the hard `calls` and the `literal_count`
+/// literals at the front. Returns the number of literals that remain.
+pub(super) fn merge_down_to(
+    start: usize,
+    values: &mut [f64],
+    mut literal_count: usize,
+    calls: &[u16],
+) -> usize {
+    for place in (start..values.len()).rev() {
+        literal_count -= usize::from(calls[place] == LITERAL_CODE);
+        let choices = [0.0, 1.0, 2.0, values[literal_count], f64::NAN];
+        values[place] = choices[usize::from(calls[place].min(LITERAL_CODE + 1))];
+    }
+    literal_count
 }

@@ -1,19 +1,20 @@
-//! Lines up the people of a site's files.
+//! Aligns the samples of a site's files, which may differ in order and membership.
 
 use std::collections::HashMap;
 
 use crate::{Dosages, GenotypeFile, InputError, MISSING};
 
-/// Everyone in any of the files, in order of first appearance.
-pub(super) struct Roster {
+/// The samples that occur in any of the files, in order of first appearance.
+pub(super) struct SampleUnion {
     pub ids: Vec<String>,
-    /// For each file, its people's places in `ids`; `None` if it has everyone in that order.
+    /// For each file, its samples' indices in `ids`, or `None` if it has exactly `ids`.
     places: Vec<Option<Vec<u32>>>,
+    /// The number of samples that at least one file lacks.
     pub in_some_files: u32,
 }
 
-impl Roster {
-    pub fn of(files: &[GenotypeFile]) -> Result<Self, InputError> {
+impl SampleUnion {
+    pub(super) fn of(files: &[GenotypeFile]) -> Result<Self, InputError> {
         let mut known: HashMap<&str, u32> = HashMap::new();
         let (mut ids, mut appearances, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for file in files {
@@ -30,7 +31,7 @@ impl Roster {
             }
             if before > 0 && own.iter().all(|&place| place >= before) {
                 let problem = format!(
-                    "has none of the people of {}; a site's files may split the variants but not the people, so merge them or mend the IIDs",
+                    "has none of the samples of {}; a site's files may split the variants but not the samples, so merge them or fix the IIDs",
                     files[0].paths[0].display()
                 );
                 return Err(InputError::new(&file.paths[0], problem));
@@ -43,13 +44,13 @@ impl Roster {
         Ok(Self { ids, places, in_some_files })
     }
 
-    /// Puts dosages from one of the files into the roster's order.
-    pub fn arrange(&self, file: usize, dosages: &mut Dosages) {
+    /// Reorders one file's dosages to match `ids`. Samples that the file lacks become missing.
+    pub(super) fn arrange(&self, file: usize, dosages: &mut Dosages) {
         let Some(places) = &self.places[file] else { return };
         match dosages {
             Dosages::Dense { codes, .. } => *codes = self.scatter(places, codes, MISSING),
             Dosages::Float(values) => *values = self.scatter(places, values, f64::NAN),
-            Dosages::Sparse { .. } => unreachable!("readers give one value per person"),
+            Dosages::Sparse { .. } => unreachable!("readers give one value per sample"),
         }
     }
 

@@ -1,0 +1,36 @@
+//! Converts GT fields to pairs of haplotype alleles.
+
+use super::GtField;
+use crate::error::ParseError;
+
+/// The allele of both haplotypes of a sample whose GT is wholly or partly missing.
+pub const NO_CALL: u8 = 2;
+
+/// Collects the samples' alleles at one variant.
+pub(super) struct HaplotypeCalls<'a> {
+    pub alleles: &'a mut [[u8; 2]],
+    /// The first sample that is heterozygous and has no phase.
+    pub unphased: Option<usize>,
+}
+
+impl HaplotypeCalls<'_> {
+    #[inline]
+    pub(super) fn set(&mut self, sample: usize, call: &GtField) -> Result<(), ParseError> {
+        let last = u8::from(call.ends_in_copy);
+        self.alleles[sample] = match call.dosage(None)? {
+            dosage if dosage.is_nan() => [NO_CALL; 2],
+            1.0 => {
+                if !call.is_phased {
+                    self.unphased.get_or_insert(sample);
+                }
+                [1 - last, last]
+            }
+            _ => [last; 2],
+        };
+        Ok(())
+    }
+}
+
+pub(super) fn no_calls() -> ParseError {
+    ParseError("FORMAT has no GT; export the file with phased genotypes".into())
+}

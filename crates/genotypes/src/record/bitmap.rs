@@ -1,0 +1,34 @@
+//! Packs a vector in place, by removing one fill value from it and noting the other values'
+//! positions in a bitmap.
+
+use super::portable::pack_from;
+use super::simd;
+
+/// A type of value that a record's bitmaps can be made from.
+pub(super) trait Packable: Copy + PartialEq {
+    /// Moves the values that differ from `fill` to the front, and returns their number.
+    ///
+    /// `mask` has one bit for each value, which is set if the value differs.
+    fn pack(values: &mut [Self], fill: Self, mask: &mut [u8]) -> usize {
+        pack_from(0, 0, values, fill, mask)
+    }
+}
+
+/// Floats are packed as their bits, so that NaN equals itself.
+impl Packable for u64 {}
+
+impl Packable for u16 {
+    fn pack(values: &mut [u16], fill: u16, mask: &mut [u8]) -> usize {
+        simd::InstructionSet::best().pack(values, fill, mask)
+    }
+}
+
+/// Counts the values that pass `test`, in a loop that the compiler can vectorise.
+pub(super) fn count<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> usize {
+    // Narrow counters let the compiler use narrow lanes.
+    let add = |sum: u16, &value: &T| sum.wrapping_add(u16::from(test(value)));
+    values
+        .chunks(1 << 15)
+        .map(|block| usize::from(simd::with_avx2(|| block.iter().fold(0, add))))
+        .sum()
+}
