@@ -39,6 +39,7 @@ export PATH="$PWD/.venv/bin:$PATH"
 if (($# == 0)); then
   cargo fmt --all --check
   cargo clippy --workspace --all-targets --locked -- -D warnings
+  RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
   cargo test --workspace --locked
 fi
 cargo build --release --locked

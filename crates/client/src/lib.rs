@@ -18,8 +18,6 @@
 //! assert_ne!(cofit_client::fresh_nonce(), cofit_client::fresh_nonce());
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod connection;
 mod provenance;
 mod reader;

@@ -15,8 +15,6 @@
 //! assert!(Cli::try_parse_from(&submit[..3]).is_err());
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod charter;
 pub mod config;
 mod demo;

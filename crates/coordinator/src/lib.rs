@@ -32,8 +32,6 @@
 //! }
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod api;
 mod health;
 mod lease;

@@ -19,8 +19,6 @@
 //! assert_eq!(block_on(join_all(rounds)), [[500]; 3]);
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod analysis;
 mod columns;
 pub mod decode;

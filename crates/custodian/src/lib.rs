@@ -35,8 +35,6 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod fetch;
 mod serve;
 

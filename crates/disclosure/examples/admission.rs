@@ -5,6 +5,7 @@
 //! Every scan faces every rule, against all that were admitted before it. The figures are for the
 //! first week, the `EARLIER` scans, and the `JUDGED` that follow. Archives go under `$TMPDIR`.
 
+#![allow(missing_docs, unreachable_pub)]
 #![allow(dead_code)]
 
 #[path = "../tests/admission/cohort.rs"]

@@ -6,6 +6,7 @@
 //! Each wave admits ten scans on all of up to 14 sites. Then, `OUTAGES` times, a site is lost and
 //! each of them is put again to the groups that are left.
 
+#![allow(missing_docs, unreachable_pub)]
 #![allow(dead_code)]
 
 #[path = "../tests/admission/cohort.rs"]

@@ -9,6 +9,8 @@
 //!
 //! `docs/disclosure.md` gives the attack that each rule stops.
 
+#![allow(missing_docs, unreachable_pub)]
+
 mod admission;
 mod bits;
 mod census;

@@ -30,8 +30,6 @@
 //! }
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod reference;
 mod simd;
 mod tiled;

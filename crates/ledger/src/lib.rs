@@ -23,8 +23,6 @@
 //! # cofit_ledger::Result::<()>::Ok(()) }).unwrap();
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod copy;
 mod error;
 mod memory;

@@ -32,8 +32,6 @@
 //! # Ok::<(), cofit_masking::MaskError>(())
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod epoch;
 mod error;
 mod fixed_point;

@@ -29,8 +29,6 @@
 //! assert!(signed.analyst(&charter).is_err());
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 pub mod analyst;
 mod charter;
 mod health;

@@ -32,8 +32,6 @@
 //! # Ok::<(), cofit_regression::NullFitError>(())
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod batch;
 mod conditioning;
 mod design;

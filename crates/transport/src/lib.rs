@@ -22,8 +22,6 @@
 //! # }
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod error;
 mod frame;
 mod handshake;

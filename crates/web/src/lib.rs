@@ -20,8 +20,6 @@
 //! assert!(matches!(public, Err(SettingsError::Unencrypted(_))));
 //! ```
 
-#![warn(missing_docs, unreachable_pub)]
-
 mod access;
 mod api;
 mod assets;

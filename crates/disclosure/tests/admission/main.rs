@@ -1,6 +1,8 @@
 //! Admission's verdicts. That each refused pair really gives something away is shown elsewhere,
 //! by the attacks on a running cluster.
 
+#![allow(missing_docs, unreachable_pub)]
+
 mod cohort;
 mod complete;
 mod leaks;

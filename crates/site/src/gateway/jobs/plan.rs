@@ -86,7 +86,7 @@ async fn evaluate_request(
     let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
     let contributing = sites.iter().zip(analyses_anybody);
     Ok(Verdict::Admitted(Box::new(Admitted {
-        model: model,
+        model,
         contributing: contributing.filter(|&(_, does)| does).map(|(s, _)| s.clone()).collect(),
         columns: digests,
         withdrawals,
