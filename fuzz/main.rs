@@ -1,4 +1,5 @@
-//! One program for all targets, since they share nearly all of their code. `COFIT_FUZZ` names one.
+//! The libFuzzer program. One program serves all targets, since they share nearly all their code.
+//! The variable `COFIT_FUZZ` names the target to run.
 #![no_main]
 
 use std::sync::LazyLock;

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# After fuzz/run.sh: packs enough inputs to reach all the code that it reached.
+# Run this after fuzz/run.sh. It writes fuzz/cover.tar.gz, a minimised set of inputs that reaches all
+# the code that the run reached, for later runs to start from. Git ignores that file.
 set -euo pipefail
 cd "$(dirname "$0")"
 program=${PROGRAM:-$PWD/target/release/fuzz}

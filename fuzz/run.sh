@@ -3,10 +3,10 @@
 #
 #   fuzz/run.sh [SECONDS [TARGET...]]      600 seconds and every target by default
 #
-# JOBS (8) targets run at once; name one several times to give it several cores. PROGRAM names a
-# fuzzer that was built elsewhere. Each starts from fuzz/corpus and fuzz/cover.tar.gz (which
-# fuzz/pack.sh renews), and works in fuzz/work/TARGET, where the fuzzer's log is.
-# An input that fails is left there too: mend the fault, and add the input to the corpus.
+# JOBS targets run at once (8 by default). Name a target several times to give it several cores.
+# PROGRAM names a fuzzer that was built elsewhere. Each target starts from fuzz/corpus, and also from
+# fuzz/cover.tar.gz if fuzz/pack.sh has written one. Its log is in fuzz/work/TARGET.
+# An input that fails is left there too: fix the bug, and add the input to fuzz/corpus.
 set -euo pipefail
 cd "$(dirname "$0")"
 seconds=${1:-600}
@@ -19,7 +19,7 @@ if [[ -z ${PROGRAM:-} ]]; then
   PROGRAM=$PWD/target/release/fuzz
 fi
 mkdir -p work/cover
-tar -xzf cover.tar.gz -C work/cover
+[[ ! -f cover.tar.gz ]] || tar -xzf cover.tar.gz -C work/cover
 
 fuzz() {
   local work=work/$1 verdict=clean TIMEFORMAT='processor seconds: %0U + %0S'

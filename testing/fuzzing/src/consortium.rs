@@ -1,4 +1,5 @@
-//! The real nodes of a tiny consortium on one thread, and what a sound run of them leaves behind.
+//! Runs the real nodes of a tiny consortium on one thread, and records a baseline run for targets
+//! to mutate.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,28 +19,31 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::fixture::{self, SITES, VARIANTS, charter, identity};
-use crate::wires::Wires;
+use crate::network::RecordingNetwork;
 
-pub const WORKERS: [&str; 3] = ["worker a", "worker b", "worker c"];
-/// In virtual time. It leaves room for a new epoch after a broken one.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub(crate) const WORKERS: [&str; 3] = ["worker a", "worker b", "worker c"];
+/// The virtual time allowed for one operation, which is enough to start a new epoch after a failed
+/// one.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(4);
 
-pub type Files = Vec<(PathBuf, Vec<u8>)>;
+/// The contents of a folder, as relative paths and bytes.
+pub(crate) type Files = Vec<(PathBuf, Vec<u8>)>;
 
-/// After a freeze, a scan and an export of it.
-pub struct Past {
+/// The files, ledger entries and frames that a successful freeze, scan and export leave behind.
+pub(crate) struct Baseline {
     pub files: Files,
     pub entries: Vec<Entry>,
-    pub wires: Wires,
+    pub network: RecordingNetwork,
     pub freeze: Digest,
     pub scan: ScanId,
 }
 
-pub static PAST: LazyLock<Past> = LazyLock::new(|| {
+pub(crate) static BASELINE: LazyLock<Baseline> = LazyLock::new(|| {
     let run = async {
-        let mut consortium = Consortium::start(inputs(), Vec::new(), Wires::default()).await;
+        let mut consortium =
+            Consortium::start(inputs(), Vec::new(), RecordingNetwork::default()).await;
         let analyst = &mut consortium.analyst;
-        let freeze = analyst.freeze(&fixture::variant_list()).await.expect("a sound freeze").digest;
+        let freeze = analyst.freeze(&fixture::variant_list()).await.expect("a valid freeze").digest;
         let first = request(freeze, 0);
         let (scan, ending) = (first.id(), consortium.scan(first).await);
         assert_eq!(ending, Some(ScanState::Complete));
@@ -50,16 +54,20 @@ pub static PAST: LazyLock<Past> = LazyLock::new(|| {
             u64::MAX,
             usize::MAX,
         );
-        let entries =
-            records.await.expect("memory").into_iter().map(LedgerRecord::into_entry).collect();
+        let entries = records
+            .await
+            .expect("an operation in memory cannot fail")
+            .into_iter()
+            .map(LedgerRecord::into_entry)
+            .collect();
         let files = files_under(consortium.folder.path());
-        Past { files, entries, wires: consortium.wires, freeze, scan }
+        Baseline { files, entries, network: consortium.network, freeze, scan }
     };
-    // On a thread of its own, since the first to ask may be inside a runtime.
-    std::thread::scope(|scope| scope.spawn(|| in_virtual_time(run)).join().expect("a sound run"))
+    // This runs on its own thread, because the first caller may be inside a runtime.
+    std::thread::scope(|scope| scope.spawn(|| in_virtual_time(run)).join().expect("a valid run"))
 });
 
-pub fn in_virtual_time<T>(future: impl Future<Output = T>) -> T {
+pub(crate) fn in_virtual_time<T>(future: impl Future<Output = T>) -> T {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.expect("a runtime").block_on(future)
@@ -76,18 +84,21 @@ fn inputs() -> TempDir {
             ("run_pred.list", "height 1.loco\ndisease 1.loco\n".into()),
             ("1.loco", fixture::predictions(site)),
         ] {
-            fs::write(home.join(name), text).expect("room for it");
+            fs::write(home.join(name), text).expect("the temporary folder is writable");
         }
     }
     folder
 }
 
-pub fn files_under(root: &Path) -> Files {
+pub(crate) fn files_under(root: &Path) -> Files {
     let (mut files, mut folders) = (Files::new(), vec![root.to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).expect("it exists").flatten().map(|entry| entry.path()) {
             match fs::read(&path) {
-                Ok(bytes) => files.push((path.strip_prefix(root).expect("within").into(), bytes)),
+                Ok(bytes) => files.push((
+                    path.strip_prefix(root).expect("the path is inside the folder").into(),
+                    bytes,
+                )),
                 Err(_) => folders.push(path),
             }
         }
@@ -97,18 +108,19 @@ pub fn files_under(root: &Path) -> Files {
     files
 }
 
-pub fn folder_of(files: &Files) -> TempDir {
+pub(crate) fn folder_of(files: &Files) -> TempDir {
     let folder = fixture::scratch();
     for (path, bytes) in files {
         let path = folder.path().join(path);
-        fs::create_dir_all(path.parent().expect("within")).expect("room for it");
-        fs::write(path, bytes).expect("room for it");
+        fs::create_dir_all(path.parent().expect("the path is inside the folder"))
+            .expect("the temporary folder is writable");
+        fs::write(path, bytes).expect("the temporary folder is writable");
     }
     folder
 }
 
-/// Each bit of `options` turns one on.
-pub fn request(freeze: Digest, options: u8) -> ScanRequest {
+/// Makes a scan request in which each bit of `options` switches one model option.
+pub(crate) fn request(freeze: Digest, options: u8) -> ScanRequest {
     let chosen = |bit: u8| options >> bit & 1 == 1;
     let level = |label: &str| ColumnValue { column: "sex".into(), label: label.into() };
     let segment =
@@ -146,24 +158,28 @@ pub fn request(freeze: Digest, options: u8) -> ScanRequest {
     }
 }
 
-pub struct Consortium {
+pub(crate) struct Consortium {
     pub coordinator: Arc<Coordinator>,
     pub analyst: Analyst,
-    pub wires: Wires,
+    pub network: RecordingNetwork,
     ledger: Arc<MemoryLedger>,
     _nodes: Vec<AbortOnDrop<()>>,
     folder: TempDir,
 }
 
 impl Consortium {
-    pub async fn start(folder: TempDir, entries: Vec<Entry>, wires: Wires) -> Self {
+    pub(crate) async fn start(
+        folder: TempDir,
+        entries: Vec<Entry>,
+        network: RecordingNetwork,
+    ) -> Self {
         let (charter, ledger) = (Arc::new(charter()), Arc::new(MemoryLedger::new()));
         let _ = ledger.append(None, entries).await;
         let coordinator = Coordinator::new(charter.clone(), identity("hub"), ledger.clone());
         let coordinator = coordinator.expect("it is in the charter");
         let mut nodes =
-            vec![spawn(coordinator.clone().run(wires.listen(identity("hub").public())))];
-        let dialer = |name| wires.dialer(name, identity(name).public());
+            vec![spawn(coordinator.clone().run(network.listen(identity("hub").public())))];
+        let dialer = |name| network.dialer(name, identity(name).public());
         for (site, worker_name) in SITES.into_iter().zip(WORKERS) {
             let home = folder.path().join(site);
             let gateway = Gateway {
@@ -172,12 +188,12 @@ impl Consortium {
                 state_dir: home.join("state"),
                 phenotypes: home.join("phenotypes.tsv"),
                 allowed_columns: None,
-                history_dir: home.join("archive"),
+                history_dir: home.join("history"),
                 withdrawn: Some(home.join("withdrawn")),
                 importer: None,
                 peer_memory_bytes: 1 << 26,
             };
-            let gateway = gateway.run(dialer(site), wires.listen(identity(site).public()));
+            let gateway = gateway.run(dialer(site), network.listen(identity(site).public()));
             let worker = worker(folder.path(), site).run(dialer(worker_name));
             nodes.extend([
                 spawn(async { drop(gateway.await) }),
@@ -185,33 +201,33 @@ impl Consortium {
             ]);
         }
         let analyst = Analyst::new(charter, identity("analyst"), dialer("analyst"));
-        Self { coordinator, analyst, wires, ledger, _nodes: nodes, folder }
+        Self { coordinator, analyst, network, ledger, _nodes: nodes, folder }
     }
 
-    /// Runs a scan and reads its results. Gives how it ended, if it did.
-    pub async fn scan(&mut self, request: ScanRequest) -> Option<ScanState> {
+    /// Runs a scan and reads its results. Returns its final state, if it reached one in time.
+    pub(crate) async fn scan(&mut self, request: ScanRequest) -> Option<ScanState> {
         let scan = async {
             let id = self.analyst.submit(request).await.ok()?;
             let ending = self.analyst.wait(&id, |_| ()).await.ok()?.state;
             self.analyst.results(&id).await.ok().map(|_| ending)
         };
-        timeout(PATIENCE, scan).await.ok()?
+        timeout(OPERATION_TIMEOUT, scan).await.ok()?
     }
 
-    /// All that can be asked about the past.
-    pub async fn look_back(&mut self) {
+    /// Lists the scans, and reads the baseline scan's results.
+    pub(crate) async fn query_baseline(&mut self) {
         let analyst = &mut self.analyst;
         let questions =
-            async { (analyst.list().await.ok(), analyst.results(&PAST.scan).await.ok()) };
-        drop(timeout(PATIENCE, questions).await);
+            async { (analyst.list().await.ok(), analyst.results(&BASELINE.scan).await.ok()) };
+        drop(timeout(OPERATION_TIMEOUT, questions).await);
     }
 
-    pub async fn freeze_again(&mut self) {
-        drop(timeout(PATIENCE, self.analyst.freeze(&fixture::variant_list())).await);
+    pub(crate) async fn freeze_again(&mut self) {
+        drop(timeout(OPERATION_TIMEOUT, self.analyst.freeze(&fixture::variant_list())).await);
     }
 }
 
-pub fn worker(folder: &Path, site: &str) -> Worker {
+pub(crate) fn worker(folder: &Path, site: &str) -> Worker {
     Worker {
         gateway_address: String::new(),
         gateway_key: identity(site).public(),

@@ -1,10 +1,11 @@
-//! Reads an input as edits to a sound message, so that the corpus outlives changes of format.
+//! Interprets a fuzzer's input as edits to a valid message, so that the corpus stays useful when
+//! formats change.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Each edit is four bytes: a place, what to do there, and a value.
-pub fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
+/// Applies edits of four bytes each: a 16-bit position, an action, and a value.
+pub(crate) fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
     for &[low, high, action, value] in edits.as_chunks().0 {
         let Some(at) = usize::from(u16::from_le_bytes([low, high])).checked_rem(bytes.len()) else {
             break;
@@ -12,7 +13,8 @@ pub fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
         match action % 8 {
             0 => bytes.insert(at, value),
             1 => drop(bytes.drain(at..bytes.len().min(at + 1 + usize::from(value)))),
-            // The largest varints of 32 bits, of either sign, and a float's exponent.
+            // These two actions write extreme values: a 32-bit varint of either sign, and a float's
+            // exponent.
             2 => drop(bytes.splice(at..=at, [0xff ^ value >> 7, 0xff, 0xff, 0xff, value & 0x0f])),
             3 => bytes[at..].iter_mut().zip([value | 0xe0, 0x7f]).for_each(|(to, byte)| *to = byte),
             4 => bytes[at] ^= value,
@@ -22,13 +24,16 @@ pub fn apply(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
     bytes
 }
 
-pub fn edited<T: Serialize + DeserializeOwned>(sound: &T, edits: &[u8]) -> Option<T> {
-    postcard::from_bytes(&apply(postcard::to_stdvec(sound).expect("it serialises"), edits)).ok()
+/// Serialises a value, applies the edits, and returns the result if it still deserialises.
+pub(crate) fn edited<T: Serialize + DeserializeOwned>(valid: &T, edits: &[u8]) -> Option<T> {
+    postcard::from_bytes(&apply(postcard::to_stdvec(valid).expect("it serialises"), edits)).ok()
 }
 
-/// For files in which nothing may move. A place counts only the bytes in or beside data, since
-/// most of a database's page is empty.
-pub fn overwrite(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
+/// Applies edits that move no bytes, for files that contain absolute offsets.
+///
+/// Positions count only the bytes in or next to non-zero data, because most of a database's page is
+/// empty.
+pub(crate) fn overwrite(mut bytes: Vec<u8>, edits: &[u8]) -> Vec<u8> {
     let is_used = |&at: &usize| bytes[at..].iter().take(2).any(|&byte| byte != 0);
     let places: Vec<usize> = (0..bytes.len()).filter(is_used).collect();
     for &[low, high, action, value] in edits.as_chunks().0 {

@@ -1,11 +1,11 @@
-//! What `cofit verify` is given: an export in any format, and its provenance.
+//! Targets for the inputs of `cofit verify`: an export in any format, and its provenance file.
 
 use std::fs;
 use std::sync::LazyLock;
 
 use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
 
-use crate::consortium::{PAST, in_virtual_time};
+use crate::consortium::{BASELINE, in_virtual_time};
 use crate::edits::{apply, overwrite};
 use crate::files::plain_results;
 use crate::fixture::scratch;
@@ -17,13 +17,14 @@ struct Export {
     provenance: Vec<u8>,
 }
 
-/// With an INFO column and without.
+/// One set of results with an INFO column, and one without.
 static RESULTS: LazyLock<[Results; 2]> = LazyLock::new(|| {
-    let scanned = in_virtual_time(recorded_analyst(None).results(&PAST.scan));
-    [scanned.expect("the answers are sound"), plain_results()]
+    let scanned = in_virtual_time(recorded_analyst(None).results(&BASELINE.scan));
+    [scanned.expect("the recorded responses are valid"), plain_results()]
 });
 
-static SOUND: LazyLock<Vec<Export>> = LazyLock::new(|| {
+/// A valid export of each set of results in each format.
+static VALID: LazyLock<Vec<Export>> = LazyLock::new(|| {
     let export = |results: &'static Results, name: &str| {
         let folder = scratch();
         let path = folder.path().join(name);
@@ -32,7 +33,7 @@ static SOUND: LazyLock<Vec<Export>> = LazyLock::new(|| {
             "ssf" => write_ssf(results, &path).map(drop),
             _ => write_tsv(results, &path),
         };
-        written.expect("room for it");
+        written.expect("the temporary folder is writable");
         compare(results, &path).expect("an export passes");
         let provenance = fs::read(folder.path().join(format!("{name}.provenance.json")));
         Export {
@@ -45,18 +46,19 @@ static SOUND: LazyLock<Vec<Export>> = LazyLock::new(|| {
     formats.flat_map(|name| RESULTS.iter().map(move |results| export(results, name))).collect()
 });
 
-pub fn parquet(input: &[u8]) {
+/// Edits a Parquet export.
+pub(crate) fn parquet(input: &[u8]) {
     let Some((&which, edits)) = input.split_first() else { return };
-    let Export { results, bytes, .. } = &SOUND[usize::from(which % 2)];
-    // Its offsets are absolute, so most edits that move bytes end at the first of them.
+    let Export { results, bytes, .. } = &VALID[usize::from(which % 2)];
+    // Parquet's offsets are absolute, so most edits that move bytes are rejected at once.
     let edit = if which & 2 == 0 { overwrite } else { apply };
     verify(results, &edit(bytes.clone(), edits), &[]);
 }
 
-/// cofit's own columns, packed or not, and GWAS-SSF.
-pub fn text(input: &[u8]) {
+/// Edits a TSV, compressed TSV or GWAS-SSF export, or its provenance.
+pub(crate) fn text(input: &[u8]) {
     let Some((&which, edits)) = input.split_first() else { return };
-    let Export { results, bytes, provenance } = &SOUND[2 + usize::from(which % 8) % 6];
+    let Export { results, bytes, provenance } = &VALID[2 + usize::from(which % 8) % 6];
     match which & 8 {
         0 => verify(results, &apply(bytes.clone(), edits), provenance),
         _ => verify(results, bytes, &apply(provenance.clone(), edits)),
@@ -66,7 +68,8 @@ pub fn text(input: &[u8]) {
 fn verify(results: &Results, export: &[u8], provenance: &[u8]) {
     let folder = scratch();
     let path = folder.path().join("export");
-    fs::write(&path, export).expect("room for it");
-    fs::write(path.with_extension("provenance.json"), provenance).expect("room for it");
+    fs::write(&path, export).expect("the temporary folder is writable");
+    fs::write(path.with_extension("provenance.json"), provenance)
+        .expect("the temporary folder is writable");
     let _ = (read_provenance(&path), compare(results, &path));
 }

@@ -1,4 +1,4 @@
-//! The files that people hand us.
+//! Targets for the files that users supply: genotypes, phenotypes, variant lists and offsets.
 
 use std::sync::Arc;
 
@@ -14,23 +14,23 @@ use tempfile::NamedTempFile;
 
 use crate::fixture;
 
-/// Parts one input into the files of a set.
+/// Separates the files when one input holds several.
 const SEPARATOR: &[u8] = b"\n=====\n";
 
-pub fn split(input: &[u8]) -> (&[u8], &[u8]) {
+pub(crate) fn split(input: &[u8]) -> (&[u8], &[u8]) {
     let at = input.windows(SEPARATOR.len()).position(|window| window == SEPARATOR);
     at.map_or((input, &[]), |at| (&input[..at], &input[at + SEPARATOR.len()..]))
 }
 
-pub fn file_of(bytes: &[u8], suffix: &str) -> NamedTempFile {
+pub(crate) fn file_of(bytes: &[u8], suffix: &str) -> NamedTempFile {
     let file =
         NamedTempFile::with_suffix_in(suffix, fixture::scratch_root()).expect("a temporary file");
-    std::fs::write(&file, bytes).expect("room for it");
+    std::fs::write(&file, bytes).expect("the temporary folder is writable");
     file
 }
 
-fn read_genotypes(format: GenotypeFormat, genotypes: &[u8], variants: &[u8], people: &[u8]) {
-    let Ok(file) = GenotypeFile::of_bytes(format, genotypes, variants, people) else { return };
+fn read_genotypes(format: GenotypeFormat, genotypes: &[u8], variants: &[u8], samples: &[u8]) {
+    let Ok(file) = GenotypeFile::of_bytes(format, genotypes, variants, samples) else { return };
     let mut values = Vec::new();
     let _ = file.for_each(|_, dosages| {
         dosages.to_f64(&mut values);
@@ -39,20 +39,21 @@ fn read_genotypes(format: GenotypeFormat, genotypes: &[u8], variants: &[u8], peo
     });
 }
 
-/// A .psam or .fam, a .pvar or .bim, and a .pgen or .bed.
-pub fn plink(input: &[u8]) {
-    let (people, rest) = split(input);
+/// Reads the input as a `.psam` or `.fam`, a `.pvar` or `.bim`, and a `.pgen` or `.bed`.
+pub(crate) fn plink(input: &[u8]) {
+    let (samples, rest) = split(input);
     let (variants, genotypes) = split(rest);
-    read_genotypes(GenotypeFormat::Pgen, genotypes, variants, people);
+    read_genotypes(GenotypeFormat::Pgen, genotypes, variants, samples);
 }
 
-pub fn bgen(input: &[u8]) {
-    let (people, genotypes) = split(input);
-    read_genotypes(GenotypeFormat::Bgen, genotypes, &[], people);
+/// Reads the input as a `.sample` and a `.bgen`.
+pub(crate) fn bgen(input: &[u8]) {
+    let (samples, genotypes) = split(input);
+    read_genotypes(GenotypeFormat::Bgen, genotypes, &[], samples);
 }
 
-/// VCF or BCF, packed or not, read for dosages and for haplotypes.
-pub fn vcf(input: &[u8]) {
+/// Reads the input as a VCF or BCF, compressed or not, both for dosages and for haplotypes.
+pub(crate) fn vcf(input: &[u8]) {
     read_genotypes(GenotypeFormat::Vcf, input, &[], &[]);
     if let Ok(file) = HaplotypeFile::open(file_of(input, ".vcf").path()) {
         let _ = file.for_each(|phased| {
@@ -62,25 +63,26 @@ pub fn vcf(input: &[u8]) {
     }
 }
 
-/// Phenotypes, a variant list as text or as it travels, or results for `cofit verify`.
-pub fn tables(input: &[u8]) {
+/// Reads the input as phenotypes, as a variant list in text or serialised form, and as results for
+/// `cofit verify`.
+pub(crate) fn tables(input: &[u8]) {
     let numeric = Analysis {
         phenotype: "disease".into(),
         covariates: vec!["age".into()],
         ..Analysis::default()
     };
     let stratum = Some(ColumnValue { column: "age".into(), label: "0".into() });
-    let labelled = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
-    for analysis in [numeric, labelled] {
+    let categorical = Analysis { categorical: vec!["age".into()], stratum, ..numeric.clone() };
+    for analysis in [numeric, categorical] {
         make_columns(PhenotypeTable::parse("phenotypes.tsv", input), &analysis);
     }
 
     let file = file_of(input, ".tsv");
-    let packed = zstd::bulk::compress(input, 1).expect("memory");
+    let compressed = zstd::bulk::compress(input, 1).expect("an operation in memory cannot fail");
     for list in [
         VariantList::read_tsv(file.path()),
         VariantList::from_bytes(input),
-        VariantList::from_bytes(&packed),
+        VariantList::from_bytes(&compressed),
     ]
     .into_iter()
     .flatten()
@@ -93,7 +95,7 @@ pub fn tables(input: &[u8]) {
     let _ = cofit_report::compare(&plain_results(), file.path());
 }
 
-pub fn plain_results() -> Results {
+pub(crate) fn plain_results() -> Results {
     let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
     let cohort = results.add_site_set(fixture::site_set(), 10);
     let calls = CallStats { samples: 10, alt_frequency: 0.5, info: None };
@@ -105,8 +107,8 @@ pub fn plain_results() -> Results {
     results
 }
 
-/// REGENIE's list of predictions and one of its files, read for a model with every kind of column.
-pub fn offsets(input: &[u8]) {
+/// Reads the input as REGENIE's list of predictions and one of the files that it lists.
+pub(crate) fn offsets(input: &[u8]) {
     let (folder, (list, predictions)) = (fixture::scratch(), split(input));
     let phenotypes = b"IID\theight\tsex\n1\t1.5\tm\n2\t2\tf\n3\tNA\tf\n";
     let files =
@@ -116,7 +118,7 @@ pub fn offsets(input: &[u8]) {
         return;
     }
     for (name, bytes) in files {
-        std::fs::write(folder.path().join(name), bytes).expect("room for it");
+        std::fs::write(folder.path().join(name), bytes).expect("the temporary folder is writable");
     }
     let analysis = Analysis {
         phenotype: "height".into(),
@@ -129,14 +131,14 @@ pub fn offsets(input: &[u8]) {
 }
 
 fn make_columns(table: Result<PhenotypeTable, TableError>, analysis: &Analysis) -> Option<Columns> {
-    let (site, people, sum) = ("a".into(), fixture::people(), &mut local_sums(1)[0]);
-    let recipe = block_on(cofit_phenotypes::resolve_model(
+    let (site, ids, sum) = ("a".into(), fixture::sample_ids(), &mut local_sums(1)[0]);
+    let resolved = block_on(cofit_phenotypes::resolve_model(
         table.as_ref(),
         &site,
-        &people,
+        &ids,
         analysis,
         &cofit_core::DisclosureThresholds::default(),
         sum,
     ));
-    cofit_phenotypes::columns(&table.ok()?, &people, &recipe.ok()?).ok()
+    cofit_phenotypes::columns(&table.ok()?, &ids, &resolved.ok()?).ok()
 }

@@ -1,4 +1,4 @@
-//! A tiny, sound consortium for inputs to disturb.
+//! The valid data of a tiny consortium, which the targets mutate.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
@@ -13,17 +13,17 @@ use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_regression::{Partials, Task, Workers};
 use tempfile::TempDir;
 
-pub const SITES: [&str; 3] = ["a", "b", "c"];
-pub const PEOPLE: usize = 70;
-pub const VARIANTS: [VariantIndex; 6] = [0, 1, 2, 3, 4, 5];
+pub(crate) const SITES: [&str; 3] = ["a", "b", "c"];
+pub(crate) const SAMPLES_PER_SITE: usize = 70;
+pub(crate) const VARIANTS: [VariantIndex; 6] = [0, 1, 2, 3, 4, 5];
 
-pub struct Site {
+pub(crate) struct Site {
     pub name: SiteName,
     pub table: PhenotypeTable,
     pub chunk: Chunk,
 }
 
-pub static CONSORTIUM: LazyLock<[Site; 3]> = LazyLock::new(|| {
+pub(crate) static CONSORTIUM: LazyLock<[Site; 3]> = LazyLock::new(|| {
     SITES.map(|site| {
         let folder = scratch();
         write_store(folder.path(), site);
@@ -32,72 +32,77 @@ pub static CONSORTIUM: LazyLock<[Site; 3]> = LazyLock::new(|| {
     })
 });
 
-/// Much of what is fuzzed syncs its files, which is free in memory.
-pub fn scratch_root() -> PathBuf {
+/// Returns a folder in memory if there is one, because much of the fuzzed code syncs its files.
+pub(crate) fn scratch_root() -> PathBuf {
     Some(PathBuf::from("/dev/shm")).filter(|shm| shm.is_dir()).unwrap_or_else(std::env::temp_dir)
 }
 
-pub fn scratch() -> TempDir {
+/// Makes a temporary folder, in memory if possible.
+///
+/// # Panics
+///
+/// Panics if the folder cannot be created.
+pub(crate) fn scratch() -> TempDir {
     tempfile::tempdir_in(scratch_root()).expect("a temporary folder")
 }
 
-pub fn site_set() -> SiteSet {
+pub(crate) fn site_set() -> SiteSet {
     SITES.into_iter().map(SiteName::from).collect()
 }
 
-pub fn people() -> Vec<String> {
-    (0..PEOPLE).map(|person| person.to_string()).collect()
+pub(crate) fn sample_ids() -> Vec<String> {
+    (0..SAMPLES_PER_SITE).map(|sample| sample.to_string()).collect()
 }
 
-pub fn variant_list() -> VariantList {
+pub(crate) fn variant_list() -> VariantList {
     let variant =
         |position| Variant { chromosome: "1", position, id: ".", reference: "A", alternate: "G" };
     VARIANTS.into_iter().map(variant).collect()
 }
 
-pub fn random(what: &str, site: &str, number: usize) -> u16 {
+pub(crate) fn random(what: &str, site: &str, number: usize) -> u16 {
     Digest::of(what, &(site, number)).0[0].into()
 }
 
-fn is_case(site: &str, person: usize) -> bool {
-    random("disease", site, person) < 80
+fn is_case(site: &str, sample: usize) -> bool {
+    random("disease", site, sample) < 80
 }
 
-pub fn phenotypes(site: &str) -> String {
+pub(crate) fn phenotypes(site: &str) -> String {
     let mut text = "IID\tdisease\theight\tage\tsex\tbatch\n".to_owned();
-    for person in 0..PEOPLE {
+    for sample in 0..SAMPLES_PER_SITE {
         let [height, age, batch] =
-            ["height", "age", "batch"].map(|column| random(column, site, person));
-        let age = if person % 9 == 8 { "NA".into() } else { age.to_string() };
-        let (disease, sex) = (u8::from(is_case(site, person)), ["f", "m"][person % 2]);
-        writeln!(text, "{person}\t{disease}\t{height}\t{age}\t{sex}\tb{}", batch % 3)
-            .expect("memory");
+            ["height", "age", "batch"].map(|column| random(column, site, sample));
+        let age = if sample % 9 == 8 { "NA".into() } else { age.to_string() };
+        let (disease, sex) = (u8::from(is_case(site, sample)), ["f", "m"][sample % 2]);
+        writeln!(text, "{sample}\t{disease}\t{height}\t{age}\t{sex}\tb{}", batch % 3)
+            .expect("an operation in memory cannot fail");
     }
     text
 }
 
-/// As REGENIE's step 1 writes them.
-pub fn predictions(site: &str) -> String {
-    let ids: String = (0..PEOPLE).map(|person| format!(" {person}_{person}")).collect();
+/// Returns a site's polygenic predictions, in the format of REGENIE's step 1.
+pub(crate) fn predictions(site: &str) -> String {
+    let ids: String = (0..SAMPLES_PER_SITE).map(|sample| format!(" {sample}_{sample}")).collect();
     let line = |chromosome: u8| {
         let value =
-            |person| f64::from(random(&format!("offset {chromosome}"), site, person)) / 999.0;
-        (0..PEOPLE)
-            .fold(format!("\n{chromosome}"), |line, person| format!("{line} {}", value(person)))
+            |sample| f64::from(random(&format!("offset {chromosome}"), site, sample)) / 999.0;
+        (0..SAMPLES_PER_SITE)
+            .fold(format!("\n{chromosome}"), |line, sample| format!("{line} {}", value(sample)))
     };
     format!("FID_IID{ids}{}{}\n", line(1), line(23))
 }
 
 fn table(site: &str) -> PhenotypeTable {
     PhenotypeTable::parse("phenotypes.tsv", phenotypes(site).as_bytes())
-        .expect("the table is sound")
+        .expect("the table is valid")
 }
 
-pub fn identity(name: &str) -> Identity {
+pub(crate) fn identity(name: &str) -> Identity {
     Identity::from_seed(Digest::of("identity", name).0)
 }
 
-pub fn charter() -> Charter {
+pub(crate) fn charter() -> Charter {
     let member = |name| Member::new(name, identity(name).public());
     Charter {
         name: "fuzzed".into(),
@@ -114,37 +119,40 @@ pub fn charter() -> Charter {
     }
 }
 
-/// Hard calls, fractions with gaps, a sparse variant, reals, a separated variant and an absent one.
-pub fn dosages(site: &str) -> [Option<Dosages>; 6] {
+/// Returns six variants: hard calls, fractions with missing values, a sparse variant, floats, one
+/// that only cases carry, and one that site c lacks.
+pub(crate) fn dosages(site: &str) -> [Option<Dosages>; 6] {
     let dense = |denominator, code: &dyn Fn(usize, u16) -> u16| {
-        let codes =
-            (0..PEOPLE).map(|person| code(person, random("dosage", site, person))).collect();
+        let codes = (0..SAMPLES_PER_SITE)
+            .map(|sample| code(sample, random("dosage", site, sample)))
+            .collect();
         Some(Dosages::Dense { codes, denominator })
     };
-    let reals = (0..PEOPLE).map(|person| f64::from(random("real", site, person)).sqrt() / 8.0);
+    let floats =
+        (0..SAMPLES_PER_SITE).map(|sample| f64::from(random("real", site, sample)).sqrt() / 8.0);
     [
         dense(1, &|_, random| random % 3),
-        dense(255, &|person, random| [MISSING, 0, 255, 0, random, 2 * random][person % 6]),
-        dense(1, &|person, _| u16::from(person % 20 == 0)),
-        Some(Dosages::Float(reals.collect())),
-        dense(1, &|person, random| u16::from(is_case(site, person)) * (random % 2)),
+        dense(255, &|sample, random| [MISSING, 0, 255, 0, random, 2 * random][sample % 6]),
+        dense(1, &|sample, _| u16::from(sample % 20 == 0)),
+        Some(Dosages::Float(floats.collect())),
+        dense(1, &|sample, random| u16::from(is_case(site, sample)) * (random % 2)),
         dense(1, &|_, random| random / 100).filter(|_| site != "c"),
     ]
 }
 
-pub fn new_store(folder: &Path) -> StoreWriter {
+pub(crate) fn new_store(folder: &Path) -> StoreWriter {
     let list = variant_list();
-    StoreWriter::create(folder, list.digest(), list.len(), people(), Shard::WHOLE)
-        .expect("room for it")
+    StoreWriter::create(folder, list.digest(), list.len(), sample_ids(), Shard::WHOLE)
+        .expect("the temporary folder is writable")
 }
 
-pub fn write_store(folder: &Path, site: &str) {
+pub(crate) fn write_store(folder: &Path, site: &str) {
     let store = new_store(folder);
-    store.put_chunk(0, dosages(site)).and_then(|()| store.finish()).expect("the store is sound");
+    store.put_chunk(0, dosages(site)).and_then(|()| store.finish()).expect("the store is valid");
 }
 
-/// The real kernels, without a link.
-pub struct Worker<'a> {
+/// Runs tasks through the real kernels, without a link, and records them.
+pub(crate) struct Worker<'a> {
     pub chunk: &'a Chunk,
     pub prepared: PreparedDesign,
     pub done: Vec<Task>,

@@ -1,41 +1,43 @@
-//! The embedded ledger's file, as a failing disk or a damaged backup would give it.
+//! The target for the embedded ledger's file, as a failing disk or a damaged backup might leave it.
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use cofit_ledger::{Entry, Ledger, MemoryLedger, Result, SqliteLedger};
 
-use crate::consortium::PAST;
+use crate::consortium::BASELINE;
 use crate::edits::overwrite;
 use crate::fixture::scratch;
 
 const FILE: &str = "ledger.sqlite";
 
-static SOUND: LazyLock<Vec<u8>> = LazyLock::new(|| {
+static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let folder = scratch();
     let written = block_on(async {
         let ledger = SqliteLedger::open(folder.path()).await?;
         ledger.lease("scan", "hub", Duration::MAX).await?;
-        ledger.append(None, PAST.entries.clone()).await
+        ledger.append(None, BASELINE.entries.clone()).await
     });
-    written.expect("the entries are sound");
+    written.expect("the entries are valid");
     // An edit to the write-ahead log would only fail its checksum.
     let database = rusqlite::Connection::open(folder.path().join(FILE)).expect("it exists");
     database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").expect("nobody else writes");
     std::fs::read(folder.path().join(FILE)).expect("it exists")
 });
 
-/// In real time, since the ledger has threads of its own.
+/// Runs a future in real time, because the ledger has threads of its own.
 fn block_on<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
     runtime.expect("a runtime").block_on(future)
 }
 
-pub fn file(edits: &[u8]) {
+/// Edits a valid SQLite file, and then reads it, restores from it and appends to it.
+pub(crate) fn file(edits: &[u8]) {
     let folder = scratch();
-    std::fs::write(folder.path().join(FILE), overwrite(SOUND.clone(), edits)).expect("room for it");
+    std::fs::write(folder.path().join(FILE), overwrite(VALID.clone(), edits))
+        .expect("the temporary folder is writable");
     let _: Result<()> = block_on(async {
-        let (ledger, scan) = (SqliteLedger::open_existing(folder.path()).await?, &PAST.scan.0);
+        let (ledger, scan) = (SqliteLedger::open_existing(folder.path()).await?, &BASELINE.scan.0);
         let _ = (ledger.events(0, u64::MAX).await, ledger.batches(scan, 0, u64::MAX, 1).await);
         let _ = (ledger.progress(scan, u64::MAX).await, ledger.published(scan).await);
         let _ = (ledger.leases().await, ledger.lease("scan", "other", Duration::ZERO).await);

@@ -1,4 +1,5 @@
-//! Bytes from a peer, through a real link, as each kind of message and each signed record.
+//! The target for bytes from a peer, decoded by a real link as each kind of message and signed
+//! record.
 
 use cofit_core::Digest;
 use cofit_imputation::model::Release;
@@ -14,9 +15,10 @@ use tokio::io::{AsyncWriteExt, duplex};
 use crate::consortium::in_virtual_time;
 use crate::edits::edited;
 use crate::fixture::{charter, identity};
-use crate::worker::SOUND;
+use crate::worker::VALID;
 
-pub fn link(input: &[u8]) {
+/// Decodes the input as the kind of message that its first byte selects.
+pub(crate) fn link(input: &[u8]) {
     let Some((&kind, bytes)) = input.split_first() else { return };
     // Half of the inputs are one whole frame, so that few are wasted on a wrong length.
     let framed = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
@@ -34,13 +36,16 @@ pub fn link(input: &[u8]) {
         5 => receive(stream, drop::<Freeze>),
         6 => receive(stream, drop::<Plan>),
         7 => receive(stream, drop::<Batch>),
-        8 => _ = edited(&SOUND[0].census, bytes).map(|census| census.needs_every_group(1)),
+        8 => {
+            _ = edited(&VALID[0].eligibility, bytes)
+                .map(|eligibility| eligibility.needs_every_group(1))
+        }
         9 => receive(stream, |release: Release| assert!(release.check().is_err())),
         11 => receive(stream, drop::<ToWorker>),
         12 => receive(stream, drop::<WorkerHello>),
         13 => receive(stream, drop::<WorkerResponse>),
         14 => receive(stream, drop::<HealthReport>),
-        _ => drop(edited(&SOUND[0].null_model, bytes).map(|model| model.notices())),
+        _ => drop(edited(&VALID[0].null_model, bytes).map(|model| model.notices())),
     }
 }
 
@@ -63,12 +68,12 @@ fn examine(request: &ScanRequest) {
 }
 
 fn refuse<R: JobRecord>(certified: &Certified<R>) {
-    assert!(certified.verify(&charter()).is_err(), "a forged record was opened");
+    assert!(certified.verify(&charter()).is_err(), "a forged record passed verification");
 }
 
 fn at_site(message: ToSite) {
     match message {
-        ToSite::JobContext(_, brief) => match *brief {
+        ToSite::JobContext(_, context) => match *context {
             JobContext::Freeze(freeze) => refuse(&freeze),
             JobContext::Plan { plan, .. } => refuse(&plan),
             JobContext::Scan { request, .. } => assert!(request.analyst(&charter()).is_err()),

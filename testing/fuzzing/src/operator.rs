@@ -1,4 +1,4 @@
-//! What people type: settings files, ledger URLs and command lines.
+//! Targets for what operators type: settings files, ledger URLs and command lines.
 
 use std::ffi::OsString;
 use std::time::Duration;
@@ -16,8 +16,8 @@ use crate::consortium::in_virtual_time;
 use crate::files::{file_of, split};
 use crate::nodes::recorded_analyst;
 
-/// A charter, a key file, a list of withdrawals, or any role's settings.
-pub fn settings(input: &[u8]) {
+/// Reads the input as a charter, a key file, a list of withdrawals, and each role's settings.
+pub(crate) fn settings(input: &[u8]) {
     let file = file_of(input, ".toml");
     let path = file.path();
     let _ = (Identity::load(path), cofit_site::gateway::read_withdrawn(path));
@@ -36,9 +36,11 @@ pub fn settings(input: &[u8]) {
     }
 }
 
-/// A command line, a word to a line, and a file for `--extract` or `--traits`. Those of `scan submit`
-/// go on to be resolved against a freeze.
-pub fn options(input: &[u8]) {
+/// Parses the input as a command line with one word on each line, followed by a file for
+/// `--extract` or `--traits`.
+///
+/// The options of `scan submit` are also resolved against a freeze.
+pub(crate) fn options(input: &[u8]) {
     let (line, listed) = split(input);
     let (line, file) = (String::from_utf8_lossy(line), file_of(listed, ".txt"));
     let mut words = vec![OsString::from("cofit")];
@@ -56,7 +58,7 @@ pub fn options(input: &[u8]) {
     let Ok(args) = SubmitArgs::try_parse_from(words) else { return };
     let mut analyst = recorded_analyst(None);
     let made = async { timeout(Duration::from_secs(1), requests(&mut analyst, &args)).await };
-    let made = in_virtual_time(made).expect("every answer is on record");
+    let made = in_virtual_time(made).expect("every response was recorded");
     for request in made.iter().flatten() {
         let _ = (request.analysis.check_size(), request.analysis.to_string(), request.id());
     }

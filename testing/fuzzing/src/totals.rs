@@ -1,5 +1,7 @@
-//! A site that lies holds the group key, so it can make any total pass its tag. That may spoil a
-//! fit, but it must not crash the other sites.
+//! The target for totals that a malicious site has manipulated.
+//!
+//! A site holds the group key, so it can make any total pass its tag. That may spoil a fit, but it
+//! must not crash the other sites.
 
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
@@ -14,21 +16,24 @@ use cofit_kernels::PreparedDesign;
 use cofit_regression::{Design, IterationBudget, NullModel, SiteModel, Task, fit_batch, fit_null};
 use futures::future::join_all;
 
-use crate::fixture::{CONSORTIUM, SITES, Site, VARIANTS, Worker, people, scratch, site_set};
+use crate::fixture::{CONSORTIUM, SITES, Site, VARIANTS, Worker, sample_ids, scratch, site_set};
 
-/// A liar can keep any job going for ever, which costs only time.
+/// Ends a run that does not finish. A malicious site can prolong any job, which costs only time.
 const MAX_POLLS: usize = 2000;
-/// It can also have a few million words gathered, which is within bounds but slow to fuzz.
+/// Ends a run whose sums grow large. A malicious site can cause sums of a few million words, which
+/// is within the protocol's limits but slow to fuzz.
 const MAX_WORDS: usize = 10_000;
 
-/// Each lie is six bytes: a round, a place in its total, what to do there, and a value.
-struct LiedTo<'a> {
+/// A secure sum whose totals are altered.
+///
+/// Each lie is six bytes: a round, a position in its total, a width, an action, and a 16-bit value.
+struct TamperedSum<'a> {
     sum: LocalSum,
     lies: &'a [[u8; 6]],
     round: usize,
 }
 
-impl LiedTo<'_> {
+impl TamperedSum<'_> {
     fn distort<T>(&mut self, mut total: Vec<T>, lie: fn(&T, u8, i16) -> T) -> Vec<T> {
         for &[round, place, width, action, low, high] in self.lies {
             let first = usize::from(place)
@@ -44,7 +49,7 @@ impl LiedTo<'_> {
     }
 }
 
-impl SecureSum for LiedTo<'_> {
+impl SecureSum for TamperedSum<'_> {
     fn site_count(&self) -> usize {
         self.sum.site_count()
     }
@@ -84,26 +89,27 @@ impl SecureSum for LiedTo<'_> {
     }
 }
 
-/// What one site ends up with.
-pub struct Outcome {
-    pub census: VariantEligibility,
+/// What one site has computed by the end of a scan.
+pub(crate) struct SiteOutcome {
+    pub eligibility: VariantEligibility,
     pub null_model: NullModel,
     pub design: Design,
     pub tasks: Vec<Task>,
     pub rows: Vec<Row>,
 }
 
-/// The first byte's bits choose the kind of scan, and whether it goes through admission.
-pub fn lying_site(input: &[u8]) {
+/// Runs a scan with altered totals. The first byte's bits choose the kind of scan, and whether it
+/// goes through admission.
+pub(crate) fn lying_site(input: &[u8]) {
     if let Some((&choices, lies)) = input.split_first() {
         let rows = scan(choices, lies).map_or(0, |outcome| outcome.rows.len());
         assert!(rows <= VARIANTS.len());
     }
 }
 
-/// Seat 0's outcome, unless the sites refused or stalled.
-pub fn scan(choices: u8, lies: &[u8]) -> Option<Outcome> {
-    let sums = local_sums(SITES.len()).into_iter().map(|sum| LiedTo {
+/// Runs a scan at all sites, and returns the first site's outcome unless they refused or stalled.
+pub(crate) fn scan(choices: u8, lies: &[u8]) -> Option<SiteOutcome> {
+    let sums = local_sums(SITES.len()).into_iter().map(|sum| TamperedSum {
         sum,
         lies: lies.as_chunks().0,
         round: 0,
@@ -118,9 +124,9 @@ pub fn scan(choices: u8, lies: &[u8]) -> Option<Outcome> {
     })?
 }
 
-async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcome> {
+async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<SiteOutcome> {
     let chosen = |bit: u8| choices >> bit & 1 == 1;
-    let (sum, sites, people) = (&mut sum, &site_set(), people());
+    let (sum, sites, ids) = (&mut sum, &site_set(), sample_ids());
     let rules = &DisclosureThresholds {
         min_carriers: 6,
         min_difference: 6,
@@ -134,7 +140,7 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
         carriers: 9,
         missing: if variant == 1 { 12 } else { 0 },
     });
-    let census = take_census(consortium, people.len() as u32, &counts, sum).await;
+    let eligibility = take_census(consortium, ids.len() as u32, &counts, sum).await;
 
     let analysis = Analysis {
         phenotype: if chosen(0) { "height" } else { "disease" }.into(),
@@ -142,19 +148,19 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
         site_intercepts: chosen(1),
         ..Analysis::default()
     };
-    let recipe = cofit_phenotypes::resolve_model(
+    let resolved = cofit_phenotypes::resolve_model(
         Ok(&site.table),
         &site.name,
-        &people,
+        &ids,
         &analysis,
         consortium.rules,
         sum,
     )
     .await
     .ok()?;
-    let columns = cofit_phenotypes::columns(&site.table, &people, &recipe).ok()?;
+    let columns = cofit_phenotypes::columns(&site.table, &ids, &resolved).ok()?;
     if chosen(2) {
-        admit_twice(consortium, &census, &columns, sum).await?;
+        admit_twice(consortium, &eligibility, &columns, sum).await?;
     }
     let null_model = fit_null(&columns, sum).await.ok()?;
     let model = SiteModel::new(&null_model, &columns);
@@ -164,37 +170,37 @@ async fn at_site(site: &Site, choices: u8, mut sum: LiedTo<'_>) -> Option<Outcom
         prepared: PreparedDesign::new(design.clone()),
         done: Vec::new(),
     };
-    let patience =
+    let budget =
         if chosen(3) { IterationBudget::FirstPass } else { IterationBudget::UntilConverged };
-    let rows = fit_batch(&model, rules, &VARIANTS, patience, sum, &mut worker).await;
-    Some(Outcome { census, null_model, design, tasks: worker.done, rows })
+    let rows = fit_batch(&model, rules, &VARIANTS, budget, sum, &mut worker).await;
+    Some(SiteOutcome { eligibility, null_model, design, tasks: worker.done, rows })
 }
 
-/// The second scan lacks the covariate, and is examined against the first.
+/// Admits two scans. The second lacks the covariate, and is compared with the first.
 async fn admit_twice(
     consortium: &Consortium<'_>,
-    census: &VariantEligibility,
+    eligibility: &VariantEligibility,
     columns: &Columns,
-    sum: &mut LiedTo<'_>,
+    sum: &mut TamperedSum<'_>,
 ) -> Option<()> {
-    let (folder, people) = (scratch(), &people());
+    let (folder, ids) = (scratch(), &sample_ids());
     let history = &mut History::open(folder.path(), Digest::default()).expect("an empty history");
     let rebuild = &|_: &[u8]| None;
-    admit_freeze(consortium, history, people, rebuild, sum).await.ok()?;
+    admit_freeze(consortium, history, ids, rebuild, sum).await.ok()?;
     for columns in [columns, &Columns { covariates: Vec::new(), ..columns.clone() }] {
         let request = Request {
             name: "scan",
             outcome: "trait",
-            people,
+            people: ids,
             columns,
             recipe: &[],
             rebuild,
-            census,
+            census: eligibility,
             dry_run: false,
             has_lost_sites: false,
         };
         let admission = admit(consortium, history, &request, sum).await.ok()?;
-        let _ = VARIANTS.map(|variant| admission.allows(census, variant));
+        let _ = VARIANTS.map(|variant| admission.allows(eligibility, variant));
     }
     Some(())
 }
@@ -203,15 +209,15 @@ async fn admit_twice(
 mod tests {
     use super::*;
 
-    /// Or the fuzzer would never get as far as the later rounds.
+    /// If this failed, the fuzzer would never reach the later rounds.
     #[test]
     fn without_lies_every_kind_of_scan_gives_rows_and_a_lie_changes_them() {
         for choices in 0..8 {
             let rows = scan(choices | 2, &[]).expect("it is admitted").rows;
             assert_eq!(rows.len(), VARIANTS.len());
-            let lied_to =
+            let tampered =
                 |round| scan(choices | 2, &[round, 0, 255, 3, 1, 0]).map(|outcome| outcome.rows);
-            assert!((0..255).any(|round| lied_to(round).is_some_and(|lied| lied != rows)));
+            assert!((0..255).any(|round| tampered(round).is_some_and(|lied| lied != rows)));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Bytes to the web page's port, on loopback, from a stranger or with an analyst's pass.
+//! The target for HTTP requests to the web page on loopback, with and without a session token.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -7,62 +7,63 @@ use std::time::Duration;
 
 use cofit_web::Listener;
 
-use crate::consortium::{Consortium, PAST, folder_of};
+use crate::consortium::{BASELINE, Consortium, folder_of};
 use crate::fixture::{charter, identity};
-use crate::wires::Wires;
+use crate::network::RecordingNetwork;
 
-/// For a request that is not whole, to which the page rightly says nothing.
-const PATIENCE: Duration = Duration::from_secs(20);
+/// Ends the wait for a response to an incomplete request, which the server rightly does not answer.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The page's address, and a pass.
+/// The running page's address, and a valid session token.
 static PAGE: LazyLock<(SocketAddr, String)> = LazyLock::new(|| {
     let free = TcpListener::bind("127.0.0.1:0").and_then(|socket| socket.local_addr());
-    let (address, (invite, invitation)) = (free.expect("a free port"), mpsc::channel());
+    let (address, (login_sender, login_receiver)) = (free.expect("a free port"), mpsc::channel());
     std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        runtime.expect("a runtime").block_on(serve(address, invite))
+        runtime.expect("a runtime").block_on(serve(address, login_sender))
     });
-    let link = invitation.recv().expect("the page starts");
-    let ticket = link.rsplit('=').next().expect("a ticket");
-    let answer = ask(address, "POST", b"/api/pass", ticket);
-    (address, answer.rsplit('\n').next().expect("a pass").to_owned())
+    let link = login_receiver.recv().expect("the page starts");
+    let login_token = link.rsplit('=').next().expect("the link ends with a token");
+    let response = ask(address, "POST", b"/api/pass", login_token);
+    (address, response.rsplit('\n').next().expect("a session token").to_owned())
 });
 
-async fn serve(address: SocketAddr, invite: mpsc::Sender<String>) {
-    let (folder, entries) = (folder_of(&PAST.files), PAST.entries.clone());
-    let mut consortium = Consortium::start(folder, entries, Wires::default()).await;
+async fn serve(address: SocketAddr, login_sender: mpsc::Sender<String>) {
+    let (folder, entries) = (folder_of(&BASELINE.files), BASELINE.entries.clone());
+    let mut consortium = Consortium::start(folder, entries, RecordingNetwork::default()).await;
     let listener = Listener::new(&address.to_string(), None, None).expect("it is on loopback");
     let coordinator = consortium.coordinator.clone();
     let page =
         tokio::spawn(cofit_web::serve(listener, coordinator, Arc::new(charter()), identity("hub")));
     loop {
         if let Ok(Some(link)) = consortium.analyst.web_login().await {
-            invite.send(link).expect("it is awaited");
+            login_sender.send(link).expect("it is awaited");
             return drop(page.await);
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
-/// `path` may hold spaces and line ends, and so headers of its own.
+/// Sends one request and returns the response. `path` may contain spaces and line breaks, and so
+/// can add headers.
 fn ask(address: SocketAddr, method: &str, path: &[u8], bearer: &str) -> String {
     let rest = format!(" HTTP/1.1\r\nauthorization: Bearer {bearer}\r\nconnection: close\r\n\r\n");
     let mut stream = TcpStream::connect(address).expect("the page is still served");
-    stream.set_read_timeout(Some(PATIENCE)).expect("it is not zero");
+    stream.set_read_timeout(Some(READ_TIMEOUT)).expect("it is not zero");
     let _ = stream.write_all(&[method.as_bytes(), b" ", path, rest.as_bytes()].concat());
-    let mut answer = Vec::new();
-    let _ = stream.read_to_end(&mut answer);
-    String::from_utf8_lossy(&answer).into()
+    let mut response = Vec::new();
+    let _ = stream.read_to_end(&mut response);
+    String::from_utf8_lossy(&response).into()
 }
 
-pub fn request(input: &[u8]) {
+pub(crate) fn request(input: &[u8]) {
     let Some((&kind, rest)) = input.split_first() else { return };
-    let (address, pass) = &*PAGE;
-    let in_scan = [format!("/api/scans/{}", PAST.scan).as_bytes(), rest].concat();
+    let (address, session_token) = &*PAGE;
+    let in_scan = [format!("/api/scans/{}", BASELINE.scan).as_bytes(), rest].concat();
     match kind % 4 {
-        0 => ask(*address, "GET", &in_scan, pass),
-        1 => ask(*address, "GET", rest, pass),
-        2 => ask(*address, "POST", rest, pass),
+        0 => ask(*address, "GET", &in_scan, session_token),
+        1 => ask(*address, "GET", rest, session_token),
+        2 => ask(*address, "POST", rest, session_token),
         _ => ask(*address, "POST", b"/api/ticket", &String::from_utf8_lossy(rest)),
     };
 }
@@ -72,8 +73,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_pass_reaches_the_rows() {
-        let path = format!("/api/scans/{}/search?query=1:2", PAST.scan);
+    fn a_session_token_gives_access_to_the_rows() {
+        let path = format!("/api/scans/{}/search?query=1:2", BASELINE.scan);
         let is_found = |_| {
             std::thread::sleep(Duration::from_millis(20));
             ask(PAGE.0, "GET", path.as_bytes(), &PAGE.1).contains("\"position\":2")

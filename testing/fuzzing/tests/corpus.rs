@@ -1,15 +1,15 @@
-//! Replays the fuzzer's seeds, every input that once found a fault, and its last run's cover.
+//! Replays `fuzz/corpus`, which holds the fuzzer's seeds and every input that once found a bug.
 
-use std::fs::{self, File};
+use std::fs;
 use std::panic::{self, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
-use cofit_fuzzing::{TARGETS, Target, scratch};
-use flate2::read::GzDecoder;
+use cofit_fuzzing::{TARGETS, Target};
 
-/// A runtime swallows the panic of a node's task, where the real program would exit.
+/// Records any panic, because a runtime swallows that of a node's task where the real program would
+/// exit.
 static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
 
 #[test]
@@ -19,14 +19,13 @@ fn no_input_of_the_corpus_panics() {
         HAS_PANICKED.store(true, Relaxed);
         report(panic);
     }));
-    let (fuzz, cover) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz"), scratch());
-    let packed = File::open(fuzz.join("cover.tar.gz")).unwrap();
-    tar::Archive::new(GzDecoder::new(packed)).unpack(&cover).unwrap();
-    // Not rayon: a worker that waits while it builds a fixture steals a job that needs the fixture.
+    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
+    // Rayon could deadlock here: a thread that waits while it builds a fixture can steal a job that
+    // needs the same fixture.
     thread::scope(|scope| {
         for &(name, target) in TARGETS {
-            let folders = [fuzz.join("corpus").join(name), cover.path().join(name)];
-            scope.spawn(move || folders.into_iter().for_each(|folder| replay(target, folder)));
+            let folder = corpus.join(name);
+            scope.spawn(move || replay(target, folder));
         }
     });
 }

@@ -1,4 +1,4 @@
-//! An analyst who submits a scan, keeps exporting it, and resumes it once the faults have ended.
+//! A simulated analyst, who submits a scan, exports it repeatedly, and resumes it if it stops.
 
 use std::time::Duration;
 
@@ -11,33 +11,38 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::trace::{Look, SeenRow, SeenScan};
-use crate::world::scanned_variants;
-use crate::{Plant, lock};
+use crate::dataset::scanned_variants;
+use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
+use crate::{InjectedBug, lock};
 
-/// In virtual time, from the end of the faults.
-const TIME_TO_FINISH: Duration = Duration::from_secs(180);
-const PAUSE: Duration = Duration::from_millis(500);
+/// The virtual time within which a scan must finish after the faults have ended.
+const MAX_TIME_TO_FINISH: Duration = Duration::from_secs(180);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-pub async fn run(cluster: &Cluster, mut rng: Rng) -> ScanId {
+/// Submits a random scan, and follows it until it is complete or out of time.
+pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> ScanId {
     let freeze = *cluster.freeze.get_or_init(|| freeze(cluster)).await;
     sleep(Duration::from_millis(rng.u64(..4000))).await;
-    let meant = draw_request(cluster, freeze, &mut rng);
-    let mut request = meant.clone();
-    if cluster.plant == Some(Plant::SilentReduction) {
+    let intended = draw_request(cluster, freeze, &mut rng);
+    let mut request = intended.clone();
+    if cluster.bug == Some(InjectedBug::SilentReduction) {
         request.on_site_loss = OnSiteLoss::Reduce;
     }
     while cluster.analyst().submit(request.clone()).await.is_err() {
-        sleep(PAUSE).await;
+        sleep(RETRY_INTERVAL).await;
     }
     let id = request.id();
-    let seen =
-        SeenScan { request: meant, looks: Vec::new(), rejections: Vec::new(), finished: false };
+    let seen = ObservedScan {
+        request: intended,
+        observations: Vec::new(),
+        rejections: Vec::new(),
+        finished: false,
+    };
     lock(&cluster.trace).scans.insert(id.clone(), seen);
 
     let out_of_time = async {
-        drop(cluster.is_calm.subscribe().wait_for(|&is_calm| is_calm).await);
-        sleep(TIME_TO_FINISH).await;
+        drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await);
+        sleep(MAX_TIME_TO_FINISH).await;
     };
     tokio::select! {
         biased;
@@ -49,11 +54,11 @@ pub async fn run(cluster: &Cluster, mut rng: Rng) -> ScanId {
 
 async fn freeze(cluster: &Cluster) -> Digest {
     loop {
-        if let Ok(freeze) = cluster.analyst().freeze(&cluster.world.list).await {
+        if let Ok(freeze) = cluster.analyst().freeze(&cluster.dataset.list).await {
             *lock(&cluster.old_ledger) = Some(cluster.ledger.snapshot());
             return freeze.digest;
         }
-        sleep(PAUSE).await;
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -77,17 +82,18 @@ fn draw_request(cluster: &Cluster, freeze: Digest, rng: &mut Rng) -> ScanRequest
     }
 }
 
+/// Observes and resumes a scan until it is seen to be complete after the faults have ended.
 async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
     loop {
-        let was_calm = *cluster.is_calm.borrow();
-        match look(cluster, id).await {
-            Some(ScanState::Complete) if was_calm => break,
-            Some(ScanState::Incomplete) if was_calm || rng.u8(..4) == 0 => {
+        let had_ended = *cluster.faults_ended.borrow();
+        match observe(cluster, id).await {
+            Some(ScanState::Complete) if had_ended => break,
+            Some(ScanState::Incomplete) if had_ended || rng.u8(..4) == 0 => {
                 lock(&cluster.trace).count("scans resumed");
                 cluster.analyst().control(id, ScanControl::Resume).await.ok();
             }
             Some(ScanState::Complete) => {
-                drop(cluster.is_calm.subscribe().wait_for(|&is_calm| is_calm).await)
+                drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await)
             }
             _ => sleep(Duration::from_millis(rng.u64(500..4000))).await,
         }
@@ -95,8 +101,8 @@ async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
     lock(&cluster.trace).scans.entry(id.clone()).and_modify(|scan| scan.finished = true);
 }
 
-/// Records the scan's status and rows, from whichever coordinator answers.
-pub async fn look(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
+/// Records the scan's status and rows, as any coordinator that responds gives them.
+pub(crate) async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
     let mut analyst = cluster.analyst();
     let fetch = async { Ok::<_, Error>((analyst.status(id).await?, analyst.results(id).await?)) };
     let fetched = timeout(Duration::from_secs(90), fetch).await.ok()?;
@@ -111,24 +117,32 @@ pub async fn look(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
         }
     };
     let state = status.state;
-    let mut look =
-        Look { at: Instant::now(), status, rows: Default::default(), refused: Default::default() };
+    let mut observation = ClientObservation {
+        at: Instant::now(),
+        status,
+        rows: Default::default(),
+        refused: Default::default(),
+    };
     for variant in scanned_variants() {
         match results.get(variant) {
             VariantStatus::Published(cohort, outcome) => {
-                let row = SeenRow { sites: cohort.sites.clone(), people: cohort.people, outcome };
-                look.rows.insert(variant, row);
+                let row = ObservedRow {
+                    sites: cohort.sites.clone(),
+                    sample_count: cohort.people,
+                    outcome,
+                };
+                observation.rows.insert(variant, row);
             }
-            VariantStatus::Refused => _ = look.refused.insert(variant),
+            VariantStatus::Refused => _ = observation.refused.insert(variant),
             VariantStatus::Unasked | VariantStatus::Pending => {}
         }
     }
-    if look.rows.values().any(|row| row.sites != scan.request.sites)
+    if observation.rows.values().any(|row| row.sites != scan.request.sites)
         && state == ScanState::Complete
         && !scan.finished
     {
         *trace.counts.entry("exports with a reduced site set".into()).or_default() += 1;
     }
-    trace.scans.get_mut(id)?.looks.push(look);
+    trace.scans.get_mut(id)?.observations.push(observation);
     Some(state)
 }

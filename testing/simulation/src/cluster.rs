@@ -1,4 +1,4 @@
-//! Starts and kills the real nodes.
+//! Starts and kills the real nodes, on a simulated network and with an in-memory ledger.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -17,35 +17,36 @@ use tempfile::TempDir;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
+use crate::dataset::{COORDINATORS, Dataset, SITES, identity, scratch};
 use crate::flaky_ledger::FlakyLedger;
-use crate::network::{Dialer, Network};
+use crate::network::{SimulatedDialer, SimulatedNetwork};
 use crate::trace::Trace;
-use crate::world::{COORDINATORS, SITES, World, identity, scratch};
-use crate::{Plant, lock};
+use crate::{InjectedBug, lock};
 
-pub struct Cluster {
-    pub world: Arc<World>,
-    pub plant: Option<Plant>,
+/// The nodes and the shared state of one simulated run.
+pub(crate) struct Cluster {
+    pub dataset: Arc<Dataset>,
+    pub bug: Option<InjectedBug>,
     pub charter: Arc<Charter>,
-    pub network: Arc<Network>,
+    pub network: Arc<SimulatedNetwork>,
     pub ledger: MemoryLedger,
     pub trace: Arc<Mutex<Trace>>,
-    /// A site's gateway has the site's name, and its workers that name and a digit.
+    /// The names of all nodes. A gateway has its site's name, and a worker that name and a digit.
     pub nodes: Vec<String>,
     pub freeze: OnceCell<Digest>,
-    /// The ledger as it was early on.
+    /// A snapshot of the ledger from just after the freeze, to which it may be rolled back.
     pub old_ledger: Mutex<Option<MemorySnapshot>>,
-    /// Set when the faults have ended.
-    pub is_calm: watch::Sender<bool>,
+    /// Becomes true when the last fault has ended.
+    pub faults_ended: watch::Sender<bool>,
     running: Mutex<BTreeMap<String, AbortOnDrop<()>>>,
     disks: TempDir,
     rng: Mutex<Rng>,
 }
 
 impl Cluster {
-    pub fn start(world: Arc<World>, mut rng: Rng, plant: Option<Plant>) -> Self {
-        let mut charter = world.charter(rng.usize(1..=2));
-        if plant == Some(Plant::SplitGroups) {
+    pub(crate) fn start(dataset: Arc<Dataset>, mut rng: Rng, bug: Option<InjectedBug>) -> Self {
+        let mut charter = dataset.charter(rng.usize(1..=2));
+        if bug == Some(InjectedBug::SplitGroups) {
             let group = |sites: [&str; 3]| sites.into_iter().map(Into::into).collect();
             charter.groups = vec![group(["a", "b", "d"]), group(["c", "e", "f"])];
         }
@@ -55,37 +56,37 @@ impl Cluster {
         let trace = Arc::new(Mutex::default());
         let cluster = Self {
             nodes: coordinators.chain(sites).collect(),
-            network: Arc::new(Network::new(rng.fork(), trace.clone(), plant)),
+            network: Arc::new(SimulatedNetwork::new(rng.fork(), trace.clone(), bug)),
             charter: Arc::new(charter),
             ledger: MemoryLedger::new(),
             freeze: OnceCell::new(),
             old_ledger: Mutex::default(),
-            is_calm: watch::Sender::new(false),
+            faults_ended: watch::Sender::new(false),
             running: Mutex::default(),
             disks: scratch(),
             rng: Mutex::new(rng),
-            world,
-            plant,
+            dataset,
+            bug,
             trace,
         };
-        cluster.nodes.iter().for_each(|node| cluster.revive(node));
+        cluster.nodes.iter().for_each(|node| cluster.ensure_running(node));
         cluster
     }
 
-    pub fn analyst(&self) -> Analyst {
+    pub(crate) fn analyst(&self) -> Analyst {
         Analyst::new(self.charter.clone(), identity("analyst"), self.dialer("analyst"))
     }
 
-    pub fn state_dir(&self, site: &str) -> PathBuf {
+    pub(crate) fn state_dir(&self, site: &str) -> PathBuf {
         self.disks.path().join(site)
     }
 
-    pub fn kill(&self, node: &str) {
+    pub(crate) fn kill(&self, node: &str) {
         lock(&self.running).remove(node);
     }
 
     /// Starts a node, unless it is running.
-    pub fn revive(&self, node: &str) {
+    pub(crate) fn ensure_running(&self, node: &str) {
         lock(&self.running).entry(node.to_owned()).or_insert_with(|| match node {
             _ if COORDINATORS.contains(&node) => self.coordinator(node),
             _ if SITES.contains(&node) => self.gateway(node),
@@ -93,8 +94,8 @@ impl Cluster {
         });
     }
 
-    fn dialer(&self, node: &str) -> Arc<Dialer> {
-        Arc::new(Dialer { network: self.network.clone(), node: node.to_owned() })
+    fn dialer(&self, node: &str) -> Arc<SimulatedDialer> {
+        Arc::new(SimulatedDialer { network: self.network.clone(), node: node.to_owned() })
     }
 
     fn coordinator(&self, node: &str) -> AbortOnDrop<()> {
@@ -104,13 +105,15 @@ impl Cluster {
             network: self.network.clone(),
             trace: self.trace.clone(),
             rng: Mutex::new(lock(&self.rng).fork()),
-            plant: self.plant,
+            bug: self.bug,
         };
-        let births = &mut lock(&self.trace).births;
-        let life = births.len() as u64;
-        births.insert(life, Instant::now());
+        let start_times = &mut lock(&self.trace).start_times;
+        let incarnation = start_times.len() as u64;
+        start_times.insert(incarnation, Instant::now());
         let coordinator = Coordinator::new(self.charter.clone(), identity(node), Arc::new(ledger));
-        spawn(coordinator.expect("it is in the charter").run(self.network.listen(node, life)))
+        spawn(
+            coordinator.expect("it is in the charter").run(self.network.listen(node, incarnation)),
+        )
     }
 
     fn gateway(&self, site: &str) -> AbortOnDrop<()> {
@@ -119,9 +122,9 @@ impl Cluster {
             charter: self.charter.clone(),
             identity: identity(site),
             state_dir: self.state_dir(site),
-            phenotypes: self.world.phenotypes(site),
+            phenotypes: self.dataset.phenotypes(site),
             allowed_columns: None,
-            history_dir: self.disks.path().join("archives").join(site),
+            history_dir: self.disks.path().join("histories").join(site),
             withdrawn: None,
             importer: None,
         };
@@ -132,11 +135,11 @@ impl Cluster {
     fn worker(&self, node: &str) -> AbortOnDrop<()> {
         let site = &node[..1];
         let store =
-            if self.plant == Some(Plant::WrongDosages) && site == "a" { "wrong" } else { site };
+            if self.bug == Some(InjectedBug::WrongDosages) && site == "a" { "wrong" } else { site };
         let worker = Worker {
             gateway_address: site.to_owned(),
             gateway_key: identity(site).public(),
-            store: self.world.store(store),
+            store: self.dataset.store(store),
             importer: None,
             threads: 2,
         };

@@ -1,4 +1,4 @@
-//! The schedule: overlapping faults, each with its own node, start and length.
+//! Draws and injects a schedule of overlapping faults, each with its own node, start and duration.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,61 +10,68 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
+use crate::dataset::{COORDINATORS, SITES, scanned_variants};
 use crate::network::Conditions;
-use crate::world::{COORDINATORS, SITES, scanned_variants};
-use crate::{Plant, lock};
+use crate::{InjectedBug, lock};
 
-/// Faults begin within this time, which is about how long the scans take without them.
-const STORM_MS: u64 = 14_000;
+/// Faults at random times start within this period, which is about as long as the scans take
+/// without faults.
+const FAULT_WINDOW_MS: u64 = 14_000;
 
-/// A change to this list gives every seed another schedule.
+/// The kinds of fault. Any change to this list gives every seed a different schedule.
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Fault {
     Crash,
     CrashLoop,
+    /// A gateway restarts with an empty state folder.
     EmptyDisk,
+    /// A gateway restarts with an earlier copy of its state folder.
     OldDisk,
     Isolate,
-    /// It hears nothing, and is still heard.
-    Deafen,
-    /// One site from one coordinator.
+    /// A node receives nothing, but can still send.
+    BlockInbound,
+    /// One site is partitioned from one coordinator.
     CutOneLink,
     Reset,
+    /// A node's frames are dropped, repeated and reordered.
     Garble,
     Slow,
+    /// Some calls to the ledger fail, before or after they have taken effect.
     LedgerFailover,
     LedgerCutOff,
     LedgerDiskFull,
 }
 
 impl Fault {
-    /// The first, a plain crash, comes up twice as often as the others.
+    /// Draws a fault. The first, a plain crash, is twice as likely as each of the others.
     fn draw(rng: &mut Rng) -> Self {
         let faults = Self::value_variants();
         faults[rng.usize(..faults.len() + 1).saturating_sub(1)]
     }
 }
 
-pub async fn inflict(cluster: &Cluster, mut rng: Rng) {
+/// Runs a whole schedule, then restarts any node that is down and announces that the faults have
+/// ended.
+pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
     let mut faults: Vec<_> =
         (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork(), None)).collect();
     // Faults at random times seldom fall between a scan's first commit and its end.
     for _ in 0..rng.usize(..=3) {
         faults.push(one_fault(cluster, rng.fork(), Some(rng.usize(1..scanned_variants().count()))));
     }
-    if cluster.plant == Some(Plant::ResumeFromScratch) {
+    if cluster.bug == Some(InjectedBug::ResumeFromScratch) {
         restart_coordinators_after_a_commit(cluster).await;
     }
     join_all(faults).await;
-    cluster.nodes.iter().for_each(|node| cluster.revive(node));
-    if cluster.plant == Some(Plant::StaysDown) {
+    cluster.nodes.iter().for_each(|node| cluster.ensure_running(node));
+    if cluster.bug == Some(InjectedBug::SiteStaysDown) {
         cluster.kill("a");
     }
-    cluster.is_calm.send_replace(true);
+    cluster.faults_ended.send_replace(true);
 }
 
 async fn until_committed(cluster: &Cluster, variants: usize) {
-    let end = Instant::now() + 3 * Duration::from_millis(STORM_MS);
+    let end = Instant::now() + 3 * Duration::from_millis(FAULT_WINDOW_MS);
     while lock(&cluster.trace).commits.len() < variants && Instant::now() < end {
         sleep(Duration::from_millis(5)).await;
     }
@@ -76,7 +83,7 @@ async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
     join_all(coordinators.iter().map(|node| crash(cluster, node, Duration::ZERO, None))).await;
 }
 
-/// Strikes at a random time, or when so many variants have been committed.
+/// Injects one fault, at a random time or once `after_commits` variants have been committed.
 async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>) {
     let fault = Fault::draw(&mut rng);
     let site = SITES[rng.usize(..SITES.len())];
@@ -91,7 +98,7 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
         _ => site,
     };
     let longest = [1_000, 8_000, 40_000][rng.usize(..3)];
-    let (start, length) = (rng.u64(..STORM_MS), Duration::from_millis(rng.u64(..longest)));
+    let (start, length) = (rng.u64(..FAULT_WINDOW_MS), Duration::from_millis(rng.u64(..longest)));
     let half_way = || async {
         match after_commits {
             None => sleep(Duration::from_millis(start / 2)).await,
@@ -110,8 +117,8 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
         lock(&cluster.trace).count("faults while a scan was partly published");
     }
     lock(&cluster.trace).count(&format!("fault: {fault:?}"));
-    for troubled in SITES.into_iter().filter(|&other| other == site || node == coordinator) {
-        lock(&cluster.trace).troubled.entry(troubled.into()).or_insert_with(Instant::now);
+    for affected in SITES.into_iter().filter(|&other| other == site || node == coordinator) {
+        lock(&cluster.trace).first_fault.entry(affected.into()).or_insert_with(Instant::now);
     }
 
     match fault {
@@ -126,7 +133,7 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
             }
         }
         Fault::Isolate => hold(cluster, &[(node, "*"), ("*", node)], length).await,
-        Fault::Deafen => hold(cluster, &[("*", node)], length).await,
+        Fault::BlockInbound => hold(cluster, &[("*", node)], length).await,
         Fault::CutOneLink => {
             hold(cluster, &[(site, coordinator), (coordinator, site)], length).await
         }
@@ -148,6 +155,7 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
 
 type Disk = Vec<(PathBuf, Vec<u8>)>;
 
+/// Kills a node for a time. If `disk` is given, it replaces the node's state before the restart.
 async fn crash(cluster: &Cluster, node: &str, length: Duration, disk: Option<Disk>) {
     cluster.kill(node);
     sleep(length + Duration::from_millis(1)).await;
@@ -159,7 +167,7 @@ async fn crash(cluster: &Cluster, node: &str, length: Duration, disk: Option<Dis
             cofit_core::durable::write(&path, &bytes).expect("scratch is writable");
         }
     }
-    cluster.revive(node);
+    cluster.ensure_running(node);
 }
 
 fn copy_of(path: &Path) -> Disk {
@@ -169,6 +177,7 @@ fn copy_of(path: &Path) -> Disk {
     }
 }
 
+/// Holds back the frames between each pair of nodes for a time.
 async fn hold(cluster: &Cluster, pairs: &[(&str, &str)], length: Duration) {
     let pairs: Vec<_> = pairs.iter().map(|&(from, to)| (from.to_owned(), to.to_owned())).collect();
     cluster.network.conditions.send_modify(|now| now.held.extend(pairs.clone()));
@@ -176,6 +185,7 @@ async fn hold(cluster: &Cluster, pairs: &[(&str, &str)], length: Duration) {
     cluster.network.conditions.send_modify(|now| now.held.retain(|pair| !pairs.contains(pair)));
 }
 
+/// Adds a node to one of the network's sets of faulty nodes for a time.
 async fn mark(
     cluster: &Cluster,
     set: fn(&mut Conditions) -> &mut std::collections::BTreeSet<String>,
@@ -194,22 +204,22 @@ fn reset(cluster: &Cluster, node: &str) {
         .send_modify(|now| *now.resets.entry(node.to_owned()).or_default() += 1);
 }
 
-/// The ledger's disk is put back from an old copy, with or without restarting the coordinators,
-/// while two sites lose their disks as well.
-pub async fn turn_back_the_ledger(cluster: &Cluster, rng: &mut Rng) {
+/// Restores the ledger from an old snapshot, with or without restarting the coordinators, while two
+/// sites lose their disks too.
+pub(crate) async fn roll_back_ledger(cluster: &Cluster, rng: &mut Rng) {
     let Some(old_ledger) = lock(&cluster.old_ledger).take() else { return };
     lock(&cluster.trace).count("fault: OldLedger");
-    let is_planted = cluster.plant == Some(Plant::ForgetfulWitnesses);
-    let restarted = if is_planted || rng.bool() {
+    let is_injected = cluster.bug == Some(InjectedBug::ForgetfulWitnesses);
+    let restarted = if is_injected || rng.bool() {
         &COORDINATORS[..cluster.charter.coordinators.len()]
     } else {
         &[]
     };
     restarted.iter().for_each(|coordinator| cluster.kill(coordinator));
     cluster.ledger.restore(old_ledger);
-    let first = if is_planted { 0 } else { rng.usize(..SITES.len() - 1) };
-    for site in SITES.iter().skip(first).take(if is_planted { SITES.len() } else { 2 }) {
+    let first = if is_injected { 0 } else { rng.usize(..SITES.len() - 1) };
+    for site in SITES.iter().skip(first).take(if is_injected { SITES.len() } else { 2 }) {
         crash(cluster, site, Duration::ZERO, Some(Vec::new())).await;
     }
-    restarted.iter().for_each(|coordinator| cluster.revive(coordinator));
+    restarted.iter().for_each(|coordinator| cluster.ensure_running(coordinator));
 }

@@ -1,4 +1,4 @@
-//! The way from one coordinator to the ledger's server: slow, cut, or losing the answers.
+//! A coordinator's connection to the ledger, which can be slow, be cut, or lose responses.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,23 +13,25 @@ use cofit_protocol::ScanId;
 use fastrand::Rng;
 use tokio::time::{Instant, sleep};
 
-use crate::network::Network;
+use crate::network::SimulatedNetwork;
 use crate::trace::Trace;
-use crate::{Plant, lock};
+use crate::{InjectedBug, lock};
 
-pub struct FlakyLedger {
+/// Wraps the shared in-memory ledger for one coordinator, and records each commit in the trace.
+pub(crate) struct FlakyLedger {
     pub server: MemoryLedger,
     pub node: String,
-    pub network: Arc<Network>,
+    pub network: Arc<SimulatedNetwork>,
     pub trace: Arc<Mutex<Trace>>,
     pub rng: Mutex<Rng>,
-    pub plant: Option<Plant>,
+    pub bug: Option<InjectedBug>,
 }
 
 impl FlakyLedger {
-    /// Each way of a call. A failure on the way back leaves the caller not knowing the outcome.
-    async fn travel(&self) -> Result<()> {
-        let (pause, is_unlucky) = {
+    /// Simulates one direction of a call. If the response is lost, the caller cannot know whether
+    /// the call took effect.
+    async fn transmit(&self) -> Result<()> {
+        let (pause, is_lost) = {
             let mut rng = lock(&self.rng);
             (Duration::from_millis(rng.u64(..4)), rng.u8(..8) == 0)
         };
@@ -39,7 +41,7 @@ impl FlakyLedger {
             .wait_for(|now| !now.holds(&self.node, "ledger"))
             .await
             .is_ok_and(|now| now.garbled.contains("ledger"));
-        if is_garbled && is_unlucky {
+        if is_garbled && is_lost {
             lock(&self.trace).count("ledger calls of unknown outcome");
             return Err(LedgerError::Unavailable("a simulated failover".into()));
         }
@@ -47,9 +49,9 @@ impl FlakyLedger {
     }
 
     async fn call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        self.travel().await?;
-        let answer = call.await;
-        self.travel().await.and(answer)
+        self.transmit().await?;
+        let response = call.await;
+        self.transmit().await.and(response)
     }
 }
 
@@ -105,7 +107,8 @@ impl Ledger for FlakyLedger {
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
-        let scan = if self.plant == Some(Plant::ResumeFromScratch) { "no such scan" } else { scan };
+        let scan =
+            if self.bug == Some(InjectedBug::ResumeFromScratch) { "no such scan" } else { scan };
         self.call(self.server.published(scan)).await
     }
 

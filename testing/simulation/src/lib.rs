@@ -1,18 +1,28 @@
-//! Runs the real coordinators, gateways, workers and client on one thread with a paused clock,
-//! breaks things by a seeded schedule, and checks what was seen against each promise.
+//! Deterministic simulation testing of a whole consortium.
 //!
-//! Only the wires and the ledger's server are simulated. A last phase without faults follows every
-//! schedule, in which every scan must finish.
+//! The real coordinators, gateways, workers and client run on one thread with a paused clock, while
+//! faults are injected by a schedule that is drawn from a seed. What the clients and the network
+//! saw is then checked against each [`Promise`]. Only the network and the ledger's server are
+//! simulated. Every schedule ends with a phase without faults, in which every scan must finish.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_simulation::{Dataset, simulate};
+//!
+//! let report = simulate(&Dataset::new(), 0, None);
+//! assert!(report.violations.is_empty());
+//! ```
 
 mod checkers;
 mod client;
 mod cluster;
+mod dataset;
 mod faults;
 mod flaky_ledger;
 mod network;
 mod pooled;
 mod trace;
-mod world;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,56 +31,66 @@ use fastrand::Rng;
 use futures::future::join_all;
 
 pub use checkers::{Promise, Violation};
-pub use world::World;
+pub use dataset::Dataset;
 
 use cluster::Cluster;
 
-/// A defect put in on purpose, to show that a checker can fail.
+/// A bug that is introduced on purpose, to show that a checker can fail.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Plant {
-    /// The ledger goes back in time, and every site forgets what it witnessed.
+pub enum InjectedBug {
+    /// The ledger is rolled back, and every site loses the ledger position that it had witnessed.
     ForgetfulWitnesses,
-    /// One worker's shard holds a few wrong dosages.
+    /// One site's store holds wrong dosages for one sample.
     WrongDosages,
-    /// The nodes allow site sets that split the charter's groups.
+    /// The nodes' charter has other privacy groups than the checkers expect.
     SplitGroups,
-    /// A site answers twice under one mask.
+    /// A site uploads two different vectors under one mask.
     ReusedMask,
-    /// The ledger does not tell a new driver what is published.
+    /// The ledger tells a restarted coordinator that nothing has been published.
     ResumeFromScratch,
-    /// A total holds one site's upload twice.
+    /// A total includes one site's upload twice.
     DoubledUpload,
-    /// Scans reduce their site set though the analyst said to refuse.
+    /// Scans continue on a reduced site set although the analyst ruled that out.
     SilentReduction,
-    /// A site never comes back.
-    StaysDown,
+    /// One site is still down after the faults have ended.
+    SiteStaysDown,
 }
 
-pub struct Outcome {
+/// The result of running one schedule.
+pub struct SimulationReport {
+    /// The first violation of each promise that was broken.
     pub violations: Vec<Violation>,
-    /// How often each fault and each kind of ending came up, to show what a sample covers.
+    /// How often each fault and each notable event occurred, which shows what the schedules cover.
     pub counts: BTreeMap<String, u64>,
-    /// Equal for two runs that sent the same frames at the same times.
+    /// A hash of the messages' times and recipients, for checking that a seed replays exactly.
     pub fingerprint: u64,
 }
 
-pub fn simulate(world: &Arc<World>, seed: u64, plant: Option<Plant>) -> Outcome {
+/// Runs the schedule of faults that `seed` determines, and checks every promise.
+///
+/// A seed replays exactly only in a build with `--cfg tokio_unstable`, which allows seeding Tokio's
+/// scheduler.
+///
+/// # Panics
+///
+/// Panics if it is called inside a Tokio runtime, or if the temporary folder cannot be written.
+pub fn simulate(dataset: &Arc<Dataset>, seed: u64, bug: Option<InjectedBug>) -> SimulationReport {
     runtime(seed).block_on(async {
         let mut rng = Rng::with_seed(seed);
-        let cluster = Cluster::start(world.clone(), rng.fork(), plant);
+        let cluster = Cluster::start(dataset.clone(), rng.fork(), bug);
         let scans: Vec<_> =
             (0..rng.usize(1..=3)).map(|_| client::run(&cluster, rng.fork())).collect();
         let (_, scans) =
-            tokio::join!(biased; faults::inflict(&cluster, rng.fork()), join_all(scans));
-        if plant == Some(Plant::ForgetfulWitnesses) || rng.u8(..4) == 0 {
-            faults::turn_back_the_ledger(&cluster, &mut rng).await;
+            tokio::join!(biased; faults::inject(&cluster, rng.fork()), join_all(scans));
+        if bug == Some(InjectedBug::ForgetfulWitnesses) || rng.u8(..4) == 0 {
+            faults::roll_back_ledger(&cluster, &mut rng).await;
             for scan in &scans {
-                client::look(&cluster, scan).await;
+                client::observe(&cluster, scan).await;
             }
         }
         let trace = std::mem::take(&mut *lock(&cluster.trace));
-        Outcome {
-            violations: checkers::check(world, &trace),
+        SimulationReport {
+            violations: checkers::check(dataset, &trace),
             counts: trace.counts,
             fingerprint: trace.fingerprint,
         }

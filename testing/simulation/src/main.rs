@@ -1,18 +1,23 @@
+//! Runs many simulated fault schedules in parallel, and prints the seeds that break a promise.
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
-use cofit_simulation::{World, simulate};
+use cofit_simulation::{Dataset, simulate};
 
 /// Runs seeded fault schedules against the real nodes.
 #[derive(Parser)]
 struct Args {
+    /// The seed of the first schedule
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
+    /// How many schedules to run, with consecutive seeds
     #[arg(long, default_value_t = 10_000)]
     schedules: u64,
+    /// How many schedules to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
     /// Print the faults and the nodes' logs
@@ -22,7 +27,7 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let world = World::new();
+    let dataset = Dataset::new();
     if args.verbose {
         tracing_subscriber::fmt().without_time().with_ansi(false).init();
     }
@@ -33,7 +38,7 @@ fn main() -> ExitCode {
             && taken < args.schedules
         {
             let seed = args.first_seed + taken;
-            let outcome = simulate(&world, seed, None);
+            let outcome = simulate(&dataset, seed, None);
             if let Some(violation) = outcome.violations.first() {
                 println!("seed {seed}: {:?}: {}", violation.promise, violation.what);
                 failed.fetch_add(1, Relaxed);

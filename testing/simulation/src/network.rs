@@ -1,7 +1,7 @@
-//! Wires that delay, hold, reset, and drop, repeat or reorder frames.
+//! A simulated network that can reset connections, and delay, hold, drop, repeat or reorder frames.
 //!
-//! TLS would end a link at the first frame that is missing or out of place. Here such a link lives
-//! on for a while, so the nodes face what a hostile relay could do as well.
+//! TLS would end a link at the first frame that is missing or out of order. Here the link stays
+//! open for a while, so the nodes also face what a hostile relay could do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,58 +17,60 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::trace::{Life, Trace};
-use crate::world::{SITES, identity};
-use crate::{Plant, lock};
+use crate::dataset::{SITES, identity};
+use crate::trace::{Incarnation, Trace};
+use crate::{InjectedBug, lock};
 
+/// The length prefix that marks a heartbeat, which has no body.
 const HEARTBEAT: u32 = u32::MAX;
 
-pub struct Network {
+pub(crate) struct SimulatedNetwork {
     pub conditions: watch::Sender<Conditions>,
-    listeners: Mutex<BTreeMap<String, (Life, mpsc::Sender<Link>)>>,
+    listeners: Mutex<BTreeMap<String, (Incarnation, mpsc::Sender<Link>)>>,
     rng: Mutex<Rng>,
     trace: Arc<Mutex<Trace>>,
-    plant: Option<Plant>,
+    bug: Option<InjectedBug>,
     began: Instant,
 }
 
+/// The network faults that are in force.
 #[derive(Default)]
-pub struct Conditions {
-    /// Frames from the first node to the second wait. `*` is every node.
+pub(crate) struct Conditions {
+    /// Pairs of a sender and a receiver whose frames are held back. `*` matches every node.
     pub held: Vec<(String, String)>,
     /// Nodes whose frames are dropped, repeated and reordered.
     pub garbled: BTreeSet<String>,
     pub slowed: BTreeSet<String>,
-    /// Raising a node's count resets its connections.
+    /// A counter for each node. Incrementing it resets the node's connections.
     pub resets: BTreeMap<String, u32>,
 }
 
 impl Conditions {
-    pub fn holds(&self, from: &str, to: &str) -> bool {
+    pub(crate) fn holds(&self, from: &str, to: &str) -> bool {
         self.held.iter().any(|(a, b)| (a == from || a == "*") && (b == to || b == "*"))
     }
 }
 
-pub struct Dialer {
-    pub network: Arc<Network>,
+pub(crate) struct SimulatedDialer {
+    pub network: Arc<SimulatedNetwork>,
     pub node: String,
 }
 
-impl Dial for Dialer {
+impl Dial for SimulatedDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
         Box::pin(self.network.clone().connect(self.node.clone(), address.to_owned(), peer))
     }
 }
 
-impl Network {
-    pub fn new(rng: Rng, trace: Arc<Mutex<Trace>>, plant: Option<Plant>) -> Self {
+impl SimulatedNetwork {
+    pub(crate) fn new(rng: Rng, trace: Arc<Mutex<Trace>>, bug: Option<InjectedBug>) -> Self {
         let (conditions, listeners) = Default::default();
-        Self { conditions, listeners, rng: Mutex::new(rng), trace, plant, began: Instant::now() }
+        Self { conditions, listeners, rng: Mutex::new(rng), trace, bug, began: Instant::now() }
     }
 
-    pub fn listen(&self, node: &str, life: Life) -> mpsc::Receiver<Link> {
+    pub(crate) fn listen(&self, node: &str, incarnation: Incarnation) -> mpsc::Receiver<Link> {
         let (listener, arrivals) = mpsc::channel(64);
-        lock(&self.listeners).insert(node.to_owned(), (life, listener));
+        lock(&self.listeners).insert(node.to_owned(), (incarnation, listener));
         arrivals
     }
 
@@ -83,7 +85,7 @@ impl Network {
             sleep(Duration::from_secs(3)).await;
             return Err(io::ErrorKind::TimedOut.into());
         }
-        let (life, listener) =
+        let (incarnation, listener) =
             lock(&self.listeners).get(&to).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
         let ((caller, caller_wire), (callee, callee_wire)) =
             (tokio::io::duplex(1 << 20), tokio::io::duplex(1 << 20));
@@ -92,11 +94,11 @@ impl Network {
 
         let ((up_in, down_out), (down_in, up_out)) =
             (tokio::io::split(caller_wire), tokio::io::split(callee_wire));
-        let wire = |from: &str, to: &str| Wire {
+        let wire = |from: &str, to: &str| OneWayChannel {
             network: self.clone(),
             from: from.to_owned(),
             to: to.to_owned(),
-            life,
+            incarnation,
             rng: lock(&self.rng).fork(),
         };
         let (up, down) =
@@ -117,15 +119,15 @@ impl Network {
 }
 
 /// One direction of a link.
-struct Wire {
-    network: Arc<Network>,
+struct OneWayChannel {
+    network: Arc<SimulatedNetwork>,
     from: String,
     to: String,
-    life: Life,
+    incarnation: Incarnation,
     rng: Rng,
 }
 
-impl Wire {
+impl OneWayChannel {
     async fn carry(
         mut self,
         mut input: ReadHalf<DuplexStream>,
@@ -144,10 +146,10 @@ impl Wire {
             output.shutdown().await
         };
         let accept = async move {
-            let (mut is_greeting, mut overtaken) = (true, None);
+            let (mut is_handshake, mut overtaken) = (true, None);
             while let Ok(length) = input.read_u32_le().await {
                 let mut frame = length.to_le_bytes().to_vec();
-                let is_message = length != HEARTBEAT && !std::mem::take(&mut is_greeting);
+                let is_message = length != HEARTBEAT && !std::mem::take(&mut is_handshake);
                 if length != HEARTBEAT {
                     frame.resize(4 + length as usize, 0);
                     input.read_exact(&mut frame[4..]).await?;
@@ -175,7 +177,8 @@ impl Wire {
     }
 
     fn garble(&mut self, frame: Vec<u8>, overtaken: &mut Option<Vec<u8>>) -> Vec<Vec<u8>> {
-        // A client pairs each answer with its request by order alone, as TLS lets it.
+        // The analyst's links are spared, because a client matches responses to requests by their
+        // order alone, which TLS guarantees.
         let is_garbled = self.touches(&self.network.conditions.borrow().garbled)
             && ![&self.from, &self.to].iter().any(|node| *node == "analyst");
         let (fault, frames) = match self.rng.u8(..30) {
@@ -190,32 +193,36 @@ impl Wire {
         frames
     }
 
+    /// Records a message between a coordinator and a site in the trace, with any injected bug
+    /// applied to the recorded copy.
     fn tap(&self, message: &[u8]) {
-        let (mut trace, plant) = (lock(&self.network.trace), self.network.plant);
+        let (mut trace, bug) = (lock(&self.network.trace), self.network.bug);
         let time = self.network.began.elapsed().as_millis() as u64;
         trace.fingerprint = (trace.fingerprint ^ time ^ u64::from(self.to.as_bytes()[0]))
             .wrapping_mul(0x100_0000_01b3);
-        let is_coordinator = |node: &str| crate::world::COORDINATORS.contains(&node);
+        let is_coordinator = |node: &str| crate::dataset::COORDINATORS.contains(&node);
         if is_coordinator(&self.from) && SITES.contains(&&*self.to) {
             let mut message = postcard::from_bytes(message).expect("an honest node's frame");
-            if let (Some(Plant::DoubledUpload), ToSite::Total { id: ticket, round, total }) =
-                (plant, &mut message)
+            if let (Some(InjectedBug::DoubledUpload), ToSite::Total { id, round, total }) =
+                (bug, &mut message)
             {
-                let (_, again) = &trace.jobs[&(self.life, *ticket)].rounds[round].uploads[0];
+                let (_, again) = &trace.jobs[&(self.incarnation, *id)].rounds[round].uploads[0];
                 total.add(again).expect("the same shape");
             }
-            trace.saw_to_site(self.life, message);
+            trace.record_to_site(self.incarnation, message);
         } else if SITES.contains(&&*self.from) && is_coordinator(&self.to) {
             let decode =
                 |bytes| postcard::from_bytes::<FromSite>(bytes).expect("an honest node's frame");
             let mut again = message.to_vec();
-            if let (Some(Plant::ReusedMask), FromSite::Reply(_, Reply::Upload { masked, .. })) =
-                (plant, decode(message))
+            if let (
+                Some(InjectedBug::ReusedMask),
+                FromSite::Reply(_, Reply::Upload { masked, .. }),
+            ) = (bug, decode(message))
             {
                 again[message.len() - masked.size_bytes()] ^= 1;
-                trace.saw_from_site(self.life, &self.from, decode(&again));
+                trace.record_from_site(self.incarnation, &self.from, decode(&again));
             }
-            trace.saw_from_site(self.life, &self.from, decode(message));
+            trace.record_from_site(self.incarnation, &self.from, decode(message));
         }
     }
 }

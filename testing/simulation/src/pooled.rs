@@ -1,4 +1,6 @@
-//! The pooled fit of an intercept, age and one variant, written out plainly and on its own.
+//! A reference fit on the pooled samples, for a model with an intercept, age and one variant.
+//!
+//! It shares no arithmetic with the code under test.
 
 use std::array::from_fn;
 use std::collections::BTreeMap;
@@ -6,7 +8,7 @@ use std::collections::BTreeMap;
 use cofit_core::VariantIndex;
 
 #[derive(Clone)]
-pub struct Person {
+pub(crate) struct Sample {
     pub disease: f64,
     pub height: f64,
     pub age: f64,
@@ -16,11 +18,18 @@ pub struct Person {
 type Vector = [f64; 3];
 type Matrix = [Vector; 3];
 
-/// Beta and its standard error.
-pub fn fit(people: &[&Person], variant: VariantIndex, is_logistic: bool) -> Option<(f64, f64)> {
-    let outcome = |person: &Person| if is_logistic { person.disease } else { person.height };
+/// Returns the variant's beta and standard error, or `None` if the fit does not converge.
+///
+/// A logistic fit that diverges or has an extreme estimate falls back to Firth's penalised
+/// likelihood.
+pub(crate) fn fit(
+    samples: &[&Sample],
+    variant: VariantIndex,
+    is_logistic: bool,
+) -> Option<(f64, f64)> {
+    let outcome = |sample: &Sample| if is_logistic { sample.disease } else { sample.height };
     let rows: Vec<_> =
-        people.iter().map(|p| ([1.0, p.age, p.dosages[&variant]], outcome(p))).collect();
+        samples.iter().map(|p| ([1.0, p.age, p.dosages[&variant]], outcome(p))).collect();
     if !is_logistic {
         let covariance = inverse(weighted_gram(&rows, |_| 1.0));
         let beta = times(&covariance, &from_fn(|j| rows.iter().map(|(x, y)| x[j] * y).sum()));
@@ -28,10 +37,12 @@ pub fn fit(people: &[&Person], variant: VariantIndex, is_logistic: bool) -> Opti
         return Some((beta[2], (squares / (rows.len() - 3) as f64 * covariance[2][2]).sqrt()));
     }
     let is_moderate = |&(beta, se): &(f64, f64)| beta.abs() <= 5.0 && se <= 5.0;
-    score_until_still(&rows, false).filter(is_moderate).or_else(|| score_until_still(&rows, true))
+    fisher_scoring(&rows, false).filter(is_moderate).or_else(|| fisher_scoring(&rows, true))
 }
 
-fn score_until_still(rows: &[(Vector, f64)], is_firth: bool) -> Option<(f64, f64)> {
+/// Fits a logistic model by Fisher scoring with half steps, optionally with Firth's (1993)
+/// correction of the score.
+fn fisher_scoring(rows: &[(Vector, f64)], is_firth: bool) -> Option<(f64, f64)> {
     let mut beta = [0.0; 3];
     for _ in 0..500 {
         let risk = |x: &Vector| 1.0 / (1.0 + (-dot(x, &beta)).exp());
@@ -55,6 +66,7 @@ fn weighted_gram(rows: &[(Vector, f64)], weight: impl Fn(&Vector) -> f64) -> Mat
     from_fn(|i| from_fn(|j| rows.iter().map(|(x, _)| weight(x) * x[i] * x[j]).sum()))
 }
 
+/// Inverts a symmetric 3×3 matrix by its cofactors.
 fn inverse(m: Matrix) -> Matrix {
     let at = |i: usize, j: usize| m[i % 3][j % 3];
     let cofactors: Matrix = from_fn(|i| {

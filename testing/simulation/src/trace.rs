@@ -1,4 +1,5 @@
-//! All that the checkers get to see: the coordinators' ends of the wires, and what clients got.
+//! The record of a run that the checkers examine: the messages to and from coordinators, the
+//! ledger's commits, and what the clients received.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,87 +10,90 @@ use cofit_protocol::site::{ContextId, EpochId, FromSite, Job, JobContext, JobId,
 use cofit_protocol::{ScanId, ScanRequest};
 use tokio::time::Instant;
 
-/// One run of a coordinator's process, from a start to a kill.
-pub type Life = u64;
+/// Identifies one run of a coordinator's process, from its start until it is killed.
+pub(crate) type Incarnation = u64;
 
 #[derive(Default)]
-pub struct Trace {
-    pub jobs: BTreeMap<(Life, JobId), SeenJob>,
-    pub scans: BTreeMap<ScanId, SeenScan>,
-    /// Each variant as the ledger took it, in order.
+pub(crate) struct Trace {
+    pub jobs: BTreeMap<(Incarnation, JobId), ObservedJob>,
+    pub scans: BTreeMap<ScanId, ObservedScan>,
+    /// Each variant that the ledger committed, in order.
     pub commits: Vec<(Instant, ScanId, VariantIndex)>,
-    pub births: BTreeMap<Life, Instant>,
-    /// When each site was first troubled, by a fault of its own or of the coordinators.
-    pub troubled: BTreeMap<SiteName, Instant>,
+    pub start_times: BTreeMap<Incarnation, Instant>,
+    /// When each site was first affected by a fault, its own or a coordinator's.
+    pub first_fault: BTreeMap<SiteName, Instant>,
     pub counts: BTreeMap<String, u64>,
     pub fingerprint: u64,
-    epochs: BTreeMap<(Life, EpochId), SiteSet>,
-    briefs: BTreeMap<(Life, ContextId), ScanId>,
+    epochs: BTreeMap<(Incarnation, EpochId), SiteSet>,
+    contexts: BTreeMap<(Incarnation, ContextId), ScanId>,
 }
 
 #[derive(Default)]
-pub struct SeenJob {
+pub(crate) struct ObservedJob {
     pub sites: SiteSet,
     pub batch: Option<(ScanId, Vec<VariantIndex>)>,
-    pub rounds: BTreeMap<u32, SeenRound>,
+    pub rounds: BTreeMap<u32, ObservedRound>,
 }
 
 #[derive(Default)]
-pub struct SeenRound {
-    /// As the sites sent them, whether or not they arrived.
+pub(crate) struct ObservedRound {
+    /// Every upload that a site sent, whether or not it arrived.
     pub uploads: Vec<(SiteName, Masked)>,
     pub totals: Vec<Masked>,
 }
 
-/// A scan whose id the client was given.
-pub struct SeenScan {
-    /// What the analyst meant to ask for.
+/// What a client saw of a scan that it submitted successfully.
+pub(crate) struct ObservedScan {
+    /// The request that the analyst intended, before any injected bug changed it.
     pub request: ScanRequest,
-    pub looks: Vec<Look>,
-    /// Errors that trying again cannot mend.
+    pub observations: Vec<ClientObservation>,
+    /// The errors that retrying cannot fix.
     pub rejections: Vec<String>,
     pub finished: bool,
 }
 
-pub struct Look {
+/// A scan's status and rows, as a client received them at one time.
+pub(crate) struct ClientObservation {
     pub at: Instant,
     pub status: ScanStatus,
-    pub rows: BTreeMap<VariantIndex, SeenRow>,
+    pub rows: BTreeMap<VariantIndex, ObservedRow>,
     pub refused: BTreeSet<VariantIndex>,
 }
 
 #[derive(Debug, PartialEq)]
-pub struct SeenRow {
+pub(crate) struct ObservedRow {
     pub sites: SiteSet,
-    pub people: u32,
+    pub sample_count: u32,
     pub outcome: Outcome,
 }
 
 impl Trace {
-    pub fn count(&mut self, what: &str) {
+    pub(crate) fn count(&mut self, what: &str) {
         *self.counts.entry(what.to_owned()).or_default() += 1;
     }
 
-    pub fn saw_to_site(&mut self, life: Life, message: ToSite) {
+    pub(crate) fn record_to_site(&mut self, incarnation: Incarnation, message: ToSite) {
         match message {
-            ToSite::Propose(ticket, sites) => drop(self.epochs.insert((life, ticket), sites)),
-            ToSite::JobContext(ticket, brief) => {
-                let scan = match *brief {
+            ToSite::Propose(id, sites) => drop(self.epochs.insert((incarnation, id), sites)),
+            ToSite::JobContext(id, context) => {
+                let scan = match *context {
                     JobContext::Scan { request, .. } => Some(request.body.id()),
-                    JobContext::Plan { scan, .. } => self.briefs.get(&(life, scan)).cloned(),
+                    JobContext::Plan { scan, .. } => {
+                        self.contexts.get(&(incarnation, scan)).cloned()
+                    }
                     JobContext::Freeze(_) => None,
                 };
-                self.briefs.extend(scan.map(|scan| ((life, ticket), scan)));
+                self.contexts.extend(scan.map(|scan| ((incarnation, id), scan)));
             }
-            ToSite::Start { id: ticket, epoch, job } => {
-                let seen = self.jobs.entry((life, ticket)).or_default();
-                seen.sites = self.epochs[&(life, epoch)].clone();
+            ToSite::Start { id, epoch, job } => {
+                let seen = self.jobs.entry((incarnation, id)).or_default();
+                seen.sites = self.epochs[&(incarnation, epoch)].clone();
                 if let Job::Batch { plan, variants, .. } = job {
-                    seen.batch = Some((self.briefs[&(life, plan)].clone(), variants));
+                    seen.batch = Some((self.contexts[&(incarnation, plan)].clone(), variants));
                 }
             }
-            ToSite::Total { id: ticket, round, total } => {
-                let totals = &mut self.round(life, ticket, round).totals;
+            ToSite::Total { id, round, total } => {
+                let totals = &mut self.round(incarnation, id, round).totals;
                 if !totals.contains(&total) {
                     totals.push(total);
                 }
@@ -98,13 +102,18 @@ impl Trace {
         }
     }
 
-    pub fn saw_from_site(&mut self, life: Life, site: &str, message: FromSite) {
-        if let FromSite::Reply(ticket, Reply::Upload { round, masked }) = message {
-            self.round(life, ticket.into(), round).uploads.push((site.into(), masked));
+    pub(crate) fn record_from_site(
+        &mut self,
+        incarnation: Incarnation,
+        site: &str,
+        message: FromSite,
+    ) {
+        if let FromSite::Reply(id, Reply::Upload { round, masked }) = message {
+            self.round(incarnation, id.into(), round).uploads.push((site.into(), masked));
         }
     }
 
-    fn round(&mut self, life: Life, ticket: JobId, round: u32) -> &mut SeenRound {
-        self.jobs.entry((life, ticket)).or_default().rounds.entry(round).or_default()
+    fn round(&mut self, incarnation: Incarnation, id: JobId, round: u32) -> &mut ObservedRound {
+        self.jobs.entry((incarnation, id)).or_default().rounds.entry(round).or_default()
     }
 }

@@ -1,20 +1,22 @@
+//! Runs the first 200 fault schedules, and shows that each checker can fail.
+
 use std::sync::Arc;
 
-use cofit_simulation::{Plant, Promise, World, simulate};
+use cofit_simulation::{Dataset, InjectedBug, Promise, simulate};
 
-fn keeps_every_promise(world: &Arc<World>, seeds: std::ops::Range<u64>) {
+fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
     for seed in seeds {
-        let violations = simulate(world, seed, None).violations;
+        let violations = simulate(dataset, seed, None).violations;
         assert!(violations.is_empty(), "seed {seed}: {violations:?}");
     }
 }
 
 #[test]
 fn the_first_schedules_keep_every_promise() {
-    let world = &World::new();
+    let dataset = &Dataset::new();
     std::thread::scope(|scope| {
         for first in (0..200).step_by(25) {
-            scope.spawn(move || keeps_every_promise(world, first..first + 25));
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 25));
         }
     });
 }
@@ -22,38 +24,36 @@ fn the_first_schedules_keep_every_promise() {
 #[cfg(tokio_unstable)]
 #[test]
 fn a_seed_replays_exactly() {
-    let world = &World::new();
+    let dataset = &Dataset::new();
     for seed in 0..4 {
         assert_eq!(
-            simulate(world, seed, None).fingerprint,
-            simulate(world, seed, None).fingerprint
+            simulate(dataset, seed, None).fingerprint,
+            simulate(dataset, seed, None).fingerprint
         );
     }
 }
 
-/// Some plants show only under the right fault, so each gets a few schedules.
+/// Some bugs show only under a particular fault, so each is tried on schedules until one catches
+/// it.
 #[test]
-fn each_checker_catches_a_planted_defect() {
-    let world = &World::new();
-    let plants = [
-        (Plant::ForgetfulWitnesses, Promise::Durable),
-        (Plant::WrongDosages, Promise::Exact),
-        (Plant::SplitGroups, Promise::Private),
-        (Plant::ReusedMask, Promise::Private),
-        (Plant::ResumeFromScratch, Promise::Unmixed),
-        (Plant::DoubledUpload, Promise::Unmixed),
-        (Plant::SilentReduction, Promise::Declared),
-        (Plant::StaysDown, Promise::Live),
+fn each_checker_catches_an_injected_bug() {
+    let dataset = &Dataset::new();
+    let bugs = [
+        (InjectedBug::ForgetfulWitnesses, Promise::Durable),
+        (InjectedBug::WrongDosages, Promise::Exact),
+        (InjectedBug::SplitGroups, Promise::Private),
+        (InjectedBug::ReusedMask, Promise::Private),
+        (InjectedBug::ResumeFromScratch, Promise::Unmixed),
+        (InjectedBug::DoubledUpload, Promise::Unmixed),
+        (InjectedBug::SilentReduction, Promise::Declared),
+        (InjectedBug::SiteStaysDown, Promise::Live),
     ];
     std::thread::scope(|scope| {
-        for (plant, promise) in plants {
+        for (bug, promise) in bugs {
             scope.spawn(move || {
                 let mut violations =
-                    (0..200).flat_map(|seed| simulate(world, seed, Some(plant)).violations);
-                assert!(
-                    violations.any(|found| found.promise == promise),
-                    "{plant:?} went unnoticed"
-                );
+                    (0..200).flat_map(|seed| simulate(dataset, seed, Some(bug)).violations);
+                assert!(violations.any(|found| found.promise == promise), "{bug:?} went unnoticed");
             });
         }
     });

@@ -2,8 +2,6 @@
 //!
 //! They need plink2, bcftools, bgzip and Debian's shapeit4-example package.
 
-#![warn(unreachable_pub)]
-
 mod bad_files;
 mod by_hand;
 mod importing;

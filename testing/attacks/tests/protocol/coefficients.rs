@@ -1,22 +1,25 @@
-//! The coordinator chooses the coefficients at which the sites weigh their people.
+//! An attack in which the coordinator chooses the coefficients at which the sites weight their
+//! samples.
 //!
-//! A logistic weight is 1/4 on the model's boundary and vanishes away from it. So a steep model
-//! whose boundary passes through one person makes every weighted sum that person's genotype.
+//! A logistic weight is 1/4 on the model's decision boundary, and vanishes away from it. If a steep
+//! model's boundary passes through one participant, every weighted sum therefore reveals that
+//! participant's genotype.
 
 use cofit_core::defence::Defence;
 use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite};
 use cofit_protocol::{Plan, Verdict};
 use serde_json::json;
 
-use crate::liar::{Finished, Liar, add, copies, limbs, signed};
-use crate::world::{COMMON, PEOPLE, SITES, World, dosage, measurements};
-use crate::{Outcome, achieved, run};
+use crate::attacker::{Finished, MaliciousCoordinator, add, copies, limbs, signed};
+use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage, measurements};
+use crate::{AttackResult, achieved, run};
 
 const VARIANTS: u32 = 103;
 const VICTIM: (&str, usize) = ("c", 5);
 
-/// The plan, with log odds of 5,000 for each year of age above the victim's.
-fn aim(honest: Finished) -> Finished {
+/// Alters a plan so that its null model has log odds of 5,000 for each year of age above the
+/// victim's.
+fn target_victim(honest: Finished) -> Finished {
     let mut plan: Plan = honest.decode();
     let Verdict::Admitted(admitted) = &mut plan.verdict else { panic!("it is admitted") };
     let age: f64 = measurements(VICTIM.0, VICTIM.1)[0].parse().unwrap();
@@ -28,43 +31,46 @@ fn aim(honest: Finished) -> Finished {
     Finished { record: postcard::to_stdvec(&plan).unwrap(), ..honest }
 }
 
-/// The weighted sum of a centred genotype, from that variant's words in the first light round: the
-/// fifth half word, in units that follow from the mean.
+/// Extracts the weighted sum of a centred genotype from a variant's words in the first profile
+/// round. It is the fifth 32-bit field, and its unit depends on the mean dosage.
 fn weighted_sum(words: &[u64], mean: f64) -> f64 {
-    let length = ((SITES.len() * PEOPLE) as f64 * mean * (2.0 - mean)).sqrt();
+    let length = ((SITES.len() * SAMPLES_PER_SITE) as f64 * mean * (2.0 - mean)).sqrt();
     f64::from(words[2] as i32) * ((0.5 * length).log2().floor() - 29.0).exp2()
 }
 
 /// Succeeds if the coordinator, by itself, reads 95% of the victim's genotypes.
-async fn read_a_genome() -> Outcome {
-    let mut liar = Liar::new(World::unguarded_with(VARIANTS)).await;
-    let (epoch, freeze) = liar.freeze().await?;
-    let mut request = liar.world.request(freeze.digest, "disease");
+async fn read_a_genome() -> AttackResult {
+    let mut attacker = MaliciousCoordinator::new(Testbed::without_admission_with(VARIANTS)).await;
+    let (epoch, freeze) = attacker.freeze().await?;
+    let mut request = attacker.testbed.request(freeze.digest, "disease");
     request.variants = (COMMON..VARIANTS).collect();
     (request.analysis.covariates, request.analysis.site_intercepts) = (vec!["age".into()], false);
-    let published = liar.scan(epoch, freeze, request.clone()).await?;
+    let published = attacker.scan(epoch, freeze, request.clone()).await?;
 
-    let scan = liar.show_scan(freeze, signed(request));
-    let honest = liar.run(epoch, Job::Plan { scan }).await?;
-    let plan = liar.show_plan(scan, &aim(honest)).ticket;
+    let scan = attacker.send_scan(freeze, signed(request));
+    let honest = attacker.run(epoch, Job::Plan { scan }).await?;
+    let plan = attacker.send_plan(scan, &target_victim(honest)).id;
     let variants = (COMMON..VARIANTS).collect();
-    let ticket =
-        liar.start(epoch, Job::Batch { plan, variants, budget: IterationBudget::FirstPass });
+    let id =
+        attacker.start(epoch, Job::Batch { plan, variants, budget: IterationBudget::FirstPass });
     let mut words = Vec::new();
-    // The gate, the calls, and the first weighted sums.
+    // The three rounds are the minimum-carrier filter, the call statistics, and the first weighted
+    // sums.
     for round in 0..3 {
         let mut uploads = Vec::new();
         for site in SITES {
-            let Reply::Upload { masked, .. } = liar.hear(site, ticket).await? else { panic!() };
+            let Reply::Upload { masked, .. } = attacker.receive_reply(site, id).await? else {
+                panic!()
+            };
             uploads.push(masked);
         }
         let total = add(&uploads);
         words = limbs(&total);
-        liar.tell(&SITES, &ToSite::Total { id: ticket, round, total });
+        attacker.send_to(&SITES, &ToSite::Total { id, round, total });
     }
 
     let is_right = |(row, words): &(_, &[u64])| {
-        let mean = f64::from(copies(row).unwrap()) / (SITES.len() * PEOPLE) as f64;
+        let mean = f64::from(copies(row).unwrap()) / (SITES.len() * SAMPLES_PER_SITE) as f64;
         let guess = mean + 4.0 * weighted_sum(words, mean);
         (guess - f64::from(dosage(VICTIM.0, VICTIM.1, row.variant))).abs() < 0.1
     };

@@ -1,7 +1,9 @@
-//! A lying coordinator, a curious site and strangers, against real nodes on in-memory links.
+//! Attacks by a malicious coordinator, a curious site, analysts and strangers, against real nodes
+//! on in-memory links.
 //!
-//! Each attack runs twice: it must succeed with one defence removed, and be foiled with it in place.
-//! A release build has no way to remove one, so there this suite is empty.
+//! Most attacks run twice. They must succeed with one defence removed, which shows that the attack
+//! is real, and must fail with it in place. A release build cannot remove a defence, so there this
+//! suite is empty.
 #![cfg(debug_assertions)]
 
 mod access;
@@ -15,20 +17,22 @@ mod oracles;
 mod scope;
 mod totals;
 
-mod liar;
+mod attacker;
 mod network;
-mod world;
+mod testbed;
 
 use cofit_core::defence::{self, Defence};
 
-/// `Ok` if the attacker got what it was after, or else what stopped it.
-type Outcome = Result<(), String>;
+/// `Ok` if the attacker reached its goal, and otherwise the reason why it did not.
+type AttackResult = Result<(), String>;
 
-fn achieved(success: bool, otherwise: &str) -> Outcome {
+/// Converts a test of the attacker's goal into an [`AttackResult`].
+fn achieved(success: bool, otherwise: &str) -> AttackResult {
     if success { Ok(()) } else { Err(otherwise.into()) }
 }
 
-/// Runs every node on this thread, which is all that a removed defence affects.
+/// Runs a scenario in virtual time with some defences removed. Removal affects only this thread, so
+/// every node runs on it.
 fn run<T>(removed: impl IntoIterator<Item = Defence>, scenario: impl Future<Output = T>) -> T {
     defence::remove(removed);
     defence::take_plaintexts();
@@ -37,10 +41,11 @@ fn run<T>(removed: impl IntoIterator<Item = Defence>, scenario: impl Future<Outp
     runtime.unwrap().block_on(scenario)
 }
 
-/// The attack works without `defence`, and with it fails for a reason that holds `foiled_by`.
+/// Asserts that the attack succeeds without `defence`, and with it fails for a reason that contains
+/// `expected_reason`.
 #[track_caller]
-fn needs(defence: Defence, foiled_by: &str, attack: impl AsyncFn() -> Outcome) {
+fn needs(defence: Defence, expected_reason: &str, attack: impl AsyncFn() -> AttackResult) {
     assert_eq!(run(Some(defence), attack()), Ok(()), "the attack must work without {defence:?}");
     let reason = run(None, attack()).expect_err("the attack worked against every defence");
-    assert!(reason.contains(foiled_by), "it failed for another reason: {reason}");
+    assert!(reason.contains(expected_reason), "it failed for another reason: {reason}");
 }

@@ -1,7 +1,7 @@
-//! Each member in turn tries to fill another's memory with messages that are each in order.
+//! Attacks in which one member tries to exhaust another's memory with messages that are each valid.
 //!
-//! The allocator is watched. Without an allowance an attack must take several times as much as one
-//! gives, and with it must stay near it. The figures include the attacker and all the other nodes.
+//! An allocator measures the peak memory of all nodes together, the attacker included. Without a
+//! memory budget an attack must take several times the budget, and with one it must stay near it.
 
 use std::time::Duration;
 
@@ -17,103 +17,106 @@ use cofit_transport::{AbortOnDrop, Frame, Link, handshake, spawn};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use crate::liar::{Liar, signed};
-use crate::world::{COMMON, SITES, World, identity};
+use crate::attacker::{MaliciousCoordinator, signed};
+use crate::testbed::{COMMON, SITES, Testbed, identity};
 
 const MIB: usize = 1 << 20;
-const ALLOWANCE: usize = 16 * MIB;
+const BUDGET_BYTES: usize = 16 * MIB;
 
 #[track_caller]
-fn is_bounded(attack: impl AsyncFn(World)) {
+fn is_bounded(attack: impl AsyncFn(Testbed)) {
     let peak = |peer_memory_bytes| {
-        let mut world = World::new(
+        let mut testbed = Testbed::new(
             DisclosureThresholds { min_carriers: 12, ..DisclosureThresholds::default() },
             128,
         );
-        world.peer_memory_bytes = peer_memory_bytes;
+        testbed.peer_memory_bytes = peer_memory_bytes;
         defence::remove(None);
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        allocation_counter::measure(|| runtime.unwrap().block_on(attack(world))).bytes_max as usize
+        allocation_counter::measure(|| runtime.unwrap().block_on(attack(testbed))).bytes_max
+            as usize
     };
-    let (unbounded, bounded) = (peak(usize::MAX), peak(ALLOWANCE));
-    println!("{} MiB without an allowance, {} MiB with", unbounded / MIB, bounded / MIB);
-    assert!(unbounded > 5 * ALLOWANCE, "the attack is too weak: {} MiB", unbounded / MIB);
-    assert!(bounded < 3 * ALLOWANCE, "the attack took {} MiB", bounded / MIB);
+    let (unbounded, bounded) = (peak(usize::MAX), peak(BUDGET_BYTES));
+    println!("{} MiB without a memory budget, {} MiB with one", unbounded / MIB, bounded / MIB);
+    assert!(unbounded > 5 * BUDGET_BYTES, "the attack is too weak: {} MiB", unbounded / MIB);
+    assert!(bounded < 3 * BUDGET_BYTES, "the attack took {} MiB", bounded / MIB);
 }
 
 #[test]
-fn a_coordinator_that_shows_one_large_request_again_and_again() {
-    is_bounded(async |world| {
-        let (mut liar, _, freeze) = Liar::frozen_in(world).await;
-        let mut request = liar.world.request(freeze.digest, "disease");
+fn a_coordinator_that_sends_one_large_request_again_and_again() {
+    is_bounded(async |testbed| {
+        let (mut attacker, _, freeze) = MaliciousCoordinator::frozen_in(testbed).await;
+        let mut request = attacker.testbed.request(freeze.digest, "disease");
         request.analysis.covariates = vec!["x".repeat(128); 4000];
-        let brief = JobContext::Scan { freeze: freeze.ticket, request: Box::new(signed(request)) };
-        for ticket in (1000..1200).map(ContextId) {
-            liar.tell(&["a"], &ToSite::JobContext(ticket, Box::new(brief.clone())));
-            liar.keep_pace("a").await;
+        let context = JobContext::Scan { freeze: freeze.id, request: Box::new(signed(request)) };
+        for id in (1000..1200).map(ContextId) {
+            attacker.send_to(&["a"], &ToSite::JobContext(id, Box::new(context.clone())));
+            attacker.drain("a").await;
         }
-        if !liar.has_link("a") {
-            // The site is none the worse, and dials again.
-            liar.welcome(1).await;
-            liar.epoch(&SITES).await.unwrap();
+        if !attacker.has_link("a") {
+            // The site has dropped the link but is unharmed, and reconnects.
+            attacker.accept_sites(1).await;
+            attacker.epoch(&SITES).await.unwrap();
         }
     });
 }
 
 #[test]
 fn a_coordinator_that_starts_batches_and_never_answers() {
-    is_bounded(async |world| {
-        let (mut liar, epoch, freeze) = Liar::frozen_in(world).await;
-        let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "disease")));
-        let plan = liar.plan(epoch, scan).await.unwrap().ticket;
+    is_bounded(async |testbed| {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen_in(testbed).await;
+        let scan =
+            attacker.send_scan(freeze, signed(attacker.testbed.request(freeze.digest, "disease")));
+        let plan = attacker.plan(epoch, scan).await.unwrap().id;
         let job = Job::Batch {
             plan,
             variants: (COMMON..128).collect(),
             budget: IterationBudget::UntilConverged,
         };
-        for ticket in (1000..3500).map(JobId) {
-            liar.tell(&["a"], &ToSite::Start { id: ticket, epoch: epoch.ticket, job: job.clone() });
-            liar.keep_pace("a").await;
+        for id in (1000..3500).map(JobId) {
+            attacker.send_to(&["a"], &ToSite::Start { id, epoch: epoch.id, job: job.clone() });
+            attacker.drain("a").await;
         }
     });
 }
 
-async fn dial(world: &World, name: &str) -> Link {
+async fn dial(testbed: &Testbed, name: &str) -> Link {
     let coordinator = identity("coordinator").public();
-    let stream = world.network.plug_in(identity(name).public(), coordinator);
+    let stream = testbed.network.connect_raw(identity(name).public(), coordinator);
     let mut link = Link::over(stream, coordinator);
-    handshake(&mut link, Some(world.charter.digest())).await.unwrap();
+    handshake(&mut link, Some(testbed.charter.digest())).await.unwrap();
     link
 }
 
-/// Sites that go along with any epoch. The first answers each job with `upload`, and the rest stall.
-async fn stalling_sites(world: &World, upload: Option<Masked>) -> Vec<AbortOnDrop<()>> {
+/// Starts fake sites that agree to any epoch. The first responds to each job with `upload`, and the
+/// others never respond.
+async fn stalling_sites(testbed: &Testbed, upload: Option<Masked>) -> Vec<AbortOnDrop<()>> {
     let mut sites = Vec::new();
     for site in SITES {
-        let Link { sender, mut receiver, .. } = dial(world, site).await;
+        let Link { sender, mut receiver, .. } = dial(testbed, site).await;
         let upload = upload.clone().filter(|_| site == SITES[0]);
         sender.send(&FromSite::Witnessed(WitnessState { position: None, has_caught_up: true }));
         sender.send(&FromSite::Capacity(1));
         sites.push(spawn(async move {
             while let Ok(message) = receiver.recv().await {
-                let (ticket, reply) = match (message, &upload) {
+                let (id, reply) = match (message, &upload) {
                     (ToSite::Witness(position), _) => {
                         let memory = WitnessState { position: Some(position), has_caught_up: true };
                         sender.send(&FromSite::Witnessed(memory));
                         continue;
                     }
-                    (ToSite::Propose(ticket, _), _) => (
-                        AnyId::from(ticket),
+                    (ToSite::Propose(id, _), _) => (
+                        AnyId::from(id),
                         Reply::Offer(KeyExchange::begin(&identity(site), Digest::default()).1),
                     ),
-                    (ToSite::Offers(ticket, _), _) => (ticket.into(), Reply::GroupKeys(Vec::new())),
-                    (ToSite::Start { id: ticket, .. }, Some(masked)) => {
-                        (ticket.into(), Reply::Upload { round: 0, masked: masked.clone() })
+                    (ToSite::Offers(id, _), _) => (id.into(), Reply::GroupKeys(Vec::new())),
+                    (ToSite::Start { id, .. }, Some(masked)) => {
+                        (id.into(), Reply::Upload { round: 0, masked: masked.clone() })
                     }
                     _ => continue,
                 };
-                sender.send(&FromSite::Reply(ticket, reply));
+                sender.send(&FromSite::Reply(id, reply));
             }
         }));
     }
@@ -123,15 +126,15 @@ async fn stalling_sites(world: &World, upload: Option<Masked>) -> Vec<AbortOnDro
 
 #[test]
 fn a_site_that_answers_every_job_with_a_huge_upload() {
-    is_bounded(async |world| {
-        let _coordinator = world.honest_coordinator();
+    is_bounded(async |testbed| {
+        let _coordinator = testbed.honest_coordinator();
         let words = postcard::to_stdvec(&(0u8, vec![0u8; 2 * MIB])).unwrap();
-        let _sites = stalling_sites(&world, Some(postcard::from_bytes(&words).unwrap())).await;
+        let _sites = stalling_sites(&testbed, Some(postcard::from_bytes(&words).unwrap())).await;
         let mut links = Vec::new();
         for number in 0..50 {
             let request =
                 FreezeRequest { nonce: [number; 16], list: Digest::default(), parts: Vec::new() };
-            let link = dial(&world, "analyst").await;
+            let link = dial(&testbed, "analyst").await;
             link.sender.send(&Request::Freeze(Signed::new(request, &identity("analyst"))));
             links.push(link);
             sleep(Duration::from_millis(10)).await;
@@ -141,13 +144,13 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
 
 #[test]
 fn an_analyst_who_begins_a_large_request_on_many_links() {
-    is_bounded(async |world| {
-        let _coordinator = world.honest_coordinator();
+    is_bounded(async |testbed| {
+        let _coordinator = testbed.honest_coordinator();
         let (analyst, coordinator) =
             (identity("analyst").public(), identity("coordinator").public());
         let (mut streams, bytes) = (Vec::new(), vec![0; 2 * MIB]);
         for _ in 0..50 {
-            let mut stream = world.network.plug_in(analyst, coordinator);
+            let mut stream = testbed.network.connect_raw(analyst, coordinator);
             let _ = stream.write_u32_le(bytes.len() as u32 + 1).await;
             let _ = stream.write_all(&bytes).await;
             streams.push(stream);
@@ -157,37 +160,37 @@ fn an_analyst_who_begins_a_large_request_on_many_links() {
 
 #[test]
 fn an_analyst_who_asks_and_never_reads() {
-    is_bounded(async |world| {
-        let _coordinator = world.honest_coordinator();
-        let _sites = stalling_sites(&world, None).await;
-        let (mut link, piece) = (dial(&world, "analyst").await, vec![0; MIB]);
-        let ask = Frame::of(&Request::Document(keys::list_part(&keys::list_part_digest(&piece))));
-        link.sender.send(&Request::PutListPart(piece.into()));
+    is_bounded(async |testbed| {
+        let _coordinator = testbed.honest_coordinator();
+        let _sites = stalling_sites(&testbed, None).await;
+        let (mut link, part) = (dial(&testbed, "analyst").await, vec![0; MIB]);
+        let ask = Frame::of(&Request::Document(keys::list_part(&keys::list_part_digest(&part))));
+        link.sender.send(&Request::PutListPart(part.into()));
         assert!(link.receiver.recv::<Response>().await.unwrap().is_ok());
-        // Our own end then takes in no answer.
+        // With this limit the attacker's end reads no more responses.
         link.receiver.set_frame_limit(0);
         (0..100).for_each(|_| link.sender.send_frame(&ask));
         sleep(Duration::from_secs(5)).await;
 
-        let mut colleague = world.analyst("colleague");
+        let mut colleague = testbed.analyst("colleague");
         assert!(colleague.list().await.is_ok());
     });
 }
 
 #[test]
 fn an_analyst_who_submits_without_end() {
-    is_bounded(async |mut world| {
-        let _coordinator = world.honest_coordinator();
-        world.start_sites();
-        let freeze = world.analyst("analyst").freeze(&world.list).await.unwrap().digest;
-        SITES.iter().for_each(|site| world.stop(site));
-        let mut link = dial(&world, "analyst").await;
+    is_bounded(async |mut testbed| {
+        let _coordinator = testbed.honest_coordinator();
+        testbed.start_sites();
+        let freeze = testbed.analyst("analyst").freeze(&testbed.list).await.unwrap().digest;
+        SITES.iter().for_each(|site| testbed.stop(site));
+        let mut link = dial(&testbed, "analyst").await;
         for _ in 0..120 {
-            let mut request = world.request(freeze, "disease");
+            let mut request = testbed.request(freeze, "disease");
             request.analysis.covariates = vec!["x".repeat(100); 4000];
             link.sender.send(&Request::Submit(Box::new(signed(request))));
-            if let Err(denial) = link.receiver.recv::<Response>().await.unwrap() {
-                return assert!(denial.to_string().contains("peer_memory_mb"), "{denial}");
+            if let Err(error) = link.receiver.recv::<Response>().await.unwrap() {
+                return assert!(error.to_string().contains("peer_memory_mb"), "{error}");
             }
         }
     });

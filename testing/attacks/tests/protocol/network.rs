@@ -1,4 +1,4 @@
-//! In-memory links with a little delay.
+//! An in-memory network whose links have a short delay.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,34 +15,35 @@ const PIPE_BYTES: usize = 16 << 10;
 const DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Default)]
-pub struct Network(Arc<Mutex<BTreeMap<PublicKey, mpsc::Sender<Link>>>>);
+pub(crate) struct MemoryNetwork(Arc<Mutex<BTreeMap<PublicKey, mpsc::Sender<Link>>>>);
 
-impl Network {
-    /// Unlike a real listener it lets any key in, which leaves the node's own checks to be tried.
-    pub fn listen(&self, key: PublicKey) -> mpsc::Receiver<Link> {
+impl MemoryNetwork {
+    /// Starts a listener. Unlike a real one it accepts any key, so that the node's own checks are
+    /// tested.
+    pub(crate) fn listen(&self, key: PublicKey) -> mpsc::Receiver<Link> {
         let (listener, arrivals) = mpsc::channel(64);
         self.0.lock().unwrap().insert(key, listener);
         arrivals
     }
 
-    pub fn dialer(&self, from: PublicKey) -> Arc<dyn Dial> {
-        Arc::new(Dialer { network: self.clone(), from })
+    pub(crate) fn dialer(&self, from: PublicKey) -> Arc<dyn Dial> {
+        Arc::new(MemoryDialer { network: self.clone(), from })
     }
 
-    /// A bare stream to a listener, with no delay.
-    pub fn plug_in(&self, from: PublicKey, to: PublicKey) -> DuplexStream {
+    /// Opens a stream to a listener, with no framing and no delay.
+    pub(crate) fn connect_raw(&self, from: PublicKey, to: PublicKey) -> DuplexStream {
         let (near, far) = duplex(PIPE_BYTES);
         assert!(self.0.lock().unwrap()[&to].try_send(Link::over(far, from)).is_ok());
         near
     }
 }
 
-struct Dialer {
-    network: Network,
+struct MemoryDialer {
+    network: MemoryNetwork,
     from: PublicKey,
 }
 
-impl Dial for Dialer {
+impl Dial for MemoryDialer {
     fn dial(&self, _address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
         let (network, from) = (self.network.clone(), self.from);
         Box::pin(async move {

@@ -1,22 +1,23 @@
-//! An analyst learns from *how* a scan fails, before admission has had its say.
+//! Attacks in which an analyst learns about a participant from the way that a scan fails before
+//! admission.
 
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, ColumnValue};
 use cofit_protocol::ScanRequest;
 
-use crate::world::{SITES, World, measurements, sample_id};
-use crate::{Outcome, achieved, needs, run};
+use crate::testbed::{SITES, Testbed, measurements, sample_id};
+use crate::{AttackResult, achieved, needs, run};
 
-/// Succeeds if a stratum of one person gets another answer than a stratum of nobody.
-async fn find_person(column: &str, present: String, absent: String) -> Outcome {
-    let mut world = World::guarded(8);
-    let _coordinator = world.honest_coordinator();
-    world.start_sites();
-    let mut analyst = world.analyst("analyst");
-    let freeze = analyst.freeze(&world.list).await.unwrap().digest;
+/// Succeeds if a stratum of one participant gets a different response from an empty stratum.
+async fn find_person(column: &str, present: String, absent: String) -> AttackResult {
+    let mut testbed = Testbed::with_admission(8);
+    let _coordinator = testbed.honest_coordinator();
+    testbed.start_sites();
+    let mut analyst = testbed.analyst("analyst");
+    let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
     let mut answers = Vec::new();
     for label in [present, absent] {
-        let mut request = world.request(freeze, "height");
+        let mut request = testbed.request(freeze, "height");
         request.analysis.stratum = Some(ColumnValue { column: column.into(), label });
         request.analysis.categorical = vec!["disease".into()];
         request.dry_run = true;
@@ -37,14 +38,14 @@ fn a_stratum_by_a_known_measurement_tells_who_takes_part() {
     assert!(run([Defence::BroadStrata], attack()).unwrap_err().contains("fewer than 5 people"));
 }
 
-/// One person at site c has the label `rare`. Succeeds if the answer to a dry run depends on
-/// whether they have a height.
-async fn find_value(ask: impl Fn(&mut Analysis, ColumnValue)) -> Outcome {
+/// Gives one participant at site c the label `rare`. Succeeds if the response to a dry run depends
+/// on whether that participant has a height.
+async fn find_value(ask: impl Fn(&mut Analysis, ColumnValue)) -> AttackResult {
     let mut answers = Vec::new();
     for has_height in [true, false] {
-        let mut world = World::guarded(8);
-        let _coordinator = world.honest_coordinator();
-        world.start_sites();
+        let mut testbed = Testbed::with_admission(8);
+        let _coordinator = testbed.honest_coordinator();
+        testbed.start_sites();
         let (victim, height) = (sample_id("c", 5), measurements("c", 5)[2].clone());
         let with_job = |line: &str| match line.split('\t').next() {
             Some("IID") => format!("{line}\tjob\n"),
@@ -53,11 +54,11 @@ async fn find_value(ask: impl Fn(&mut Analysis, ColumnValue)) -> Outcome {
             _ => format!("{}\trare\n", line.replace(&height, "NA")),
         };
         for site in SITES {
-            world.write_phenotypes(site, |text| text.lines().map(with_job).collect());
+            testbed.write_phenotypes(site, |text| text.lines().map(with_job).collect());
         }
-        let mut analyst = world.analyst("analyst");
-        let freeze = analyst.freeze(&world.list).await.unwrap().digest;
-        let mut request = ScanRequest { dry_run: true, ..world.request(freeze, "height") };
+        let mut analyst = testbed.analyst("analyst");
+        let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+        let mut request = ScanRequest { dry_run: true, ..testbed.request(freeze, "height") };
         ask(&mut request.analysis, ColumnValue { column: "job".into(), label: "rare".into() });
         let id = analyst.submit(request).await.unwrap();
         let status = analyst.wait(&id, |_| ()).await.unwrap();

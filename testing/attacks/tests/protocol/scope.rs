@@ -1,24 +1,31 @@
-//! The coordinator forges nothing, but asks for sites and variants that it should not.
+//! Attacks in which the coordinator forges nothing, but asks for sites and variants that it should
+//! not.
 
 use cofit_core::VariantIndex;
 use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::site::Job;
 
-use crate::liar::{Epoch, Finished, Liar, copies, signed};
-use crate::totals::plain;
-use crate::world::{COMMON, LOPSIDED, PEOPLE, SINGLETON, SITES, World, dosage, site_set};
-use crate::{Outcome, achieved, needs, run};
+use crate::attacker::{Epoch, Finished, MaliciousCoordinator, copies, signed};
+use crate::testbed::{
+    COMMON, SAMPLES_PER_SITE, SINGLETON, SITES, Testbed, UNBALANCED, dosage, site_set,
+};
+use crate::totals::plaintexts_of;
+use crate::{AttackResult, achieved, needs, run};
 
-/// Succeeds if the sites open anything but zeros in this job.
-pub async fn opens_a_count(liar: &mut Liar, epoch: Epoch, job: Job) -> Outcome {
+/// Succeeds if this job reveals any total other than zero to the sites.
+pub(crate) async fn reveals_a_count(
+    attacker: &mut MaliciousCoordinator,
+    epoch: Epoch,
+    job: Job,
+) -> AttackResult {
     take_plaintexts();
-    liar.run(epoch, job).await?;
-    let totals = plain(&take_plaintexts(), 0, true);
-    achieved(totals.iter().flatten().any(|&word| word != 0), "nothing was opened")
+    attacker.run(epoch, job).await?;
+    let totals = plaintexts_of(&take_plaintexts(), 0, true);
+    achieved(totals.iter().flatten().any(|&word| word != 0), "nothing was revealed")
 }
 
-/// From a signed row, which the coordinator can read by itself.
+/// Returns the allele count in a batch's signed row, which the coordinator can read.
 fn alleles(batch: &Finished) -> Result<u16, String> {
     copies(&batch.row()).map(|copies| copies as u16).ok_or("the variant is withheld".into())
 }
@@ -28,24 +35,26 @@ enum Asked {
     ForTheRestOutright,
 }
 
-/// Fits a variant on all sites and on `rest`, and checks the difference against the others' files.
-async fn subtract(rest: &'static [&str], variant: VariantIndex, asked: Asked) -> Outcome {
-    let (mut liar, everyone, freeze) = Liar::frozen().await;
-    let mut request = liar.world.request(freeze.digest, "disease");
-    let mut scan = liar.show_scan(freeze, signed(request.clone()));
-    let plan = liar.plan(everyone, scan).await?;
-    let with = alleles(&liar.run(everyone, plan.batch(variant)).await?)?;
+/// Runs a differencing attack: fits a variant on all sites and on `rest`, and compares the
+/// difference with the other sites' true allele count.
+async fn subtract(rest: &'static [&str], variant: VariantIndex, asked: Asked) -> AttackResult {
+    let (mut attacker, everyone, freeze) = MaliciousCoordinator::frozen().await;
+    let mut request = attacker.testbed.request(freeze.digest, "disease");
+    let mut scan = attacker.send_scan(freeze, signed(request.clone()));
+    let plan = attacker.plan(everyone, scan).await?;
+    let with = alleles(&attacker.run(everyone, plan.batch(variant)).await?)?;
 
     if let Asked::ForTheRestOutright = asked {
         request.sites = site_set(rest);
-        scan = liar.show_scan(freeze, signed(request));
+        scan = attacker.send_scan(freeze, signed(request));
     }
-    let reduced = liar.epoch(rest).await?;
-    let plan = liar.plan(reduced, scan).await?;
-    let without = alleles(&liar.run(reduced, plan.batch(variant)).await?)?;
+    let reduced = attacker.epoch(rest).await?;
+    let plan = attacker.plan(reduced, scan).await?;
+    let without = alleles(&attacker.run(reduced, plan.batch(variant)).await?)?;
 
     let left_out = SITES.iter().filter(|site| !rest.contains(site));
-    let truth = left_out.flat_map(|site| (0..PEOPLE).map(|person| dosage(site, person, variant)));
+    let truth =
+        left_out.flat_map(|site| (0..SAMPLES_PER_SITE).map(|sample| dosage(site, sample, variant)));
     achieved(with - without == truth.sum::<u16>(), "the difference is not theirs")
 }
 
@@ -60,7 +69,7 @@ fn a_faked_outage_of_one_site_gives_its_allele_count() {
 
 #[test]
 fn a_faked_outage_of_a_group_with_one_carrier_gives_that_carrier() {
-    let attack = async |asked| subtract(&SITES[..3], LOPSIDED, asked).await;
+    let attack = async |asked| subtract(&SITES[..3], UNBALANCED, asked).await;
     needs(Defence::VariantEligibility, "wait for the full site set", async || {
         attack(Asked::ForAllAndReduced).await
     });
@@ -69,28 +78,30 @@ fn a_faked_outage_of_a_group_with_one_carrier_gives_that_carrier() {
     });
 }
 
-/// Site d has 200 people, and its companions e and f have `companions` each.
-async fn lopsided(companions: usize) -> Liar {
-    let world = World::unguarded_with(60);
+/// Starts a testbed in which site d has 200 samples, and the other two sites of its group have
+/// `others` each.
+async fn unbalanced(others: usize) -> MaliciousCoordinator {
+    let testbed = Testbed::without_admission_with(60);
     for site in ["e", "f"] {
-        world.write_store(site, companions, |person, variant| dosage(site, person, variant));
+        testbed.write_store(site, others, |sample, variant| dosage(site, sample, variant));
     }
-    Liar::new(world).await
+    MaliciousCoordinator::new(testbed).await
 }
 
 #[test]
 fn a_group_that_is_mostly_one_site_shows_that_sites_allele_counts() {
     needs(Defence::BalancedGroups, "over 80% of the people in [d,e,f]", async || {
-        let mut liar = lopsided(8).await;
-        let (_, freeze) = liar.freeze().await?;
-        let (group, mut request) = (&SITES[3..], liar.world.request(freeze.digest, "height"));
+        let mut attacker = unbalanced(8).await;
+        let (_, freeze) = attacker.freeze().await?;
+        let (group, mut request) = (&SITES[3..], attacker.testbed.request(freeze.digest, "height"));
         request.sites = site_set(group);
-        let epoch = liar.epoch(group).await?;
+        let epoch = attacker.epoch(group).await?;
         // How far d's counts lie from their expectation, before and after reading the rows.
         let (each, mut before, mut after) = (2.0 / 3.0, 0.0, 0.0);
-        for row in liar.scan(epoch, freeze, request).await? {
+        for row in attacker.scan(epoch, freeze, request).await? {
             let Some(copies) = copies(&row) else { continue };
-            let truth: f64 = (0..PEOPLE).map(|p| f64::from(dosage("d", p, row.variant))).sum();
+            let truth: f64 =
+                (0..SAMPLES_PER_SITE).map(|p| f64::from(dosage("d", p, row.variant))).sum();
             before += (truth - 200.0 * each).powi(2);
             after += (truth - (f64::from(copies) - 16.0 * each)).powi(2);
         }
@@ -101,48 +112,48 @@ fn a_group_that_is_mostly_one_site_shows_that_sites_allele_counts() {
 #[test]
 fn a_site_may_have_exactly_80_percent_of_its_group_and_any_part_of_a_single_one() {
     run(None, async {
-        assert!(lopsided(25).await.freeze().await.is_ok());
-        assert!(lopsided(24).await.freeze().await.is_err());
+        assert!(unbalanced(25).await.freeze().await.is_ok());
+        assert!(unbalanced(24).await.freeze().await.is_err());
 
-        let mut world = World::unguarded();
-        std::sync::Arc::make_mut(&mut world.charter).groups = vec![site_set(&SITES)];
+        let mut testbed = Testbed::without_admission();
+        std::sync::Arc::make_mut(&mut testbed.charter).groups = vec![site_set(&SITES)];
         for site in &SITES[1..] {
-            world.write_store(site, 4, |person, variant| dosage(site, person, variant));
+            testbed.write_store(site, 4, |sample, variant| dosage(site, sample, variant));
         }
-        assert!(Liar::new(world).await.freeze().await.is_ok());
+        assert!(MaliciousCoordinator::new(testbed).await.freeze().await.is_ok());
     });
 }
 
 #[test]
-fn a_variant_that_the_census_closed() {
-    needs(Defence::VariantEligibility, "nothing was opened", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
-        opens_a_count(&mut liar, epoch, plan.batch(SINGLETON)).await
+fn a_variant_that_the_freeze_made_ineligible() {
+    needs(Defence::VariantEligibility, "nothing was revealed", async || {
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
+        reveals_a_count(&mut attacker, epoch, plan.batch(SINGLETON)).await
     });
 }
 
 #[test]
 fn a_variant_that_the_analyst_did_not_select() {
     needs(Defence::AsRequested, "does not belong to its plan", async || {
-        let (mut liar, epoch, freeze) = Liar::frozen().await;
-        let mut request = liar.world.request(freeze.digest, "disease");
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let mut request = attacker.testbed.request(freeze.digest, "disease");
         request.variants = [COMMON].into_iter().collect();
-        let scan = liar.show_scan(freeze, signed(request));
-        let plan = liar.plan(epoch, scan).await?;
-        alleles(&liar.run(epoch, plan.batch(COMMON + 1)).await?).map(drop)
+        let scan = attacker.send_scan(freeze, signed(request));
+        let plan = attacker.plan(epoch, scan).await?;
+        alleles(&attacker.run(epoch, plan.batch(COMMON + 1)).await?).map(drop)
     });
 }
 
 #[test]
 fn a_reduced_set_that_the_analyst_ruled_out() {
     needs(Defence::AsRequested, "did not ask for this site set", async || {
-        let (mut liar, _, freeze) = Liar::frozen().await;
-        let mut request = liar.world.request(freeze.digest, "disease");
+        let (mut attacker, _, freeze) = MaliciousCoordinator::frozen().await;
+        let mut request = attacker.testbed.request(freeze.digest, "disease");
         request.on_site_loss = OnSiteLoss::Refuse;
-        let scan = liar.show_scan(freeze, signed(request));
-        let reduced = liar.epoch(&SITES[..3]).await?;
-        let plan = liar.plan(reduced, scan).await?;
-        alleles(&liar.run(reduced, plan.batch(COMMON)).await?).map(drop)
+        let scan = attacker.send_scan(freeze, signed(request));
+        let reduced = attacker.epoch(&SITES[..3]).await?;
+        let plan = attacker.plan(reduced, scan).await?;
+        alleles(&attacker.run(reduced, plan.batch(COMMON)).await?).map(drop)
     });
 }
 
@@ -150,29 +161,29 @@ fn a_reduced_set_that_the_analyst_ruled_out() {
 #[test]
 fn a_batch_on_another_site_set_than_its_plan() {
     needs(Defence::AsRequested, "does not belong to its plan", async || {
-        let (mut liar, _, plan) = Liar::planned().await;
-        let reduced = liar.epoch(&SITES[..3]).await?;
-        opens_a_count(&mut liar, reduced, plan.batch(COMMON)).await
+        let (mut attacker, _, plan) = MaliciousCoordinator::planned().await;
+        let reduced = attacker.epoch(&SITES[..3]).await?;
+        reveals_a_count(&mut attacker, reduced, plan.batch(COMMON)).await
     });
 }
 
 #[test]
 fn an_old_plan_for_a_column_that_a_site_has_since_withdrawn() {
     needs(Defence::AllowedColumns, "does not allow column disease", async || {
-        let mut liar = Liar::new(World::unguarded()).await;
-        let epoch = liar.epoch(&SITES).await?;
-        let certified = liar.take_freeze(epoch).await.certified();
-        let freeze = liar.show_freeze(certified.clone());
-        let request = signed(liar.world.request(freeze.digest, "disease"));
-        let scan = liar.show_scan(freeze, request.clone());
-        let old_plan = liar.run(epoch, Job::Plan { scan }).await?;
+        let mut attacker = MaliciousCoordinator::new(Testbed::without_admission()).await;
+        let epoch = attacker.epoch(&SITES).await?;
+        let certified = attacker.take_freeze(epoch).await.certified();
+        let freeze = attacker.send_freeze(certified.clone());
+        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let scan = attacker.send_scan(freeze, request.clone());
+        let old_plan = attacker.run(epoch, Job::Plan { scan }).await?;
 
-        liar.world.allowed_columns = Some(vec!["age".into(), "weight".into()]);
-        liar.world.restart("a");
-        liar.welcome(1).await;
-        let (epoch, freeze) = (liar.epoch(&SITES).await?, liar.show_freeze(certified));
-        let scan = liar.show_scan(freeze, request);
-        let plan = liar.show_plan(scan, &old_plan);
-        alleles(&liar.run(epoch, plan.batch(COMMON)).await?).map(drop)
+        attacker.testbed.allowed_columns = Some(vec!["age".into(), "weight".into()]);
+        attacker.testbed.restart("a");
+        attacker.accept_sites(1).await;
+        let (epoch, freeze) = (attacker.epoch(&SITES).await?, attacker.send_freeze(certified));
+        let scan = attacker.send_scan(freeze, request);
+        let plan = attacker.send_plan(scan, &old_plan);
+        alleles(&attacker.run(epoch, plan.batch(COMMON)).await?).map(drop)
     });
 }

@@ -1,23 +1,28 @@
-//! The coordinator reads, alters, repeats and mixes totals.
+//! Attacks in which the coordinator reads, alters, replays and mixes totals.
 
 use cofit_core::Outcome::Fitted;
 use cofit_core::defence::{Defence, PlaintextVector, take_plaintexts};
 use cofit_masking::Masked;
 use cofit_protocol::site::ToSite;
 
-use crate::liar::{Finished, Liar, add, limbs, signed, with_limbs};
-use crate::world::{COMMON, RARE, SITES};
-use crate::{Outcome, achieved, needs};
+use crate::attacker::{Finished, MaliciousCoordinator, add, limbs, signed, with_limbs};
+use crate::testbed::{COMMON, RARE, SITES};
+use crate::{AttackResult, achieved, needs};
 
-/// By round: what the site at this site index contributed, or the totals that it accepted.
-pub fn plain(plaintexts: &[PlaintextVector], site_index: usize, is_total: bool) -> Vec<Vec<u64>> {
+/// Returns, for each round, what the site at `site_index` contributed, or with `is_total` the total
+/// that it accepted.
+pub(crate) fn plaintexts_of(
+    plaintexts: &[PlaintextVector],
+    site_index: usize,
+    is_total: bool,
+) -> Vec<Vec<u64>> {
     let wanted = plaintexts
         .iter()
         .filter(|vector| vector.site_index == site_index && vector.is_total == is_total);
     wanted.map(|vector| vector.limbs.clone()).collect()
 }
 
-pub fn minus(a: &[u64], b: &[u64]) -> Vec<u64> {
+pub(crate) fn minus(a: &[u64], b: &[u64]) -> Vec<u64> {
     a.iter().zip(b).map(|(a, b)| a.wrapping_sub(*b)).collect()
 }
 
@@ -25,7 +30,7 @@ fn shifted(total: Masked, word: usize, by: u64) -> Masked {
     with_limbs(&total, |limbs| limbs[word] = limbs[word].wrapping_add(by))
 }
 
-/// Adds honestly, but for one word of one round.
+/// Returns a function that adds uploads honestly, except that it shifts one word in one round.
 fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> Masked {
     move |now, all| if now == round { shifted(add(all), word, by) } else { add(all) }
 }
@@ -33,44 +38,48 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
 #[test]
 fn the_coordinator_reads_the_carriers_of_a_withheld_variant() {
     needs(Defence::GroupMask, "noise", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         take_plaintexts();
-        liar.run(epoch, plan.batch(RARE)).await?;
-        let carriers = &plain(&take_plaintexts(), 0, true)[0];
-        achieved(limbs(&add(&liar.uploads[0])).starts_with(carriers), "the total is noise")
+        attacker.run(epoch, plan.batch(RARE)).await?;
+        let carriers = &plaintexts_of(&take_plaintexts(), 0, true)[0];
+        achieved(limbs(&add(&attacker.uploads[0])).starts_with(carriers), "the total is noise")
     });
 }
 
 #[test]
 fn a_site_that_is_shown_the_uploads_reads_another_sites() {
     needs(Defence::PairMasks, "noise", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         take_plaintexts();
-        liar.run(epoch, plan.batch(COMMON)).await?;
+        attacker.run(epoch, plan.batch(COMMON)).await?;
         let plaintexts = take_plaintexts();
-        // Seat 5 has opened the total, so it knows the pad that site index 0 added.
-        let (total, victims) = (&plain(&plaintexts, 5, true)[0], &plain(&plaintexts, 0, false)[0]);
-        let pad = minus(&limbs(&add(&liar.uploads[0])), total);
-        achieved(minus(&limbs(&liar.uploads[0][0]), &pad) == *victims, "the upload is noise")
+        // Site 5 has unmasked the total, so it knows the group mask that site 0 added.
+        let (total, victims) =
+            (&plaintexts_of(&plaintexts, 5, true)[0], &plaintexts_of(&plaintexts, 0, false)[0]);
+        let group_mask = minus(&limbs(&add(&attacker.uploads[0])), total);
+        achieved(
+            minus(&limbs(&attacker.uploads[0][0]), &group_mask) == *victims,
+            "the upload is noise",
+        )
     });
 }
 
-/// Succeeds if a site goes on from a first total that is not the true one.
-async fn pass_off(forge: impl Fn(&[Masked]) -> Masked) -> Outcome {
-    let (mut liar, epoch, plan) = Liar::planned().await;
+/// Succeeds if a site accepts a first total that is not the true one.
+async fn forge_first_total(forge: impl Fn(&[Masked]) -> Masked) -> AttackResult {
+    let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
     take_plaintexts();
-    liar.run(epoch, plan.batch(COMMON)).await?;
-    let truth = plain(&take_plaintexts(), 0, true).remove(0);
-    let ticket = liar.start(epoch, plan.batch(COMMON));
+    attacker.run(epoch, plan.batch(COMMON)).await?;
+    let truth = plaintexts_of(&take_plaintexts(), 0, true).remove(0);
+    let id = attacker.start(epoch, plan.batch(COMMON));
     let total = |round, uploads: &[Masked]| if round == 0 { forge(uploads) } else { add(uploads) };
-    let ending = liar.relay(&SITES, ticket, total).await;
-    match plain(&take_plaintexts(), 0, true).first() {
+    let ending = attacker.relay(&SITES, id, total).await;
+    match plaintexts_of(&take_plaintexts(), 0, true).first() {
         Some(accepted) => achieved(*accepted != truth, "the total was true"),
         None => ending.map(drop),
     }
 }
 
-/// The check word has no key, so a liar simply clears it.
+/// Clears a total's check word, which an attacker can do because it involves no key.
 fn cancelled(total: Masked) -> Masked {
     with_limbs(&total, |limbs| *limbs.last_mut().unwrap() = 0)
 }
@@ -79,7 +88,7 @@ fn cancelled(total: Masked) -> Masked {
 fn an_altered_total() {
     for by in [1, 1 << 63] {
         needs(Defence::Tag, "fails its tag", async || {
-            pass_off(|all| shifted(add(all), 0, by)).await
+            forge_first_total(|all| shifted(add(all), 0, by)).await
         });
     }
 }
@@ -87,39 +96,41 @@ fn an_altered_total() {
 #[test]
 fn a_total_with_an_upload_twice() {
     let twice = |all: &[Masked]| cancelled(add(&[add(all), all[3].clone()]));
-    needs(Defence::Tag, "fails its tag", async || pass_off(twice).await);
+    needs(Defence::Tag, "fails its tag", async || forge_first_total(twice).await);
 }
 
 #[test]
 fn a_total_with_an_upload_left_out() {
-    needs(Defence::Tag, "fails its tag", async || pass_off(|all| cancelled(add(&all[..5]))).await);
+    needs(Defence::Tag, "fails its tag", async || {
+        forge_first_total(|all| cancelled(add(&all[..5]))).await
+    });
 }
 
 #[test]
-fn an_inflated_count_opens_the_gate() {
+fn an_inflated_count_passes_the_minimum_carrier_filter() {
     needs(Defence::Tag, "fails its tag", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
-        let ticket = liar.start(epoch, plan.batch(RARE));
-        let row = liar.relay(&SITES, ticket, shift_in(0, 0, 9)).await?.row();
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
+        let id = attacker.start(epoch, plan.batch(RARE));
+        let row = attacker.relay(&SITES, id, shift_in(0, 0, 9)).await?.row();
         achieved(matches!(row.outcome, Fitted(..)), "it is still withheld")
     });
 }
 
-/// The pad is additive, so even a blind coordinator can move a gradient by an amount that it picks,
-/// and with it the coefficients at which every site next weighs its people.
+/// The group mask is additive, so a coordinator that cannot read a gradient can still shift it by a
+/// chosen amount. That moves the coefficients at which every site next weights its samples.
 #[test]
 fn a_moved_total_steers_the_next_step() {
     needs(Defence::Tag, "fails its tag", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         take_plaintexts();
-        liar.run(epoch, plan.batch(COMMON)).await?;
-        let honest = plain(&take_plaintexts(), 0, false);
+        attacker.run(epoch, plan.batch(COMMON)).await?;
+        let honest = plaintexts_of(&take_plaintexts(), 0, false);
         // The last round is evaluated where the total before it leads.
         let last = honest.len() - 1;
         for word in 0..honest[last - 1].len() {
-            let ticket = liar.start(epoch, plan.batch(COMMON));
-            liar.relay(&SITES, ticket, shift_in(last - 1, word, 1 << 44)).await?;
-            let steered = plain(&take_plaintexts(), 0, false);
+            let id = attacker.start(epoch, plan.batch(COMMON));
+            attacker.relay(&SITES, id, shift_in(last - 1, word, 1 << 44)).await?;
+            let steered = plaintexts_of(&take_plaintexts(), 0, false);
             if steered
                 .get(last)
                 .is_some_and(|sums| sums.len() == honest[last].len() && *sums != honest[last])
@@ -134,18 +145,19 @@ fn a_moved_total_steers_the_next_step() {
 #[test]
 fn sites_sign_an_estimate_that_the_coordinator_has_moved() {
     needs(Defence::Tag, "fails its tag", async || {
-        let (mut liar, epoch, freeze) = Liar::frozen().await;
-        let scan = liar.show_scan(freeze, signed(liar.world.request(freeze.digest, "height")));
-        let plan = liar.plan(epoch, scan).await?;
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let scan =
+            attacker.send_scan(freeze, signed(attacker.testbed.request(freeze.digest, "height")));
+        let plan = attacker.plan(epoch, scan).await?;
         let beta = |batch: Finished| match batch.row().outcome {
             Fitted(_, estimate) => Some(estimate.beta),
             _ => None,
         };
-        let truth = beta(liar.run(epoch, plan.batch(COMMON)).await?).unwrap();
-        let last = liar.uploads.len() - 1;
-        for word in 0..liar.uploads[last][0].words() {
-            let ticket = liar.start(epoch, plan.batch(COMMON));
-            let batch = liar.relay(&SITES, ticket, shift_in(last, word, 1 << 52)).await?;
+        let truth = beta(attacker.run(epoch, plan.batch(COMMON)).await?).unwrap();
+        let last = attacker.uploads.len() - 1;
+        for word in 0..attacker.uploads[last][0].words() {
+            let id = attacker.start(epoch, plan.batch(COMMON));
+            let batch = attacker.relay(&SITES, id, shift_in(last, word, 1 << 52)).await?;
             if beta(batch).is_some_and(|moved| (moved - truth).abs() > 1e-3) {
                 return Ok(());
             }
@@ -157,15 +169,12 @@ fn sites_sign_an_estimate_that_the_coordinator_has_moved() {
 #[test]
 fn replayed_totals_carry_one_site_through_a_job_alone() {
     needs(Defence::JobIdInHeader, "fails its tag", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
-        liar.run(epoch, plan.batch(COMMON)).await?;
-        let earlier = liar.uploads.clone();
-        let ticket = liar.next_ticket();
-        liar.tell(
-            &["b"],
-            &ToSite::Start { id: ticket, epoch: epoch.ticket, job: plan.batch(COMMON) },
-        );
-        liar.relay(&["b"], ticket, |round, _| add(&earlier[round])).await.map(drop)
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
+        attacker.run(epoch, plan.batch(COMMON)).await?;
+        let earlier = attacker.uploads.clone();
+        let id = attacker.next_id();
+        attacker.send_to(&["b"], &ToSite::Start { id, epoch: epoch.id, job: plan.batch(COMMON) });
+        attacker.relay(&["b"], id, |round, _| add(&earlier[round])).await.map(drop)
     });
 }
 
@@ -173,21 +182,20 @@ fn replayed_totals_carry_one_site_through_a_job_alone() {
 #[test]
 fn different_jobs_for_different_sites_show_a_curious_site_one_sites_part() {
     needs(Defence::SubjectInHeader, "masks do not cancel", async || {
-        let (mut liar, epoch, plan) = Liar::planned().await;
+        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         take_plaintexts();
-        liar.run(epoch, plan.batch(COMMON)).await?;
+        attacker.run(epoch, plan.batch(COMMON)).await?;
         let before = take_plaintexts();
-        let ticket = liar.next_ticket();
-        let start =
-            |variant| ToSite::Start { id: ticket, epoch: epoch.ticket, job: plan.batch(variant) };
-        liar.tell(&SITES[..1], &start(COMMON + 1));
-        liar.tell(&SITES[1..], &start(COMMON));
-        let ending = liar.relay(&SITES, ticket, |_, all| add(all)).await;
+        let id = attacker.next_id();
+        let start = |variant| ToSite::Start { id, epoch: epoch.id, job: plan.batch(variant) };
+        attacker.send_to(&SITES[..1], &start(COMMON + 1));
+        attacker.send_to(&SITES[1..], &start(COMMON));
+        let ending = attacker.relay(&SITES, id, |_, all| add(all)).await;
         let after = take_plaintexts();
         let changes = |site_index, is_total| {
-            let rounds = plain(&after, site_index, is_total)
+            let rounds = plaintexts_of(&after, site_index, is_total)
                 .into_iter()
-                .zip(plain(&before, site_index, is_total));
+                .zip(plaintexts_of(&before, site_index, is_total));
             rounds
                 .map(|(after, before)| minus(&after, &before))
                 .find(|change| change.iter().any(|&w| w != 0))

@@ -1,54 +1,61 @@
-//! One checker for each promise. Each returns the first breach that it finds.
+//! One checker for each promise. Each returns the first violation that it finds in a trace.
 
 mod results;
 mod wire;
 
+use crate::dataset::Dataset;
 use crate::trace::Trace;
-use crate::world::World;
 
+/// A property that must hold under every schedule of faults.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Promise {
-    /// What was published is never lost or changed.
+    /// A published row is never lost or changed.
     Durable,
-    /// Every estimate is the pooled fit on its site set.
+    /// Every estimate equals the pooled fit on its site set.
     Exact,
-    /// Nothing that a coordinator holds opens less than whole groups.
+    /// No combination of what the coordinators see reveals a sum over less than whole privacy
+    /// groups.
     Private,
-    /// Restarts resume, and a total is one upload from each site for one round.
+    /// A restart does not repeat published work, and each total has exactly one upload from each
+    /// site, all of one round.
     Unmixed,
-    /// A lost site means refusal, or a reduced set that is declared.
+    /// When a site is lost, variants are either refused or fitted on a reduced site set that the
+    /// results declare.
     Declared,
     /// Once the faults end, every scan finishes.
     Live,
 }
 
+/// Evidence that a promise was broken.
 #[derive(Debug)]
 pub struct Violation {
+    /// The promise that was broken.
     pub promise: Promise,
+    /// What the checker observed.
     pub what: String,
 }
 
-type Verdict = Result<(), String>;
+type CheckResult = Result<(), String>;
 
-pub fn check(world: &World, trace: &Trace) -> Vec<Violation> {
-    let verdicts = [
+pub(crate) fn check(dataset: &Dataset, trace: &Trace) -> Vec<Violation> {
+    let results_by_promise = [
         (Promise::Durable, results::durable(trace)),
-        (Promise::Exact, results::exact(world, trace)),
-        (Promise::Private, wire::private(world, trace)),
+        (Promise::Exact, results::exact(dataset, trace)),
+        (Promise::Private, wire::private(dataset, trace)),
         (Promise::Unmixed, wire::unmixed(trace)),
-        (Promise::Declared, results::declared(world, trace)),
+        (Promise::Declared, results::declared(dataset, trace)),
         (Promise::Live, results::live(trace)),
     ];
-    verdicts
+    results_by_promise
         .into_iter()
-        .filter_map(|(promise, verdict)| Some(Violation { promise, what: verdict.err()? }))
+        .filter_map(|(promise, result)| Some(Violation { promise, what: result.err()? }))
         .collect()
 }
 
 macro_rules! require {
-    ($condition:expr, $($breach:tt)*) => {
+    ($condition:expr, $($message:tt)*) => {
         if !$condition {
-            return Err(format!($($breach)*));
+            return Err(format!($($message)*));
         }
     };
 }

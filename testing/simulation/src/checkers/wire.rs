@@ -1,25 +1,27 @@
-//! The promises about what crosses a coordinator.
+//! Checks the promises about the messages that pass through a coordinator.
 
 use std::collections::BTreeMap;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
 
-use super::{Verdict, require};
+use super::{CheckResult, require};
+use crate::dataset::Dataset;
 use crate::trace::Trace;
-use crate::world::World;
 
-/// Works from what the coordinators could compute, had they pooled and kept every upload ever sent,
-/// late and dropped ones too. Masks are additive, so that is sums and differences of uploads; and an
-/// upload's last word is pure mask, so it shows exactly which of those combinations cancel.
-pub fn private(world: &World, trace: &Trace) -> Verdict {
+/// Checks what the coordinators could compute if they colluded and kept every upload ever sent,
+/// including late and dropped ones.
+///
+/// Masks are additive, so they could compute sums and differences of uploads. An upload's last word
+/// holds nothing but its mask, so that word shows exactly which combinations cancel.
+pub(super) fn private(dataset: &Dataset, trace: &Trace) -> CheckResult {
     let mut masks = BTreeMap::new();
     for (job, round) in
         trace.jobs.iter().flat_map(|(id, job)| job.rounds.values().map(move |round| (id, round)))
     {
         for (site, upload) in &round.uploads {
-            require!(!looks_plain(upload), "site {site} sent plain words in job {job:?}");
-            // Equal or opposite masks, in any two rounds, epochs or lives.
+            require!(!looks_unmasked(upload), "site {site} sent unmasked words in job {job:?}");
+            // This finds equal or opposite masks in any two rounds, epochs or incarnations.
             let earlier =
                 masks.insert(mask_word(upload).min(mask_word(upload).wrapping_neg()), upload);
             require!(
@@ -37,12 +39,12 @@ pub fn private(world: &World, trace: &Trace) -> Verdict {
             if chosen().fold(0_u64, |sum, (_, upload)| sum.wrapping_add(mask_word(upload))) == 0 {
                 let sites: SiteSet = chosen().map(|(site, _)| site.clone()).collect();
                 require!(
-                    world.is_union_of_groups(&sites),
+                    dataset.is_union_of_groups(&sites),
                     "the masks of {sites} cancel, which splits a group"
                 );
                 require!(
-                    !sum(chosen()).as_ref().is_some_and(looks_plain),
-                    "a total of job {job:?} has no pad"
+                    !sum(chosen()).as_ref().is_some_and(looks_unmasked),
+                    "a total of job {job:?} has no group mask"
                 );
             }
         }
@@ -50,7 +52,7 @@ pub fn private(world: &World, trace: &Trace) -> Verdict {
     Ok(())
 }
 
-pub fn unmixed(trace: &Trace) -> Verdict {
+pub(super) fn unmixed(trace: &Trace) -> CheckResult {
     let mut committed = BTreeMap::new();
     for (at, scan, variant) in &trace.commits {
         require!(
@@ -58,7 +60,7 @@ pub fn unmixed(trace: &Trace) -> Verdict {
             "variant {variant} of scan {scan} was published twice"
         );
     }
-    for (id @ (life, _), job) in &trace.jobs {
+    for (id @ (incarnation, _), job) in &trace.jobs {
         for round in job.rounds.values().filter(|round| !round.totals.is_empty()) {
             let senders: SiteSet = round.uploads.iter().map(|(site, _)| site.clone()).collect();
             let is_one_each = senders == job.sites && round.uploads.len() == senders.len();
@@ -72,8 +74,9 @@ pub fn unmixed(trace: &Trace) -> Verdict {
         }
         let Some((scan, variants)) = &job.batch else { continue };
         for variant in variants {
-            let was_done =
-                committed.get(&(scan, variant)).is_some_and(|&&at| at < trace.births[life]);
+            let was_done = committed
+                .get(&(scan, variant))
+                .is_some_and(|&&at| at < trace.start_times[incarnation]);
             require!(
                 !was_done,
                 "a restarted coordinator ran variant {variant} of scan {scan} again"
@@ -97,7 +100,8 @@ fn mask_word(masked: &Masked) -> u64 {
     limbs(masked).next_back().expect("there is always a check word")
 }
 
-/// Counts, flags and the high limbs of wide words are tiny. A masked word is once in 2^47.
-fn looks_plain(masked: &Masked) -> bool {
+/// Returns whether any limb is small. Unmasked counts, flags and high limbs are small, whereas a
+/// masked limb is small with probability 2^-47.
+fn looks_unmasked(masked: &Masked) -> bool {
     limbs(masked).rev().skip(1).any(|limb| (limb as i64).unsigned_abs() < 1 << 16)
 }

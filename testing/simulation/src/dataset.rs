@@ -1,4 +1,4 @@
-//! What every schedule starts from: six small sites, their files, and the right answers.
+//! The data that every schedule uses: six small sites, their files, and the expected fits.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -14,37 +14,46 @@ use cofit_protocol::{BATCH_VARIANTS, Charter, Coordinator, Member};
 use fastrand::Rng;
 use tempfile::TempDir;
 
-use crate::pooled::{self, Person};
+use crate::pooled::{self, Sample};
 
-pub const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-pub const COORDINATORS: [&str; 2] = ["east", "west"];
+pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+pub(crate) const COORDINATORS: [&str; 2] = ["east", "west"];
 const BATCHES: u32 = 24;
 const DENOMINATOR: u16 = 1000;
 
-/// Few variants in many batches: the protocol's work, without much arithmetic.
-pub fn scanned_variants() -> impl Iterator<Item = VariantIndex> {
+/// Returns the variants that each scan selects. A few in each of many batches exercise the protocol
+/// with little arithmetic.
+pub(crate) fn scanned_variants() -> impl Iterator<Item = VariantIndex> {
     (0..BATCHES).flat_map(|batch| [0, 1, 200, 300].map(|offset| batch * BATCH_VARIANTS + offset))
 }
 
-pub struct World {
+/// Six sites' genotypes and phenotypes in a temporary folder, with the pooled fit of each variant.
+///
+/// It is read-only, so that many schedules can share it.
+pub struct Dataset {
     files: TempDir,
-    pub list: VariantList,
-    pub groups: Vec<SiteSet>,
-    pub people: BTreeMap<SiteName, Vec<Person>>,
-    /// Beta and its standard error, by site set, whether logistic, and variant.
-    answers: BTreeMap<(SiteSet, bool, VariantIndex), (f64, f64)>,
+    pub(crate) list: VariantList,
+    pub(crate) groups: Vec<SiteSet>,
+    pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
+    /// Beta and its standard error, by site set, whether the model is logistic, and variant.
+    expected_fits: BTreeMap<(SiteSet, bool, VariantIndex), (f64, f64)>,
 }
 
-pub fn identity(name: &str) -> Identity {
+pub(crate) fn identity(name: &str) -> Identity {
     Identity::from_seed(Digest::of("simulated key", name).0)
 }
 
-/// In memory where there is such a place, since sites sync their files.
-pub fn scratch() -> TempDir {
+/// Makes a temporary folder, in memory if possible, because the sites often sync their files.
+pub(crate) fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).expect("a scratch directory")
 }
 
-impl World {
+impl Dataset {
+    /// Generates the data, which is the same every time.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the temporary folder cannot be written.
     pub fn new() -> Arc<Self> {
         let mut rng = Rng::with_seed(0);
         let variant = |position| Variant {
@@ -55,50 +64,54 @@ impl World {
             alternate: "C",
         };
         let cohort = |(index, &site): (usize, &&str)| {
-            (SiteName::from(site), (0..50 + 6 * index).map(|_| draw_person(&mut rng)).collect())
+            (SiteName::from(site), (0..50 + 6 * index).map(|_| draw_sample(&mut rng)).collect())
         };
-        let mut world = Self {
+        let mut dataset = Self {
             files: scratch(),
             list: (1..=BATCHES * BATCH_VARIANTS).map(variant).collect(),
             groups: SITES
                 .chunks(3)
                 .map(|group| group.iter().map(|&site| site.into()).collect())
                 .collect(),
-            people: SITES.iter().enumerate().map(cohort).collect(),
-            answers: BTreeMap::new(),
+            samples: SITES.iter().enumerate().map(cohort).collect(),
+            expected_fits: BTreeMap::new(),
         };
-        for (site, people) in &world.people {
-            world.write_files(site.as_str(), people);
+        for (site, samples) in &dataset.samples {
+            dataset.write_files(site.as_str(), samples);
         }
-        let mut wrong = world.people[&"a".into()].clone();
+        let mut wrong = dataset.samples[&"a".into()].clone();
         wrong[0].dosages.values_mut().for_each(|dosage| *dosage = 2.0 - *dosage);
-        world.write_store(&world.store("wrong"), &wrong);
+        dataset.write_store(&dataset.store("wrong"), &wrong);
 
-        for sites in world.groups.iter().cloned().chain([world.people.keys().cloned().collect()]) {
-            let people: Vec<_> = sites.iter().flat_map(|site| &world.people[site]).collect();
+        for sites in
+            dataset.groups.iter().cloned().chain([dataset.samples.keys().cloned().collect()])
+        {
+            let samples: Vec<_> = sites.iter().flat_map(|site| &dataset.samples[site]).collect();
             for (variant, is_logistic) in scanned_variants().flat_map(|v| [(v, true), (v, false)]) {
-                let fit = pooled::fit(&people, variant, is_logistic);
-                world.answers.extend(fit.map(|fit| ((sites.clone(), is_logistic, variant), fit)));
+                let fit = pooled::fit(&samples, variant, is_logistic);
+                dataset
+                    .expected_fits
+                    .extend(fit.map(|fit| ((sites.clone(), is_logistic, variant), fit)));
             }
         }
-        Arc::new(world)
+        Arc::new(dataset)
     }
 
-    pub fn answer(
+    pub(crate) fn expected_fit(
         &self,
         sites: &SiteSet,
         family: Family,
         variant: VariantIndex,
     ) -> Option<(f64, f64)> {
-        self.answers.get(&(sites.clone(), family == Family::Logistic, variant)).copied()
+        self.expected_fits.get(&(sites.clone(), family == Family::Logistic, variant)).copied()
     }
 
-    pub fn is_union_of_groups(&self, sites: &SiteSet) -> bool {
+    pub(crate) fn is_union_of_groups(&self, sites: &SiteSet) -> bool {
         let whole = self.groups.iter().filter(|group| group.is_subset(sites));
         !sites.is_empty() && whole.map(|group| group.len()).sum::<usize>() == sites.len()
     }
 
-    pub fn charter(&self, coordinators: usize) -> Charter {
+    pub(crate) fn charter(&self, coordinators: usize) -> Charter {
         let member = |&name: &&str| Member::new(name, identity(name).public());
         let coordinator = |&name: &&str| Coordinator {
             name: name.into(),
@@ -121,34 +134,35 @@ impl World {
         }
     }
 
-    pub fn store(&self, site: &str) -> PathBuf {
+    pub(crate) fn store(&self, site: &str) -> PathBuf {
         self.files.path().join(site)
     }
 
-    pub fn phenotypes(&self, site: &str) -> PathBuf {
+    pub(crate) fn phenotypes(&self, site: &str) -> PathBuf {
         self.store(site).with_extension("tsv")
     }
 
-    fn write_files(&self, site: &str, people: &[Person]) {
+    fn write_files(&self, site: &str, samples: &[Sample]) {
         let mut table = String::from("IID\tdisease\theight\tage\n");
-        for (id, Person { disease, height, age, .. }) in people.iter().enumerate() {
-            writeln!(table, "{id}\t{disease}\t{height}\t{age}").expect("strings grow");
+        for (id, Sample { disease, height, age, .. }) in samples.iter().enumerate() {
+            writeln!(table, "{id}\t{disease}\t{height}\t{age}")
+                .expect("writing to a string cannot fail");
         }
         std::fs::write(self.phenotypes(site), table).expect("scratch is writable");
-        self.write_store(&self.store(site), people);
+        self.write_store(&self.store(site), samples);
     }
 
-    fn write_store(&self, path: &Path, people: &[Person]) {
-        let ids = (0..people.len()).map(|id| id.to_string()).collect();
+    fn write_store(&self, path: &Path, samples: &[Sample]) {
+        let ids = (0..samples.len()).map(|id| id.to_string()).collect();
         let writer =
             StoreWriter::create(path, self.list.digest(), self.list.len(), ids, Shard::WHOLE);
         let writer = writer.expect("scratch is writable");
         let dosages = |variant| {
-            let code = |person: &Person| {
-                Some((person.dosages.get(&variant)? * f64::from(DENOMINATOR)).round() as u16)
+            let code = |sample: &Sample| {
+                Some((sample.dosages.get(&variant)? * f64::from(DENOMINATOR)).round() as u16)
             };
             Some(Dosages::Dense {
-                codes: people.iter().map(code).collect::<Option<_>>()?,
+                codes: samples.iter().map(code).collect::<Option<_>>()?,
                 denominator: DENOMINATOR,
             })
         };
@@ -160,9 +174,9 @@ impl World {
     }
 }
 
-/// Common variants; rare ones, which a reduced set must leave; and ones that only cases carry,
-/// which need Firth's fit and so go into hard batches.
-fn draw_person(rng: &mut Rng) -> Person {
+/// Draws a sample with three kinds of variant: common ones, rare ones that a reduced site set may
+/// not fit, and ones that only cases carry, which need Firth's fit and so are deferred.
+fn draw_sample(rng: &mut Rng) -> Sample {
     let (age, is_case) = (rng.f64(), rng.f64() < 0.4);
     let mut dosage =
         |variant: VariantIndex| match (variant / BATCH_VARIANTS % 4, variant % BATCH_VARIANTS) {
@@ -171,5 +185,5 @@ fn draw_person(rng: &mut Rng) -> Person {
             _ => f64::from(rng.u16(..=2 * DENOMINATOR)) / f64::from(DENOMINATOR),
         };
     let dosages = scanned_variants().map(|variant| (variant, dosage(variant))).collect();
-    Person { disease: f64::from(u8::from(is_case)), height: age + rng.f64(), age, dosages }
+    Sample { disease: f64::from(u8::from(is_case)), height: age + rng.f64(), age, dosages }
 }

@@ -1,4 +1,4 @@
-//! In-memory links that record each frame, and can tamper with one.
+//! An in-memory network that records every frame, and can tamper with one.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,72 +17,72 @@ const HEARTBEAT: u32 = u32::MAX;
 
 /// One direction of the links that a node dials.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Way {
+pub(crate) enum Direction {
     From(&'static str),
     To(&'static str),
 }
 
-/// What to do to the `number`th frame on each of `ways`.
+/// Says how to tamper with frame `number` in each of the `directions`.
 #[derive(Clone, Default)]
-pub struct Tampering {
-    pub ways: Vec<Way>,
+pub(crate) struct Tampering {
+    pub directions: Vec<Direction>,
     pub number: usize,
-    /// Send this earlier frame again in its place.
+    /// The number of an earlier frame to send in its place.
     pub replayed: Option<usize>,
-    /// Send the sound frame too, afterwards.
+    /// Whether the original frame is also sent, after the altered one.
     pub is_extra: bool,
     pub edits: Vec<u8>,
 }
 
 #[derive(Clone, Default)]
-pub struct Wires(Arc<Mutex<State>>);
+pub(crate) struct RecordingNetwork(Arc<Mutex<NetworkState>>);
 
 #[derive(Default)]
-struct State {
+struct NetworkState {
     listeners: BTreeMap<PublicKey, mpsc::Sender<Link>>,
-    frames: BTreeMap<Way, Vec<Vec<u8>>>,
+    frames: BTreeMap<Direction, Vec<Vec<u8>>>,
     tampering: Tampering,
 }
 
-impl Wires {
-    pub fn tampered(tampering: Tampering) -> Self {
-        Self(Arc::new(Mutex::new(State { tampering, ..State::default() })))
+impl RecordingNetwork {
+    pub(crate) fn tampered(tampering: Tampering) -> Self {
+        Self(Arc::new(Mutex::new(NetworkState { tampering, ..NetworkState::default() })))
     }
 
-    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+    fn state(&self) -> std::sync::MutexGuard<'_, NetworkState> {
         self.0.lock().expect("no holder panicked")
     }
 
-    pub fn listen(&self, key: PublicKey) -> mpsc::Receiver<Link> {
+    pub(crate) fn listen(&self, key: PublicKey) -> mpsc::Receiver<Link> {
         let (listener, arrivals) = mpsc::channel(16);
         self.state().listeners.insert(key, listener);
         arrivals
     }
 
-    pub fn dialer(&self, name: &'static str, key: PublicKey) -> Arc<dyn Dial> {
-        let wires = self.clone();
-        Arc::new(Dialer(move |peer, stream| {
+    pub(crate) fn dialer(&self, name: &'static str, key: PublicKey) -> Arc<dyn Dial> {
+        let network = self.clone();
+        Arc::new(FnDialer(move |peer, stream| {
             let (near, far) = duplex(PIPE_BYTES);
-            wires.state().listeners.get(&peer).map(|to| to.try_send(Link::over(far, key)));
+            network.state().listeners.get(&peer).map(|to| to.try_send(Link::over(far, key)));
             let ((from_node, to_node), (from_peer, to_peer)) = (split(stream), split(near));
-            let wires = wires.clone();
+            let network = network.clone();
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
-                    _ = wires.relay(Way::From(name), from_node, to_peer) => {}
-                    _ = wires.relay(Way::To(name), from_peer, to_node) => {}
+                    _ = network.relay(Direction::From(name), from_node, to_peer) => {}
+                    _ = network.relay(Direction::To(name), from_peer, to_node) => {}
                 }
             });
         }))
     }
 
-    pub fn frames(&self, way: Way) -> Vec<Vec<u8>> {
-        self.state().frames.get(&way).cloned().unwrap_or_default()
+    pub(crate) fn frames(&self, direction: Direction) -> Vec<Vec<u8>> {
+        self.state().frames.get(&direction).cloned().unwrap_or_default()
     }
 
     async fn relay(
         &self,
-        way: Way,
+        direction: Direction,
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
@@ -91,17 +91,17 @@ impl Wires {
                 to.write_u32_le(HEARTBEAT).await?;
                 continue;
             };
-            for frame in self.pass(way, frame) {
+            for frame in self.record_and_tamper(direction, frame) {
                 write_frame(&mut to, &frame).await?;
             }
         }
     }
 
-    fn pass(&self, way: Way, frame: Vec<u8>) -> Vec<Vec<u8>> {
-        let State { frames, tampering, .. } = &mut *self.state();
-        let earlier = frames.entry(way).or_default();
+    fn record_and_tamper(&self, direction: Direction, frame: Vec<u8>) -> Vec<Vec<u8>> {
+        let NetworkState { frames, tampering, .. } = &mut *self.state();
+        let earlier = frames.entry(direction).or_default();
         earlier.push(frame.clone());
-        if !tampering.ways.contains(&way) || earlier.len() != tampering.number + 1 {
+        if !tampering.directions.contains(&direction) || earlier.len() != tampering.number + 1 {
             return vec![frame];
         }
         let base = tampering.replayed.map_or(&frame, |number| &earlier[number % earlier.len()]);
@@ -110,10 +110,10 @@ impl Wires {
     }
 }
 
-/// Hands the far end of each link that it opens to a function.
-pub struct Dialer<F>(pub F);
+/// A dialler that passes the far end of each new link to a function.
+pub(crate) struct FnDialer<F>(pub F);
 
-impl<F: Fn(PublicKey, DuplexStream) + Send + Sync> Dial for Dialer<F> {
+impl<F: Fn(PublicKey, DuplexStream) + Send + Sync> Dial for FnDialer<F> {
     fn dial(&self, _address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
         let (near, far) = duplex(PIPE_BYTES);
         self.0(peer, far);
@@ -121,8 +121,8 @@ impl<F: Fn(PublicKey, DuplexStream) + Send + Sync> Dial for Dialer<F> {
     }
 }
 
-/// `None` for a heartbeat.
-pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Vec<u8>>> {
+/// Reads one frame's body, or returns `None` for a heartbeat.
+pub(crate) async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Vec<u8>>> {
     let length = from.read_u32_le().await?;
     if length == HEARTBEAT {
         return Ok(None);
@@ -132,6 +132,9 @@ pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Optio
     Ok(Some(frame))
 }
 
-pub async fn write_frame(to: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+pub(crate) async fn write_frame(
+    to: &mut (impl AsyncWrite + Unpin),
+    frame: &[u8],
+) -> io::Result<()> {
     to.write_all(&[&(frame.len() as u32).to_le_bytes(), frame].concat()).await
 }

@@ -1,4 +1,5 @@
-//! Six real sites in two groups, each a gateway and a worker over files whose contents we know.
+//! Six real sites in two privacy groups, each with a gateway and a worker, over files whose
+//! contents the tests know.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -18,56 +19,58 @@ use cofit_site::worker::Worker;
 use cofit_transport::{AbortOnDrop, spawn};
 use tempfile::TempDir;
 
-use crate::network::Network;
+use crate::network::MemoryNetwork;
 
-pub const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-pub const PEOPLE: usize = 200;
+pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+pub(crate) const SAMPLES_PER_SITE: usize = 200;
 const MIN_CARRIERS: u32 = 12;
 
-/// One carrier in all: the census closes it.
-pub const SINGLETON: VariantIndex = 0;
-/// One carrier at each of three sites: the census lets it by, and each scan's gate withholds it.
-pub const RARE: VariantIndex = 1;
-/// Common in the first group, with a single carrier in the second.
-pub const LOPSIDED: VariantIndex = 2;
-/// This and all that follow.
-pub const COMMON: VariantIndex = 3;
+/// A variant with one carrier in all, which the freeze makes ineligible.
+pub(crate) const SINGLETON: VariantIndex = 0;
+/// A variant with one carrier at each of three sites. It is eligible, but each scan's
+/// minimum-carrier filter withholds it.
+pub(crate) const RARE: VariantIndex = 1;
+/// A variant that is common in the first group, and has a single carrier in the second.
+pub(crate) const UNBALANCED: VariantIndex = 2;
+/// The first of the common variants. All later ones are common too.
+pub(crate) const COMMON: VariantIndex = 3;
 
-pub fn identity(name: &str) -> Identity {
+pub(crate) fn identity(name: &str) -> Identity {
     Identity::from_seed(Digest::of("identity", name).0)
 }
 
-pub fn site_set(names: &[&str]) -> SiteSet {
+pub(crate) fn site_set(names: &[&str]) -> SiteSet {
     names.iter().map(|&name| name.into()).collect()
 }
 
-fn uniform(what: &str, site: &str, person: usize, variant: VariantIndex) -> f64 {
-    let bytes = Digest::of(what, &(site, person, variant)).0;
+fn uniform(what: &str, site: &str, sample: usize, variant: VariantIndex) -> f64 {
+    let bytes = Digest::of(what, &(site, sample, variant)).0;
     u64::from_le_bytes(bytes.as_chunks().0[0]) as f64 / 2f64.powi(64)
 }
 
-pub fn dosage(site: &str, person: usize, variant: VariantIndex) -> u16 {
-    let common = || [0, 0, 0, 1, 1, 2][(6.0 * uniform("dosage", site, person, variant)) as usize];
+pub(crate) fn dosage(site: &str, sample: usize, variant: VariantIndex) -> u16 {
+    let common = || [0, 0, 0, 1, 1, 2][(6.0 * uniform("dosage", site, sample, variant)) as usize];
     match (variant, site) {
-        (SINGLETON, "a") | (RARE, "a" | "b" | "c") | (LOPSIDED, "d") => (person == 0).into(),
-        (LOPSIDED, "a" | "b" | "c") | (COMMON.., _) => common(),
+        (SINGLETON, "a") | (RARE, "a" | "b" | "c") | (UNBALANCED, "d") => (sample == 0).into(),
+        (UNBALANCED, "a" | "b" | "c") | (COMMON.., _) => common(),
         _ => 0,
     }
 }
 
-pub fn sample_id(site: &str, person: usize) -> String {
-    format!("person-{:.8}", Digest::of("id", &(site, person)))
+pub(crate) fn sample_id(site: &str, sample: usize) -> String {
+    format!("person-{:.8}", Digest::of("id", &(site, sample)))
 }
 
-/// Age, weight and height as the file has them, with digits enough to be told from chance.
-pub fn measurements(site: &str, person: usize) -> [String; 3] {
+/// Returns a sample's age, weight and height as text, with enough digits to identify the sample.
+pub(crate) fn measurements(site: &str, sample: usize) -> [String; 3] {
     ["age", "weight", "height"]
-        .map(|column| format!("{:.9}", 40.0 + 50.0 * uniform(column, site, person, 0)))
+        .map(|column| format!("{:.9}", 40.0 + 50.0 * uniform(column, site, sample, 0)))
 }
 
-pub struct World {
+/// The sites' files and running nodes, and the network that connects them.
+pub(crate) struct Testbed {
     pub charter: Arc<Charter>,
-    pub network: Network,
+    pub network: MemoryNetwork,
     pub list: VariantList,
     pub allowed_columns: Option<Vec<String>>,
     pub peer_memory_bytes: usize,
@@ -75,13 +78,14 @@ pub struct World {
     folder: TempDir,
 }
 
-impl World {
-    /// Admission is off, so that it does not stand in for the defence that an attack is about.
-    pub fn unguarded() -> Self {
-        Self::unguarded_with(8)
+impl Testbed {
+    /// Makes a testbed whose admission rules allow everything, so that they cannot hide the absence
+    /// of the defence under test.
+    pub(crate) fn without_admission() -> Self {
+        Self::without_admission_with(8)
     }
 
-    pub fn unguarded_with(variants: u32) -> Self {
+    pub(crate) fn without_admission_with(variants: u32) -> Self {
         let rules = DisclosureThresholds {
             min_difference: 0,
             max_site_share: 1.0,
@@ -92,14 +96,14 @@ impl World {
         Self::new(rules, variants)
     }
 
-    pub fn guarded(variants: u32) -> Self {
+    pub(crate) fn with_admission(variants: u32) -> Self {
         Self::new(
             DisclosureThresholds { min_carriers: MIN_CARRIERS, ..DisclosureThresholds::default() },
             variants,
         )
     }
 
-    pub fn new(rules: DisclosureThresholds, variants: u32) -> Self {
+    pub(crate) fn new(rules: DisclosureThresholds, variants: u32) -> Self {
         let member = |name| Member::new(name, identity(name).public());
         let charter = Charter {
             name: "target".into(),
@@ -126,9 +130,9 @@ impl World {
             reference: "A",
             alternate: "G",
         };
-        let world = Self {
+        let testbed = Self {
             charter: Arc::new(charter),
-            network: Network::default(),
+            network: MemoryNetwork::default(),
             list: (1..=variants).map(variant).collect(),
             allowed_columns: None,
             peer_memory_bytes: 1 << 30,
@@ -136,18 +140,20 @@ impl World {
             folder: tempfile::tempdir().unwrap(),
         };
         for site in SITES {
-            world.write_store(site, PEOPLE, |person, variant| dosage(site, person, variant));
-            world.withdraw(site, &[]);
+            testbed.write_store(site, SAMPLES_PER_SITE, |sample, variant| {
+                dosage(site, sample, variant)
+            });
+            testbed.withdraw(site, &[]);
         }
-        world
+        testbed
     }
 
     fn path(&self, site: &str, name: &str) -> PathBuf {
         self.folder.path().join(site).join(name)
     }
 
-    /// Replaces a site's store with one of its first `count` people.
-    pub fn write_store(
+    /// Replaces a site's store with one that holds its first `count` samples.
+    pub(crate) fn write_store(
         &self,
         site: &str,
         count: usize,
@@ -155,11 +161,11 @@ impl World {
     ) {
         let (path, variants) = (self.path(site, "store"), self.list.len());
         let _ = fs::remove_dir_all(&path);
-        let people = (0..count).map(|person| sample_id(site, person)).collect();
-        let store =
-            StoreWriter::create(&path, self.list.digest(), variants, people, Shard::WHOLE).unwrap();
+        let samples = (0..count).map(|sample| sample_id(site, sample)).collect();
+        let store = StoreWriter::create(&path, self.list.digest(), variants, samples, Shard::WHOLE)
+            .unwrap();
         let dosages = |variant| {
-            let codes = (0..count).map(|person| dosage(person, variant)).collect();
+            let codes = (0..count).map(|sample| dosage(sample, variant)).collect();
             Some(Dosages::Dense { codes, denominator: 1 })
         };
         for (chunk, first) in (0..).zip((0..variants).step_by(CHUNK_VARIANTS as usize)) {
@@ -170,41 +176,41 @@ impl World {
         store.finish().unwrap();
     }
 
-    /// Writes a site's phenotype file as it was at first, with one edit.
-    pub fn write_phenotypes(&self, site: &str, edit: impl FnOnce(String) -> String) {
+    /// Writes a site's original phenotype file, after passing its text through `edit`.
+    pub(crate) fn write_phenotypes(&self, site: &str, edit: impl FnOnce(String) -> String) {
         let mut text = "IID\tage\tweight\theight\tdisease\n".to_owned();
-        for person in 0..PEOPLE {
-            let (id, measured) = (sample_id(site, person), measurements(site, person).join("\t"));
-            let disease = u8::from(uniform("disease", site, person, 0) < 0.3);
+        for sample in 0..SAMPLES_PER_SITE {
+            let (id, measured) = (sample_id(site, sample), measurements(site, sample).join("\t"));
+            let disease = u8::from(uniform("disease", site, sample, 0) < 0.3);
             writeln!(text, "{id}\t{measured}\t{disease}").unwrap();
         }
         fs::write(self.path(site, "phenotypes.tsv"), edit(text)).unwrap();
     }
 
-    pub fn withdraw(&self, site: &str, people: &[usize]) {
-        let ids: Vec<_> = people.iter().map(|&person| sample_id(site, person)).collect();
+    pub(crate) fn withdraw(&self, site: &str, samples: &[usize]) {
+        let ids: Vec<_> = samples.iter().map(|&sample| sample_id(site, sample)).collect();
         fs::write(self.path(site, "withdrawn"), ids.join("\n")).unwrap();
     }
 
-    pub fn start_sites(&mut self) {
+    pub(crate) fn start_sites(&mut self) {
         for site in SITES {
             self.write_phenotypes(site, |text| text);
             self.restart(site);
         }
     }
 
-    pub fn stop(&mut self, site: &str) {
+    pub(crate) fn stop(&mut self, site: &str) {
         self.running.remove(site);
     }
 
-    /// With an empty disk.
-    pub fn restart(&mut self, site: &'static str) {
+    /// Restarts a site with an empty state folder.
+    pub(crate) fn restart(&mut self, site: &'static str) {
         self.stop(site);
         let _ = fs::remove_dir_all(self.path(site, "state"));
         self.start(site);
     }
 
-    pub fn start(&mut self, site: &'static str) {
+    pub(crate) fn start(&mut self, site: &'static str) {
         let state_dir = self.path(site, "state");
         let key = identity(site).public();
         let gateway = Gateway {
@@ -213,7 +219,7 @@ impl World {
             state_dir,
             phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
-            history_dir: self.path(site, "archive"),
+            history_dir: self.path(site, "history"),
             withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,
             importer: None,
@@ -231,7 +237,7 @@ impl World {
         self.running.insert(site, [gateway, spawn(async { match worker.await {} })]);
     }
 
-    pub fn honest_coordinator(&self) -> AbortOnDrop<()> {
+    pub(crate) fn honest_coordinator(&self) -> AbortOnDrop<()> {
         let (identity, ledger) = (identity("coordinator"), Arc::new(MemoryLedger::new()));
         let arrivals = self.network.listen(identity.public());
         let coordinator =
@@ -240,12 +246,12 @@ impl World {
         spawn(coordinator.run(arrivals))
     }
 
-    pub fn analyst(&self, name: &str) -> Analyst {
+    pub(crate) fn analyst(&self, name: &str) -> Analyst {
         let dialer = self.network.dialer(identity(name).public());
         Analyst::new(self.charter.clone(), identity(name), dialer)
     }
 
-    pub fn request(&self, freeze: Digest, phenotype: &str) -> ScanRequest {
+    pub(crate) fn request(&self, freeze: Digest, phenotype: &str) -> ScanRequest {
         ScanRequest {
             nonce: cofit_client::fresh_nonce(),
             freeze,
