@@ -42,7 +42,7 @@ mod null;
 mod p_value;
 mod task;
 
-pub use batch::{IterationBudget, fit_batch};
+pub use batch::{BatchError, IterationBudget, fit_batch};
 pub use conditioning::mean_if_enough_carriers;
 pub use design::{Design, DesignShape, MaleSamples};
 pub use null::{NullFitError, NullModel, SiteModel, fit_null};
@@ -55,12 +55,3 @@ pub use task::{
 ///
 /// The value is part of the model's definition, so changing it changes which results are published.
 const MIN_INDEPENDENT_SHARE: f64 = 1e-10;
-
-/// Logs `why` and never returns. A site calls this when it cannot continue a job correctly.
-///
-/// The other sites see it as a site that does not respond, which costs time but never gives a wrong
-/// result.
-async fn stall<T>(why: &str) -> T {
-    tracing::error!("{why}; this site takes no further part in the job");
-    std::future::pending().await
-}

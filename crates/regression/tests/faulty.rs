@@ -1,11 +1,11 @@
-//! Checks that a malformed worker reply or total makes a site stop, without a panic and without a
-//! row.
+//! Checks that a malformed worker reply or total is reported as an error, without a panic, a
+//! row or an endless wait.
 
 use cofit_core::sum::local_sums;
 use cofit_core::{Columns, DisclosureThresholds, Family, SecureSum};
 use cofit_regression::{
-    CrossProducts, DosageCounts, IterationBudget, NullStats, Partials, SiteModel, Task, Work,
-    Workers, fit_batch, fit_null,
+    BatchError, CrossProducts, DosageCounts, IterationBudget, NullStats, Partials, SiteModel, Task,
+    Work, Workers, fit_batch, fit_null,
 };
 use futures::FutureExt;
 
@@ -39,15 +39,19 @@ impl SecureSum for Lossy {
     }
 }
 
-/// Returns whether the batch finishes, and checks that the shortcuts make no difference to that.
-fn finishes(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
+/// Returns the batch's error, if any, and checks that the shortcuts make no difference to that.
+fn failure(reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> Option<BatchError> {
     let [fast, full_newton] =
-        [true, false].map(|shortcuts| finishes_with(shortcuts, reply, lost_words));
+        [true, false].map(|shortcuts| failure_with(shortcuts, reply, lost_words));
     assert_eq!(fast, full_newton);
     fast
 }
 
-fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words: usize) -> bool {
+fn failure_with(
+    shortcuts: bool,
+    reply: fn(&Work) -> Vec<Partials>,
+    lost_words: usize,
+) -> Option<BatchError> {
     let columns = Columns {
         family: Family::Linear,
         site_intercepts: false,
@@ -65,7 +69,8 @@ fn finishes_with(shortcuts: bool, reply: fn(&Work) -> Vec<Partials>, lost_words:
     let (sum, workers) = (&mut Lossy(lost_words), &mut Replying(reply));
     fit_batch(&model, &thresholds, &[0], IterationBudget::UntilConverged, sum, workers)
         .now_or_never()
-        .is_some()
+        .expect("the batch does not wait")
+        .err()
 }
 
 fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
@@ -90,12 +95,13 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
 
 #[test]
 fn only_sound_replies_and_totals_give_a_row() {
-    assert!(finishes(|work| reply(work, 1, 2.0), 0));
-    assert!(!finishes(|work| reply(work, 1, 2.0), 1));
-    assert!(!finishes(|work| reply(work, 2, 2.0), 0));
-    assert!(!finishes(|work| reply(work, 1, 1e9), 0));
-    assert!(!finishes(|work| reply(work, 1, f64::NAN), 0));
-    assert!(!finishes(|_| reply(&Work::Count, 1, 2.0), 0));
-    assert!(!finishes(|_| vec![Partials::Counts(Vec::new())], 0));
-    assert!(!finishes(|_| Vec::new(), 0));
+    use BatchError::{MalformedReply, MalformedTotal, SumOutOfRange};
+    assert_eq!(failure(|work| reply(work, 1, 2.0), 0), None);
+    assert_eq!(failure(|work| reply(work, 1, 2.0), 1), Some(MalformedTotal));
+    assert_eq!(failure(|work| reply(work, 2, 2.0), 0), Some(MalformedReply));
+    assert_eq!(failure(|work| reply(work, 1, 1e9), 0), Some(SumOutOfRange));
+    assert_eq!(failure(|work| reply(work, 1, f64::NAN), 0), Some(SumOutOfRange));
+    assert_eq!(failure(|_| reply(&Work::Count, 1, 2.0), 0), Some(MalformedReply));
+    assert_eq!(failure(|_| vec![Partials::Counts(Vec::new())], 0), Some(MalformedReply));
+    assert_eq!(failure(|_| Vec::new(), 0), Some(MalformedReply));
 }

@@ -172,7 +172,7 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
     };
     let budget =
         if chosen(3) { IterationBudget::FirstPass } else { IterationBudget::UntilConverged };
-    let rows = fit_batch(&model, rules, &VARIANTS, budget, sum, &mut worker).await;
+    let rows = fit_batch(&model, rules, &VARIANTS, budget, sum, &mut worker).await.ok()?;
     Some(SiteOutcome { eligibility, null_model, design, tasks: worker.done, rows })
 }
 

@@ -11,6 +11,9 @@ pub use local::{LocalSum, local_sums};
 
 /// Adds vectors across sites, so that every site learns the total and nothing else.
 ///
+/// An implementation must check each total, and never return one whose length differs from that of
+/// this site's vector.
+///
 /// # Cancel safety
 ///
 /// No method is cancel safe. A site that drops a round's future is out of step with the others, so

@@ -40,7 +40,9 @@ async fn record(cohort: &PooledCohort, store: &Store) -> (Design, Vec<Task>) {
     let mut recorder = TaskRecorder { store, design, tasks: Vec::new() };
     let rules = DisclosureThresholds { min_carriers: 0, ..DisclosureThresholds::default() };
     let variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
-    fit_batch(&model, &rules, &variants, IterationBudget::UntilConverged, sum, &mut recorder).await;
+    fit_batch(&model, &rules, &variants, IterationBudget::UntilConverged, sum, &mut recorder)
+        .await
+        .unwrap();
     recorder.tasks.truncate(30);
     (model.design().clone(), recorder.tasks)
 }

@@ -97,11 +97,13 @@ async fn scan_at(
     let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
     let mut rows =
         fit_batch(&model, rules, &variants, IterationBudget::FirstPass, &mut sum, &mut worker)
-            .await;
+            .await
+            .unwrap();
     variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
     rows.extend(
         fit_batch(&model, rules, &variants, IterationBudget::UntilConverged, &mut sum, &mut worker)
-            .await,
+            .await
+            .unwrap(),
     );
     rows.sort_by_key(|row| row.variant);
     let final_predictor = |(variant, point): (u32, NewtonPoint)| {

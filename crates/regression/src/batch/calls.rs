@@ -3,7 +3,7 @@
 
 use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex};
 
-use super::context::BatchContext;
+use super::context::{BatchContext, BatchError};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::{DosageCounts, GenotypeCoding, Partials, Work, Workers};
 
@@ -28,7 +28,7 @@ impl GenotypeColumn {
 pub(crate) async fn count(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     variants: &[VariantIndex],
-) -> Vec<DosageCounts> {
+) -> Result<Vec<DosageCounts>, BatchError> {
     let requests = variants.iter().map(|&variant| (variant, ())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
     context.ask(requests, |_| Work::Count, unpack).await
@@ -42,9 +42,9 @@ pub(crate) async fn filter_by_carriers(
     variants: &[VariantIndex],
     counts: Vec<DosageCounts>,
     rows: &mut Vec<Row>,
-) -> Vec<(VariantIndex, DosageCounts)> {
+) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
     let counted = |counts: &DosageCounts| i64::from(counts.counted_carriers(thresholds));
-    let carriers = context.add_words(counts.iter().map(counted).collect()).await;
+    let carriers = context.add_words(counts.iter().map(counted).collect()).await?;
     let mut passed = Vec::new();
     for ((&variant, counts), carriers) in variants.iter().zip(counts).zip(carriers) {
         if carriers >= i64::from(thresholds.min_carriers) {
@@ -53,19 +53,19 @@ pub(crate) async fn filter_by_carriers(
             rows.push(Row { variant, outcome: Outcome::Withheld });
         }
     }
-    passed
+    Ok(passed)
 }
 
 /// Pools each variant's number of calls and its mean dosage.
 pub(crate) async fn pool(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     passed: Vec<(VariantIndex, DosageCounts)>,
-) -> Vec<GenotypeColumn> {
+) -> Result<Vec<GenotypeColumn>, BatchError> {
     let samples = f64::from(context.model.null.sample_count());
     let layout = |_| FixedPointLayout::new([samples, 2.0 * samples], WordCount::One);
     let layouts: Vec<FixedPointLayout> = passed.iter().map(layout).collect();
     let mine = passed.iter().map(|(_, counts)| vec![f64::from(counts.called), counts.dosage]);
-    let totals = context.add(&layouts, mine.collect()).await;
+    let totals = context.add(&layouts, mine.collect()).await?;
     let from_halving = context.model.null.male_share.map_or(0.0, |_| 0.25 * samples.sqrt());
     let column = |(&(variant, _), totals): (&(VariantIndex, DosageCounts), Vec<f64>)| {
         let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
@@ -77,5 +77,5 @@ pub(crate) async fn pool(
             length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt() + from_halving * mean,
         }
     };
-    passed.iter().zip(totals).map(column).collect()
+    Ok(passed.iter().zip(totals).map(column).collect())
 }

@@ -6,7 +6,33 @@ use std::borrow::Borrow;
 use cofit_core::{CHUNK_VARIANTS, SecureSum, VariantIndex};
 
 use crate::fixed_point::FixedPointLayout;
-use crate::{Partials, SiteModel, Task, Work, Workers, stall};
+use crate::{Partials, SiteModel, Task, Work, Workers};
+
+/// The bits of one variant's counter in a range check. They can count 32,767 sites.
+const RANGE_COUNTER_BITS: usize = 15;
+/// The number of such counters in one word.
+const RANGE_COUNTERS_PER_WORD: usize = 4;
+
+/// The reason why this site cannot finish a batch. It has then uploaded nothing that depends on the
+/// faulty numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    /// A worker's reply has the wrong kind or length, or impossible counts.
+    #[error(
+        "a worker's reply does not answer its task: run the same release of cofit on the gateway \
+         and on every worker"
+    )]
+    MalformedReply,
+    /// One of this site's sums is not finite, or exceeds a bound that correct sums cannot exceed.
+    #[error(
+        "a worker's sums are not finite or exceed their proved bounds: check the workers' machines \
+         with `cofit doctor`, and the scan's columns for mistyped values"
+    )]
+    SumOutOfRange,
+    /// A total does not have the length of this site's upload.
+    #[error("a total has the wrong length: run the same release of cofit on every node")]
+    MalformedTotal,
+}
 
 /// The model, the secure sum and the workers that the stages of one batch share.
 pub(crate) struct BatchContext<'a, S, W> {
@@ -37,7 +63,7 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         requests: Vec<(VariantIndex, Request)>,
         work: fn(Vec<Request>) -> Work,
         answers: fn(Partials) -> Option<Vec<Answer>>,
-    ) -> Vec<Answer> {
+    ) -> Result<Vec<Answer>, BatchError> {
         self.run(tasks(requests, work), answers).await
     }
 
@@ -47,17 +73,17 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         &mut self,
         tasks: Vec<Task>,
         answers: fn(Partials) -> Option<Vec<Answer>>,
-    ) -> Vec<Answer> {
+    ) -> Result<Vec<Answer>, BatchError> {
         if tasks.is_empty() {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let replies = self.workers.run(tasks.clone()).await;
         let design = self.model.shape();
         let sound = |(reply, task): (&Partials, &Task)| reply.answers(task, design);
         if replies.len() != tasks.len() || !replies.iter().zip(&tasks).all(sound) {
-            return stall("a worker's reply does not answer its task").await;
+            return Err(BatchError::MalformedReply);
         }
-        replies.into_iter().filter_map(answers).flatten().collect()
+        Ok(replies.into_iter().filter_map(answers).flatten().collect())
     }
 
     /// Adds each variant's numbers across the sites in one round, and returns each variant's
@@ -66,26 +92,56 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         &mut self,
         layouts: &[impl Borrow<FixedPointLayout> + Sync],
         mine: Vec<Vec<f64>>,
-    ) -> Vec<Vec<f64>> {
+    ) -> Result<Vec<Vec<f64>>, BatchError> {
         let layouts: Vec<&FixedPointLayout> = layouts.iter().map(Borrow::borrow).collect();
         if !layouts.iter().zip(&mine).all(|(layout, numbers)| layout.holds(numbers)) {
-            return stall("a worker's sums exceed the bounds that correct sums cannot exceed")
-                .await;
+            return Err(BatchError::SumOutOfRange);
         }
         let mut words = Vec::with_capacity(layouts.iter().map(|layout| layout.words()).sum());
         layouts.iter().zip(mine).for_each(|(layout, mine)| layout.encode(&mine, &mut words));
-        let totals = self.add_words(words).await;
+        let totals = self.add_words(words).await?;
         let mut rest = &totals[..];
         let decode = |layout: &FixedPointLayout| {
             layout.decode(rest.split_off(..layout.words()).expect("the length was checked"))
         };
-        layouts.into_iter().map(decode).collect()
+        Ok(layouts.into_iter().map(decode).collect())
+    }
+
+    /// Is like [`Self::add`], for numbers that have no proved bound. An entry of `mine` is `None` if
+    /// this site's numbers for that variant are out of range.
+    ///
+    /// A first round counts such sites. If a variant has any, no site uploads its numbers, and its
+    /// result is `None`. A site must not send a placeholder instead, because the total would then be
+    /// a sum over the other sites alone.
+    pub(super) async fn add_if_in_range(
+        &mut self,
+        layouts: &[impl Borrow<FixedPointLayout> + Sync],
+        mine: Vec<Option<Vec<f64>>>,
+    ) -> Result<Vec<Option<Vec<f64>>>, BatchError> {
+        let shift = |index: usize| RANGE_COUNTER_BITS * (index % RANGE_COUNTERS_PER_WORD);
+        let mut counters = vec![0; mine.len().div_ceil(RANGE_COUNTERS_PER_WORD)];
+        for (index, numbers) in mine.iter().enumerate() {
+            counters[index / RANGE_COUNTERS_PER_WORD] |=
+                i64::from(numbers.is_none()) << shift(index);
+        }
+        let counters = self.add_words(counters).await?;
+        let is_in_range = |index: usize| {
+            let word = counters[index / RANGE_COUNTERS_PER_WORD];
+            (word >> shift(index)) & ((1 << RANGE_COUNTER_BITS) - 1) == 0
+        };
+        let (mut kept_layouts, mut kept) = (Vec::new(), Vec::new());
+        for (index, numbers) in mine.into_iter().enumerate().filter(|&(i, _)| is_in_range(i)) {
+            kept_layouts.push(layouts[index].borrow());
+            kept.push(numbers.ok_or(BatchError::SumOutOfRange)?);
+        }
+        let mut totals = self.add(&kept_layouts, kept).await?.into_iter();
+        Ok((0..layouts.len()).map(|i| if is_in_range(i) { totals.next() } else { None }).collect())
     }
 
     /// Adds `mine` across the sites. It takes no round if `mine` is empty.
-    pub(super) async fn add_words(&mut self, mine: Vec<i64>) -> Vec<i64> {
+    pub(super) async fn add_words(&mut self, mine: Vec<i64>) -> Result<Vec<i64>, BatchError> {
         let length = mine.len();
         let totals = if length == 0 { mine } else { self.sum.sum_i64(mine).await };
-        if totals.len() == length { totals } else { stall("a total has the wrong length").await }
+        if totals.len() == length { Ok(totals) } else { Err(BatchError::MalformedTotal) }
     }
 }

@@ -20,6 +20,7 @@ use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, V
 
 use self::calls::GenotypeColumn;
 use self::context::BatchContext;
+pub use self::context::BatchError;
 use self::newton::NewtonFit;
 use self::null_stats::BatchNullStats;
 use self::profile::Unfinished;
@@ -38,8 +39,11 @@ pub enum IterationBudget {
 /// Fits `variants`, which must be in ascending order, and returns their rows in that order.
 ///
 /// Every site calls this at once and gets the same rows. A variant's row does not depend on which
-/// other variants are in its batch. If a worker's reply or a total is malformed, the future logs an
-/// error and never completes.
+/// other variants are in its batch.
+///
+/// # Errors
+///
+/// Fails if a worker's reply or a total is malformed. The other sites then cannot finish either.
 ///
 /// # Cancel safety
 ///
@@ -51,39 +55,39 @@ pub async fn fit_batch(
     budget: IterationBudget,
     sum: &mut impl SecureSum,
     workers: &mut impl Workers,
-) -> Vec<Row> {
+) -> Result<Vec<Row>, BatchError> {
     let mut context = BatchContext { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
     let null_stats = if null.uses_sparse_shortcuts() {
-        Some(BatchNullStats::compute(&mut context, thresholds, variants).await)
+        Some(BatchNullStats::compute(&mut context, thresholds, variants).await?)
     } else {
         None
     };
     let counts = match &null_stats {
         Some(null_stats) => null_stats.counts(),
-        None => calls::count(&mut context, variants).await,
+        None => calls::count(&mut context, variants).await?,
     };
     let passed =
-        calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await;
-    let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await;
-    let mut called = calls::pool(&mut context, passed).await;
+        calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await?;
+    let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
+    let mut called = calls::pool(&mut context, passed).await?;
     if null.info && null.male_share.is_none() {
-        options::add_info(&mut context, &mut called).await;
+        options::add_info(&mut context, &mut called).await?;
     }
     let null_stats = null_stats.as_ref();
     match null.family {
-        Family::Linear => fit_linear(&mut context, called, null_stats, &mut rows).await,
+        Family::Linear => fit_linear(&mut context, called, null_stats, &mut rows).await?,
         Family::Logistic => {
             if null.firth != Firth::All {
-                fit_logistic(&mut context, called.clone(), null_stats, budget, &mut rows).await;
+                fit_logistic(&mut context, called.clone(), null_stats, budget, &mut rows).await?;
                 options::choose_for_firth(null.firth, &mut called, &mut rows);
             }
-            options::fit_by_firth(&mut context, called, budget, &mut rows).await;
+            options::fit_by_firth(&mut context, called, budget, &mut rows).await?;
         }
     }
     rows.sort_by_key(|row| row.variant);
-    rows
+    Ok(rows)
 }
 
 /// Fits the variants by ordinary least squares.
@@ -92,12 +96,13 @@ async fn fit_linear(
     columns: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
-) {
-    for one in projection::project(context, columns, null_stats, rows).await {
+) -> Result<(), BatchError> {
+    for one in projection::project(context, columns, null_stats, rows).await? {
         let (calls, estimate) = (one.column.calls, one.least_squares(&context.model.null));
         let outcome = estimate.map_or(Outcome::NoConvergence(calls), |e| Outcome::Fitted(calls, e));
         rows.push(Row { variant: one.column.variant, outcome });
     }
+    Ok(())
 }
 
 /// Fits the variants by maximum likelihood, and by Firth's method where that has no usable maximum.
@@ -107,16 +112,17 @@ async fn fit_logistic(
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
-) {
+) -> Result<(), BatchError> {
     let Unfinished { maybe_collinear, mut newton_fits } = match context.model.null.shortcuts {
-        true => profile::run(context, columns, null_stats, budget, rows).await,
+        true => profile::run(context, columns, null_stats, budget, rows).await?,
         false => Unfinished { maybe_collinear: columns, newton_fits: Vec::new() },
     };
     let (model, dimension) = (context.model, context.model.shape().columns + 1);
-    let projected = projection::project(context, maybe_collinear, None, rows).await;
+    let projected = projection::project(context, maybe_collinear, None, rows).await?;
     newton_fits.extend(
         projected.into_iter().map(|one| NewtonFit::new(model, one.column, vec![0.0; dimension])),
     );
     newton_fits.sort_by_key(|fit| fit.column.variant);
-    newton::run(context, newton_fits, budget, rows).await;
+    newton::run(context, newton_fits, budget, rows).await?;
+    Ok(())
 }

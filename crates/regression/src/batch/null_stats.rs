@@ -2,7 +2,7 @@
 
 use cofit_core::{DisclosureThresholds, SecureSum, VariantIndex};
 
-use super::context::BatchContext;
+use super::context::{BatchContext, BatchError};
 use crate::linalg::add_scaled;
 use crate::{CrossProducts, DosageCounts, NullStats, Partials, SiteModel, Work, Workers};
 
@@ -22,18 +22,18 @@ impl<'a> BatchNullStats<'a> {
         context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
         thresholds: &DisclosureThresholds,
         variants: &'a [VariantIndex],
-    ) -> Self {
+    ) -> Result<Self, BatchError> {
         let requests = variants
             .iter()
             .map(|&variant| (variant, thresholds.carriers_counted_per_site()))
             .collect();
         let unpack = |reply| if let Partials::NullStats(all) = reply { Some(all) } else { None };
-        Self {
+        Ok(Self {
             variants,
             all: context
                 .ask(requests, |enough| Work::NullStats { enough: enough[0] }, unpack)
-                .await,
-        }
+                .await?,
+        })
     }
 
     pub(super) fn counts(&self) -> Vec<DosageCounts> {

@@ -4,7 +4,7 @@
 use cofit_core::{DisclosureThresholds, Firth, Method, Outcome, Row, SecureSum, VariantIndex};
 
 use super::calls::{self, GenotypeColumn};
-use super::context::BatchContext;
+use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
 use super::{IterationBudget, newton, projection};
 use crate::fixed_point::{FixedPointLayout, WordCount};
@@ -20,23 +20,23 @@ pub(super) async fn filter_each_sex(
     thresholds: &DisclosureThresholds,
     mut passed: Vec<(VariantIndex, DosageCounts)>,
     rows: &mut Vec<Row>,
-) -> Vec<(VariantIndex, DosageCounts)> {
+) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
     if !context.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0) {
-        return passed;
+        return Ok(passed);
     }
     let variants: Vec<VariantIndex> = passed.iter().map(|&(variant, _)| variant).collect();
     let requests = variants.iter().map(|&variant| (variant, ())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
-    let males = context.ask(requests, |_| Work::CountMales, unpack).await;
+    let males = context.ask(requests, |_| Work::CountMales, unpack).await?;
     let females = passed.iter().zip(&males).map(|((_, all), males)| all.minus(males)).collect();
     let mut withheld = Vec::new();
     for counts in [males, females] {
-        calls::filter_by_carriers(context, thresholds, &variants, counts, &mut withheld).await;
+        calls::filter_by_carriers(context, thresholds, &variants, counts, &mut withheld).await?;
     }
     let failed =
         passed.extract_if(.., |(variant, _)| withheld.iter().any(|row| row.variant == *variant));
     rows.extend(failed.map(|(variant, _)| Row { variant, outcome: Outcome::Withheld }));
-    passed
+    Ok(passed)
 }
 
 /// Sets each variant's INFO: the variance of its dosages divided by 2p(1 - p), the variance of true
@@ -44,21 +44,22 @@ pub(super) async fn filter_each_sex(
 pub(super) async fn add_info(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: &mut [GenotypeColumn],
-) {
+) -> Result<(), BatchError> {
     let requests = columns.iter().map(|c| (c.variant, c.genotype.clone())).collect();
     let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
-    let products = context.ask(requests, Work::CrossProducts, unpack).await;
+    let products = context.ask(requests, Work::CrossProducts, unpack).await?;
     let layout = |column: &GenotypeColumn| {
         FixedPointLayout::new([column.length * column.length], WordCount::One)
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
     let squares =
-        context.add(&layouts, products.iter().map(|p| vec![p.with_itself]).collect()).await;
+        context.add(&layouts, products.iter().map(|p| vec![p.with_itself]).collect()).await?;
     for (GenotypeColumn { calls, .. }, squares) in columns.iter_mut().zip(squares) {
         let expected = 2.0 * calls.alt_frequency * (1.0 - calls.alt_frequency);
         calls.info =
             Some(squares[0] / (f64::from(calls.samples) * expected)).filter(|i| i.is_finite());
     }
+    Ok(())
 }
 
 /// Removes the rows whose p-value is low enough that the analysis wants Firth's fit instead, and
@@ -85,13 +86,14 @@ pub(super) async fn fit_by_firth(
     columns: Vec<GenotypeColumn>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
-) {
+) -> Result<(), BatchError> {
     let (model, dimension) = (context.model, context.model.shape().columns + 1);
-    let projected = projection::project(context, columns, None, rows).await;
+    let projected = projection::project(context, columns, None, rows).await?;
     let fit = |one: projection::Projected| {
         let mut fit = NewtonFit::new(model, one.column, vec![0.0; dimension]);
         fit.restart_penalised();
         fit
     };
-    newton::run(context, projected.into_iter().map(fit).collect(), budget, rows).await;
+    newton::run(context, projected.into_iter().map(fit).collect(), budget, rows).await?;
+    Ok(())
 }

@@ -6,7 +6,7 @@
 use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
 use super::calls::GenotypeColumn;
-use super::context::BatchContext;
+use super::context::{BatchContext, BatchError};
 use super::null_stats::BatchNullStats;
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
@@ -54,13 +54,13 @@ pub(crate) async fn project(
     columns: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
-) -> Vec<Projected> {
+) -> Result<Vec<Projected>, BatchError> {
     let null = &context.model.null;
     let mut collinear = |column: &GenotypeColumn| {
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
     let (mut accepted, mut inexact, mut originals) = (Vec::new(), Vec::new(), Vec::new());
-    for mut one in round(context, columns, null_stats, WordCount::One).await {
+    for mut one in round(context, columns, null_stats, WordCount::One).await? {
         if one.squares <= 1e-20 * f64::from(null.sample_count()) {
             collinear(&one.column);
         } else if one.is_exact_enough(null) {
@@ -75,7 +75,7 @@ pub(crate) async fn project(
         }
     }
     for (one, (variation, cancelled)) in
-        round(context, inexact, None, WordCount::Two).await.into_iter().zip(originals)
+        round(context, inexact, None, WordCount::Two).await?.into_iter().zip(originals)
     {
         if one.unexplained < MIN_INDEPENDENT_SHARE * variation {
             collinear(&one.column);
@@ -84,7 +84,7 @@ pub(crate) async fn project(
         }
     }
     accepted.sort_by_key(|one| one.column.variant);
-    accepted
+    Ok(accepted)
 }
 
 /// Returns this site's cross products. They come from `null_stats` where those are accurate enough,
@@ -93,7 +93,7 @@ async fn products(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: &[GenotypeColumn],
     null_stats: Option<&BatchNullStats<'_>>,
-) -> Vec<CrossProducts> {
+) -> Result<Vec<CrossProducts>, BatchError> {
     let model = context.model;
     let from_stats =
         |c: &GenotypeColumn| null_stats?.of(c.variant).centred_exactly(c.genotype.mean, model);
@@ -101,8 +101,8 @@ async fn products(
     let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
     let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();
     let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
-    let mut asked = context.ask(requests, Work::CrossProducts, unpack).await.into_iter();
-    known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect()
+    let mut asked = context.ask(requests, Work::CrossProducts, unpack).await?.into_iter();
+    Ok(known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect())
 }
 
 /// Pools the cross products in one round, and regresses each variant on the design.
@@ -111,9 +111,9 @@ async fn round(
     columns: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     word_count: WordCount,
-) -> Vec<Projected> {
+) -> Result<Vec<Projected>, BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
-    let products = products(context, &columns, null_stats).await;
+    let products = products(context, &columns, null_stats).await?;
     // The bounds follow from the Cauchy-Schwarz inequality. Centring a column within its site only
     // shortens it.
     let layout = |&GenotypeColumn { length, .. }: &GenotypeColumn| {
@@ -125,7 +125,7 @@ async fn round(
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
     let mine = products.iter().map(|products| contribution(model, products)).collect();
-    let totals = context.add(&layouts, mine).await;
+    let totals = context.add(&layouts, mine).await?;
 
     let mut projected = Vec::with_capacity(columns.len());
     for (((mut column, mine), layout), totals) in
@@ -166,7 +166,7 @@ async fn round(
             column,
         });
     }
-    projected
+    Ok(projected)
 }
 
 /// Returns the numbers that this site sends for one variant.

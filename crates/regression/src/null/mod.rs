@@ -18,7 +18,6 @@ use self::segments::ChromosomeOffset;
 pub use self::site_model::SiteModel;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 use crate::logistic::solve_intercept;
-use crate::stall;
 
 /// The fitted null model of a scan.
 ///
@@ -168,8 +167,6 @@ impl NullModel {
 
 /// Fits the null model to all sites' samples. Every site calls this at once, and gets the same
 /// result.
-///
-/// The future never completes if a total has the wrong length.
 ///
 /// # Errors
 ///
@@ -336,11 +333,12 @@ pub(crate) fn centre(values: &mut [f64]) {
     }
 }
 
-/// Adds `mine` across the sites in one round. It never returns if the total has the wrong length.
+/// Adds `mine` across the sites in one round.
 pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     let length = mine.len();
     let totals = sum.sum_f64(mine).await;
-    if totals.len() == length { totals } else { stall("a total has the wrong length").await }
+    assert_eq!(totals.len(), length, "a secure sum returns as many numbers as it was given");
+    totals
 }
 
 async fn add_matrices(sum: &mut impl SecureSum, mine: PackedTriangle) -> PackedTriangle {

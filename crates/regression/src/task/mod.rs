@@ -18,8 +18,8 @@ use crate::DesignShape;
 pub trait Workers: Send {
     /// Runs the tasks and returns one reply per task, in order.
     ///
-    /// Each reply must satisfy [`Partials::answers`]. If one does not, the site stops taking part
-    /// in the job.
+    /// Each reply must satisfy [`Partials::answers`]. If one does not, the batch fails with
+    /// [`BatchError::MalformedReply`](crate::BatchError::MalformedReply).
     fn run(&mut self, tasks: Vec<Task>) -> impl Future<Output = Vec<Partials>> + Send;
 }
 

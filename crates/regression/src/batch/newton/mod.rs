@@ -15,7 +15,7 @@ use cofit_core::{Firth, Row, SecureSum};
 pub(super) use self::fit::{NewtonFit, wald};
 use self::system::{LocalIntercept, NewtonSystem};
 use super::IterationBudget;
-use super::context::BatchContext;
+use super::context::{BatchContext, BatchError};
 use crate::Workers;
 use crate::fixed_point::FixedPointLayout;
 
@@ -33,7 +33,7 @@ pub(crate) async fn run(
     mut newton_fits: Vec<NewtonFit>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
-) {
+) -> Result<(), BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
     for round in 1.. {
         if budget == IterationBudget::FirstPass {
@@ -46,28 +46,31 @@ pub(crate) async fn run(
             break;
         }
         let requests = newton_fits.iter_mut().map(NewtonFit::request).collect();
-        let mut evaluations = remainder::evaluate(context, requests).await;
+        let mut evaluations = remainder::evaluate(context, requests).await?;
         newton_fits
             .iter_mut()
             .zip(&mut evaluations)
             .for_each(|(fit, one)| fit.choose_information(one));
         let layouts: Vec<FixedPointLayout> =
             newton_fits.iter().map(|fit| fit.layout(&model.null, site_count)).collect();
-        let (locals, mine): (Vec<LocalIntercept>, Vec<Vec<f64>>) = evaluations
+        let (locals, mine): (Vec<LocalIntercept>, Vec<Option<Vec<f64>>>) = evaluations
             .iter()
             .map(|evaluation| LocalIntercept::eliminate(model, evaluation))
             .unzip();
-        let totals = context.add(&layouts, mine).await;
+        let totals = context.add_if_in_range(&layouts, mine).await?;
 
         let mut pooled = locals.into_iter().zip(totals).zip(&layouts);
         newton_fits.retain_mut(|fit| {
             let ((local, totals), layout) = pooled.next().expect("one total per variant");
             let outcome = fit.advance(
                 &model.null,
-                NewtonSystem::from_totals(&model.null, local, totals, layout, site_count),
+                totals.and_then(|totals| {
+                    NewtonSystem::from_totals(&model.null, local, totals, layout, site_count)
+                }),
             );
             rows.extend(outcome.map(|outcome| Row { variant: fit.column.variant, outcome }));
             outcome.is_none()
         });
     }
+    Ok(())
 }

@@ -8,7 +8,7 @@
 use cofit_core::{SecureSum, VariantIndex};
 
 use super::approximation::{APPROXIMATE_SERIES_RADIUS, ApproximationPolicy};
-use crate::batch::context::BatchContext;
+use crate::batch::context::{BatchContext, BatchError};
 use crate::linalg::{add_scaled, dot};
 use crate::{Evaluation, NewtonPoint, Partials, SiteModel, Work, Workers};
 
@@ -39,7 +39,7 @@ enum EvaluationMode {
 pub(super) async fn evaluate(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     requests: Vec<EvaluationRequest<'_>>,
-) -> Vec<Evaluation> {
+) -> Result<Vec<Evaluation>, BatchError> {
     let modes: Vec<EvaluationMode> =
         requests.iter().map(|request| request.mode(context.model)).collect();
     let mut points = Vec::with_capacity(requests.len());
@@ -56,7 +56,7 @@ pub(super) async fn evaluate(
         );
     }
     let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
-    let mut answers = context.ask(points, Work::Evaluate, unpack).await.into_iter();
+    let mut answers = context.ask(points, Work::Evaluate, unpack).await?.into_iter();
     let mut answer = || answers.next().expect("the replies were checked");
     let combine = |(EvaluationRequest { point, corrections, .. }, mode): (
         EvaluationRequest,
@@ -75,7 +75,7 @@ pub(super) async fn evaluate(
         }
         sums
     };
-    requests.into_iter().zip(modes).map(combine).collect()
+    Ok(requests.into_iter().zip(modes).map(combine).collect())
 }
 
 impl EvaluationRequest<'_> {

@@ -22,8 +22,8 @@ fn score_start(null: &NullModel) -> usize {
 
 /// Returns a loss so high that no fit accepts it.
 ///
-/// The loss is the one sum that has no bound. A site whose own loss reaches the cap sends the cap,
-/// and zero for everything else.
+/// The loss is the one sum that has no bound. If any site's own loss reaches the cap, no site
+/// uploads its numbers for that point.
 fn loss_cap(null: &NullModel) -> f64 {
     2.0 * null.loss + 1e4
 }
@@ -75,24 +75,25 @@ pub(crate) enum LocalIntercept {
 
 impl LocalIntercept {
     /// Splits an evaluation into the part that stays at the site and the numbers that are sent.
-    pub(crate) fn eliminate(model: &SiteModel, evaluation: &Evaluation) -> (Self, Vec<f64>) {
+    /// There are no numbers if the point is so far from the maximum that they are out of range.
+    pub(crate) fn eliminate(
+        model: &SiteModel,
+        evaluation: &Evaluation,
+    ) -> (Self, Option<Vec<f64>>) {
         let Evaluation { loss, score, information } = evaluation;
         let null = &model.null;
         let shared = score.len() - null.local_columns();
-        let only_loss = |loss: f64| {
-            let mut numbers = vec![0.0; score_start(null) + shared * (shared + 3) / 2];
-            numbers[LOSS] = loss;
-            (if null.site_intercepts { Self::Uninformed } else { Self::Shared }, numbers)
-        };
+        let uninformed = if null.site_intercepts { Self::Uninformed } else { Self::Shared };
         let weight = information[(0, 0)];
         if model.sample_count() == 0 {
-            return only_loss(0.0);
+            // A sum over no samples is zero.
+            return (uninformed, Some(vec![0.0; score_start(null) + shared * (shared + 3) / 2]));
         } else if loss.is_nan() || *loss >= loss_cap(null) {
-            return only_loss(loss_cap(null));
+            return (uninformed, None);
         } else if !null.site_intercepts {
-            return (Self::Shared, [&[*loss], &score[..], information.packed()].concat());
+            return (Self::Shared, Some([&[*loss], &score[..], information.packed()].concat()));
         } else if weight < 1e-200 {
-            return only_loss(loss_cap(null));
+            return (uninformed, None);
         }
         let means: Vec<f64> = (1..=shared).map(|j| information[(j, 0)] / weight).collect();
         // Only a small decrement affects a decision, so it is capped at 1.
@@ -101,7 +102,10 @@ impl LocalIntercept {
         let within =
             |i: usize, j: usize| information[(i + 1, j + 1)] - weight * means[i] * means[j];
         numbers.extend(PackedTriangle::from_fn(shared, within).packed());
-        (Self::Eliminated { score: score[0], information: weight, weighted_means: means }, numbers)
+        (
+            Self::Eliminated { score: score[0], information: weight, weighted_means: means },
+            Some(numbers),
+        )
     }
 }
 
@@ -126,8 +130,7 @@ pub(crate) struct NewtonSystem {
 }
 
 impl NewtonSystem {
-    /// Builds the system, or returns `None` if the loss reached its cap or the information is
-    /// singular.
+    /// Builds the system, or returns `None` if the information is singular.
     pub(crate) fn from_totals(
         null: &NullModel,
         local: LocalIntercept,
@@ -152,7 +155,7 @@ impl NewtonSystem {
         let from_score: f64 = (0..shared).map(|j| error(j) * deviations[j]).sum();
         let diagonal = |j: usize| error(shared + j * (j + 3) / 2).sqrt() * deviations[j];
         let from_information: f64 = (0..shared).map(diagonal).sum();
-        (totals[LOSS] < 0.99 * loss_cap(null)).then(|| Self {
+        Some(Self {
             local,
             loss: totals[LOSS],
             log_determinant: 2.0 * pivots + totals.get(LOCAL_LOG_INFORMATION).unwrap_or(&0.0),

@@ -7,7 +7,7 @@ use cofit_core::SecureSum;
 
 use super::fit::{NullProjection, ProfileFit};
 use crate::batch::calls::GenotypeColumn;
-use crate::batch::context::BatchContext;
+use crate::batch::context::{BatchContext, BatchError};
 use crate::batch::null_stats::BatchNullStats;
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
@@ -33,7 +33,7 @@ pub(super) async fn run(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
-) -> (Vec<ProfileFit>, Vec<GenotypeColumn>) {
+) -> Result<(Vec<ProfileFit>, Vec<GenotypeColumn>), BatchError> {
     let model = context.model;
     let (local, samples) = (model.null.local_columns(), f64::from(model.null.sample_count()));
     // The bounds follow from the Cauchy-Schwarz inequality, since a weight is at most 1/4 and a
@@ -47,14 +47,14 @@ pub(super) async fn run(
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
     let (mut site_means, mut mine) = (Vec::new(), Vec::new());
-    for (products, third_moment) in sums(context, &columns, null_stats).await {
+    for (products, third_moment) in sums(context, &columns, null_stats).await? {
         let CrossProducts { with_columns, with_outcome, with_itself } = products;
         let mean = with_columns[0] * model.local_intercept_scale() * model.local_intercept_scale();
         let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, third_moment];
         mine.push([&head, &with_columns[local..]].concat());
         site_means.push(mean);
     }
-    let totals = context.add(&layouts, mine).await;
+    let totals = context.add(&layouts, mine).await?;
 
     let (mut fits, mut maybe_collinear) = (Vec::new(), Vec::new());
     for ((column, totals), site_mean) in columns.into_iter().zip(totals).zip(site_means) {
@@ -63,7 +63,7 @@ pub(super) async fn run(
             None => maybe_collinear.push(column),
         }
     }
-    (fits, maybe_collinear)
+    Ok((fits, maybe_collinear))
 }
 
 /// Returns this site's cross products and third moment for each variant. Without `null_stats`, it
@@ -72,13 +72,13 @@ async fn sums(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: &[GenotypeColumn],
     null_stats: Option<&BatchNullStats<'_>>,
-) -> Vec<(CrossProducts, f64)> {
+) -> Result<Vec<(CrossProducts, f64)>, BatchError> {
     if let Some(null_stats) = null_stats {
         let from_stats = |column: &GenotypeColumn| {
             let stats = null_stats.of(column.variant);
             (stats.centred(column.genotype.mean, context.model), stats.third_moment)
         };
-        return columns.iter().map(from_stats).collect();
+        return Ok(columns.iter().map(from_stats).collect());
     }
     let request = |GenotypeColumn { variant, genotype, .. }: &GenotypeColumn| {
         let genotype = genotype.clone();
@@ -95,7 +95,7 @@ async fn sums(
     };
     let unpack = |reply| if let Partials::Derivatives(all) = reply { Some(all) } else { None };
     let all_derivatives =
-        context.ask(columns.iter().map(request).collect(), Work::DerivativesAt, unpack).await;
+        context.ask(columns.iter().map(request).collect(), Work::DerivativesAt, unpack).await?;
     let sums = |Derivatives {
                     score,
                     information: [with_itself, third_moment, ..],
@@ -107,7 +107,7 @@ async fn sums(
             third_moment,
         )
     };
-    all_derivatives.into_iter().map(sums).collect()
+    Ok(all_derivatives.into_iter().map(sums).collect())
 }
 
 /// Returns a variant's regression on the design, or `None` if the variant may be collinear.

@@ -22,7 +22,7 @@ use self::fit::{ProfileFit, StepResult};
 use self::pooled::{DerivativesLayout, ExpansionPoint, Precision};
 use super::IterationBudget;
 use super::calls::GenotypeColumn;
-use super::context::{BatchContext, tasks};
+use super::context::{BatchContext, BatchError, tasks};
 use super::newton::NewtonFit;
 use super::null_stats::BatchNullStats;
 use crate::{Derivatives, Partials, Work, Workers};
@@ -47,27 +47,27 @@ pub(crate) async fn run(
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
-) -> Unfinished {
+) -> Result<Unfinished, BatchError> {
     let model = context.model;
-    let (fits, maybe_collinear) = first_round::run(context, columns, null_stats).await;
+    let (fits, maybe_collinear) = first_round::run(context, columns, null_stats).await?;
     let (in_range, mut fallbacks): (Vec<_>, Vec<_>) =
         fits.into_iter().partition(ProfileFit::is_in_range);
     let (mut common, mut active): (Vec<_>, Vec<_>) =
         in_range.into_iter().partition(|fit| fit.suits_null_expansion(&model.null));
     common.iter_mut().for_each(ProfileFit::trim);
     active.iter_mut().for_each(|fit| fit.warm_start(model));
-    active = round(context, Precision::Coarse, common, active, rows, &mut fallbacks).await;
+    active = round(context, Precision::Coarse, common, active, rows, &mut fallbacks).await?;
     for _ in 1..MAX_PROFILE_ROUNDS {
-        active = round(context, Precision::Fine, Vec::new(), active, rows, &mut fallbacks).await;
+        active = round(context, Precision::Fine, Vec::new(), active, rows, &mut fallbacks).await?;
     }
     // Most fallbacks end in Firth's fit, which takes many rounds, so a first pass leaves them out.
     if budget == IterationBudget::UntilConverged {
         active.append(&mut fallbacks);
     }
-    Unfinished {
+    Ok(Unfinished {
         maybe_collinear,
         newton_fits: active.into_iter().map(|one| one.into_newton_fit(model)).collect(),
-    }
+    })
 }
 
 /// Runs one round, and returns the fits that need another, in the order of their variants.
@@ -81,9 +81,9 @@ async fn round(
     at_point: Vec<ProfileFit>,
     rows: &mut Vec<Row>,
     fallbacks: &mut Vec<ProfileFit>,
-) -> Vec<ProfileFit> {
+) -> Result<Vec<ProfileFit>, BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
-    let all_derivatives = ask(context, &at_null, &at_point).await;
+    let all_derivatives = ask(context, &at_null, &at_point).await?;
     let [null_layout, point_layout] = [ExpansionPoint::Null, ExpansionPoint::Current]
         .map(|kind| DerivativesLayout::new(model, kind, precision, site_count));
     let all: Vec<_> =
@@ -91,10 +91,12 @@ async fn round(
     let fixed_points: Vec<_> = all.iter().map(|(layout, _)| &layout.fixed_point).collect();
     let mine = zip(&all, &all_derivatives)
         .map(|((layout, one), derivatives)| layout.numbers(derivatives, one.scale));
-    let totals = context.add(&fixed_points, mine.collect()).await;
+    let totals = context.add_if_in_range(&fixed_points, mine.collect()).await?;
     let mut active = Vec::new();
     for (((layout, mut fit), derivatives), totals) in zip(all, all_derivatives).zip(totals) {
-        let pooled = layout.pool(&totals, &derivatives, fit.scale, &fit.cross_information);
+        let pooled = totals.and_then(|totals| {
+            layout.pool(&totals, &derivatives, fit.scale, &fit.cross_information)
+        });
         match pooled.map_or(StepResult::FallBack, |pooled| fit.advance(model, &pooled)) {
             StepResult::Converged(estimate) => {
                 let GenotypeColumn { variant, calls, .. } = fit.column;
@@ -105,7 +107,7 @@ async fn round(
         }
     }
     active.sort_by_key(|fit| fit.column.variant);
-    active
+    Ok(active)
 }
 
 /// Returns this site's derivatives for the fits `at_null`, followed by those for the fits
@@ -114,7 +116,7 @@ async fn ask(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     at_null: &[ProfileFit],
     at_point: &[ProfileFit],
-) -> Vec<Derivatives> {
+) -> Result<Vec<Derivatives>, BatchError> {
     let genotypes = at_null.iter().map(|one| (one.column.variant, one.residualised.clone()));
     let mut all = tasks(genotypes.collect(), Work::DerivativesAtNull);
     let points =

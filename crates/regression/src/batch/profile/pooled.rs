@@ -29,9 +29,8 @@ pub(super) enum Precision {
 
 /// The bound on each number that a site sends, after scaling has brought it near 1.
 ///
-/// A site with a larger number sends this value as its remainder bound, and zero for the rest. That
-/// keeps every sum in range, and makes the variant fall back to Newton-Raphson. Tuned: a larger
-/// value would cost precision, and a smaller one more fallbacks.
+/// If any site has a larger number, no site uploads the variant's numbers, and it falls back to
+/// Newton-Raphson. Tuned: a larger value would cost precision, and a smaller one more fallbacks.
 const MAX_SCALED_SUM: f64 = 32.0;
 
 // These are the indices of the three vectors.
@@ -123,15 +122,14 @@ impl<'a> DerivativesLayout<'a> {
         .map(|vector| factor * vector.first().unwrap_or(&0.0))
     }
 
-    /// Returns the numbers that this site sends. `scale` is the variant's information at the null
-    /// fit.
-    pub(super) fn numbers(&self, derivatives: &Derivatives, scale: f64) -> Vec<f64> {
+    /// Returns the numbers that this site sends, or `None` if they are out of range. `scale` is
+    /// the variant's information at the null fit.
+    pub(super) fn numbers(&self, derivatives: &Derivatives, scale: f64) -> Option<Vec<f64>> {
         let (local, rank) = (self.local(derivatives, scale), f64::from(self.model.null.rank()));
         let [information, second, third, fourth] = derivatives.information.map(|sum| sum / scale);
         let mut numbers = Vec::with_capacity(self.fixed_point.numbers());
         numbers.extend([derivatives.score / scale, information]);
         numbers.extend(self.local_pairs.iter().map(|&(a, b)| local[a] * local[b]));
-        let remainder_at = numbers.len();
         numbers.extend([derivatives.remainder_bound / scale, second, third]);
         numbers.extend(match self.expansion_point {
             ExpansionPoint::Null => [fourth, 0.0],
@@ -150,15 +148,10 @@ impl<'a> DerivativesLayout<'a> {
             numbers
                 .extend(vector[self.model.null.local_columns()..].iter().map(|part| factor * part));
         }
-        if !numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM) {
-            numbers.fill(0.0);
-            numbers[remainder_at] = MAX_SCALED_SUM;
-        }
-        numbers
+        numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM).then_some(numbers)
     }
 
-    /// Combines the `totals` with this site's own derivatives, or returns `None` if some site's
-    /// numbers were out of range.
+    /// Combines the `totals` with this site's own derivatives.
     ///
     /// At the null fit the cross information is not sent, and `known` supplies it.
     pub(super) fn pool(
@@ -191,7 +184,7 @@ impl<'a> DerivativesLayout<'a> {
         }
         let rounded_up = |sum: f64| f64::from(null.rank()) * (sum + self.noise);
         let is_at_null = self.expansion_point == ExpansionPoint::Null;
-        (remainder_bound < 0.99 * MAX_SCALED_SUM).then(|| PooledDerivatives {
+        Some(PooledDerivatives {
             expansion_point: self.expansion_point,
             score: leading[0],
             information: [leading[1], second, third, if is_at_null { a } else { 0.0 }],

@@ -71,7 +71,8 @@ pub(super) async fn fit(
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
         let (rules, mut workers) = (&site.charter().rules, session.workers(&shared));
-        rows.extend(fit_batch(&shared.model, rules, &part, budget, sum, &mut workers).await);
+        let fitted = fit_batch(&shared.model, rules, &part, budget, sum, &mut workers).await;
+        rows.extend(fitted.map_err(|error| error.to_string())?);
     }
     session.finish();
     rows.sort_by_key(|row| row.variant);
