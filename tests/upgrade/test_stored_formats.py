@@ -65,16 +65,21 @@ def test_exports_are_unchanged_and_verify(cluster, release, scans):
         check_stopped_scans(cluster, release, scans)
 
 
-def test_unfinished_and_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
+def test_unfinished_scans_stop_with_their_rows_and_say_to_submit_again(cluster, release, scans):
+    with cluster:
+        for name in ("in_flight", "reduced", "incomplete"):
+            scan_id = scans["in_flight"] if name == "in_flight" else scans["stopped"][name]["id"]
+            if name != "in_flight":
+                cluster.run("scan", "resume", scan_id)
+            cluster.wait(scan_id, check=False)
+            status = cluster.scan_status(scan_id)
+            assert status["state"] == "incomplete" and "submit it again" in status["reason"], name
+        check_stopped_scans(cluster, release, scans)
+
+
+def test_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
     before = store_files(cluster)
     with cluster:
-        check_finishes(cluster, release, "in_flight", scans["in_flight"])
-        for name in ("reduced", "incomplete"):
-            scan_id = scans["stopped"][name]["id"]
-            cluster.run("scan", "resume", scan_id)
-            rows = check_finishes(cluster, release, name, scan_id).splitlines()
-            old_rows = expected_export(release, name).splitlines()
-            assert {row for row in old_rows if b"\tREFUSED\t" not in row} <= set(rows)
         check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))
     assert before.items() <= store_files(cluster).items()
 

@@ -71,7 +71,7 @@ pub enum Error {
     #[error("{0}")]
     Rejected(String),
     /// The request needs a freeze, and the consortium has not made one.
-    #[error("the consortium has no freeze yet; run `cofit freeze`")]
+    #[error("the consortium has made no freeze with this release of cofit; run `cofit freeze`")]
     NoFreeze,
     /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]

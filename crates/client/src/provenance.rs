@@ -20,7 +20,7 @@ pub(crate) fn provenance(charter: &Charter, snapshot: &Snapshot) -> Provenance {
     ];
     let fields = fields.into_iter().chain(request.analysis.options());
     Provenance {
-        scan: request.id().0,
+        scan: snapshot.request.id().0,
         fields: fields.map(|(name, value)| (name.into(), value)).collect(),
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
-use cofit_protocol::{Batch, Certified, Charter, Freeze, Plan, ScanId, Signable, Verdict, keys};
+use cofit_protocol::{Batch, Certified, Charter, Freeze, FreezeOutline, Plan, ScanId, keys};
 use cofit_report::{Results, SiteSetId};
 use rayon::prelude::*;
 
@@ -64,7 +64,7 @@ pub struct CheckedBatch {
 /// Returns [`Error::Untrusted`] if the request does not have this id.
 pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<Snapshot, Error> {
     let snapshot = *ask!(source, Request::Snapshot(id.clone()), Snapshot);
-    if snapshot.request.body.id() != *id {
+    if snapshot.request.id() != *id {
         return Err(untrusted("it describes another scan"));
     }
     Ok(snapshot)
@@ -75,13 +75,16 @@ pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<S
 /// # Errors
 ///
 /// Returns [`Error::Untrusted`] if its digest or signatures are wrong.
-pub async fn freeze(source: &mut impl CoordinatorApi, digest: Digest) -> Result<Freeze, Error> {
+pub async fn freeze(
+    source: &mut impl CoordinatorApi,
+    digest: Digest,
+) -> Result<FreezeOutline, Error> {
     let certified =
         Certified::<Freeze>::from_bytes(&document(source, keys::freeze(&digest)).await?)?;
     if certified.digest() != digest {
         return Err(untrusted("it sent a freeze with another digest"));
     }
-    Ok(certified.verify(source.charter())?)
+    Ok(certified.verify_outline(source.charter())?)
 }
 
 /// The largest compressed variant list that is fetched. A limit is needed because a freeze request
@@ -98,16 +101,16 @@ pub async fn frozen(
     source: &mut impl CoordinatorApi,
     digest: Digest,
 ) -> Result<FrozenVariants, Error> {
-    let Freeze { request, model, .. } = freeze(source, digest).await?;
+    let FreezeOutline { list: list_digest, parts, model, .. } = freeze(source, digest).await?;
     let mut bytes = Vec::new();
-    for part in &request.parts {
+    for part in &parts {
         bytes.extend(document(source, keys::list_part(part)).await?);
         if bytes.len() > MAX_LIST_BYTES {
             return Err(untrusted("the variant list is larger than any real one"));
         }
     }
     let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
-    if list.digest() != request.list {
+    if list.digest() != list_digest {
         return Err(untrusted("the variant list is not the freeze's"));
     }
     Ok(FrozenVariants { digest, list: Arc::new(list), model })
@@ -187,7 +190,11 @@ impl ScanReader {
         source: &mut impl CoordinatorApi,
     ) -> Result<Vec<CheckedBatch>, Error> {
         let (request, after, upto) = (&self.snapshot.request.body, self.after, self.snapshot.upto);
-        let page = ask!(source, Request::Batches { scan: request.id(), after, upto }, Batches);
+        let page = ask!(
+            source,
+            Request::Batches { scan: self.snapshot.request.id(), after, upto },
+            Batches
+        );
         let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
         let last = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
         let charter = source.charter();
@@ -240,23 +247,21 @@ impl ScanReader {
     ) -> Result<(), Error> {
         let request = &self.snapshot.request.body;
         while let Some(sites) = self.snapshot.site_sets.get(self.planned) {
-            let bytes = document(source, keys::plan(&request.id(), sites)).await?;
+            let bytes = document(source, keys::plan(&self.snapshot.request.id(), sites)).await?;
             let certified = Certified::<Plan>::from_bytes(&bytes)?;
-            let plan = certified.verify(source.charter())?;
-            if plan.scan != request.digest() || !request.may_run_on(&plan.sites) {
+            let plan = certified.verify_outline(source.charter())?;
+            if plan.scan != self.snapshot.request.digest() || !request.may_run_on(&plan.sites) {
                 return Err(untrusted("a plan belongs to another scan"));
             }
             source.charter().check_site_set(&plan.sites).map_err(untrusted)?;
-            if let Verdict::Admitted(admitted) = plan.verdict {
+            if let Some(cohort) = plan.cohort {
                 let fields = &mut results.provenance.fields;
                 if self.plans.is_empty() {
-                    let family = format!("{:?}", admitted.model.family()).to_lowercase();
+                    let family = format!("{:?}", cohort.family()).to_lowercase();
                     fields.push(("model".into(), family));
                 }
-                fields
-                    .extend(admitted.notices().into_iter().map(|notice| ("notice".into(), notice)));
-                let cohort =
-                    results.add_site_set(admitted.contributing, admitted.null_model.sample_count());
+                fields.extend(plan.notices.into_iter().map(|notice| ("notice".into(), notice)));
+                let cohort = results.add_site_set(cohort.contributing, cohort.people);
                 self.plans.insert(certified.digest(), (plan.sites, cohort));
             }
             self.planned += 1;

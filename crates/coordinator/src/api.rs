@@ -185,7 +185,7 @@ impl RequestHandler<'_> {
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
         let Coordinator { view, charter, .. } = self.coordinator;
-        let (request, id) = (&signed.body, signed.body.id());
+        let (request, id) = (&signed.body, signed.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
         request.analysis.check_size().map_err(rejected)?;
         if view.scan(&id).is_none() {
@@ -267,7 +267,7 @@ impl RequestHandler<'_> {
         };
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
-        let mut note = ProgressStats::from_bytes(&progress.note);
+        let mut note = ProgressStats::from_note(&progress.note)?;
         bytes_up.append(&mut note.bytes_up);
         let declined = scan.declined.filter(|declined| progress.published <= declined.published);
         let is_progressing = state == ScanState::Running

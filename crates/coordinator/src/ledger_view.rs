@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
@@ -36,6 +37,8 @@ pub(crate) enum LedgerEvent {
     Controlled(ScanId, ScanControl),
     /// A site declined one of a scan's jobs.
     Declined(ScanId, SiteDeclined),
+    /// The sites made a freeze with a release whose freezes admit no new scans.
+    FrozenByEarlierRelease,
 }
 
 /// Records that a site declined a scan's job. The site is asked again until the scan's site
@@ -66,7 +69,7 @@ impl LedgerEvent {
     /// Encodes the event for the ledger. An event with a key is stored once, however often it is
     /// appended.
     pub(crate) fn entry(&self, key: Option<String>) -> Entry {
-        Entry::Event { key, body: postcard::to_stdvec(self).expect("our own events serialise") }
+        Entry::Event { key, body: self.to_stored() }
     }
 }
 
@@ -215,12 +218,8 @@ impl LedgerView {
             for (sequence, body) in
                 self.ledger.events(known.sequence, confirmed.head.sequence).await?
             {
-                let unreadable = |_| {
-                    LedgerError::Corrupt(format!(
-                        "entry {sequence} cannot be decoded; a newer release of cofit may have written it"
-                    ))
-                };
-                events.push((sequence, postcard::from_bytes(&body).map_err(unreadable)?));
+                let unreadable = |error| LedgerError::Corrupt(format!("entry {sequence}: {error}"));
+                events.push((sequence, LedgerEvent::from_stored(&body).map_err(unreadable)?));
             }
             self.registry.send_if_modified(|registry| {
                 let is_changed = !events.is_empty();
@@ -290,9 +289,10 @@ impl ScanRegistry {
     fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &Charter) {
         match event {
             LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
+            LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {
-                    id: request.body.id(),
+                    id: request.id(),
                     analyst: request.analyst(charter).unwrap_or("(revoked)").to_owned(),
                     request: request.into(),
                     submitted: sequence,

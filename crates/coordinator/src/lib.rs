@@ -38,6 +38,7 @@ mod lease;
 mod ledger_view;
 mod scan;
 mod sites;
+mod stored_event;
 mod supervisor;
 mod witness;
 

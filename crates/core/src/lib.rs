@@ -25,6 +25,7 @@ pub mod decode;
 pub mod defence;
 mod digest;
 pub mod durable;
+pub mod format;
 mod ids;
 mod ledger_position;
 mod lines;
@@ -53,5 +54,6 @@ pub const CHUNK_VARIANTS: u32 = 128;
 
 /// The version of the wire protocol, which two nodes must share to talk to each other.
 ///
-/// Raise it with any change to a message, a record, or the arithmetic that sites share.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// Raise it with any change to a message, a record, or the arithmetic that sites share. What is
+/// stored has a version of its own, which is [`format::Stored::FORMAT`].
+pub const PROTOCOL_VERSION: u32 = 3;

@@ -45,6 +45,8 @@ pub struct Estimate {
     pub beta: f64,
     /// The standard error of `beta`.
     pub se: f64,
+    /// The test statistic. In a Wald test, it is the square of `beta / se`.
+    pub chisq: f64,
     /// The p-value, as -log10 p.
     pub log10p: f64,
     /// How the estimate was obtained.

@@ -31,7 +31,9 @@
 
 pub mod analyst;
 mod charter;
+pub mod format1;
 mod health;
+mod outline;
 mod records;
 mod request;
 mod signed;
@@ -39,6 +41,7 @@ pub mod site;
 
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use health::HealthReport;
+pub use outline::{Cohort, FreezeOutline, PlanOutline};
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};

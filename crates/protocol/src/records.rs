@@ -3,7 +3,8 @@
 
 use std::fmt;
 
-use cofit_core::{Analysis, Digest, Row, SiteSet, VariantIndex};
+use cofit_core::format::{FormatError, Stored};
+use cofit_core::{Analysis, Digest, LedgerPosition, Row, SiteSet, VariantIndex};
 use cofit_disclosure::{
     Admission, GenotypeFingerprint, GenotypeFingerprints, VariantEligibility, Withdrawals,
 };
@@ -11,7 +12,7 @@ use cofit_phenotypes::ResolvedModel;
 use cofit_regression::NullModel;
 use serde::{Deserialize, Serialize};
 
-use crate::{FreezeRequest, JobRecord, Signable};
+use crate::{FreezeRequest, JobRecord, Signable, format1};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
@@ -171,7 +172,26 @@ record!(Freeze, "cofit freeze");
 record!(Plan, "cofit plan");
 record!(Batch, "cofit batch");
 
-impl Signable for cofit_core::LedgerPosition {
+impl Stored for Freeze {
+    const NAME: &'static str = "a freeze";
+    const FORMAT: u8 = 2;
+}
+
+impl Stored for Plan {
+    const NAME: &'static str = "a scan's plan";
+    const FORMAT: u8 = 2;
+}
+
+impl Stored for Batch {
+    const NAME: &'static str = "a batch of rows";
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        format1::batch(body)
+    }
+}
+
+impl Signable for LedgerPosition {
     const DOMAIN: &'static str = "cofit ledger position";
 }
 

@@ -7,10 +7,11 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::Signable;
+use crate::{Signable, Signed, format1};
 
 /// Asks the sites to fix a variant list and their current genotypes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,11 @@ pub struct FreezeRequest {
     pub list: Digest,
     /// The digests of the list's parts, in order. The ledger stores each part as a document.
     pub parts: Vec<Digest>,
+}
+
+impl Stored for FreezeRequest {
+    const NAME: &'static str = "a freeze request";
+    const FORMAT: u8 = 2;
 }
 
 impl Signable for FreezeRequest {
@@ -48,14 +54,31 @@ pub struct ScanRequest {
     pub dry_run: bool,
 }
 
+impl Stored for ScanRequest {
+    const NAME: &'static str = "a scan request";
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        format1::scan_request(body)
+    }
+}
+
+impl Signed<ScanRequest> {
+    /// Returns the id of the scan, whichever release its request was signed with.
+    pub fn id(&self) -> ScanId {
+        ScanId::of(self.digest())
+    }
+}
+
 impl Signable for ScanRequest {
     const DOMAIN: &'static str = "cofit scan request";
 }
 
 impl ScanRequest {
-    /// Returns the scan's id, which is the start of the request's digest.
+    /// Returns the id that the scan gets if this release signs the request. For a request from the
+    /// ledger, use [`Signed::id`].
     pub fn id(&self) -> ScanId {
-        ScanId(format!("{:.*}", ScanId::DIGITS, self.digest()))
+        ScanId::of(self.digest())
     }
 
     /// Returns roughly how much memory the request takes.
@@ -92,6 +115,10 @@ pub struct ScanId(pub String);
 impl ScanId {
     /// The number of hexadecimal digits in an id.
     pub const DIGITS: usize = 12;
+
+    fn of(request: Digest) -> Self {
+        Self(format!("{request:.*}", Self::DIGITS))
+    }
 }
 
 impl fmt::Display for ScanId {
@@ -102,7 +129,7 @@ impl fmt::Display for ScanId {
 
 /// A subset of a freeze's variants, stored as ascending ranges with gaps between them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Selection(Vec<Range<VariantIndex>>);
+pub struct Selection(pub(crate) Vec<Range<VariantIndex>>);
 
 impl Selection {
     /// Selects every variant of a list of this length.

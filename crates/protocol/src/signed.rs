@@ -2,29 +2,34 @@
 
 use std::marker::PhantomData;
 
-use cofit_core::decode::decode_within;
 use cofit_core::defence::Defence;
+use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Digest, SiteSet};
 use cofit_masking::{Identity, PublicKey, Signature};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::Charter;
 
-/// The most memory that a decoded record may take, which equals a link's default frame limit.
-///
-/// Valid signatures do not make a record safe to decode, because a single site can sign anything.
-const MAX_RECORD_BYTES: usize = 256 << 20;
-
 /// A value that can be signed.
-pub trait Signable: Serialize + DeserializeOwned {
+pub trait Signable: Stored {
     /// The hash domain of this type, which keeps a signature on it from being valid for any other
     /// type.
     const DOMAIN: &'static str;
 
     /// Returns the hash that a signature on this value covers.
     fn digest(&self) -> Digest {
-        Digest::of(Self::DOMAIN, self)
+        let bytes = postcard::to_stdvec(self).expect("our own types serialise");
+        Self::digest_of(Self::FORMAT, &bytes)
+    }
+
+    /// Returns the hash that a signature covers, for a value that is encoded in `format`. Each
+    /// format has its own domain, so that signed bytes cannot be passed off as another format's.
+    fn digest_of(format: u8, body: &[u8]) -> Digest {
+        match format {
+            1 => Digest::of_bytes(Self::DOMAIN, body),
+            _ => Digest::of_bytes(&format!("{}, format {format}", Self::DOMAIN), body),
+        }
     }
 }
 
@@ -37,9 +42,9 @@ pub trait JobRecord: Signable {
 /// The reason why a signed request or record was not accepted.
 #[derive(Debug, thiserror::Error)]
 pub enum VerificationError {
-    /// The bytes cannot be decoded, or would take too much memory.
-    #[error("a signed record cannot be decoded")]
-    Malformed,
+    /// The bytes cannot be decoded, or are in a format that this release does not read.
+    #[error(transparent)]
+    Format(#[from] FormatError),
     /// A signature is not valid for any site that could be in its place.
     #[error(
         "a record was altered, or the signature at site index {site_index} is of no site in the charter"
@@ -65,16 +70,47 @@ pub struct Signed<T> {
     pub signer: PublicKey,
     /// The signature on the value's digest.
     pub signature: Signature,
+    /// The format and the bytes that were signed, if `body` was converted from an earlier format.
+    original: Option<(u8, ByteBuf)>,
 }
 
 impl<T: Signable> Signed<T> {
     /// Signs `body` as `identity`.
     pub fn new(body: T, identity: &Identity) -> Self {
-        Self { signature: identity.sign(&body.digest()), signer: identity.public(), body }
+        let (signature, signer) = (identity.sign(&body.digest()), identity.public());
+        Self { body, signer, signature, original: None }
+    }
+
+    /// Converts a value that was signed in an earlier format, and keeps the bytes that were signed.
+    pub(crate) fn from_earlier_bytes(
+        format: u8,
+        bytes: Vec<u8>,
+        signer: PublicKey,
+        signature: Signature,
+    ) -> Result<Self, FormatError> {
+        let body = T::from_format(format, &bytes)?;
+        Ok(Self { body, signer, signature, original: Some((format, bytes.into())) })
+    }
+
+    /// Returns the digest that identifies the value, and that the signature covers.
+    ///
+    /// A converted value keeps the digest of its original bytes, but only while `body` is what
+    /// those bytes convert to. The digest therefore always vouches for `body`.
+    pub fn digest(&self) -> Digest {
+        let current = self.body.digest();
+        let original = self.original.as_ref().filter(|(format, bytes)| {
+            T::from_format(*format, bytes).is_ok_and(|converted| converted.digest() == current)
+        });
+        original.map_or(current, |(format, bytes)| T::digest_of(*format, bytes))
+    }
+
+    /// Returns whether the value was signed in a format that this release no longer writes.
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.original.is_some()
     }
 
     fn is_authentic(&self) -> bool {
-        self.signer.verify(&self.body.digest(), &self.signature)
+        self.signer.verify(&self.digest(), &self.signature)
     }
 
     /// Verifies the signature, and returns the name of the analyst who made it.
@@ -104,6 +140,8 @@ impl<T: Signable> Signed<T> {
 /// The only way to read the record is [`Certified::verify`], so the check cannot be forgotten.
 #[derive(Serialize, Deserialize)]
 pub struct Certified<T> {
+    /// The format of `record`.
+    format: u8,
     #[serde(with = "serde_bytes")]
     record: Vec<u8>,
     /// The signatures, in site order.
@@ -114,26 +152,31 @@ pub struct Certified<T> {
 impl<T: JobRecord> Certified<T> {
     /// Combines an encoded record with its signatures in site order, without checking them.
     pub fn new(record: Vec<u8>, signatures: Vec<Signature>) -> Self {
-        Self { record, signatures, kind: PhantomData }
+        Self { format: T::FORMAT, record, signatures, kind: PhantomData }
     }
 
     /// Decodes what [`Certified::to_bytes`] wrote, without checking the signatures.
     ///
     /// # Errors
     ///
-    /// Returns [`VerificationError::Malformed`] if the bytes cannot be decoded.
+    /// Returns [`VerificationError::Format`] if the bytes cannot be decoded.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, VerificationError> {
-        postcard::from_bytes(bytes).map_err(|_| VerificationError::Malformed)
+        let (format, body) = format::split(bytes);
+        if format > T::FORMAT {
+            return Err(FormatError::Newer(T::NAME, format).into());
+        }
+        let (record, signatures): (ByteBuf, _) = format::decode(T::NAME, body)?;
+        Ok(Self { format, record: record.into_vec(), signatures, kind: PhantomData })
     }
 
     /// Encodes the record and its signatures, as the ledger stores them.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("bytes and signatures serialise")
+        format::encode(self.format, &(serde_bytes::Bytes::new(&self.record), &self.signatures))
     }
 
     /// Returns the record's digest, which is what the sites signed.
     pub fn digest(&self) -> Digest {
-        Digest::of_bytes(T::DOMAIN, &self.record)
+        T::digest_of(self.format, &self.record)
     }
 
     /// Checks the signatures against the charter, and then decodes the record.
@@ -143,12 +186,21 @@ impl<T: JobRecord> Certified<T> {
     /// Fails if a signature is invalid, the record cannot be decoded, or the signers are not
     /// exactly the record's sites.
     pub fn verify(&self, charter: &Charter) -> Result<T, VerificationError> {
+        self.verify_as(charter, T::from_format, T::sites)
+    }
+
+    /// Does what [`Certified::verify`] does, but decodes the record with `read`.
+    pub(crate) fn verify_as<R>(
+        &self,
+        charter: &Charter,
+        read: fn(u8, &[u8]) -> Result<R, FormatError>,
+        sites: fn(&R) -> &SiteSet,
+    ) -> Result<R, VerificationError> {
         // The signatures are checked first, because decoding can expand a few bytes into very many.
         let signers =
             Defence::SignedRecords.is_enabled().then(|| self.signers(charter)).transpose()?;
-        let record: T =
-            decode_within(&self.record, MAX_RECORD_BYTES).ok_or(VerificationError::Malformed)?;
-        if signers.is_some_and(|signers| signers != *record.sites()) {
+        let record = read(self.format, &self.record)?;
+        if signers.is_some_and(|signers| signers != *sites(&record)) {
             return Err(VerificationError::SiteSet);
         }
         Ok(record)
@@ -174,6 +226,6 @@ impl<T: JobRecord> Certified<T> {
 
 impl<T> Clone for Certified<T> {
     fn clone(&self) -> Self {
-        Self { record: self.record.clone(), signatures: self.signatures.clone(), kind: PhantomData }
+        Self { record: self.record.clone(), signatures: self.signatures.clone(), ..*self }
     }
 }

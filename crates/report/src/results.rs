@@ -7,7 +7,7 @@ use cofit_genotypes::VariantList;
 
 use crate::provenance::{PROGRAM, Provenance};
 
-/// The status and result of every variant of a scan, at 40 bytes for each variant.
+/// The status and result of every variant of a scan, at 48 bytes for each variant.
 pub struct Results {
     /// The variants of the scan's freeze.
     pub list: Arc<VariantList>,
@@ -66,6 +66,7 @@ pub struct DuplicateRow(pub VariantIndex);
 struct StoredRow {
     beta: f64,
     se: f64,
+    chisq: f64,
     log10p: f64,
     alt_frequency: f64,
     called: u32,
@@ -158,8 +159,8 @@ impl Results {
             Outcome::Withheld => (RowState::Withheld, None),
             Outcome::Collinear(calls) => (RowState::Collinear, Some(calls)),
             Outcome::NoConvergence(calls) => (RowState::NoConvergence, Some(calls)),
-            Outcome::Fitted(calls, Estimate { beta, se, log10p, method }) => {
-                (stored.beta, stored.se, stored.log10p) = (beta, se, log10p);
+            Outcome::Fitted(calls, Estimate { beta, se, chisq, log10p, method }) => {
+                (stored.beta, stored.se, stored.chisq, stored.log10p) = (beta, se, chisq, log10p);
                 (RowState::Fitted(method), Some(calls))
             }
         };
@@ -199,7 +200,7 @@ impl Results {
     ///
     /// Panics if `variant` is beyond the end of the list.
     pub fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
-        let StoredRow { beta, se, log10p, alt_frequency, called, site_set, state } =
+        let StoredRow { beta, se, chisq, log10p, alt_frequency, called, site_set, state } =
             self.rows[variant as usize];
         let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
         let calls = CallStats { samples: called, alt_frequency, info };
@@ -211,7 +212,7 @@ impl Results {
             RowState::Collinear => Outcome::Collinear(calls),
             RowState::NoConvergence => Outcome::NoConvergence(calls),
             RowState::Fitted(method) => {
-                Outcome::Fitted(calls, Estimate { beta, se, log10p, method })
+                Outcome::Fitted(calls, Estimate { beta, se, chisq, log10p, method })
             }
         };
         VariantStatus::Published(&self.site_sets[usize::from(site_set.0)], outcome)
@@ -223,9 +224,9 @@ impl Results {
     ///
     /// Panics if `variant` is beyond the end of the list.
     pub fn estimate(&self, variant: VariantIndex) -> Option<Estimate> {
-        let StoredRow { beta, se, log10p, state, .. } = self.rows[variant as usize];
+        let StoredRow { beta, se, chisq, log10p, state, .. } = self.rows[variant as usize];
         let RowState::Fitted(method) = state else { return None };
-        Some(Estimate { beta, se, log10p, method })
+        Some(Estimate { beta, se, chisq, log10p, method })
     }
 
     /// Returns the registered site sets, in the order in which they were added.

@@ -76,7 +76,7 @@ impl CacheBudget {
         let list = match known {
             Some(list) => list,
             None => {
-                let variants = freeze(client, digest).await?.eligibility.variants();
+                let variants = freeze(client, digest).await?.variants;
                 if variants > MAX_FREEZE_VARIANTS {
                     return Err(Error::Rejected(format!(
                         "a freeze of over {MAX_FREEZE_VARIANTS} variants would take too much of the \

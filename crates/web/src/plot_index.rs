@@ -204,7 +204,8 @@ mod tests {
             for variant in half {
                 let uniform = (f64::from(variant.wrapping_mul(0x9e37_79b9)) + 1.0) / 2f64.powi(32);
                 let log10p = -uniform.log10() * if variant % 7001 == 5 { 500.0 } else { 1.0 };
-                let estimate = Estimate { beta: 0.0, se: 1.0, log10p, method: Method::Firth };
+                let estimate =
+                    Estimate { beta: 0.0, se: 1.0, chisq: 0.0, log10p, method: Method::Firth };
                 let calls = CallStats { samples: 9, alt_frequency: 0.5, info: None };
                 let outcome = Outcome::Fitted(calls, estimate);
                 results.insert(site_set, Row { variant, outcome }).unwrap();

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::format::Stored;
 use cofit_core::{SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::{IterationBudget, Job, JobContext};
@@ -216,7 +217,7 @@ impl BatchRunner {
         let variants = finished.iter().map(|fitted| fitted.done.len()).sum();
         let variants_per_second = throughput.count(variants);
         let note =
-            ProgressStats { bytes_up: lock(uploaded).clone(), variants_per_second }.to_bytes();
+            ProgressStats { bytes_up: lock(uploaded).clone(), variants_per_second }.to_stored();
         let entry = |fitted: &FittedBatch| Entry::Batch {
             scan: scan.id.0.clone(),
             variants: fitted.done.clone(),

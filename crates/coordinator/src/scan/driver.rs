@@ -72,6 +72,9 @@ async fn drive_from_ledger(
     };
     let terminal_status =
         match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {
+            Err(_) if scan.request.is_from_earlier_release() => {
+                end_after_upgrade(coordinator, &scan).await?
+            }
             Err(error) => ended(
                 ScanState::Incomplete,
                 format!("the signatures on its freeze are no longer valid: {error}"),
@@ -87,7 +90,7 @@ async fn drive_from_ledger(
                     Some(freeze.context.clone()),
                 );
                 let note = view.ledger.progress(&id.0, u64::MAX).await?.note;
-                let uploaded = UploadedBytes::new(ProgressStats::from_bytes(&note).bytes_up);
+                let uploaded = UploadedBytes::new(ProgressStats::from_note(&note)?.bytes_up);
                 let (coordinator, lease) = (coordinator.clone(), lease.clone());
                 Arc::new(ScanDriver { coordinator, scan, lease, freeze, context, uploaded })
                     .run()
@@ -100,6 +103,21 @@ async fn drive_from_ledger(
     view.append(Some(lease), vec![LedgerEvent::Ended(id.clone(), terminal_status).entry(None)])
         .await?;
     view.catch_up().await
+}
+
+/// Returns how a scan ends that an earlier release began. Its plan means nothing to this release,
+/// so it gets no more rows.
+async fn end_after_upgrade(
+    coordinator: &Coordinator,
+    scan: &RegisteredScan,
+) -> Result<TerminalStatus, LedgerError> {
+    let published = coordinator.view.ledger.progress(&scan.id.0, u64::MAX).await?.published;
+    if published == scan.request.body.variants.count() {
+        return Ok(TerminalStatus { state: ScanState::Complete, reason: None });
+    }
+    let reason = "an earlier release of cofit began this scan, and this one cannot go on with it. \
+                  Its published rows remain; for the others, submit it again";
+    Ok(ended(ScanState::Incomplete, reason.into()))
 }
 
 fn ended(state: ScanState, reason: String) -> TerminalStatus {

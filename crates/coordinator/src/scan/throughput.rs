@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cofit_core::SiteName;
+use cofit_core::format::{FormatError, Stored, decode};
+use cofit_ledger::LedgerError;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -18,14 +20,23 @@ pub(crate) struct ProgressStats {
     pub variants_per_second: Option<f64>,
 }
 
-impl ProgressStats {
-    /// Decodes a note. One that is empty or undecodable gives the default.
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        postcard::from_bytes(bytes).unwrap_or_default()
-    }
+impl Stored for ProgressStats {
+    const NAME: &'static str = "a batch's note";
+    const FORMAT: u8 = 2;
 
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("counts serialise")
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        let (bytes_up, variants_per_second) = decode(Self::NAME, body)?;
+        Ok(Self { bytes_up, variants_per_second })
+    }
+}
+
+impl ProgressStats {
+    /// Decodes a note. A scan with no batch yet has an empty one, which gives the default.
+    pub(crate) fn from_note(note: &[u8]) -> Result<Self, LedgerError> {
+        if note.is_empty() {
+            return Ok(Self::default());
+        }
+        Self::from_stored(note).map_err(|error| LedgerError::Corrupt(error.to_string()))
     }
 }
 

@@ -5,11 +5,14 @@ use std::path::Path;
 
 use cofit_core::Digest;
 use cofit_core::decode::decode_within;
+use cofit_core::format::{self, FormatError};
 use serde::{Deserialize, Serialize};
 
 use super::{NameTable, VariantList, chromosome_key};
 use crate::InputError;
 
+/// The version of the format in which a list is stored.
+const FORMAT: u8 = 1;
 /// The largest factor by which a list may grow when it is decompressed, which defends against
 /// decompression bombs. Real lists have a factor of about 5.
 const MAX_COMPRESSION_RATIO: usize = 256;
@@ -47,7 +50,7 @@ impl VariantList {
             bytes.extend([0x184D_2A50, padding as u32].into_iter().flat_map(u32::to_le_bytes));
             bytes.resize(bytes.len() + padding, 0);
         }
-        bytes
+        [&format::header(FORMAT)[..], &bytes].concat()
     }
 
     /// Parses the output of [`to_bytes`](Self::to_bytes). The bytes need not be trusted.
@@ -56,6 +59,11 @@ impl VariantList {
     ///
     /// Fails if the bytes are malformed or decompress to an implausible size.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, InputError> {
+        let (version, bytes) = format::split(bytes);
+        if version > FORMAT {
+            let newer = FormatError::Newer("it", version).to_string();
+            return Err(InputError::new(Path::new("the variant list"), newer));
+        }
         Self::parse(bytes).ok_or_else(|| {
             InputError::new(Path::new("the variant list"), "is damaged; make the freeze again")
         })

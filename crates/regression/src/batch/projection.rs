@@ -213,7 +213,13 @@ impl Projected {
         let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
         (left > 1e-13 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
-            Estimate { beta, se, log10p, method: Method::LeastSquares }
+            Estimate {
+                beta,
+                se,
+                chisq: (beta / se) * (beta / se),
+                log10p,
+                method: Method::LeastSquares,
+            }
         })
     }
 }

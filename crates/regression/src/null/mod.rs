@@ -104,6 +104,12 @@ impl NullModel {
         self.samples
     }
 
+    /// Returns the number of cases among the analysed samples, or `None` in a linear model.
+    pub fn case_count(&self) -> Option<u32> {
+        let cases = (self.outcome_scale.centre * f64::from(self.samples)).round() as u32;
+        (self.family == Family::Logistic).then_some(cases)
+    }
+
     /// Turns off profile rounds and Taylor series, so that every logistic fit takes Newton-Raphson
     /// rounds from the null fit. Tests use this as the reference.
     pub fn without_shortcuts(self) -> Self {

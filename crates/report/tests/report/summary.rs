@@ -22,7 +22,8 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
     let mut results = Results::new(Arc::new(variants.collect()), Provenance::default());
     let site_set = results.add_site_set(Default::default(), 10);
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
-        let estimate = Estimate { beta: 1.0, se: 1.0, log10p, method: Method::LeastSquares };
+        let estimate =
+            Estimate { beta: 1.0, se: 1.0, chisq: 1.0, log10p, method: Method::LeastSquares };
         let outcome =
             Outcome::Fitted(CallStats { samples: 10, alt_frequency: 0.3, info: None }, estimate);
         results.insert(site_set, Row { variant, outcome }).unwrap();

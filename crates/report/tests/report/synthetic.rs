@@ -102,5 +102,5 @@ fn outcome(variant: u32, variants: u32) -> Outcome {
     let se = (1e5 * calls.alt_frequency * (1.0 - calls.alt_frequency)).sqrt().recip();
     let method =
         if calls.alt_frequency < 0.002 { Method::Firth } else { Method::MaximumLikelihood };
-    Outcome::Fitted(calls, Estimate { beta: z * se, se, log10p, method })
+    Outcome::Fitted(calls, Estimate { beta: z * se, se, chisq: z * z, log10p, method })
 }

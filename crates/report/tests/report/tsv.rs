@@ -41,8 +41,9 @@ fn results() -> Results {
     let full = results.add_site_set(["a", "b", "c"].map(Into::into).into_iter().collect(), 100);
     let reduced = results.add_site_set(["a", "b"].map(Into::into).into_iter().collect(), 60);
     let calls = CallStats { samples: 99, alt_frequency: 0.25, info: None };
-    let fitted =
-        |beta, method| Outcome::Fitted(calls, Estimate { beta, se: 0.5, log10p: 1234.5, method });
+    let fitted = |beta, method| {
+        Outcome::Fitted(calls, Estimate { beta, se: 0.5, chisq: 5678.25, log10p: 1234.5, method })
+    };
     results.mark_refused(3);
     results.mark_refused(5);
     for (site_set, variant, outcome) in [

@@ -154,6 +154,9 @@ impl ContextCache {
     ) -> Result<VerifiedContext, String> {
         let charter = sender.site.charter();
         let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
+        if signed.is_from_earlier_release() {
+            return Err("the scan was submitted to an earlier release; submit it again".into());
+        }
         let request = signed.body;
         let freeze = match self.get(freeze)? {
             VerifiedContext::Freeze(freeze) if freeze.digest == request.freeze => freeze,

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, durable};
 use cofit_protocol::site::WitnessState;
 use cofit_protocol::{Charter, Signed};
@@ -24,7 +25,7 @@ impl LedgerWitness {
     /// charter signed it, the site reports that it has no position.
     pub(super) fn open(path: PathBuf, charter: &Charter) -> Self {
         let bytes = std::fs::read(&path).unwrap_or_default();
-        let position = postcard::from_bytes::<Signed<LedgerPosition>>(&bytes).ok();
+        let position = Signed::<LedgerPosition>::from_stored(&bytes).ok();
         let position = position.filter(|position| position.is_from_coordinator(charter));
         Self { path, state: Mutex::new(WitnessState { position, has_caught_up: false }) }
     }
@@ -43,7 +44,7 @@ impl LedgerWitness {
     pub(super) async fn remember(&self, position: Signed<LedgerPosition>) -> io::Result<()> {
         let mut state = self.state.lock().await;
         if state.position.as_ref().is_none_or(|old| old.body.sequence < position.body.sequence) {
-            let bytes = postcard::to_stdvec(&position).expect("a position serialises");
+            let bytes = position.to_stored();
             let path = self.path.clone();
             run_blocking(move || durable::write(&path, &bytes)).await?;
             state.position = Some(position);

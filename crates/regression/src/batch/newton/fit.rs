@@ -390,5 +390,6 @@ fn last(coefficients: &[f64]) -> f64 {
 
 /// Returns an estimate with the p-value of the Wald test.
 pub(crate) fn wald(beta: f64, se: f64, method: Method) -> Estimate {
-    Estimate { beta, se, log10p: normal_log10p(beta / se), method }
+    let z = beta / se;
+    Estimate { beta, se, chisq: z * z, log10p: normal_log10p(z), method }
 }

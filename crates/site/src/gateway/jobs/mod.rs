@@ -112,7 +112,7 @@ fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
     let reply = match record {
         Ok(record) => {
             let bytes = postcard::to_stdvec(&record).expect("our own records serialise");
-            let signature = sum.sender.site.identity().sign(&Digest::of_bytes(R::DOMAIN, &bytes));
+            let signature = sum.sender.site.identity().sign(&R::digest_of(R::FORMAT, &bytes));
             let sends_record = sum.site_index == record_sender(sum.id, sum.site_count);
             Reply::Finished { signature, record: sends_record.then(|| bytes.into()) }
         }

@@ -1,0 +1,115 @@
+//! Defines the parts of a freeze and a plan that a reader of results needs.
+//!
+//! These outlines can be read from the records of every release, while the whole of a record can
+//! be read only by the release that runs its scans.
+
+use cofit_core::format::{FormatError, Stored};
+use cofit_core::{Digest, Family, SiteSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Admitted, Certified, Charter, Freeze, Plan, Verdict, VerificationError, format1};
+
+/// What a reader needs of a [`Freeze`].
+pub struct FreezeOutline {
+    /// The sites that signed the freeze.
+    pub sites: SiteSet,
+    /// The digest of the variant list.
+    pub list: Digest,
+    /// The digests of the list's parts, in order.
+    pub parts: Vec<Digest>,
+    /// The number of variants in the list.
+    pub variants: u32,
+    /// The digest of the model with which sites imputed their genotypes, if there is one.
+    pub model: Option<String>,
+}
+
+/// What a reader needs of a [`Plan`].
+pub struct PlanOutline {
+    /// The digest of the scan's request.
+    pub scan: Digest,
+    /// The sites that signed the plan.
+    pub sites: SiteSet,
+    /// The people who are analysed, or `None` if the plan lets no variant be fitted.
+    pub cohort: Option<Cohort>,
+    /// The warnings that the analyst should read.
+    pub notices: Vec<String>,
+}
+
+/// The people whom a scan analyses on one site set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cohort {
+    /// The sites that have at least one of them.
+    pub contributing: SiteSet,
+    /// How many there are.
+    pub people: u32,
+    /// How many of them are cases, or `None` in a linear model.
+    pub cases: Option<u32>,
+}
+
+impl Cohort {
+    /// Returns the kind of regression that is fitted to these people.
+    pub fn family(&self) -> Family {
+        if self.cases.is_some() { Family::Logistic } else { Family::Linear }
+    }
+}
+
+impl Admitted {
+    /// Returns the people whom the plan analyses.
+    pub fn cohort(&self) -> Cohort {
+        Cohort {
+            contributing: self.contributing.clone(),
+            people: self.null_model.sample_count(),
+            cases: self.null_model.case_count(),
+        }
+    }
+}
+
+impl Plan {
+    /// Returns what a reader needs of this plan.
+    pub fn outline(&self) -> PlanOutline {
+        let (cohort, notices) = match &self.verdict {
+            Verdict::Admitted(admitted) => (Some(admitted.cohort()), admitted.notices()),
+            Verdict::Admissible(notices) => (None, notices.clone()),
+            _ => (None, Vec::new()),
+        };
+        PlanOutline { scan: self.scan, sites: self.sites.clone(), cohort, notices }
+    }
+}
+
+fn read_plan(format: u8, body: &[u8]) -> Result<PlanOutline, FormatError> {
+    match format {
+        1 => format1::plan(body),
+        _ => Ok(Plan::from_format(format, body)?.outline()),
+    }
+}
+
+fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
+    if format == 1 {
+        return format1::freeze(body);
+    }
+    let Freeze { request, sites, model, eligibility, .. } = Freeze::from_format(format, body)?;
+    let variants = eligibility.variants();
+    Ok(FreezeOutline { sites, list: request.list, parts: request.parts, variants, model })
+}
+
+impl Certified<Plan> {
+    /// Checks the signatures, and returns the outline of a plan that any release made.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Certified::verify`] does.
+    pub fn verify_outline(&self, charter: &Charter) -> Result<PlanOutline, VerificationError> {
+        self.verify_as(charter, read_plan, |outline| &outline.sites)
+    }
+}
+
+impl Certified<Freeze> {
+    /// Checks the signatures, and returns the outline of a freeze that any release made.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Certified::verify`] does.
+    pub fn verify_outline(&self, charter: &Charter) -> Result<FreezeOutline, VerificationError> {
+        self.verify_as(charter, read_freeze, |outline| &outline.sites)
+    }
+}
