@@ -136,10 +136,37 @@ pub enum Reply {
         /// The encoded record, which only the site chosen by [`record_sender`] includes.
         record: Option<ByteBuf>,
     },
-    /// The site declines to take part until its operator has fixed the problem described.
-    Declined(String),
+    /// The site will not finish the job.
+    Declined(DeclineReason),
     /// A message failed one of the site's checks. The job may succeed in a new epoch.
     CheckFailed(String),
+}
+
+/// Says why a site will not finish a job, and whether asking again can help.
+///
+/// The text leaves the site, so it must not contain participant data. It completes the sentence
+/// "site X declined: ", and says what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeclineReason {
+    /// The site's operator can fix the problem. The scan asks again until its site timeout.
+    UntilFixed(String),
+    /// The scan can never continue, as after a withdrawal. It fails at once and keeps its published
+    /// rows, and the site does not count as lost.
+    Permanent(String),
+}
+
+/// A plain text is a problem that the operator can fix.
+impl<T: Into<String>> From<T> for DeclineReason {
+    fn from(reason: T) -> Self {
+        Self::UntilFixed(reason.into())
+    }
+}
+
+impl std::fmt::Display for DeclineReason {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self::UntilFixed(text) | Self::Permanent(text)) = self;
+        f.write_str(text)
+    }
 }
 
 /// Returns the index of the site that sends a job's record.

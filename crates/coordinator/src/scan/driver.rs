@@ -169,6 +169,9 @@ impl ScanDriver {
                     retry_pause = detector.decline(&site, reason.clone(), published);
                     self.record_decline(SiteDeclined { site, reason, published }).await?;
                 }
+                Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {
+                    return Ok(ended(ScanState::Failed, failure.to_string()));
+                }
                 Err(RunError::Job(failure)) => return self.conclude(failure.to_string()).await,
                 Err(RunError::Ledger(error)) => return Err(error),
             }

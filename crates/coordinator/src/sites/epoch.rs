@@ -71,6 +71,8 @@ pub(crate) struct CertifiedOutput<R> {
 pub(crate) enum JobFailure {
     #[error("site {0} declined: {1}")]
     Declined(SiteName, String),
+    #[error("site {0} cannot continue: {1}")]
+    Stopped(SiteName, String),
     #[error("a job keeps failing its checks ({0})")]
     CheckFailed(String),
 }
@@ -120,6 +122,7 @@ impl EpochManager {
         match error {
             ExchangeError::ConnectionClosed => Ok(None),
             ExchangeError::Declined(site, reason) => Err(JobFailure::Declined(site, reason)),
+            ExchangeError::Stopped(site, reason) => Err(JobFailure::Stopped(site, reason)),
             ExchangeError::CheckFailed(reason) if attempts.failed_checks == MAX_FAILED_CHECKS => {
                 Err(JobFailure::CheckFailed(reason))
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cofit_core::SiteName;
-use cofit_protocol::site::{AnyId, Reply, ToSite};
+use cofit_protocol::site::{AnyId, DeclineReason, Reply, ToSite};
 use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
 
@@ -25,8 +25,10 @@ pub(crate) struct Exchange {
 pub(crate) enum ExchangeError {
     /// One of its connections closed.
     ConnectionClosed,
-    /// A site declined to take part, for the given reason.
+    /// A site declined to take part until its operator has fixed the given problem.
     Declined(SiteName, String),
+    /// A site found that the scan can never continue, for the given reason.
+    Stopped(SiteName, String),
     /// A site or the coordinator found a message to be inconsistent.
     CheckFailed(String),
 }
@@ -76,7 +78,10 @@ impl Exchange {
             };
             let site = &self.connections[site_index].site;
             match reply {
-                Reply::Declined(reason) => {
+                Reply::Declined(DeclineReason::Permanent(reason)) => {
+                    return Err(ExchangeError::Stopped(site.clone(), sanitise(reason)));
+                }
+                Reply::Declined(DeclineReason::UntilFixed(reason)) => {
                     return Err(ExchangeError::Declined(site.clone(), sanitise(reason)));
                 }
                 Reply::CheckFailed(reason) => {

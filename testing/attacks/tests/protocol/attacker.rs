@@ -203,8 +203,9 @@ impl MaliciousCoordinator {
                 .map_err(|_| format!("site {site} did not respond"))?
                 .map_err(|e| e.to_string())?
             {
-                FromSite::Reply(to, Reply::CheckFailed(why) | Reply::Declined(why)) if to == id => {
-                    return Err(why);
+                FromSite::Reply(to, Reply::CheckFailed(why)) if to == id => return Err(why),
+                FromSite::Reply(to, Reply::Declined(why)) if to == id => {
+                    return Err(why.to_string());
                 }
                 FromSite::Reply(to, reply) if to == id => return Ok(reply),
                 _ => {}

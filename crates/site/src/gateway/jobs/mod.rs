@@ -116,7 +116,7 @@ fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
             let sends_record = sum.site_index == record_sender(sum.id, sum.site_count);
             Reply::Finished { signature, record: sends_record.then(|| bytes.into()) }
         }
-        Err(DeclineReason(reason)) => {
+        Err(reason) => {
             tracing::warn!("declined a job: {reason}");
             Reply::Declined(reason)
         }
