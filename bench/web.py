@@ -1,8 +1,7 @@
 """Times the web page on a local cluster's complete scans, in Chromium, and watches the memory.
 
     cofit synth --out data --sites 3 --people 400 --variants 9000000
-    cofit local up data --state state --rule min_carriers=0 --rule min_difference=0 \\
-        --rule max_site_share=1 --rule max_leverage=1
+    cofit local up data --state state --policy none --rule min_carriers=0
     (submit three scans, and wait for them)
     .venv/bin/python bench/web.py state
 """

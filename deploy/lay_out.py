@@ -88,6 +88,7 @@ class Bundle:
     def write_charter(self, nodes):
         words = ["--name", "trial", "--analyst", f"analyst,{self.key('analyst')}"]
         words += ["--analyst", f"second-analyst,{self.key('second-analyst')}"]
+        words += ["--approver", "second-analyst", "--policy", self.options.policy]
         for node in nodes:
             name = node["name"]
             if node["role"] == "gateway":
@@ -161,6 +162,7 @@ def parser():
     )
     parser.add_argument("--state", required=True, help="where nodes write, as an absolute path")
     parser.add_argument("--ledger", help="a postgres:// URL; by default embedded, in STATE/ledger")
+    parser.add_argument("--policy", default="standard", choices=["standard", "strict"])
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--cofit", default="cofit", help="the program")

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster
+from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
 
 from .world import COMMON, WORLD, Reader, Refused
 
@@ -20,7 +20,7 @@ def undefended(data):
 
 @pytest.fixture(scope="module")
 def defended(data):
-    with Cluster(data, data.parent / "defended") as cluster:
+    with Cluster(data, data.parent / "defended", SMALL_GROUPS) as cluster:
         yield Reader(WORLD, cluster)
 
 

@@ -16,7 +16,7 @@ from .world import SITES, WORLD, Reader, Refused
 def reader(tmp_path_factory):
     data = WORLD.write(tmp_path_factory.mktemp("history") / "data")
     (data / "sites/c/withdrawn.txt").touch()
-    with Cluster(data, data.parent / "state") as cluster:
+    with Cluster(data, data.parent / "state", {"min_group_size": 3}) as cluster:
         yield Reader(WORLD, cluster)
 
 

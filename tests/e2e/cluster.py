@@ -16,8 +16,10 @@ from pathlib import Path
 
 COFIT = Path(os.environ.get("COFIT_BIN", Path(__file__).parents[2] / "target/release/cofit"))
 
-# For scans that the sites would rightly refuse, as in tiny cohorts. The carrier filter stays.
-NO_ADMISSION = {"min_difference": 0, "max_site_share": 1, "max_leverage": 1}
+# Most tests have few sites, and form privacy groups of three.
+SMALL_GROUPS = {"min_group_size": 3}
+# For scans that the sites would rightly hold, as in tiny cohorts. The carrier filter stays.
+NO_ADMISSION = {"policy": "none", **SMALL_GROUPS}
 
 # Only there to end a hang: far longer than anything takes on two busy cores.
 HANG_TIMEOUT_S = 300
@@ -79,13 +81,16 @@ def processes_under(folder):
 
 
 class Cluster:
-    """`options` go to `local up`: workers, threads, coordinators, ledger."""
+    """`options` go to `local up`: workers, threads, coordinators, ledger, policy, register.
+
+    `rules` become `--rule` options, except that a "policy" among them becomes `--policy`.
+    """
 
     def __init__(self, data, state, rules=None, program=None, timeout=HANG_TIMEOUT_S, **options):
         self.data, self.state = Path(data).resolve(), Path(state).resolve()
         self.profile = self.state / "analyst.toml"
-        self.rules, self.program, self.timeout = rules or {}, program, timeout
-        self.options = {"threads": 1, **options}
+        self.rules, self.program, self.timeout = dict(rules or {}), program, timeout
+        self.options = {"threads": 1, "policy": self.rules.pop("policy", None), **options}
 
     def __enter__(self):
         try:
@@ -102,6 +107,10 @@ class Cluster:
         """Any command, as this cluster's analyst."""
         env = {**os.environ, "COFIT_PROFILE": str(self.profile)}
         return cofit(*words, check=check, program=self.program, timeout=self.timeout, env=env)
+
+    def as_approver(self, *words, check=True):
+        """Any command, as this cluster's approver."""
+        return self.run(*words, "--profile", self.state / "approver.toml", check=check)
 
     def up(self):
         rules = [word for item in self.rules.items() for word in ("--rule", "%s=%s" % item)]

@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 from oracle import Data, Model, compare_model, read_results
 
-from .cluster import NO_ADMISSION, Cluster, synth
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth
 from .cohorts import edit_phenotypes, read_phenotypes
 
 VARIANTS = 160
@@ -87,7 +87,7 @@ def cluster(data, tmp_path_factory):
 @pytest.fixture
 def guarded(data, tmp_path):
     """With the default rules of admission, and no history."""
-    with Cluster(data.folder, tmp_path / "state") as cluster:
+    with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as cluster:
         yield cluster
 
 

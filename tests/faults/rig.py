@@ -22,7 +22,7 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from e2e.cluster import COFIT, Cluster, until
+from e2e.cluster import COFIT, SMALL_GROUPS, Cluster, until
 
 from .checker import Verdict
 from .client import Client
@@ -45,7 +45,7 @@ class Rig:
 
     def __init__(self, data, folder, postgres=None, small_disks=(), old_disks=True, **options):
         self.data, self.folder, self.postgres = data, Path(folder), postgres
-        rules = {"min_carriers": MIN_CARRIERS}
+        rules = {"min_carriers": MIN_CARRIERS, **SMALL_GROUPS}
         ledger = postgres.url if postgres else None
         self.cluster = Cluster(data, self.folder / "state", rules, ledger=ledger, **options)
         self.small_disks, self.old_disks, self._serial = small_disks, old_disks, itertools.count()

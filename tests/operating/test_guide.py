@@ -22,7 +22,7 @@ def test_the_guide_from_keys_to_upgrades(tmp_path):
         ada, ben = machines.home("ada"), machines.home("ben")
 
         scan = Scan(
-            "disease", ["age", "sex", "PC1", "PC2"], site_intercepts=True, min_carriers=1000
+            "disease", ["age", "sex", "PC1", "PC2"], site_intercepts=True, min_carriers=20
         )
         compare(Data(data), scan, ada / "disease.tsv").require()
         # The withdrawal took effect, and the rotated site and the sharded one both took part.

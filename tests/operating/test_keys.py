@@ -74,7 +74,7 @@ def test_a_scan_goes_on_across_a_rotation_of_every_role(tmp_path):
 
 @pytest.mark.parametrize("how", ["rotate", "new"])
 def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
-    rules = {**NO_ADMISSION, "min_difference": 100}
+    rules = {"policy": "standard"}
     with consortium(tmp_path, rules, people=3000) as cluster:
         # Two traits that each lack a third of the people, and differ from each other by one.
         for table in cluster.data.glob("sites/*/phenotypes.tsv"):
@@ -173,7 +173,7 @@ def test_a_member_is_shown_what_a_new_charter_changes(tmp_path):
     old, new, site, ada = tmp_path / "old.toml", tmp_path / "new.toml", key("a"), key("ada")
     members = ["--site", f"a,{site},9", "--site", f"b,{key('b')},9", "--site", f"c,{key('c')},9"]
     members += ["--analyst", f"ada,{ada}", "--coordinator", f"hub,{key('hub')},hub:7400"]
-    cofit("charter", "init", "--name", "x", "--out", old, *members)
+    cofit("charter", "init", "--policy", "strict", "--name", "x", "--out", old, *members)
     new.write_text(old.read_text().replace("min_carriers = 1000", "min_carriers = 9"))
     cofit("charter", "add", new, "--analyst", f"eve,{key('eve')}")
     shown = cofit("charter", "check", new, "--against", old).stdout

@@ -32,6 +32,8 @@ fn consortium(address: &str) -> TempDir {
     let hub = identity("hub").public();
     let charter = Charter {
         name: "test".into(),
+        registered: Vec::new(),
+        approvers: Vec::new(),
         groups: vec![["a", "b", "c"].into_iter().map(Into::into).collect()],
         rules: DisclosureThresholds::default(),
         sites: ["a", "b", "c"].map(member).into(),

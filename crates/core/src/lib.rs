@@ -43,7 +43,7 @@ pub use lines::lines_within;
 pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use sites::{SiteName, SiteSet};
 pub use sum::SecureSum;
-pub use thresholds::DisclosureThresholds;
+pub use thresholds::{DisclosureThresholds, Policy};
 
 /// A variant's index in the consortium's variant list, which is in genome order.
 pub type VariantIndex = u32;

@@ -1,11 +1,61 @@
-//! Defines the thresholds of the disclosure rules, which a consortium sets in its charter.
+//! Defines the disclosure policy and its thresholds, which a consortium sets in its charter.
+
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// The charter's disclosure thresholds. `docs/disclosure.md` explains each rule.
+/// Which checks a scan must pass before it runs. `docs/disclosure.md` compares the policies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Policy {
+    /// The pair check and the outlier check, which catch the accidents of vetted analysts.
+    Standard,
+    /// The distance check as well, with one privacy group. Nobody may approve their own scan.
+    Strict,
+    /// No checks, for trials. The carrier filter and the privacy groups still apply.
+    None,
+}
+
+impl Policy {
+    /// Returns whether scans are checked at all.
+    pub fn has_checks(self) -> bool {
+        self != Self::None
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Standard => "standard",
+            Self::Strict => "strict",
+            Self::None => "none",
+        }
+    }
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Policy {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let found =
+            [Self::Standard, Self::Strict, Self::None].into_iter().find(|p| p.name() == name);
+        found.ok_or("the policies are standard, strict and none")
+    }
+}
+
+/// The charter's disclosure policy and thresholds. `docs/disclosure.md` explains each rule.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DisclosureThresholds {
+    /// Which checks a scan must pass.
+    pub policy: Policy,
+    /// The number of sites that each privacy group needs, unless there is only one group.
+    pub min_group_size: u32,
     /// The number of carriers that a variant needs before anything about it is revealed.
     pub min_carriers: u32,
     /// The number of participants by which two scans must differ, unless they analyse the same
@@ -24,17 +74,25 @@ pub struct DisclosureThresholds {
 
 impl Default for DisclosureThresholds {
     fn default() -> Self {
-        Self {
-            min_carriers: 1000,
-            min_difference: 100,
-            max_site_share: 0.99,
-            max_leverage: 0.45,
-            require_site_intercepts: true,
-        }
+        Self::of(Policy::Standard)
     }
 }
 
 impl DisclosureThresholds {
+    /// Returns the thresholds that `policy` has unless the charter overrides them.
+    pub fn of(policy: Policy) -> Self {
+        let has_checks = policy.has_checks();
+        Self {
+            policy,
+            min_group_size: 5,
+            min_carriers: if policy == Policy::Strict { 1000 } else { 20 },
+            min_difference: if has_checks { 100 } else { 0 },
+            max_site_share: if has_checks { 0.99 } else { 1.0 },
+            max_leverage: if has_checks { 0.45 } else { 1.0 },
+            require_site_intercepts: has_checks,
+        }
+    }
+
     /// Returns how many carriers one site may count towards `min_carriers`.
     ///
     /// The cap is a third, rounded up, so that passing the minimum-carrier filter takes carriers at

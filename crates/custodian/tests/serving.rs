@@ -53,6 +53,8 @@ impl Fixture {
             (listener.address().unwrap().to_string(), identity(CUSTODIAN).public());
         let charter = Arc::new(Charter {
             name: "test".into(),
+            registered: Vec::new(),
+            approvers: Vec::new(),
             groups: Vec::new(),
             rules: Default::default(),
             sites: vec![Member::new("site", identity(SITE).public())],

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
+use cofit_core::{DisclosureThresholds, Policy, SiteName, SiteSet};
 
 use crate::MIN_SITES;
 
@@ -18,16 +18,20 @@ pub enum GroupError {
     Repeated(SiteName),
     #[error("a privacy group names {0}, which is not one of the charter's sites; remove it")]
     Unknown(SiteName),
-    #[error("privacy group [{0}] has fewer than three sites; merge it with another")]
+    #[error("privacy group [{0}] has fewer sites than min_group_size; merge it with another")]
     TooSmall(SiteSet),
+    #[error("the strict policy allows only one privacy group; merge the groups")]
+    SeveralGroups,
+    #[error("min_group_size must be at least 3")]
+    GroupSize,
     #[error(
         "with fewer than three sites, each can subtract its own part from a sum and see the rest; \
-         add sites, or accept that by setting the rules max_site_share=1 and min_carriers=0"
+         add sites, or accept that with the policy none and the rule min_carriers=0"
     )]
     TooFewSites,
 }
 
-/// Checks that `groups` divide `sites` into parts of at least three.
+/// Checks that `groups` divide `sites` into parts that are large enough.
 pub fn check_groups(
     groups: &[SiteSet],
     sites: &SiteSet,
@@ -43,10 +47,14 @@ pub fn check_groups(
             _ => return Err(GroupError::Repeated(site.clone())),
         }
     }
-    let sites_need_no_hiding = rules.max_site_share >= 1.0 && rules.min_carriers == 0;
-    match groups.iter().find(|group| group.len() < MIN_SITES) {
+    if (rules.min_group_size as usize) < MIN_SITES {
+        return Err(GroupError::GroupSize);
+    }
+    let sites_need_no_hiding = !rules.policy.has_checks() && rules.min_carriers == 0;
+    match groups.iter().find(|group| group.len() < rules.min_group_size as usize) {
         Some(group) if groups.len() > 1 => Err(GroupError::TooSmall(group.clone())),
-        Some(_) if !sites_need_no_hiding => Err(GroupError::TooFewSites),
+        _ if groups.len() > 1 && rules.policy == Policy::Strict => Err(GroupError::SeveralGroups),
+        _ if sites.len() < MIN_SITES && !sites_need_no_hiding => Err(GroupError::TooFewSites),
         _ => Ok(()),
     }
 }
@@ -64,12 +72,17 @@ pub fn is_union_of_groups(groups: &[SiteSet], sites: &SiteSet) -> bool {
 
 type Site<'a> = &'a (SiteName, u64);
 
-/// Divides sites into as many groups as it can, and at least one. Like sizes go together, unless
+/// Divides sites into as many groups as the rules allow, and at least one. Like sizes go together, unless
 /// mixing them makes more groups.
-pub fn form_groups(people: &[(SiteName, u64)]) -> Vec<SiteSet> {
+pub fn form_groups(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> Vec<SiteSet> {
     let mut sites: Vec<Site> = people.iter().collect();
     sites.sort_by_key(|(name, people)| (Reverse(*people), name));
-    let (alike, mixed) = (cut_in_order(&sites), fit_companions(&sites));
+    let size = match rules.policy {
+        Policy::Strict => sites.len(),
+        _ => rules.min_group_size as usize,
+    };
+    let size = size.max(MIN_SITES);
+    let (alike, mixed) = (cut_in_order(&sites, size), fit_companions(&sites, size));
     let best = if mixed.len() > alike.len() { mixed } else { alike };
     let best = if best.is_empty() { vec![sites] } else { best };
     best.iter().map(|group| group.iter().map(|(name, _)| name.clone()).collect()).collect()
@@ -81,11 +94,11 @@ fn is_balanced(group: &[Site]) -> bool {
 }
 
 /// The most groups of neighbours in size, or none.
-fn cut_in_order<'a>(sites: &[Site<'a>]) -> Vec<Vec<Site<'a>>> {
+fn cut_in_order<'a>(sites: &[Site<'a>], size: usize) -> Vec<Vec<Site<'a>>> {
     // best[n] divides the first n sites.
     let mut best: Vec<Option<Vec<Vec<Site>>>> = vec![Some(Vec::new())];
     for end in 1..=sites.len() {
-        let starts = (0..(end + 1).saturating_sub(MIN_SITES)).rev();
+        let starts = (0..(end + 1).saturating_sub(size)).rev();
         let cuts = starts.filter(|&start| is_balanced(&sites[start..end]));
         let cuts = cuts.filter_map(|start| Some((best[start].as_ref()?, start)));
         let cut = cuts.max_by_key(|(before, _)| before.len());
@@ -95,12 +108,14 @@ fn cut_in_order<'a>(sites: &[Site<'a>]) -> Vec<Vec<Site<'a>>> {
 }
 
 /// Gives each site, from the largest down, the smallest companions that balance it.
-fn fit_companions<'a>(sites: &[Site<'a>]) -> Vec<Vec<Site<'a>>> {
+fn fit_companions<'a>(sites: &[Site<'a>], size: usize) -> Vec<Vec<Site<'a>>> {
     let mut left = sites.to_vec();
     let mut groups: Vec<Vec<Site>> = Vec::new();
     let mut group = Vec::new();
-    while left.len() >= 2 {
+    while left.len() >= size {
+        // A group gets two chosen companions, and the smallest sites fill its other places.
         group.push(left.remove(0));
+        group.extend(left.split_off(left.len() - size.saturating_sub(group.len() + 2)));
         let pairs = (0..left.len()).flat_map(|i| (0..i).map(move |j| (i, j)));
         let pairs =
             pairs.filter(|&(i, j)| is_balanced(&[&group, &[left[i], left[j]][..]].concat()));
@@ -126,29 +141,45 @@ mod tests {
         (b'a'..).zip(sizes).map(|(c, &n)| (char::from(c).to_string().as_str().into(), n)).collect()
     }
 
+    fn groups_of(min_group_size: u32) -> DisclosureThresholds {
+        DisclosureThresholds { min_group_size, ..DisclosureThresholds::default() }
+    }
+
     fn set(names: &str) -> SiteSet {
         names.split(',').map(SiteName::from).collect()
     }
 
     #[test]
     fn like_sizes_go_together() {
-        let groups = form_groups(&sized(&[900, 10, 800, 12, 700, 11]));
+        let groups = form_groups(&sized(&[900, 10, 800, 12, 700, 11]), &groups_of(3));
         assert_eq!(groups, [set("a,c,e"), set("b,d,f")]);
     }
 
     #[test]
     fn sizes_mix_where_that_makes_more_groups() {
-        assert_eq!(form_groups(&sized(&[100, 90, 80, 70, 1, 1])).len(), 2);
+        assert_eq!(form_groups(&sized(&[100, 90, 80, 70, 1, 1]), &groups_of(3)).len(), 2);
     }
 
     #[test]
     fn a_giant_leaves_a_single_group() {
-        assert_eq!(form_groups(&sized(&[1000, 5, 5, 5, 5, 5])), [set("a,b,c,d,e,f")]);
+        assert_eq!(
+            form_groups(&sized(&[1000, 5, 5, 5, 5, 5]), &groups_of(3)),
+            [set("a,b,c,d,e,f")]
+        );
+    }
+
+    #[test]
+    fn groups_have_five_sites_or_there_is_one() {
+        let count = |sites, policy| {
+            form_groups(&sized(&vec![9; sites]), &DisclosureThresholds::of(policy)).len()
+        };
+        assert_eq!([3, 9, 10, 14, 15].map(|sites| count(sites, Policy::Standard)), [1, 1, 2, 2, 3]);
+        assert_eq!(count(15, Policy::Strict), 1);
     }
 
     #[test]
     fn bad_groups_are_named() {
-        let (sites, rules) = (set("a,b,c,d,e"), DisclosureThresholds::default());
+        let (sites, rules) = (set("a,b,c,d,e"), groups_of(3));
         let check = |groups: &[SiteSet]| check_groups(groups, &sites, &rules).unwrap_err();
         assert_eq!(check(&[set("a,b,c"), set("d,e")]), GroupError::TooSmall(set("d,e")));
         assert_eq!(check(&[set("a,b,c,d")]), GroupError::Ungrouped("e".into()));
@@ -162,11 +193,11 @@ mod tests {
 
     proptest! {
         #[test]
-        fn formed_groups_pass_the_checks(powers in prop::collection::vec(1.0..18.0f64, 3..26)) {
+        fn formed_groups_pass_the_checks(powers in prop::collection::vec(1.0..18.0f64, 3..26), size in 3..7u32) {
             let people = sized(&powers.iter().map(|p| p.exp2() as u64).collect::<Vec<_>>());
             let sites = people.iter().map(|(name, _)| name.clone()).collect();
-            let groups = form_groups(&people);
-            prop_assert_eq!(check_groups(&groups, &sites, &DisclosureThresholds::default()), Ok(()));
+            let groups = form_groups(&people, &groups_of(size));
+            prop_assert_eq!(check_groups(&groups, &sites, &groups_of(size)), Ok(()));
             for group in groups.iter().filter(|_| groups.len() > 1) {
                 let sizes = people.iter().filter(|(site, _)| group.contains(site)).map(|s| s.1);
                 let total = sizes.clone().map(u128::from).sum();

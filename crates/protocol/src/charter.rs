@@ -18,7 +18,14 @@ pub struct Charter {
     pub name: String,
     /// The privacy groups. Sums are only ever taken over unions of whole groups.
     pub groups: Vec<SiteSet>,
-    /// The thresholds of the disclosure rules.
+    /// The usual covariates, such as age and sex. Each is checked once, on everyone who has a
+    /// value, and not again in every scan.
+    #[serde(default)]
+    pub registered: Vec<String>,
+    /// The names of the analysts who may approve held scans, rebuilds and changed freezes.
+    #[serde(default)]
+    pub approvers: Vec<String>,
+    /// The disclosure policy and its thresholds.
     pub rules: DisclosureThresholds,
     /// The institutions that hold participants' data.
     pub sites: Vec<Member>,
@@ -132,7 +139,9 @@ impl Charter {
     ///
     /// Fails if the text cannot be parsed, or if [`Charter::check`] fails.
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
-        let charter: Self = parse_toml(text).map_err(CharterError::Syntax)?;
+        let converted = crate::charter_policy::add_if_missing(text);
+        let charter: Self =
+            parse_toml(converted.as_deref().unwrap_or(text)).map_err(CharterError::Syntax)?;
         charter.check()?;
         Ok(charter)
     }
@@ -157,6 +166,10 @@ impl Charter {
         if self.coordinators.is_empty() || self.analysts.is_empty() {
             return Err("it needs at least one coordinator and one analyst".into());
         }
+        let is_analyst = |name: &String| self.analysts.iter().any(|analyst| analyst.name == *name);
+        if let Some(name) = self.approvers.iter().find(|name| !is_analyst(name)) {
+            return Err(format!("approver {name} is not among the analysts; list their key there"));
+        }
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         for (role, name, key) in self.holders() {
             if name.is_empty() || name.contains([',', '/']) || name.contains(char::is_control) {
@@ -180,10 +193,6 @@ impl Charter {
     }
 
     fn check_terms(&self) -> Result<(), String> {
-        let DisclosureThresholds { max_site_share, max_leverage, .. } = self.rules;
-        if ![max_site_share, max_leverage].iter().all(|&limit| limit > 0.0 && limit <= 1.0) {
-            return Err("max_site_share and max_leverage must be above 0 and at most 1".into());
-        }
         let is_digest = |text: &str| {
             text.len() == 64 && text.bytes().all(|b| matches!(b, b'0'..=b'9' | b'a'..=b'f'))
         };
@@ -232,6 +241,11 @@ impl Charter {
     /// Returns the analyst whose current key is `key`.
     pub fn analyst_with_key(&self, key: &PublicKey) -> Option<&Member> {
         self.analysts.iter().find(|analyst| analyst.key == *key)
+    }
+
+    /// Returns whether the analyst with this name is an approver.
+    pub fn is_approver(&self, analyst: &str) -> bool {
+        self.approvers.iter().any(|approver| approver == analyst)
     }
 
     /// Returns the coordinator whose current key is `key`.

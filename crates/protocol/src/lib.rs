@@ -18,7 +18,7 @@
 //!     analysts: vec![Member::new("ada", ada.public())],
 //!     // The other fields are left out here.
 //! #   groups: vec![], rules: Default::default(), sites: vec![], coordinators: vec![],
-//! #   custodian: None,
+//! #   custodian: None, registered: vec![], approvers: vec![],
 //! };
 //!
 //! let request = FreezeRequest { nonce: [7; 16], list: Digest::default(), parts: vec![] };
@@ -32,6 +32,7 @@
 pub mod analyst;
 mod charter;
 pub mod format1;
+mod charter_policy;
 mod health;
 mod outline;
 mod records;

@@ -120,6 +120,8 @@ mod tests {
     fn access(coordinator: u8, analysts: Vec<Member>) -> AccessControl {
         let charter = Charter {
             name: "test".into(),
+            registered: Vec::new(),
+            approvers: Vec::new(),
             groups: Vec::new(),
             rules: Default::default(),
             sites: Vec::new(),

@@ -106,6 +106,8 @@ pub(crate) fn charter() -> Charter {
     let member = |name| Member::new(name, identity(name).public());
     Charter {
         name: "fuzzed".into(),
+        registered: Vec::new(),
+        approvers: vec!["analyst".into()],
         groups: vec![site_set()],
         rules: DisclosureThresholds {
             min_carriers: 6,

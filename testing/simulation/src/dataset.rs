@@ -121,9 +121,12 @@ impl Dataset {
         };
         Charter {
             name: "simulated".into(),
+            registered: Vec::new(),
+            approvers: vec!["analyst".into()],
             groups: self.groups.clone(),
             rules: DisclosureThresholds {
                 min_carriers: 6,
+                min_group_size: 3,
                 require_site_intercepts: false,
                 ..DisclosureThresholds::default()
             },

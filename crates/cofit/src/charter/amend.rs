@@ -15,8 +15,14 @@ pub(crate) struct AddArgs {
     /// The charter, which is changed in place
     file: PathBuf,
     /// A new analyst and their public key
-    #[arg(long, value_name = "NAME,KEY", required_unless_present = "coordinator")]
+    #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["coordinator", "approver", "register"])]
     analyst: Vec<String>,
+    /// A new approver: an analyst's name, or a new name and its public key
+    #[arg(long, value_name = "NAME[,KEY]")]
+    approver: Vec<String>,
+    /// More covariates to register
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    register: Vec<String>,
     /// A new coordinator, its public key and its address
     #[arg(long, value_name = "NAME,KEY,HOST:PORT")]
     coordinator: Vec<String>,
@@ -86,8 +92,23 @@ pub(crate) fn add(args: &AddArgs) -> Result<Amendment> {
         for option in &args.coordinator {
             charter.coordinators.push(coordinator(option)?);
         }
-        Ok(())
+        charter.registered.extend(crate::scan::expand_ranges(&args.register));
+        add_approvers(charter, &args.approver)
     })
+}
+
+/// Adds the approvers that `--approver NAME[,KEY]` options name. One with a key is a new analyst.
+pub(crate) fn add_approvers(charter: &mut Charter, options: &[String]) -> Result<()> {
+    for option in options {
+        let name = option.split_once(',').map_or(option.as_str(), |(name, _)| name);
+        if name != option {
+            charter.analysts.push(analyst(option)?);
+        }
+        if !charter.is_approver(name) {
+            charter.approvers.push(name.into());
+        }
+    }
+    Ok(())
 }
 
 /// A mutable view of one member's current and former keys, whatever its role.
@@ -143,7 +164,9 @@ pub(crate) fn revoke(args: &RevokeArgs) -> Result<Amendment> {
             KeyHolder { key: current, former_keys, .. } if *current != key => {
                 former_keys.retain(|former| *former != key)
             }
-            KeyHolder { role: "analyst", .. } => {
+            KeyHolder { role: "analyst", name, .. } => {
+                let name = name.to_owned();
+                charter.approvers.retain(|approver| *approver != name);
                 charter.analysts.retain(|analyst| analyst.key != key)
             }
             KeyHolder { role, name, .. } => bail!(
@@ -159,9 +182,21 @@ pub(crate) fn revoke(args: &RevokeArgs) -> Result<Amendment> {
 /// destructured in full, so that a new field cannot be left out by accident.
 fn clauses(charter: &Charter) -> BTreeSet<String> {
     let mut charter = charter.clone();
-    let Charter { name, groups, rules, coordinators, custodian, sites: _, analysts: _ } = &charter;
+    let Charter {
+        name,
+        groups,
+        registered,
+        approvers,
+        rules,
+        coordinators,
+        custodian,
+        sites: _,
+        analysts: _,
+    } = &charter;
     let mut clauses = BTreeSet::from([format!("consortium {name:?}")]);
     clauses.extend(groups.iter().map(|group| format!("group {group}")));
+    clauses.extend(registered.iter().map(|covariate| format!("registered covariate {covariate}")));
+    clauses.extend(approvers.iter().map(|approver| format!("approver {approver}")));
     let rules = toml::to_string(rules).expect("rules are plain data");
     clauses.extend(rules.lines().map(|rule| format!("rule {rule}")));
     clauses

@@ -1,12 +1,14 @@
 //! `cofit key` and `cofit charter`, which create and change keys and the consortium's charter.
 
 mod amend;
+pub(crate) mod policy;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use cofit_core::{DisclosureThresholds, SiteName};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use cofit_core::{DisclosureThresholds, Policy, SiteName};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, Custodian, Member};
 use serde_json::json;
@@ -48,7 +50,7 @@ pub(crate) enum CharterCommand {
         #[arg(long, value_name = "FILE")]
         against: Option<PathBuf>,
     },
-    /// Add analysts or coordinators
+    /// Add analysts, approvers, coordinators or registered covariates
     Add(amend::AddArgs),
     /// Give members new keys. The old keys can no longer connect, but their signatures stay valid
     Rotate(amend::RotateArgs),
@@ -78,10 +80,15 @@ pub(crate) struct InitArgs {
     /// The reference panel's custodian, with the digest of its model, if any site imputes
     #[arg(long, value_name = "NAME,KEY,HOST:PORT,MODEL")]
     custodian: Option<String>,
-    /// Set a disclosure threshold: min_carriers, min_difference, max_site_share, max_leverage or
-    /// require_site_intercepts
-    #[arg(long, value_name = "NAME=VALUE")]
-    rule: Vec<String>,
+    /// Someone who may approve held scans: an analyst's name, or a new name and its public key
+    #[arg(long, value_name = "NAME[,KEY]")]
+    approver: Vec<String>,
+    /// The checks on scans: standard for vetted analysts, or strict for several hundred thousand
+    /// people with a committee. docs/disclosure.md compares them
+    #[arg(long, value_parser = PossibleValuesParser::new(["standard", "strict"]).try_map(|name| name.parse::<Policy>()))]
+    policy: Policy,
+    #[command(flatten)]
+    rules: policy::RuleArgs,
 }
 
 /// Runs a subcommand of `cofit key`, and prints the public key.
@@ -172,14 +179,26 @@ fn init(args: &InitArgs) -> Result<Charter> {
         })
     });
     let (name, custodian) = (args.name.clone(), custodian.transpose()?);
-    let (groups, rules) = (
-        cofit_disclosure::form_groups(&sizes),
-        with_rules(DisclosureThresholds::default(), &args.rule)?,
-    );
-    let charter = Charter { name, groups, rules, sites, analysts, coordinators, custodian };
+    let rules = args.rules.apply(DisclosureThresholds::of(args.policy))?;
+    let mut charter = Charter {
+        name,
+        groups: cofit_disclosure::form_groups(&sizes, &rules),
+        registered: args.rules.registered(),
+        approvers: Vec::new(),
+        rules,
+        sites,
+        analysts,
+        coordinators,
+        custodian,
+    };
+    amend::add_approvers(&mut charter, &args.approver)?;
     charter.check()?;
     crate::config::write(&args.out, &charter)?;
     let everyone = sizes.iter().map(|&(_, people)| people as f64).sum::<f64>();
+    let costs = policy::describe_costs(&charter, everyone as u64);
+    for paragraph in costs.into_iter().chain(policy::small_group_warning(&charter)) {
+        eprintln!("{paragraph}\n");
+    }
     if let Some((site, _)) = sizes.iter().find(|&&(_, people)| people as f64 > 0.8 * everyone) {
         eprintln!("warning: {site} has over 80% of the people, so sums say much about it alone");
     }
@@ -194,36 +213,4 @@ fn fields<'a, const N: usize>(value: &'a str, form: &str) -> Result<[&'a str; N]
 
 fn public_key(text: &str) -> Result<PublicKey> {
     text.parse().context("give a key as `cofit key show` prints it")
-}
-
-/// Returns `rules` with the `--rule NAME=VALUE` options applied.
-pub(crate) fn with_rules(
-    mut rules: DisclosureThresholds,
-    settings: &[String],
-) -> Result<DisclosureThresholds> {
-    for setting in settings {
-        let context = || format!("--rule {setting} does not have a usable value");
-        match setting.split_once('=') {
-            Some(("min_carriers", value)) => {
-                rules.min_carriers = value.parse().with_context(context)?
-            }
-            Some(("min_difference", value)) => {
-                rules.min_difference = value.parse().with_context(context)?
-            }
-            Some(("max_site_share", value)) => {
-                rules.max_site_share = value.parse().with_context(context)?
-            }
-            Some(("max_leverage", value)) => {
-                rules.max_leverage = value.parse().with_context(context)?
-            }
-            Some(("require_site_intercepts", value)) => {
-                rules.require_site_intercepts = value.parse().with_context(context)?
-            }
-            _ => bail!(
-                "--rule {setting}: use NAME=VALUE with min_carriers, min_difference, \
-                 max_site_share, max_leverage or require_site_intercepts"
-            ),
-        }
-    }
-    Ok(rules)
 }

@@ -18,15 +18,11 @@ use rayon::prelude::*;
 use super::panel::find_haplotypes;
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeList, NodeRole, UpArgs};
-use crate::charter::with_rules;
+use crate::charter::policy::small_group_warning;
 use crate::config::{
     self, AnalystConfig, CoordinatorConfig, GatewayConfig, GenotypesConfig, ImputationConfig,
     WorkerConfig,
 };
-
-/// The default `min_carriers` of a local cluster. It is lower than a real consortium's, because one
-/// machine holds all the data anyway, and small trial cohorts have few carriers.
-const LOCAL_MIN_CARRIERS: u32 = 20;
 
 /// The input files of one site.
 struct SiteFiles {
@@ -49,14 +45,9 @@ impl SiteFiles {
 
 /// Creates a cluster in `directory` for the sites in `data`, without starting it.
 pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<LocalCluster> {
-    let rules = with_rules(
-        DisclosureThresholds {
-            min_carriers: LOCAL_MIN_CARRIERS,
-            require_site_intercepts: false,
-            ..DisclosureThresholds::default()
-        },
-        &args.rule,
-    )?;
+    let defaults = DisclosureThresholds::of(args.policy);
+    let rules =
+        args.rules.apply(DisclosureThresholds { require_site_intercepts: false, ..defaults })?;
     let sites = find_sites(&data)?;
     std::fs::create_dir_all(&directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
@@ -72,10 +63,15 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
         sites.iter().map(|site| SiteName::from(&*site.name)).zip(sample_counts.clone()).collect();
     let mut charter = Charter {
         name: "local".into(),
-        groups: cofit_disclosure::form_groups(&sizes),
+        groups: cofit_disclosure::form_groups(&sizes, &rules),
+        registered: args.rules.registered(),
+        approvers: vec!["approver".into()],
         rules,
         sites: Vec::new(),
-        analysts: vec![Member::new("analyst", cluster.new_key("analyst")?)],
+        analysts: vec![
+            Member::new("analyst", cluster.new_key("analyst")?),
+            Member::new("approver", cluster.new_key("approver")?),
+        ],
         coordinators: Vec::new(),
         custodian,
     };
@@ -92,9 +88,14 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     charter.check()?;
 
     config::write(&cluster.charter_path(), &charter)?;
-    let profile =
-        AnalystConfig { charter: cluster.charter_path(), key: cluster.key_path("analyst") };
-    config::write(&cluster.profile_path(), &profile)?;
+    for Member { name, .. } in &charter.analysts {
+        let profile =
+            AnalystConfig { charter: cluster.charter_path(), key: cluster.key_path(name) };
+        config::write(&cluster.directory.join(format!("{name}.toml")), &profile)?;
+    }
+    if let Some(warning) = small_group_warning(&charter).filter(|_| rules.policy.has_checks()) {
+        eprintln!("{warning}");
+    }
     // This is written last, because its presence marks the cluster as complete.
     config::write(&cluster.directory.join("nodes.toml"), &cluster.node_list)?;
     Ok(cluster)

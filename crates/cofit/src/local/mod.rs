@@ -4,7 +4,8 @@
 //! directory given by `--state` holds:
 //!
 //! ```text
-//! DIR/charter.toml, analyst.toml, variants.tsv    DIR/keys, DIR/config    what operators would write
+//! DIR/charter.toml, variants.tsv, keys, config    what operators would write
+//! DIR/analyst.toml, approver.toml                 the profiles of an analyst and of an approver
 //! DIR/state/NODE    all that a node writes        DIR/ledger              the embedded ledger
 //! DIR/archive/SITE  a site's history of scans     DIR/custody             a custodian's releases
 //! DIR/nodes.toml, DIR/run                         which nodes there are, and which are running
@@ -22,12 +23,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
+use cofit_core::Policy;
 use cofit_genotypes::VariantList;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub(crate) use process::PidFile;
 
+use crate::charter::policy::RuleArgs;
 use crate::config::{AnalystProfile, Loaded};
 use crate::output::{Printer, table};
 
@@ -81,10 +84,11 @@ pub(crate) struct UpArgs {
     #[arg(long, value_name = "FIRST-LAST", env = "COFIT_PORTS")]
     #[arg(default_value = ports::DEFAULT_RANGE, value_parser = ports::parse_range)]
     ports: RangeInclusive<u16>,
-    /// Set a disclosure threshold: min_carriers (20 here), min_difference, max_site_share,
-    /// max_leverage or require_site_intercepts (false here)
-    #[arg(long, value_name = "NAME=VALUE")]
-    rule: Vec<String>,
+    /// The checks on scans: standard, strict, or none. Site intercepts are optional here
+    #[arg(long, default_value_t = Policy::Standard)]
+    policy: Policy,
+    #[command(flatten)]
+    rules: RuleArgs,
 }
 
 /// The role that a node's process runs.

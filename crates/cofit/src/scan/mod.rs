@@ -14,6 +14,7 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 
 pub(crate) use follow::follow;
+pub(crate) use model::expand_ranges;
 pub use submit::{SubmitArgs, requests};
 
 use crate::config::AnalystProfile;

@@ -206,7 +206,7 @@ fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
 }
 
 /// Expands ranges of column names such as `PC1-PC10`, and drops empty names.
-fn expand_ranges(names: &[String]) -> Vec<String> {
+pub(crate) fn expand_ranges(names: &[String]) -> Vec<String> {
     let names = names.iter().filter(|name| !name.is_empty());
     names.flat_map(|name| expand_range(name).unwrap_or_else(|| vec![name.clone()])).collect()
 }

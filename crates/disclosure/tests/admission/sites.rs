@@ -44,8 +44,11 @@ impl Sites {
         let names = (0..cohort.sites.len()).map(|at| SiteName::from(&format!("s{at:02}")[..]));
         let sizes: Vec<_> =
             names.clone().zip(cohort.sites.iter().map(|s| s.people.len() as u64)).collect();
-        let (groups, present, directory) =
-            (form_groups(&sizes), names.collect(), tempfile::tempdir().unwrap());
+        let (groups, present, directory) = (
+            form_groups(&sizes, &DisclosureThresholds { min_group_size: 3, ..rules }),
+            names.collect(),
+            tempfile::tempdir().unwrap(),
+        );
         let mut sites =
             Self { cohort, rules, groups, present, census: None, gateways: Vec::new(), directory };
         sites.gateways = sizes

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_client::Analyst;
-use cofit_core::{Analysis, CHUNK_VARIANTS, Digest, DisclosureThresholds, SiteSet, VariantIndex};
+use cofit_core::{
+    Analysis, CHUNK_VARIANTS, Digest, DisclosureThresholds, Policy, SiteSet, VariantIndex,
+};
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_ledger::MemoryLedger;
 use cofit_masking::Identity;
@@ -87,11 +89,8 @@ impl Testbed {
 
     pub(crate) fn without_admission_with(variants: u32) -> Self {
         let rules = DisclosureThresholds {
-            min_difference: 0,
-            max_site_share: 1.0,
-            max_leverage: 1.0,
             min_carriers: MIN_CARRIERS,
-            ..DisclosureThresholds::default()
+            ..DisclosureThresholds::of(Policy::None)
         };
         Self::new(rules, variants)
     }
@@ -107,8 +106,10 @@ impl Testbed {
         let member = |name| Member::new(name, identity(name).public());
         let charter = Charter {
             name: "target".into(),
+            registered: Vec::new(),
+            approvers: Vec::new(),
             groups: SITES.chunks(3).map(site_set).collect(),
-            rules,
+            rules: DisclosureThresholds { min_group_size: 3, ..rules },
             sites: SITES.map(member).into(),
             analysts: vec![
                 Member { former_keys: vec![identity("retired").public()], ..member("analyst") },
