@@ -31,8 +31,8 @@
 
 pub mod analyst;
 mod charter;
-pub mod format1;
 mod charter_policy;
+pub mod format1;
 mod health;
 mod outline;
 mod records;
