@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::VariantIndex;
+use crate::{Condition, Expression, Filter, VariantIndex};
 
 /// The most names and segments that an analysis may hold, which is far above any real model.
 ///
@@ -18,12 +18,18 @@ const MAX_NAME_BYTES: usize = 1024;
 /// The model that an analyst asks for, in terms of the sites' phenotype columns.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Analysis {
-    /// The column that holds the outcome.
+    /// The outcome, as a column's name or an [`Expression`].
     pub phenotype: String,
-    /// The columns that hold numeric covariates.
+    /// The numeric covariates, each a column's name or an [`Expression`].
     pub covariates: Vec<String>,
     /// The columns that hold categorical covariates, whose values are labels.
     pub categorical: Vec<String>,
+    /// The numeric covariates that have a coefficient at each site, written like `covariates`.
+    pub site_covariates: Vec<String>,
+    /// The categorical covariates whose levels are each site's own.
+    pub site_categorical: Vec<String>,
+    /// The conditions that a sample must all meet to be analysed.
+    pub filters: Vec<Filter>,
     /// The kind of regression. If it is `None`, the outcome's values decide.
     pub family: Option<Family>,
     /// Whether each site has an intercept of its own, instead of one shared by all.
@@ -100,15 +106,59 @@ pub struct Segment {
 }
 
 impl Analysis {
-    /// Returns the name of every phenotype column that the analysis reads.
-    pub fn columns(&self) -> impl Iterator<Item = &String> {
-        let selectors =
-            [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.column);
-        [&self.phenotype]
-            .into_iter()
-            .chain(&self.covariates)
-            .chain(&self.categorical)
-            .chain(selectors)
+    /// Returns the name of every phenotype column that the analysis reads, including the inputs of
+    /// its expressions.
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        let own = self.site_covariates.iter().flat_map(|text| inputs(text));
+        self.required_columns().chain(own).chain(self.site_categorical.iter().map(String::as_str))
+    }
+
+    /// Returns the columns without which a site analyses nobody: all but the site covariates.
+    pub fn required_columns(&self) -> impl Iterator<Item = &str> {
+        let labels = self.categorical.iter().chain(self.selecting_columns());
+        self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
+    }
+
+    /// Returns the columns that are read as numbers rather than as labels.
+    pub fn numeric_columns(&self) -> Vec<&str> {
+        let compared = self.filters.iter().filter(|filter| {
+            !matches!(filter.condition, Condition::Equal(_) | Condition::NotEqual(_))
+        });
+        let inputs = self.expressions().flat_map(|(_, expression)| expression.columns());
+        inputs.chain(compared.map(|filter| filter.column.as_str())).collect()
+    }
+
+    /// Returns the outcome and each numeric covariate, as text and parsed. It skips those that
+    /// [`Self::check_expressions`] rejects.
+    pub fn expressions(&self) -> impl Iterator<Item = (&String, Expression<'_>)> {
+        let texts = self.shared_terms().chain(&self.site_covariates);
+        texts.filter_map(|text| Some((text, Expression::parse(text).ok()?)))
+    }
+
+    /// Checks that the outcome and the numeric covariates are well formed.
+    ///
+    /// # Errors
+    ///
+    /// Returns the message of [`Expression::parse`] for the first that is not.
+    pub fn check_expressions(&self) -> Result<(), String> {
+        let mut texts = self.shared_terms().chain(&self.site_covariates);
+        texts.try_for_each(|text| Expression::parse(text).map(drop))
+    }
+
+    /// Returns whether the model makes sense only with site intercepts, because it has site
+    /// covariates or ranks people within each site.
+    pub fn needs_site_intercepts(&self) -> bool {
+        !(self.site_covariates.is_empty() && self.site_categorical.is_empty())
+            || self.expressions().any(|(_, expression)| expression.has_rint())
+    }
+
+    fn shared_terms(&self) -> impl Iterator<Item = &String> {
+        [&self.phenotype].into_iter().chain(&self.covariates)
+    }
+
+    fn selecting_columns(&self) -> impl Iterator<Item = &String> {
+        let selectors = self.stratum.iter().chain(&self.males).map(|selector| &selector.column);
+        selectors.chain(self.filters.iter().map(|filter| &filter.column))
     }
 
     /// Checks that the analysis is of a reasonable size. Call this before storing or showing an
@@ -121,7 +171,10 @@ impl Analysis {
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
         let variants = self.conditioning.iter().map(|variant| &variant.name);
-        let names = self.columns().chain(selectors).chain(variants).chain(&self.offsets);
+        let filters: Vec<_> = self.filters.iter().map(Filter::to_string).collect();
+        let others = selectors.chain(variants).chain(&self.offsets).chain(&filters);
+        let terms = self.shared_terms().chain(&self.site_covariates).chain(&self.site_categorical);
+        let names = terms.chain(self.selecting_columns()).chain(&self.categorical).chain(others);
         let (count, longest) =
             names.fold((0, 0), |(count, longest), name| (count + 1, name.len().max(longest)));
         if count + self.segments.len() > MAX_NAME_COUNT {
@@ -151,6 +204,7 @@ impl Analysis {
         let selector = |selector: &Option<ColumnValue>| {
             selector.as_ref().map(ColumnValue::to_string).unwrap_or_default()
         };
+        let filters: Vec<_> = self.filters.iter().map(Filter::to_string).collect();
         let firth = match self.firth {
             Firth::Fallback => String::new(),
             Firth::Below(p) => format!("below p = {p}"),
@@ -158,6 +212,9 @@ impl Analysis {
         };
         let options = [
             ("categorical_covariates", self.categorical.join(",")),
+            ("site_covariates", self.site_covariates.join(",")),
+            ("site_categorical_covariates", self.site_categorical.join(",")),
+            ("keep_if", filters.join(" and ")),
             ("stratum", selector(&self.stratum)),
             ("conditioned_on", conditioning.join(",")),
             ("firth", firth),
@@ -166,6 +223,11 @@ impl Analysis {
         ];
         options.into_iter().filter(|(_, value)| !value.is_empty()).collect()
     }
+}
+
+/// Returns the columns that an expression reads. A malformed one counts as a column's name.
+fn inputs(text: &str) -> Vec<&str> {
+    Expression::parse(text).map_or_else(|_| vec![text], |expression| expression.columns())
 }
 
 /// Formats the analysis for a site's audit log, and therefore names every column that is used.

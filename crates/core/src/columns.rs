@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Family;
 
 /// One site's data for a scan: which samples are analysed, their outcome and their covariates.
 ///
 /// Every vector has one entry for each sample, in the genotype store's order, and the numbers of a
-/// sample that is not analysed are zero. These are participant records, so the type implements
-/// neither `Debug` nor `Serialize`.
-#[derive(Clone, Default)]
+/// sample that is not analysed are zero. These are participant records, so the type does not
+/// implement `Debug`, and is serialised only to the site's own disk.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Columns {
     /// The kind of regression.
     pub family: Family,
@@ -24,6 +26,9 @@ pub struct Columns {
     pub outcome: Vec<f64>,
     /// The covariates on their raw scales, without the intercept, in the same order at every site.
     pub covariates: Vec<Covariate>,
+    /// The covariates that have a coefficient at each site: the numeric ones and then the
+    /// categorical ones, in the order of the request.
+    pub site_covariates: Vec<SiteCovariate>,
     /// The offset for each chromosome that has one, by chromosome number.
     pub offsets: BTreeMap<u8, Covariate>,
     /// One for a male and zero otherwise. It is present if the scan halves male dosages anywhere.
@@ -31,12 +36,33 @@ pub struct Columns {
 }
 
 /// A named numeric column.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Covariate {
     /// The name by which messages refer to the column.
     pub name: String,
     /// One value for each sample.
     pub values: Vec<f64>,
+}
+
+/// One site's part of a covariate that has a coefficient at each site.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SiteCovariate {
+    /// The covariate as the request wrote it.
+    pub name: String,
+    /// What this site has for it.
+    pub values: SiteValues,
+}
+
+/// A site covariate's values at one site.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum SiteValues {
+    /// The site has no value for anybody, and does not use the covariate.
+    Absent,
+    /// One number for each sample.
+    Numbers(Vec<f64>),
+    /// One level for each sample, or zero if it is not analysed. Levels are numbered from one in the
+    /// order in which analysed samples first have them, so the labels do not matter.
+    Levels(Vec<u32>),
 }
 
 impl Columns {
@@ -53,8 +79,8 @@ impl Columns {
         kept
     }
 
-    /// Returns every numeric vector: the outcome, the covariates, the offsets and the male
-    /// indicator.
+    /// Returns every numeric vector but the site covariates: the outcome, the shared covariates, the
+    /// offsets and the male indicator.
     pub fn numbers(&self) -> impl Iterator<Item = &Vec<f64>> {
         let named = self.covariates.iter().chain(self.offsets.values());
         [&self.outcome].into_iter().chain(named.map(|column| &column.values)).chain(&self.male)
@@ -62,7 +88,8 @@ impl Columns {
 
     /// Returns roughly how much memory the vectors take.
     pub fn size_bytes(&self) -> usize {
-        self.numbers().map(|values| size_of_val(&values[..])).sum::<usize>() + self.analysed.len()
+        let vectors = self.numbers().count() + self.site_covariates.len();
+        (vectors * size_of::<f64>() + 1) * self.analysed.len()
     }
 
     /// Restores the type's invariants after samples were removed from `analysed`.
@@ -103,11 +130,28 @@ impl Columns {
     fn clear_unanalysed(&mut self) {
         let named = self.covariates.iter_mut().chain(self.offsets.values_mut());
         let named = named.map(|column| &mut column.values);
-        for values in named.chain([&mut self.outcome]).chain(&mut self.male) {
+        let mut own = Vec::new();
+        for covariate in &mut self.site_covariates {
+            match &mut covariate.values {
+                SiteValues::Absent => {}
+                SiteValues::Numbers(values) => own.push(values),
+                SiteValues::Levels(levels) => renumber(levels, &self.analysed),
+            }
+        }
+        for values in named.chain(own).chain([&mut self.outcome]).chain(&mut self.male) {
             values
                 .iter_mut()
                 .zip(&self.analysed)
                 .for_each(|(x, &is)| *x = if is { *x } else { 0.0 });
         }
+    }
+}
+
+/// Numbers the analysed samples' levels as [`SiteValues::Levels`] describes.
+fn renumber(levels: &mut [u32], analysed: &[bool]) {
+    let mut numbers = BTreeMap::new();
+    for (level, &is_analysed) in levels.iter_mut().zip(analysed) {
+        let next = numbers.len() as u32 + 1;
+        *level = if is_analysed { *numbers.entry(*level).or_insert(next) } else { 0 };
     }
 }

@@ -18,30 +18,43 @@ pub enum ModelError {
         error: String,
     },
     /// No site's phenotype file has a column that the analysis names.
-    #[error("unknown column {name}: no site's phenotype file has it. {}", suggest(.near))]
+    #[error("unknown column {name}: no site's phenotype file has it. {}", suggest(.name, .near))]
     UnknownColumn {
         /// The name that the analysis gave.
         name: String,
         /// Similar names that some site's file does have.
         near: BTreeSet<String>,
     },
-    /// The named trait looks like PLINK's coding, with 1 for a control and 2 for a case.
+    /// The trait looks like PLINK's coding, with 1 for a control and 2 for a case.
     #[error(
-        "the trait {0} has values among 0, 1, 2 and -9, which looks like PLINK's 1/2 coding. Code \
-         controls 0, cases 1 and missing values NA, or pass --model linear if it is a quantity"
+        "the trait {name} has values among 0, 1 and 2 at {}, which looks like PLINK's 1/2 coding. \
+         Such a site declares it with the line `{name} 1=0 2=1 0=NA` in recode.txt, beside its \
+         phenotype file, or codes controls 0 and cases 1. If it is a quantity, pass --model linear",
+        .sites.join(", ")
     )]
-    PlinkCoding(String),
-    /// The analysis asks for logistic regression, but the named trait has values other than 0 and
-    /// 1.
+    PlinkCoding {
+        /// The trait.
+        name: String,
+        /// The sites at which it is coded so.
+        sites: Vec<String>,
+    },
+    /// The trait is binary at most sites or is to be fitted as such, but has other values too.
     #[error(
-        "the trait {0} has values other than 0 and 1. Code controls 0, cases 1 and missing values \
-         NA, or pass --model linear"
+        "the trait {name} has values other than 0 and 1 at {}. If they are codes for missing, such \
+         a site writes NA instead, or declares them with a line like `{name} -1=NA 9=NA` in \
+         recode.txt, beside its phenotype file. If it is a quantity, pass --model linear",
+        .sites.join(", ")
     )]
-    NotBinary(String),
+    NotBinary {
+        /// The trait.
+        name: String,
+        /// The sites that have other values.
+        sites: Vec<String>,
+    },
     /// The named categorical covariate has a level that is too rare for any site to reveal.
     #[error(
-        "the categorical covariate {0} has a level that fewer than {MIN_SAMPLES} analysed people \
-         have at every site. Merge its rare levels, or set them to NA"
+        "the categorical covariate {0} has a level that fewer than {MIN_SAMPLES} people \
+         have at every site. Merge its rare levels, set them to NA, or pass it to --site-cat-covar"
     )]
     RareLevel(String),
     /// The named categorical covariate has too many levels.
@@ -50,19 +63,12 @@ pub enum ModelError {
          --covar if it is a quantity"
     )]
     ManyLevels(String),
-    /// Too few samples can be analysed. This is deliberately the same error as for none at all.
-    #[error(
-        "nobody can be analysed, or fewer than {MIN_SAMPLES} people: check that the phenotype \
-         files' IIDs match the genotype files', that some people have the trait and every \
-         covariate, and the label given to --stratum"
-    )]
-    FewSamples,
     /// Some samples have the label that marks males, but too few.
     #[error("fewer than {MIN_SAMPLES} people have the label given to --males: check that label")]
     FewMales,
     /// The analysis is too large or has an invalid option. The text says what to change.
     #[error("{0}")]
-    Unsupported(&'static str),
+    Unsupported(String),
     /// Another site's list of columns or levels could not be decoded.
     #[error(
         "a site's message about its columns could not be read: run the same version of cofit at every site"
@@ -70,8 +76,10 @@ pub enum ModelError {
     UndecodableMessage,
 }
 
-fn suggest(near: &BTreeSet<String>) -> String {
-    if near.is_empty() {
+fn suggest(name: &str, near: &BTreeSet<String>) -> String {
+    if name.contains(['+', '/', '(']) {
+        return "An expression can use only rint(x), log(x), x^2 and x*y, and never a sum".into();
+    } else if near.is_empty() {
         return "Check its spelling against the files' first lines".to_owned();
     }
     format!("Did you mean {}?", near.iter().take(5).cloned().collect::<Vec<_>>().join(" or "))

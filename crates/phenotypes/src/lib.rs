@@ -13,34 +13,35 @@
 //!
 //! ```
 //! use cofit_core::sum::local_sums;
-//! use cofit_core::{Analysis, DisclosureThresholds, Family};
+//! use cofit_core::{Analysis, Family};
 //! use cofit_phenotypes::{PhenotypeTable, columns, resolve_model};
 //!
 //! let file = b"IID\tasthma\na\t1\nb\t0\nc\tNA\nd\t1\ne\t0\nf\t0\n";
 //! let table = PhenotypeTable::parse("phenotypes.tsv", file)?;
 //! let samples = ["a", "b", "c", "d", "e", "f"].map(String::from);
 //! let analysis = Analysis { phenotype: "asthma".into(), ..Analysis::default() };
-//! let (site, thresholds) = ("north".into(), DisclosureThresholds::default());
+//! let site = "north".into();
 //! let mut sum = local_sums(1).remove(0);
 //!
-//! let resolving = resolve_model(Ok(&table), &site, &samples, &analysis, &thresholds, &mut sum);
+//! let resolving = resolve_model(&table, &site, &samples, &analysis, &mut sum);
 //! let model = futures::executor::block_on(resolving)?;
 //! assert_eq!(model.family(), Family::Logistic);
-//! assert_eq!(columns(&table, &samples, &model)?.analysed, [true, true, false, true, true, true]);
+//! let analysed = columns(&table, &samples, &model, &[])?.analysed;
+//! assert_eq!(analysed, [true, true, false, true, true, true]);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod coding;
+mod column_report;
 mod error;
-mod levels;
+mod evaluate;
 mod limits;
 mod model;
 mod offsets;
-mod records;
 mod resolve;
-mod sample_counts;
 mod table;
 
 pub use error::ModelError;
-pub use model::{ResolvedModel, columns};
+pub use model::{ResolvedModel, columns, values};
 pub use resolve::resolve_model;
 pub use table::{PhenotypeCache, PhenotypeTable, TableError};

@@ -7,7 +7,7 @@ pub(crate) const MAX_COLUMNS: usize = 500;
 pub(crate) const MAX_SEGMENTS: usize = 32;
 /// The most memory that one site's list of columns or levels may take once it is decoded.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// The fewest samples that a scan may analyse, and the fewest that must have a level at one site
+/// The fewest males whose dosages may be halved, and the fewest samples that must have a level at one site
 /// before that site names it. The value is a policy choice, and is not derived.
 pub(crate) const MIN_SAMPLES: usize = 5;
 /// The most distinct values in a column that is used as a category. A column with more is likely to

@@ -1,11 +1,15 @@
 //! The resolved model, and the columns that it selects from one site's phenotype table.
 
-use cofit_core::{Analysis, Columns, Covariate, Family};
+use std::collections::BTreeMap;
+
+use cofit_core::{
+    Analysis, ColumnValue, Columns, Covariate, Expression, Family, SiteCovariate, SiteValues,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::records::SampleRecords;
-use crate::table::TableErrorKind;
-use crate::{PhenotypeTable, TableError};
+use crate::evaluate::{evaluate, meets};
+use crate::table::{TableErrorKind, label_of};
+use crate::{PhenotypeTable, TableError, offsets};
 
 /// An analysis together with its family and categorical levels, as
 /// [`resolve_model`](crate::resolve_model) decided them. It is the same at every site.
@@ -13,15 +17,24 @@ use crate::{PhenotypeTable, TableError};
 pub struct ResolvedModel {
     pub(crate) analysis: Analysis,
     pub(crate) family: Family,
-    /// The levels of each categorical covariate. The first of each is the reference level.
     pub(crate) levels: Vec<Vec<String>>,
     pub(crate) notices: Vec<String>,
 }
 
 impl ResolvedModel {
+    /// Returns the analysis as it was requested.
+    pub fn analysis(&self) -> &Analysis {
+        &self.analysis
+    }
+
     /// Returns whether the regression is linear or logistic.
     pub fn family(&self) -> Family {
         self.family
+    }
+
+    /// Returns the levels of each shared categorical covariate, with the reference level first.
+    pub fn levels(&self) -> &[Vec<String>] {
+        &self.levels
     }
 
     /// Returns warnings for the analyst, such as which sites lack a column.
@@ -30,32 +43,101 @@ impl ResolvedModel {
     }
 }
 
-/// Builds this site's columns for `model`, with one dummy column for each level but the reference.
-/// `samples` are the IIDs in the store's order.
+/// Returns the value of a column or an expression for each of `samples`, or NaN where it is missing.
+/// Nobody is filtered out, so `rint` ranks everyone who has a value.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if the expression is malformed, or if a column does not hold numbers.
+pub fn values(
+    table: &PhenotypeTable,
+    samples: &[String],
+    expression: &str,
+) -> Result<Vec<f64>, TableError> {
+    evaluate(&parse(table, expression)?, table, samples, &vec![true; samples.len()])
+}
+
+fn parse<'a>(table: &PhenotypeTable, text: &'a str) -> Result<Expression<'a>, TableError> {
+    Expression::parse(text).map_err(|problem| table.error(TableErrorKind::Expression(problem)))
+}
+
+/// Builds this site's columns for `model`, with one dummy column for each shared level but the
+/// reference.
+///
+/// `samples` are the ids in the store's order. `withdrawn` flags those who must be left out, and may
+/// be empty.
 ///
 /// # Errors
 ///
 /// Returns a [`TableError`] if a needed column or the offsets cannot be read, or if a binary trait
-/// is no longer coded 0/1.
+/// is no longer coded 0/1. Whether it fails does not depend on whom the filters keep.
 pub fn columns(
     table: &PhenotypeTable,
     samples: &[String],
     model: &ResolvedModel,
+    withdrawn: &[bool],
 ) -> Result<Columns, TableError> {
     let ResolvedModel { analysis, family, levels, .. } = model;
-    let SampleRecords { outcome, covariates, categorical, offsets, male, eligible, complete } =
-        SampleRecords::read(table, samples, analysis)?.with_offsets(table, samples, analysis)?;
-    let is_not_binary = |(&y, &is): (&f64, &bool)| is && y != 0.0 && y != 1.0;
-    if *family == Family::Logistic && outcome.iter().zip(&complete).any(is_not_binary) {
+    table.parse_numbers(&analysis.numeric_columns())?;
+    let numbers = |text: &String| evaluate(&parse(table, text)?, table, samples, &[]);
+    let labels = |name: &String| table.labels(name, samples);
+
+    let outcome = numbers(&analysis.phenotype)?;
+    if *family == Family::Logistic && outcome.iter().any(|&y| !y.is_nan() && y != 0.0 && y != 1.0) {
         return Err(table.error(TableErrorKind::NotBinary(analysis.phenotype.clone())));
     }
-    let named = analysis.covariates.iter().cloned().zip(covariates);
-    let mut covariates: Vec<_> = named.map(|(name, values)| Covariate { name, values }).collect();
-    for ((name, labels), levels) in analysis.categorical.iter().zip(categorical).zip(levels) {
+    let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?;
+    let shared = analysis.covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
+    let own = analysis.site_covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
+    let shared_labels = analysis.categorical.iter().map(labels).collect::<Result<Vec<_>, _>>()?;
+    let own_labels = analysis.site_categorical.iter().map(labels).collect::<Result<Vec<_>, _>>()?;
+    let male = analysis.males.as_ref().map(|males| indicator(table, samples, males)).transpose()?;
+
+    let mut analysed = vec![true; samples.len()];
+    keep(&mut analysed, withdrawn.iter().map(|&has_withdrawn| !has_withdrawn));
+    if let Some(stratum) = &analysis.stratum {
+        keep(&mut analysed, indicator(table, samples, stratum)?.into_iter().map(|is| is == 1.0));
+    }
+    for filter in &analysis.filters {
+        keep(&mut analysed, meets(filter, table, samples)?);
+    }
+    for values in shared.iter().chain(&male).chain(own.iter().filter(|own| has_values(own))) {
+        keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
+    }
+    for labels in shared_labels.iter().chain(own_labels.iter().filter(|own| has_labels(own))) {
+        keep(&mut analysed, labels.iter().map(Option::is_some));
+    }
+    let eligible = analysed.clone();
+    for values in offsets.values().chain([&outcome]) {
+        keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
+    }
+
+    // Ranks can only be taken now that it is known who is analysed.
+    let finish = |text: &String, unranked: Vec<f64>| match parse(table, text)? {
+        expression if expression.has_rint() => evaluate(&expression, table, samples, &analysed),
+        _ => Ok(unranked),
+    };
+    let outcome = finish(&analysis.phenotype, outcome)?;
+    let mut covariates = Vec::new();
+    for (name, values) in analysis.covariates.iter().zip(shared) {
+        covariates.push(Covariate { name: name.clone(), values: finish(name, values)? });
+    }
+    for ((name, labels), levels) in analysis.categorical.iter().zip(shared_labels).zip(levels) {
         covariates.extend(levels.iter().skip(1).map(|level| Covariate {
             name: format!("{name}={level}"),
             values: labels.iter().map(|label| f64::from(label.as_ref() == Some(level))).collect(),
         }));
+    }
+    let mut site_covariates = Vec::new();
+    for (name, values) in analysis.site_covariates.iter().zip(own) {
+        let values = match has_values(&values) {
+            true => SiteValues::Numbers(finish(name, values)?),
+            false => SiteValues::Absent,
+        };
+        site_covariates.push(SiteCovariate { name: name.clone(), values });
+    }
+    for (name, labels) in analysis.site_categorical.iter().zip(&own_labels) {
+        site_covariates.push(SiteCovariate { name: name.clone(), values: level_numbers(labels) });
     }
     let offset = |(chromosome, values)| {
         let name = format!("offset of {} on chromosome {chromosome}", analysis.phenotype);
@@ -64,13 +146,52 @@ pub fn columns(
     let mut columns = Columns {
         family: *family,
         site_intercepts: analysis.site_intercepts,
-        analysed: complete,
+        analysed,
         eligible,
         outcome,
         covariates,
+        site_covariates,
         offsets: offsets.into_iter().map(offset).collect(),
         male,
     };
     columns.restore_invariants();
     Ok(columns)
+}
+
+/// Returns one for each sample that has the label, zero for another label, and NaN for none.
+pub(crate) fn indicator(
+    table: &PhenotypeTable,
+    samples: &[String],
+    level: &ColumnValue,
+) -> Result<Vec<f64>, TableError> {
+    let wanted = label_of(level.label.as_bytes());
+    let is = |label: Option<String>| match label {
+        Some(_) => f64::from(label == wanted),
+        None => f64::NAN,
+    };
+    Ok(table.labels(&level.column, samples)?.into_iter().map(is).collect())
+}
+
+fn keep(analysed: &mut [bool], conditions: impl IntoIterator<Item = bool>) {
+    analysed.iter_mut().zip(conditions).for_each(|(is, holds)| *is &= holds);
+}
+
+pub(crate) fn has_values(values: &[f64]) -> bool {
+    values.iter().any(|value| !value.is_nan())
+}
+
+fn has_labels(labels: &[Option<String>]) -> bool {
+    labels.iter().any(Option::is_some)
+}
+
+fn level_numbers(labels: &[Option<String>]) -> SiteValues {
+    if !has_labels(labels) {
+        return SiteValues::Absent;
+    }
+    let mut numbers = BTreeMap::new();
+    let number = |label| {
+        let next = numbers.len() as u32 + 1;
+        *numbers.entry(label).or_insert(next)
+    };
+    SiteValues::Levels(labels.iter().map(number).collect())
 }

@@ -1,130 +1,148 @@
 //! Resolves an analysis into a model at all sites together, or rejects it everywhere for the same
 //! reason.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::decode::decode_within;
-use cofit_core::{Analysis, DisclosureThresholds, Family, Firth, SecureSum, SiteName};
-use serde::{Deserialize, Serialize};
+use cofit_core::defence::Defence;
+use cofit_core::{Analysis, Family, Firth, SecureSum, SiteName};
 
-use crate::levels::resolve_levels;
-use crate::limits::{MAX_COLUMNS, MAX_MESSAGE_BYTES, MAX_SEGMENTS};
+use crate::column_report::{ColumnReport, PrivateCounts};
+use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
-use crate::records::SampleRecords;
-use crate::sample_counts::SampleCounts;
-use crate::{ModelError, PhenotypeTable, ResolvedModel, TableError};
+use crate::{ModelError, PhenotypeTable, ResolvedModel, coding};
 
-/// What a site tells the others about its file. It contains nothing about any participant.
-#[derive(Serialize, Deserialize)]
-struct ColumnReport {
-    site: SiteName,
-    /// The requested columns that the file lacks, each with similar names that it has. The error is
-    /// the text of the site's [`TableError`].
-    lacking: Result<Vec<(String, Vec<String>)>, String>,
-}
+const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
 /// Decides the family and the categorical levels of `analysis`. Every site calls this at once, and
-/// gets the same result.
+/// gets the same result, which does not depend on whom the analysis's filters keep.
 ///
-/// `samples` are the IIDs in the store's order. A site that could not read its `table` still takes
-/// part, so that the others learn why.
+/// `samples` are the ids in the store's order. This takes one gather, and one more round if there
+/// are categorical covariates or halved males.
 ///
 /// # Errors
 ///
-/// Returns a [`ModelError`] if any site's files are unusable, or if the analysis does not suit the
+/// Returns a [`ModelError`] if any site's columns are unusable, or if the analysis does not suit the
 /// pooled data.
 ///
 /// # Cancel safety
 ///
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn resolve_model(
-    table: Result<&PhenotypeTable, &TableError>,
+    table: &PhenotypeTable,
     site: &SiteName,
     samples: &[String],
     analysis: &Analysis,
-    thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Result<ResolvedModel, ModelError> {
-    check(analysis).map_err(ModelError::Unsupported)?;
-    let names: Vec<&str> = analysis.columns().map(String::as_str).collect();
-    let read = |table| Ok((table, SampleRecords::read(table, samples, analysis)?));
-    let read = table.map_err(Clone::clone).and_then(read);
-    let no_records = SampleRecords::default();
-    let records = read.as_ref().map_or(&no_records, |(_, records)| records);
-    let sample_counts = SampleCounts::pooled(records, analysis, thresholds, sum).await;
-    // Only a site that analyses some sample reads offsets, so an error about them would reveal that
-    // it does. They are therefore not read if the scan is too small.
-    let with_offsets = |(table, records): (_, SampleRecords)| match sample_counts.is_too_small {
-        true => Ok((table, records)),
-        false => Ok((table, records.with_offsets(table, samples, analysis)?)),
+    check(analysis)?;
+    let (mine, private) = match ColumnReport::new(table, samples, analysis) {
+        Ok((report, private)) => (Ok(report), private),
+        Err(error) => (Err(error.to_string()), PrivateCounts::default()),
     };
-    let (lacking, records) = match read.and_then(with_offsets) {
-        Ok((table, records)) => (Ok(lacking(table, &names)), records),
-        Err(error) => (Err(error.to_string()), SampleRecords::default()),
-    };
-    let mine = postcard::to_stdvec(&ColumnReport { site: site.clone(), lacking });
-    let mut lacking = Vec::new();
-    for bytes in sum.all_gather(mine.expect("our own types serialise")).await {
-        let ColumnReport { site, lacking: columns } =
+    let mine = postcard::to_stdvec(&(site, mine)).expect("our own types serialise");
+    let mut reports = Vec::new();
+    for bytes in sum.all_gather(mine).await {
+        let (site, report): (SiteName, Result<ColumnReport, String>) =
             decode_within(&bytes, MAX_MESSAGE_BYTES).ok_or(ModelError::UndecodableMessage)?;
-        let columns = columns.map_err(|error| ModelError::Table { site: site.clone(), error })?;
-        lacking.extend(columns.into_iter().map(|(name, near)| (site.clone(), name, near)));
+        let report = report.map_err(|error| ModelError::Table { site: site.clone(), error })?;
+        reports.push((site, report));
     }
 
-    let mut notices = Vec::new();
-    for name in names.into_iter().collect::<BTreeSet<_>>() {
-        let lacking_sites: Vec<_> =
-            lacking.iter().filter(|(_, lacked, _)| lacked == name).collect();
-        if lacking_sites.len() >= sum.site_count() {
-            let near = lacking_sites.into_iter().flat_map(|(.., near)| near.clone()).collect();
-            return Err(ModelError::UnknownColumn { name: name.to_owned(), near });
-        }
-        for (site, ..) in lacking_sites {
-            notices.push(format!("site {site} has no column {name}, so it analyses nobody"));
-        }
+    let mut notices = notices_of_lacking_columns(analysis, &reports)?;
+    for (site, report) in &reports {
+        notices.extend(report.notices.iter().map(|notice| format!("site {site} {notice}")));
     }
-    let family = sample_counts.family(analysis)?;
-    if sample_counts.has_few_males {
-        return Err(ModelError::FewMales);
-    } else if sample_counts.is_too_small {
-        return Err(ModelError::FewSamples);
-    }
+    let codings: Vec<_> = reports.iter().map(|(site, own)| (site.clone(), own.coding)).collect();
+    let family = coding::family(analysis, &codings, &mut notices)?;
     if family == Family::Linear && analysis.firth != Firth::Fallback {
-        return Err(ModelError::Unsupported("--firth is for binary traits: leave it out"));
+        return Err(ModelError::Unsupported("--firth is for binary traits: leave it out".into()));
     }
-    let levels = resolve_levels(&analysis.categorical, &records, sum).await?;
-    if levels.iter().map(Vec::len).sum::<usize>() > MAX_COLUMNS {
-        return Err(ModelError::Unsupported(TOO_LARGE));
+    let levels_of = |column: usize| {
+        let named = reports.iter().filter_map(|(_, report)| report.levels.get(column));
+        named.flatten().cloned().collect()
+    };
+    let levels: Vec<BTreeSet<String>> = (0..analysis.categorical.len()).map(levels_of).collect();
+    check_rare_labels(analysis, &levels, &private, sum).await?;
+    if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
+        return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
+    let levels = levels.into_iter().map(Vec::from_iter).collect();
     Ok(ResolvedModel { analysis: analysis.clone(), family, levels, notices })
 }
 
-const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
-
 /// Checks the parts of `analysis` that do not depend on any site's data.
-fn check(analysis: &Analysis) -> Result<(), &'static str> {
+fn check(analysis: &Analysis) -> Result<(), ModelError> {
+    analysis.check_expressions().map_err(ModelError::Unsupported)?;
     let columns = analysis.columns().count() + analysis.conditioning.len();
-    if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
-        return Err(TOO_LARGE);
-    }
-    if analysis.columns().any(|name| name == "IID" || name == "FID") {
-        return Err("IID and FID name people, so they cannot be in a model: choose another column");
-    }
-    if !analysis.offsets.as_deref().is_none_or(is_plain_name) {
-        return Err("--offsets takes a name of letters, digits, '_', '-' and '.', and no path");
-    }
-    Ok(())
+    let problem = if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
+        TOO_LARGE
+    } else if analysis.columns().any(|name| name == "IID" || name == "FID") {
+        "IID and FID name people, so they cannot be in a model: choose another column"
+    } else if !analysis.offsets.as_deref().is_none_or(is_plain_name) {
+        "--offsets takes a name of letters, digits, '_', '-' and '.', and no path"
+    } else if analysis.needs_site_intercepts() && !analysis.site_intercepts {
+        "rint and site covariates need site intercepts: add --site-intercepts"
+    } else {
+        return Ok(());
+    };
+    Err(ModelError::Unsupported(problem.into()))
 }
 
-/// Returns the `names` that the table lacks, each with up to five similar names that it has.
-fn lacking(table: &PhenotypeTable, names: &[&str]) -> Vec<(String, Vec<String>)> {
-    let near = |name: &str| {
-        let is_near = |known: &&String| {
-            strsim::damerau_levenshtein(&known.to_lowercase(), &name.to_lowercase())
-                <= name.len() / 3
+/// Returns a notice for each site that lacks a column without which it analyses nobody. Fails if no
+/// site has some column.
+fn notices_of_lacking_columns(
+    analysis: &Analysis,
+    reports: &[(SiteName, ColumnReport)],
+) -> Result<Vec<String>, ModelError> {
+    let mut lacking = BTreeMap::<_, Vec<_>>::new();
+    for (site, report) in reports {
+        for (name, near) in &report.lacking {
+            lacking.entry(name).or_default().push((site, near));
+        }
+    }
+    let mut notices = Vec::new();
+    for (name, sites) in lacking {
+        if sites.len() >= reports.len() {
+            let near = sites.into_iter().flat_map(|(_, near)| near.clone()).collect();
+            return Err(ModelError::UnknownColumn { name: name.clone(), near });
+        }
+        let effect = match analysis.required_columns().any(|required| required == name) {
+            true => "it analyses nobody",
+            false => "it is not adjusted for it",
         };
-        table.names().iter().filter(is_near).take(5).cloned().collect()
-    };
-    let absent: BTreeSet<&str> = names.iter().copied().filter(|name| !table.has(name)).collect();
-    absent.into_iter().map(|name| (name.to_owned(), near(name))).collect()
+        let notice = |(site, _)| format!("site {site} has no column {name}, so {effect}");
+        notices.extend(sites.into_iter().map(notice));
+    }
+    Ok(notices)
+}
+
+/// Fails if somebody has a level that no site has named, or if too few people are labelled as males.
+/// The round reveals only how many sites have such levels, and a capped count of the males.
+async fn check_rare_labels(
+    analysis: &Analysis,
+    levels: &[BTreeSet<String>],
+    private: &PrivateCounts,
+    sum: &mut impl SecureSum,
+) -> Result<(), ModelError> {
+    if levels.is_empty() && analysis.males.is_none() {
+        return Ok(());
+    }
+    let mut mine = vec![private.males as i64];
+    for (own, named) in private.levels.iter().zip(levels) {
+        mine.extend([own.len() > MAX_LEVELS, !own.is_subset(named)].map(i64::from));
+    }
+    let totals = sum.sum_i64(mine).await;
+    let (males, flags) = totals.split_first().ok_or(ModelError::UndecodableMessage)?;
+    if (1..MIN_SAMPLES as i64).contains(males) && Defence::MinSampleCount.is_enabled() {
+        return Err(ModelError::FewMales);
+    }
+    for ((name, levels), flags) in analysis.categorical.iter().zip(levels).zip(flags.chunks(2)) {
+        match flags {
+            [0, 0] if levels.len() <= MAX_LEVELS => {}
+            [0, (1..)] => return Err(ModelError::RareLevel(name.clone())),
+            _ => return Err(ModelError::ManyLevels(name.clone())),
+        }
+    }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 //! error.
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Analysis, DisclosureThresholds, Family};
+use cofit_core::{Analysis, Family};
 use cofit_phenotypes::{ModelError, PhenotypeTable, ResolvedModel, columns, resolve_model};
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -22,15 +22,7 @@ fn resolved(files: &[&str], analysis: &Analysis) -> Result<ResolvedModel, ModelE
     let sites = local_sums(files.len()).into_iter().zip(files).enumerate();
     let mut all = block_on(join_all(sites.map(|(site_index, (mut sum, file))| async move {
         let site = format!("s{site_index}").as_str().into();
-        resolve_model(
-            table(file).as_ref(),
-            &site,
-            &samples(),
-            analysis,
-            &DisclosureThresholds { min_difference: 0, ..DisclosureThresholds::default() },
-            &mut sum,
-        )
-        .await
+        resolve_model(&table(file).unwrap(), &site, &samples(), analysis, &mut sum).await
     })));
     assert!(all.iter().all(|one| *one == all[0]), "the sites disagree");
     all.remove(0)
@@ -41,7 +33,7 @@ fn table(file: &str) -> Result<PhenotypeTable, cofit_phenotypes::TableError> {
 }
 
 fn analysed(file: &str, model: &ResolvedModel) -> Vec<bool> {
-    columns(&table(file).unwrap(), &samples(), model).unwrap().analysed
+    columns(&table(file).unwrap(), &samples(), model, &[]).unwrap().analysed
 }
 
 #[test]
@@ -52,9 +44,14 @@ fn the_values_at_all_sites_decide_the_family() {
     };
     assert_eq!(family("IID y;p 0;ungenotyped 7", None), Ok(Family::Logistic));
     assert_eq!(family("IID y;p 0.5", None), Ok(Family::Linear));
-    assert_eq!(family("IID y;p 2;q -9", None), Err(ModelError::PlinkCoding("y".into())));
+    let (name, sites) = (String::from("y"), vec![String::from("s1")]);
+    let plink = ModelError::PlinkCoding { name: name.clone(), sites: sites.clone() };
+    assert_eq!(family("IID y;p 2;q 1", None), Err(plink));
     assert_eq!(family("IID y;p 2", Some(Family::Linear)), Ok(Family::Linear));
-    assert_eq!(family("IID y;p 3", Some(Family::Logistic)), Err(ModelError::NotBinary("y".into())));
+    assert_eq!(
+        family("IID y;p 3", Some(Family::Logistic)),
+        Err(ModelError::NotBinary { name, sites })
+    );
 }
 
 #[test]
@@ -95,16 +92,8 @@ fn categorical(sites: [&[&str]; 2], column: &str) -> Result<Vec<String>, ModelEr
         let line = |(id, label)| format!(";{id} 1 {label}");
         let lines: String = samples.iter().zip(labels.iter().cycle()).map(line).collect();
         let table = table(&format!("IID y batch{lines}")).unwrap();
-        let model = resolve_model(
-            Ok(&table),
-            &"s".into(),
-            samples,
-            analysis,
-            &DisclosureThresholds::default(),
-            &mut sum,
-        )
-        .await?;
-        Ok(columns(&table, samples, &model)
+        let model = resolve_model(&table, &"s".into(), samples, analysis, &mut sum).await?;
+        Ok(columns(&table, samples, &model, &[])
             .unwrap()
             .covariates
             .into_iter()

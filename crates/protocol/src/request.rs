@@ -84,7 +84,8 @@ impl ScanRequest {
     /// Returns roughly how much memory the request takes.
     pub fn size_bytes(&self) -> usize {
         let Analysis { conditioning, segments, .. } = &self.analysis;
-        let names = self.analysis.columns().chain(conditioning.iter().map(|variant| &variant.name));
+        let names =
+            self.analysis.columns().chain(conditioning.iter().map(|variant| &*variant.name));
         let names: usize = names.map(|name| name.len() + 64).sum();
         let lists = size_of_val(&self.variants.0[..]) + size_of_val(&segments[..]);
         4096 + 64 * self.sites.len() + names + lists

@@ -132,13 +132,7 @@ pub(crate) fn offsets(input: &[u8]) {
 
 fn make_columns(table: Result<PhenotypeTable, TableError>, analysis: &Analysis) -> Option<Columns> {
     let (site, ids, sum) = ("a".into(), fixture::sample_ids(), &mut local_sums(1)[0]);
-    let resolved = block_on(cofit_phenotypes::resolve_model(
-        table.as_ref(),
-        &site,
-        &ids,
-        analysis,
-        &cofit_core::DisclosureThresholds::default(),
-        sum,
-    ));
-    cofit_phenotypes::columns(&table.ok()?, &ids, &resolved.ok()?).ok()
+    let table = table.ok()?;
+    let model = block_on(cofit_phenotypes::resolve_model(&table, &site, &ids, analysis, sum));
+    cofit_phenotypes::columns(&table, &ids, &model.ok()?, &[]).ok()
 }

@@ -148,17 +148,10 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
         site_intercepts: chosen(1),
         ..Analysis::default()
     };
-    let resolved = cofit_phenotypes::resolve_model(
-        Ok(&site.table),
-        &site.name,
-        &ids,
-        &analysis,
-        consortium.rules,
-        sum,
-    )
-    .await
-    .ok()?;
-    let columns = cofit_phenotypes::columns(&site.table, &ids, &resolved).ok()?;
+    let resolved = cofit_phenotypes::resolve_model(&site.table, &site.name, &ids, &analysis, sum)
+        .await
+        .ok()?;
+    let columns = cofit_phenotypes::columns(&site.table, &ids, &resolved, &[]).ok()?;
     if chosen(2) {
         admit_twice(consortium, &eligibility, &columns, sum).await?;
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use cofit_client::Analyst;
-use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment};
+use cofit_core::{Analysis, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment};
 use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 
@@ -14,12 +14,24 @@ use super::selection::positional_id;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Model")]
 pub(crate) struct ModelArgs {
-    /// Covariate columns. PC1-PC10 stands for PC1,PC2,...,PC10
+    /// Covariates: columns, or expressions such as age^2, age*sex, log(bmi) and rint(bmi).
+    /// PC1-PC10 stands for PC1,PC2,...,PC10
     #[arg(long, alias = "covar-name", value_delimiter = ',', num_args = 1.., value_name = "A,B,C")]
     covar: Vec<String>,
     /// Covariate columns that hold labels, such as a genotyping batch
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     cat_covar: Vec<String>,
+    /// Covariates with a coefficient at each site, such as each site's own principal components.
+    /// Implies --site-intercepts
+    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    site_covar: Vec<String>,
+    /// Columns of labels that are each site's own, such as its batches. Implies --site-intercepts
+    #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
+    site_cat_covar: Vec<String>,
+    /// Analyse only the samples that meet this condition, such as 'age<50'. If it is repeated, all
+    /// must hold
+    #[arg(long, value_name = "CONDITION")]
+    keep_if: Vec<Filter>,
     /// By default logistic for a 0/1 trait, and linear for any other
     #[arg(long, value_enum)]
     model: Option<FamilyArg>,
@@ -127,6 +139,9 @@ impl ModelArgs {
             phenotype: String::new(),
             covariates: expand_ranges(&self.covar),
             categorical: expand_ranges(&self.cat_covar),
+            site_covariates: expand_ranges(&self.site_covar),
+            site_categorical: expand_ranges(&self.site_cat_covar),
+            filters: self.keep_if.clone(),
             family: self.model.map(|model| match model {
                 FamilyArg::Logistic => Family::Logistic,
                 FamilyArg::Linear => Family::Linear,

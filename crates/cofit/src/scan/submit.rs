@@ -27,7 +27,8 @@ Traits and covariates are named, not uploaded: each site has its own phenotype f
 /// The options of `cofit scan submit`.
 #[derive(clap::Parser)]
 pub struct SubmitArgs {
-    /// The trait's column in the sites' phenotype files, or several for one scan each
+    /// The trait's column in the sites' phenotype files, or an expression such as rint(ldl).
+    /// Several give one scan each
     #[arg(long, alias = "pheno-name", value_name = "NAME", required_unless_present = "traits")]
     #[arg(value_delimiter = ',', num_args = 1..)]
     pheno: Vec<String>,
@@ -134,10 +135,15 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
     let freeze = analyst.current_freeze().await?;
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
-    let request = |phenotype| ScanRequest {
+    let analysis_of = |phenotype| {
+        let mut analysis = Analysis { phenotype, ..analysis.clone() };
+        analysis.site_intercepts |= analysis.needs_site_intercepts();
+        analysis.check_expressions().map(|()| analysis).map_err(anyhow::Error::msg)
+    };
+    let request = |analysis| ScanRequest {
         nonce: fresh_nonce(),
         freeze: freeze.digest,
-        analysis: Analysis { phenotype, ..analysis.clone() },
+        analysis,
         sites: SiteSet::clone(&sites),
         variants: variants.clone(),
         on_site_loss: match args.on_site_loss {
@@ -147,7 +153,7 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
         site_timeout: args.site_timeout,
         dry_run: args.dry_run,
     };
-    Ok(args.phenotypes()?.into_iter().map(request).collect())
+    args.phenotypes()?.into_iter().map(|name| analysis_of(name).map(request)).collect()
 }
 
 impl SubmitArgs {

@@ -2,7 +2,7 @@
 
 /// The largest absolute value of a number. Larger ones could overflow the range of a secure sum,
 /// and are not real measurements.
-const MAX_ABS_VALUE: f64 = 1e60;
+pub(crate) const MAX_ABS_VALUE: f64 = 1e60;
 
 /// Splits a line at its tabs.
 pub(super) fn cells(line: &[u8]) -> impl Iterator<Item = &[u8]> {

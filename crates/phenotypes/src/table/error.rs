@@ -41,6 +41,8 @@ pub(crate) enum TableErrorKind {
         "column {0} has too many different values to pick people by. Add a column of broad classes"
     )]
     Identifying(String),
+    #[error("{0}")]
+    Expression(String),
     #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
     NoOffsets(String),
     #[error("does not list the trait {0}. Run REGENIE's step 1 for it")]

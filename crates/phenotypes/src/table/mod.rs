@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use memchr::memchr_iter;
 
+pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 use self::cell::{cells, unquoted};
-pub(crate) use self::cell::{label_of, number};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 
@@ -171,6 +171,12 @@ impl PhenotypeTable {
             places.iter().map(|place| value(place).unwrap_or(f64::NAN)).collect()
         };
         Ok(columns.into_iter().map(reorder).collect())
+    }
+
+    /// Parses these columns in one pass, so that asking for them one by one is fast.
+    pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
+        let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>, _>>()?;
+        self.parse_columns(columns.into_iter().flatten().collect())
     }
 
     /// Finds each sample's line. The result is cached, because every scan asks for the same

@@ -134,7 +134,7 @@ pub(super) fn rebuild(site: &GatewayState, people: &[String], recipe: &[u8]) -> 
     let (recipe, withdrawals, males): (ResolvedModel, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
     let table = site.phenotypes().ok()?;
-    let mut columns = cofit_phenotypes::columns(&table, people, &recipe).ok()?;
+    let mut columns = cofit_phenotypes::columns(&table, people, &recipe, &[]).ok()?;
     let mut withdrawn = withdrawn(site).ok()?;
     if withdrawals == Withdrawals::default() {
         withdrawn.clear();

@@ -118,7 +118,7 @@ async fn build_model(
     let mut columns = site
         .phenotypes()
         .and_then(|table| {
-            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.model)
+            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.model, &[])
         })
         .map_err(|e| e.to_string())?;
     let withdrawn = admission::withdrawn(site)?;

@@ -46,27 +46,20 @@ async fn evaluate_request(
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Verdict, DeclineReason> {
-    let (analysis, rules) = (&scan.request.analysis, &site.charter().rules);
+    let analysis = &scan.request.analysis;
     let refusals = sum.all_gather(disallowed_column(site, analysis).into_bytes()).await;
     if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
         return Ok(Verdict::Refused(String::from_utf8_lossy(refusal).into()));
     }
 
-    let table = site.phenotypes();
-    let resolved = cofit_phenotypes::resolve_model(
-        table.as_deref(),
-        &site.name,
-        &manifest.samples,
-        analysis,
-        rules,
-        sum,
-    );
+    let table = site.phenotypes().map_err(|e| e.to_string())?;
+    let resolved =
+        cofit_phenotypes::resolve_model(&table, &site.name, &manifest.samples, analysis, sum);
     let model = match resolved.await {
         Ok(model) => model,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
-    let columns =
-        table.and_then(|table| cofit_phenotypes::columns(&table, &manifest.samples, &model));
+    let columns = cofit_phenotypes::columns(&table, &manifest.samples, &model, &[]);
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
@@ -164,8 +157,8 @@ async fn fit_nulls(
 /// empty string if it allows them all.
 pub(super) fn disallowed_column(site: &GatewayState, analysis: &Analysis) -> String {
     let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
-    let mut used = analysis.columns().chain(&analysis.offsets);
-    used.find(|column| !allowed.contains(column)).map_or_else(String::new, |column| {
+    let mut used = analysis.columns().chain(analysis.offsets.as_deref());
+    used.find(|column| !allowed.iter().any(|name| name == column)).map_or_else(String::new, |column| {
         format!(
             "site {} does not allow column {column}; ask it to, or leave its group out with --sites",
             site.name
@@ -180,8 +173,6 @@ pub(super) fn columns_digest(
     scan: &VerifiedScan,
     columns: &Columns,
 ) -> Digest {
-    let numbers: Vec<_> =
-        columns.numbers().map(|values| Digest::of("cofit column", values)).collect();
-    let unkeyed = Digest::of("cofit columns", &(scan.digest, &columns.analysed, numbers));
+    let unkeyed = Digest::of("cofit columns", &(scan.digest, columns));
     site.identity().keyed_digest("cofit columns", &unkeyed.0)
 }

@@ -1,0 +1,127 @@
+//! What a site tells the others about the columns that an analysis names.
+//!
+//! The report is sent before the scan is admitted. It is therefore made from all the site's genotyped
+//! people, whatever the filters. Otherwise an analyst could filter down to one person, and read that
+//! person's values from the errors and notices.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::defence::Defence;
+use cofit_core::{Analysis, Expression};
+use serde::{Deserialize, Serialize};
+
+use crate::coding::TraitCoding;
+use crate::evaluate::{evaluate, meets};
+use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
+use crate::model::{has_values, indicator, values};
+use crate::table::TableErrorKind;
+use crate::{PhenotypeTable, TableError, offsets};
+
+/// One site's report. It contains no count, and nothing about any one participant.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ColumnReport {
+    /// The requested columns that the site lacks, each with similar names that it has.
+    pub lacking: Vec<(String, Vec<String>)>,
+    pub coding: TraitCoding,
+    /// The levels of each shared categorical covariate that several of the site's people have. A
+    /// column of ids, dates or notes therefore never leaves the site.
+    pub levels: Vec<Vec<String>>,
+    /// Warnings about the columns, each of which continues a sentence that starts with the site.
+    pub notices: Vec<String>,
+}
+
+/// What a site keeps back from its report, and contributes only to a secure sum.
+#[derive(Default)]
+pub(crate) struct PrivateCounts {
+    /// Every level of each shared categorical covariate.
+    pub levels: Vec<BTreeSet<String>>,
+    /// The number of samples with the label that marks males, capped at [`MIN_SAMPLES`].
+    pub males: usize,
+}
+
+impl ColumnReport {
+    /// Reads every column that `analysis` names, and reports on them.
+    pub(crate) fn new(
+        table: &PhenotypeTable,
+        samples: &[String],
+        analysis: &Analysis,
+    ) -> Result<(Self, PrivateCounts), TableError> {
+        table.parse_numbers(&analysis.numeric_columns())?;
+        let outcome = values(table, samples, &analysis.phenotype)?;
+        offsets::read(table, samples, analysis, has_values(&outcome))?;
+        for filter in &analysis.filters {
+            meets(filter, table, samples)?;
+        }
+        for selector in analysis.stratum.iter().chain(&analysis.males) {
+            let distinct = label_counts(table, samples, &selector.column)?.len();
+            if distinct > MAX_LEVELS && Defence::BroadStrata.is_enabled() {
+                return Err(table.error(TableErrorKind::Identifying(selector.column.clone())));
+            }
+        }
+        let mut private = PrivateCounts::default();
+        if let Some(males) = &analysis.males {
+            let males = indicator(table, samples, males)?.into_iter().filter(|&is| is == 1.0);
+            private.males = males.take(MIN_SAMPLES).count();
+        }
+        let mut levels = Vec::new();
+        for name in &analysis.categorical {
+            let counts = label_counts(table, samples, name)?;
+            let is_named =
+                |&(_, &count): &(_, &usize)| count >= MIN_SAMPLES && counts.len() <= MAX_LEVELS;
+            levels.push(counts.iter().filter(is_named).map(|(label, _)| label.clone()).collect());
+            private.levels.push(counts.into_keys().collect());
+        }
+        let mut notices = Vec::new();
+        for (text, expression) in analysis.expressions() {
+            if is_undefined_for_somebody(&expression, table, samples)? {
+                notices.push(format!(
+                    "has values for which {text} is undefined, such as a logarithm at or below \
+                     zero, and treats them as missing"
+                ));
+            }
+        }
+        let (lacking, coding) = (lacking(table, analysis), TraitCoding::of(&outcome));
+        Ok((Self { lacking, coding, levels, notices }, private))
+    }
+}
+
+/// Returns how many of `samples` have each label.
+pub(crate) fn label_counts(
+    table: &PhenotypeTable,
+    samples: &[String],
+    name: &str,
+) -> Result<BTreeMap<String, usize>, TableError> {
+    let mut counts = BTreeMap::new();
+    for label in table.labels(name, samples)?.into_iter().flatten() {
+        *counts.entry(label).or_default() += 1;
+    }
+    Ok(counts)
+}
+
+/// Returns whether somebody has all the inputs of `expression`, but no value for it.
+fn is_undefined_for_somebody(
+    expression: &Expression,
+    table: &PhenotypeTable,
+    samples: &[String],
+) -> Result<bool, TableError> {
+    if matches!(expression, Expression::Column(_)) {
+        return Ok(false);
+    }
+    let inputs = table.numbers(&expression.columns(), samples)?;
+    let has_inputs = |sample: usize| inputs.iter().all(|input| !input[sample].is_nan());
+    let values = evaluate(expression, table, samples, &[])?;
+    Ok(values.iter().enumerate().any(|(sample, value)| value.is_nan() && has_inputs(sample)))
+}
+
+/// Returns the analysis's columns that the table lacks, each with up to five similar names.
+fn lacking(table: &PhenotypeTable, analysis: &Analysis) -> Vec<(String, Vec<String>)> {
+    let near = |name: &str| {
+        let is_near = |known: &&String| {
+            strsim::damerau_levenshtein(&known.to_lowercase(), &name.to_lowercase())
+                <= name.len() / 3
+        };
+        table.names().iter().filter(is_near).take(5).cloned().collect()
+    };
+    let absent: BTreeSet<&str> = analysis.columns().filter(|name| !table.has(name)).collect();
+    absent.into_iter().map(|name| (name.to_owned(), near(name))).collect()
+}
