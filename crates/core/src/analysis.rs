@@ -42,6 +42,8 @@ pub struct Analysis {
     pub conditioning: Vec<NamedVariant>,
     /// Which variants are fitted with Firth's penalised likelihood.
     pub firth: Firth,
+    /// The test that gives a logistic model's p-values.
+    pub test: Test,
     /// The name of the REGENIE step 1 run whose predictions the segments use as offsets.
     pub offsets: Option<String>,
     /// Selects the male samples, whose dosages are halved in hemizygous segments.
@@ -74,6 +76,16 @@ pub enum Firth {
     Below(f64),
     /// Every variant.
     All,
+}
+
+/// The test of a variant's effect in a logistic model. Least squares always uses Student's t.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Test {
+    /// Twice the gain in log-likelihood over the null model. For Firth's fit, both are penalised.
+    #[default]
+    LikelihoodRatio,
+    /// The square of β / SE. Its p-values are far too small when both cases and carriers are rare.
+    Wald,
 }
 
 /// Selects the samples that have one value in one phenotype column.
@@ -218,6 +230,7 @@ impl Analysis {
             ("stratum", selector(&self.stratum)),
             ("conditioned_on", conditioning.join(",")),
             ("firth", firth),
+            ("test", if self.test == Test::Wald { "wald" } else { "" }.to_owned()),
             ("offsets", self.offsets.clone().unwrap_or_default()),
             ("males_coded_0_1_on_x", selector(&self.males)),
         ];

@@ -36,7 +36,7 @@ mod sites;
 pub mod sum;
 mod thresholds;
 
-pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment};
+pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment, Test};
 pub use columns::{Columns, Covariate, SiteCovariate, SiteValues};
 pub use digest::Digest;
 pub use expression::Expression;

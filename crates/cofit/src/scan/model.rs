@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use cofit_client::Analyst;
-use cofit_core::{Analysis, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment};
+use cofit_core::{
+    Analysis, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment, Test,
+};
 use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
 use cofit_protocol::Selection;
 
@@ -44,9 +46,12 @@ pub(crate) struct ModelArgs {
     /// Variants to adjust for, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     condition: Vec<String>,
-    /// Firth's fit for all variants, for those below a p-value, or only where ML fails
+    /// Firth's fit for all variants, for those below a Wald p-value, or only where ML fails
     #[arg(long, value_parser = parse_firth, default_value = "fallback", value_name = "all|P|fallback")]
     firth: Firth,
+    /// The test that gives a logistic model's p-values
+    #[arg(long, value_enum, default_value = "lrt")]
+    test: TestArg,
     /// Take offsets from each site's REGENIE step 1 run, NAME_pred.list beside its phenotype file
     #[arg(long, value_name = "NAME")]
     offsets: Option<String>,
@@ -73,6 +78,15 @@ pub(crate) struct ModelArgs {
 enum FamilyArg {
     Logistic,
     Linear,
+}
+
+/// The values of `--test`.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TestArg {
+    /// The likelihood-ratio test, penalised in Firth's fit
+    Lrt,
+    /// Wald's test, which gives too many false positives for rare traits
+    Wald,
 }
 
 /// The values of `--x-males`.
@@ -151,6 +165,10 @@ impl ModelArgs {
             stratum: self.stratum.clone(),
             conditioning: Vec::new(),
             firth: self.firth,
+            test: match self.test {
+                TestArg::Lrt => Test::LikelihoodRatio,
+                TestArg::Wald => Test::Wald,
+            },
             offsets: self.offsets.clone(),
             males: self.males.clone(),
             segments: Vec::new(),

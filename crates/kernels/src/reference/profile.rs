@@ -121,7 +121,10 @@ pub(crate) fn derivatives_at(
     }
     let sizes: Vec<f64> = column.iter().map(|h| h.abs()).collect();
     let changes = fit.weights[0].iter().zip(null_weights).map(|(now, null)| (now - null).abs());
+    let loss = |predictor: f64, outcome: f64| LogisticTerms::at(predictor, outcome).loss();
+    let gain = |(i, &y): (usize, &f64)| loss(design.predictor[i], y) - loss(predictors[i], y);
     let mut derivatives = Derivatives {
+        gain: total(&design.outcome.iter().enumerate().map(gain).collect::<Vec<f64>>()),
         covariate_score: with_columns(design, &fit.residuals),
         cross_information: with_columns(design, &fit.weighted(0, column, 1)),
         remainder_bound: total(&fit.weighted(0, &sizes, 5)),

@@ -14,7 +14,7 @@ use super::products::{TILE_VECTORS, TileColumn, add_each, add_products, combine}
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{MAX_SMALL_EXPONENT, Real, SimdVector, reals};
+use crate::simd::{MAX_LANES, MAX_SMALL_EXPONENT, Real, SimdVector, reals, reals_mut};
 
 /// The number of variants that are processed together. More would not fit the L1 cache.
 const PAIR_VARIANTS: usize = 2;
@@ -36,7 +36,9 @@ const INFORMATION: usize = 3;
 const REMAINDER_BOUND: usize = 6;
 const SLOPE_BOUND: usize = 7;
 const CHANGE_BOUND: usize = 8;
-const SCALARS: usize = 9;
+/// The gain in log-likelihood. It is summed by tile, and all scalars before it by sample.
+const GAIN: usize = 9;
+const SCALARS: usize = 10;
 
 /// Answers the requests on rare variants at once, and adds a visitor to `fused` for the others.
 pub(super) fn plan<'a, V: SimdVector>(
@@ -83,7 +85,7 @@ fn rare<'a, V: SimdVector>(
         VariantPair::of(&[CarrierList::OWN, CarrierList::BASE].map(|slot| request.with_slot(slot)));
     let mut sums = tile_loop.carriers(carriers, &mut [pair])?.to_vec();
     let (own, base) = sums.split_at_mut(SCALARS + 3 * design.columns);
-    base[REMAINDER_BOUND..SCALARS].fill(0.0);
+    base[REMAINDER_BOUND..GAIN].fill(0.0);
     add_scaled(own, -1.0, base);
     derivatives.add(&self::derivatives(own));
     Some(derivatives)
@@ -93,6 +95,7 @@ fn rare<'a, V: SimdVector>(
 fn derivatives(sums: &[f64]) -> Derivatives {
     let vector = |which: usize| sums[SCALARS + which..].iter().step_by(3).copied().collect();
     Derivatives {
+        gain: sums[GAIN],
         score: sums[SCORE..INFORMATION].iter().sum(),
         information: [sums[INFORMATION], sums[INFORMATION + 1], sums[INFORMATION + 2], 0.0],
         remainder_bound: sums[REMAINDER_BOUND],
@@ -128,8 +131,8 @@ struct DerivativesKernel<'a, V> {
     design: &'a RowMajorDesign,
     genotypes: Box<[TileColumn<V>; PAIR_VARIANTS]>,
     predictor_changes: Box<[TileColumn<V>; PAIR_VARIANTS]>,
-    /// Each sample's leverage, and one temporary column.
-    columns: Box<[TileColumn<V>; 2]>,
+    /// Each sample's leverage, and two temporary columns.
+    columns: Box<[TileColumn<V>; 3]>,
     residuals: Box<[TileColumn<V>; 2]>,
 }
 
@@ -144,6 +147,8 @@ struct DerivativeColumns<'a, V> {
     /// Holds the relative growth of the odds against the sample's outcome at first, and w h at the
     /// end.
     information_terms: &'a mut TileColumn<V>,
+    /// Holds each sample's likelihood at the null fit divided by that at this point, minus one.
+    likelihood_ratios: &'a mut TileColumn<V>,
 }
 
 impl<V: SimdVector> DerivativeColumns<'_, V> {
@@ -189,7 +194,7 @@ impl<V: SimdVector> DerivativeColumns<'_, V> {
         residuals: &[TileColumn<V>; 2],
         sums: &mut [V],
     ) {
-        let mut partial = [V::zeroed(); SCALARS];
+        let mut partial = [V::zeroed(); GAIN];
         for first in (0..tile.steps).step_by(VECTORS_PER_SUBTOTAL) {
             add_each(
                 &mut partial,
@@ -202,6 +207,8 @@ impl<V: SimdVector> DerivativeColumns<'_, V> {
             );
         }
         add_each(sums, partial);
+        let gain = &mut reals_mut(&mut sums[GAIN..])[0];
+        *gain = Real::of(gain.wide() - sum_of_ln_1p(&self.likelihood_ratios[..tile.steps]));
     }
 
     #[inline(always)]
@@ -211,13 +218,14 @@ impl<V: SimdVector> DerivativeColumns<'_, V> {
         leverage: &TileColumn<V>,
         [larger, smaller]: &[TileColumn<V>; 2],
         steps: Range<usize>,
-    ) -> [V; SCALARS] {
-        let (mut partial, one) = ([V::zeroed(); SCALARS], V::of(1.0));
+    ) -> [V; GAIN] {
+        let (mut partial, one) = ([V::zeroed(); GAIN], V::of(1.0));
         for step in steps.start..steps.end.min(tile.steps).min(TILE_VECTORS) {
             let (h, growth) = (self.slope_terms[step], self.information_terms[step]);
             let factor = if SMALL { growth + one } else { self.score_terms[step] };
             let (residual, null_weight) = (tile.residual()[step], tile.weight[step]);
             let sign = residual.sign();
+            self.likelihood_ratios[step] = residual.abs() * growth;
             let shrink = one / residual.abs().mul_add(factor, one - residual.abs());
             let shrunk = null_weight * shrink;
             let (change, weight) = (shrunk * (growth * sign), shrunk * (factor * shrink));
@@ -240,6 +248,22 @@ impl<V: SimdVector> DerivativeColumns<'_, V> {
             ];
         }
         partial
+    }
+}
+
+/// Returns Σ ln(1 + x) over all lanes. It takes one logarithm of a product in float64, unless that
+/// product leaves the range of a float.
+#[inline(always)]
+fn sum_of_ln_1p<V: SimdVector>(vectors: &[V]) -> f64 {
+    let mut products = [1.0; MAX_LANES];
+    for lanes in reals(vectors).chunks_exact(V::COUNT) {
+        products.iter_mut().zip(lanes).for_each(|(product, x)| *product *= 1.0 + x.wide());
+    }
+    let product: f64 = products[..V::COUNT].iter().product();
+    if (1e-100..1e100).contains(&product) {
+        product.ln()
+    } else {
+        reals(vectors).iter().map(|x| x.wide().ln_1p()).sum()
     }
 }
 
@@ -281,11 +305,16 @@ impl<V: SimdVector> Kernel<V> for DerivativesKernel<'_, V> {
             tile.design(),
             tile.steps,
         );
-        let [leverage, information_terms] = &mut *self.columns;
+        let [leverage, information_terms, likelihood_ratios] = &mut *self.columns;
         let columns = self.genotypes.iter_mut().zip(&mut *self.predictor_changes);
         let sums = sums.chunks_mut(SCALARS + 3 * self.design.columns);
         for (((slope_terms, score_terms), &beta), sums) in columns.zip(&pair.betas).zip(sums) {
-            let mut terms = DerivativeColumns { slope_terms, score_terms, information_terms };
+            let mut terms = DerivativeColumns {
+                slope_terms,
+                score_terms,
+                information_terms,
+                likelihood_ratios,
+            };
             if 1.5 * beta.abs() < MAX_SMALL_EXPONENT && terms.exponentiate_small(tile, V::of(beta))
             {
                 terms.add_all::<true>(tile, leverage, &self.residuals, sums);

@@ -89,12 +89,24 @@ impl NonCarrierExpansion {
             return None;
         }
         let series = self.series::<V>(&predictor_change);
+        // The remainder of the gain is at most Σ w |δ|⁵ / 120.
+        let mut fourth_powers = max_change * max_change * squares(&predictor_change);
+        if self.min_curvature_ratio > 0.01 {
+            let moment = dot(&predictor_change, &times(&series.fourth, &predictor_change));
+            fourth_powers = fourth_powers.min(moment.abs() / self.min_curvature_ratio);
+        }
+        if growth * max_change * fourth_powers / 120.0
+            > point.series_tolerance * point.beta * point.beta
+        {
+            return None;
+        }
         let covariate_score = series.score(self, &predictor_change);
         let cross_information = times(&series.terms(self, [1.0, 1.0, 0.5]), &genotype);
         let mut cross_information_slope = times(&contract::<V>(&self.third, &genotype), &genotype);
         add_scaled(&mut cross_information_slope, 1.0, &times(&fourth_genotype, &predictor_change));
         let fourth = dot(&genotype, &times(&fourth_genotype, &genotype));
         Some(Derivatives {
+            gain: series.gain(self, &predictor_change),
             score: dot(&genotype, &covariate_score),
             information: [
                 dot(&genotype, &cross_information),
@@ -138,9 +150,7 @@ impl NonCarrierExpansion {
             return None;
         }
         let series = self.series::<V>(&predictor_change);
-        let curve = series.terms(self, [1.0 / 2.0, 1.0 / 6.0, 1.0 / 24.0]);
-        let loss = self.loss + dot(&predictor_change, &times(&curve, &predictor_change))
-            - dot(&predictor_change, &self.score);
+        let loss = self.loss - series.gain(self, &predictor_change);
         let mut score = series.score(self, &predictor_change);
         if let Some(root) = &point.hat_root {
             // Firth's term, Σ hat (1/2 - p) x, is half of Σ w' |Ax|² x.
@@ -184,6 +194,13 @@ impl SeriesTerms {
     fn terms(&self, expansion: &NonCarrierExpansion, [a, b, c]: [f64; 3]) -> Vec<f64> {
         let terms = expansion.second.iter().zip(&self.third).zip(&self.fourth);
         terms.map(|((second, third), fourth)| a * second + b * third + c * fourth).collect()
+    }
+
+    /// Returns the gain in log-likelihood from the change, to fourth order.
+    fn gain(&self, expansion: &NonCarrierExpansion, predictor_change: &[f64]) -> f64 {
+        let curve = self.terms(expansion, [1.0 / 2.0, 1.0 / 6.0, 1.0 / 24.0]);
+        dot(predictor_change, &expansion.score)
+            - dot(predictor_change, &times(&curve, predictor_change))
     }
 
     /// Returns the score after the change, to third order.

@@ -8,7 +8,7 @@ mod sites;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cofit_core::{Method, Outcome, Row};
+use cofit_core::{Estimate, Method, Outcome, Row};
 use cofit_genotypes::SimdLevel;
 use cofit_kernels::Engine;
 use cofit_regression::NullFitError;
@@ -29,13 +29,20 @@ fn rng() -> Rng {
     Rng::with_seed(std::env::var("COFIT_SEED").map_or(1, |seed| seed.parse().unwrap()))
 }
 
+/// Returns whether two chi-squares give the same -log10 p, to a tenth of the promised 1e-4 of
+/// 1 - log10 p. It uses that -ln p is at least z² / 2, and that its slope in z is below z + 0.8.
+fn is_close(got: f64, expected: f64) -> bool {
+    let z = expected.sqrt();
+    (got.sqrt() - z).abs() * (z + 0.8) <= 1e-5 * (std::f64::consts::LN_10 + expected / 2.0)
+}
+
 /// The larger of a row's errors in BETA and SE, or infinity if anything else is wrong.
 fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
     let (calls, error) = match (row.outcome, expected) {
         (Outcome::Withheld, Expected::Withheld) => return 0.0,
         (Outcome::Collinear(calls), Expected::Collinear) => (calls, 0.0),
-        (Outcome::Fitted(calls, got), Expected::Fit { beta, se, method })
-            if got.method == method =>
+        (Outcome::Fitted(calls, got), Expected::Fit { beta, se, chisq, method })
+            if got.method == method && is_close(got.chisq, chisq) =>
         {
             // Where an SE is in the thousands, the oracle too runs out of digits.
             (calls, (got.beta - beta).abs().max((got.se - se).abs()) / (se / 1000.0).max(1.0))
@@ -310,10 +317,13 @@ fn the_comparison_notices_a_planted_error() {
     let rng = &mut rng();
     let mut cohort = PooledCohort::new(ORDINARY, rng);
     cohort.variants.push(cohort.site.iter().map(|_| f64::from(rng.u8(..3))).collect());
-    let (mut row, oracle) = (check(&cohort, 0).rows[0], Oracle::new(&cohort));
-    let Outcome::Fitted(_, estimate) = &mut row.outcome else {
-        panic!("a common variant is fitted")
-    };
-    estimate.se += 2.0 * TOLERANCE;
-    assert!(error(&row, &oracle, oracle.fit(0, 0)) > TOLERANCE);
+    let (row, oracle) = (check(&cohort, 0).rows[0], Oracle::new(&cohort));
+    let Outcome::Fitted(calls, right) = row.outcome else { panic!("a common variant is fitted") };
+    for wrong in [
+        Estimate { se: right.se + 2.0 * TOLERANCE, ..right },
+        Estimate { chisq: (right.chisq.sqrt() + 1e-4).powi(2), ..right },
+    ] {
+        let row = Row { outcome: Outcome::Fitted(calls, wrong), ..row };
+        assert!(error(&row, &oracle, oracle.fit(0, 0)) > TOLERANCE);
+    }
 }

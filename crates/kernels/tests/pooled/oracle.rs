@@ -9,7 +9,7 @@ use crate::cohort::PooledCohort;
 pub(crate) enum Expected {
     Withheld,
     Collinear,
-    Fit { beta: f64, se: f64, method: Method },
+    Fit { beta: f64, se: f64, chisq: f64, method: Method },
 }
 
 pub(crate) struct Oracle<'a> {
@@ -71,7 +71,9 @@ impl<'a> Oracle<'a> {
         let (outcome, mut null_predictor) = (pick(&cohort.outcome), vec![0.0; samples.len()]);
         if cohort.family == Family::Logistic {
             null_predictor =
-                fisher_scoring(&basis, &outcome, null_predictor, false).expect("a null fit").0;
+                fisher_scoring(&basis, &outcome, null_predictor, Objective::Likelihood)
+                    .expect("a null fit")
+                    .0;
         }
         Self { cohort, samples, outcome, basis, null_predictor }
     }
@@ -98,22 +100,28 @@ impl<'a> Oracle<'a> {
                 project(&[&self.basis[..], &[unit]].concat(), centred(self.outcome.clone()));
             let freedom = (self.samples.len() - parts.len()) as f64;
             let se = (dot(&residual, &residual) / freedom).sqrt() / length;
+            let beta = parts[parts.len() - 1] / length;
             return Expected::Fit {
-                beta: parts[parts.len() - 1] / length,
+                beta,
                 se,
+                chisq: (beta / se).powi(2),
                 method: Method::LeastSquares,
             };
         }
         let columns = [&self.basis[..], &[genotype]].concat();
-        let fit =
-            |firth| fisher_scoring(&columns, &self.outcome, self.null_predictor.clone(), firth);
-        match fit(false) {
-            Some((_, beta, se)) if beta.abs() <= 5.0 && se <= 5.0 => {
-                Expected::Fit { beta, se, method: Method::MaximumLikelihood }
+        let fit = |objective| {
+            fisher_scoring(&columns, &self.outcome, self.null_predictor.clone(), objective)
+        };
+        match fit(Objective::Likelihood) {
+            Some((predictor, beta, se)) if beta.abs() <= 5.0 && se <= 5.0 => {
+                let chisq = self.chisq(&columns, &predictor, false);
+                Expected::Fit { beta, se, chisq, method: Method::MaximumLikelihood }
             }
             _ => {
-                let (_, beta, se) = fit(true).expect("Firth's fit converges");
-                Expected::Fit { beta, se, method: Method::Firth }
+                let (predictor, beta, se) =
+                    fit(Objective::Penalised).expect("Firth's fit converges");
+                let chisq = self.chisq(&columns, &predictor, true);
+                Expected::Fit { beta, se, chisq, method: Method::Firth }
             }
         }
     }
@@ -123,9 +131,23 @@ impl<'a> Oracle<'a> {
         let genotype = self.genotype(variant).unwrap();
         let start = dot(&genotype, predictor) / dot(&genotype, &genotype);
         let columns = [&self.basis[..], &[genotype]].concat();
-        let (_, change, se) =
-            fisher_scoring(&columns, &self.outcome, predictor.to_vec(), true).unwrap();
-        Expected::Fit { beta: start + change, se, method: Method::Firth }
+        let (predictor, change, se) =
+            fisher_scoring(&columns, &self.outcome, predictor.to_vec(), Objective::Penalised)
+                .unwrap();
+        let chisq = self.chisq(&columns, &predictor, true);
+        Expected::Fit { beta: start + change, se, chisq, method: Method::Firth }
+    }
+
+    /// Returns the likelihood-ratio statistic of the fit that has this linear predictor.
+    fn chisq(&self, columns: &[Vec<f64>], predictor: &[f64], firth: bool) -> f64 {
+        let mut null = self.null_predictor.clone();
+        if firth {
+            null =
+                fisher_scoring(columns, &self.outcome, null, Objective::PenalisedNull).unwrap().0;
+        }
+        let kind = if firth { Objective::Penalised } else { Objective::Likelihood };
+        let objective = |predictor| score(columns, &self.outcome, predictor, kind).objective;
+        (2.0 * (objective(predictor) - objective(&null))).max(0.0)
     }
 
     fn genotype(&self, variant: usize) -> Option<Vec<f64>> {
@@ -146,6 +168,14 @@ impl<'a> Oracle<'a> {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Objective {
+    Likelihood,
+    Penalised,
+    /// The penalised likelihood, with the last column's coefficient held.
+    PenalisedNull,
+}
+
 struct Scoring {
     objective: f64,
     step: Vec<f64>,
@@ -153,7 +183,8 @@ struct Scoring {
     decrement: f64,
 }
 
-fn score(columns: &[Vec<f64>], outcome: &[f64], predictor: &[f64], firth: bool) -> Scoring {
+fn score(columns: &[Vec<f64>], outcome: &[f64], predictor: &[f64], kind: Objective) -> Scoring {
+    let firth = kind != Objective::Likelihood;
     let chance = |eta: f64| 1.0 / (1.0 + (-eta).exp());
     let roots: Vec<f64> =
         predictor.iter().map(|&eta| (chance(eta) * chance(-eta)).sqrt()).collect();
@@ -179,6 +210,9 @@ fn score(columns: &[Vec<f64>], outcome: &[f64], predictor: &[f64], firth: bool) 
     for j in 0..k {
         step[j] = (dot(&columns[j], &residuals) - dot(&r[j][..j], &step)) / r[j][j];
     }
+    if kind == Objective::PenalisedNull {
+        step[k - 1] = 0.0;
+    }
     let decrement = dot(&step, &step).sqrt();
     for j in (0..k).rev() {
         step[j] = (step[j] - (j + 1..k).map(|i| r[i][j] * step[i]).sum::<f64>()) / r[j][j];
@@ -192,9 +226,10 @@ fn fisher_scoring(
     columns: &[Vec<f64>],
     outcome: &[f64],
     mut predictor: Vec<f64>,
-    firth: bool,
+    kind: Objective,
 ) -> Option<(Vec<f64>, f64, f64)> {
-    let (mut beta, mut here) = (0.0, score(columns, outcome, &predictor, firth));
+    let firth = kind != Objective::Likelihood;
+    let (mut beta, mut here) = (0.0, score(columns, outcome, &predictor, kind));
     // Fisher scoring of Firth's objective can bounce for ever, but not in half steps.
     let mut stride: f64 = if firth { 0.5 } else { 1.0 };
     for _ in 0..if firth { 20_000 } else { 200 } {
@@ -208,7 +243,7 @@ fn fisher_scoring(
         let length = stride.min(stride / relative.fold(0.0, f64::max));
         let trial: Vec<f64> =
             predictor.iter().zip(changes).map(|(eta, c)| eta + length * c).collect();
-        let there = score(columns, outcome, &trial, firth);
+        let there = score(columns, outcome, &trial, kind);
         if there.objective >= here.objective - 1e-9 {
             beta += length * here.step[columns.len() - 1];
             (predictor, here) = (trial, there);

@@ -198,7 +198,9 @@ impl Workers for LocalWorker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
         let answer = |task: &Task| {
             if let Work::Evaluate(points) = task.work() {
-                self.points.extend(task.variants().iter().copied().zip(points.clone()));
+                // The penalised null model, whose β is zero, is fitted after the estimate.
+                let points = task.variants().iter().copied().zip(points.clone());
+                self.points.extend(points.filter(|(_, at)| at.coefficients.last() != Some(&0.0)));
             }
             let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
             cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch).unwrap()

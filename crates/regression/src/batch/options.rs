@@ -8,6 +8,7 @@ use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
 use super::{IterationBudget, newton, projection};
 use crate::fixed_point::{FixedPointLayout, WordCount};
+use crate::p_value::normal_log10p;
 use crate::{DosageCounts, Partials, Work, Workers};
 
 /// Applies the minimum-carrier filter to males and to females separately, if males' dosages are
@@ -62,7 +63,7 @@ pub(super) async fn add_info(
     Ok(())
 }
 
-/// Removes the rows whose p-value is low enough that the analysis wants Firth's fit instead, and
+/// Removes the rows whose Wald p-value is low enough that the analysis wants Firth's fit instead, and
 /// keeps only those variants in `columns`.
 pub(super) fn choose_for_firth(
     firth: Firth,
@@ -72,7 +73,8 @@ pub(super) fn choose_for_firth(
     let Firth::Below(p) = firth else { return columns.clear() };
     let is_below = |row: &mut Row| match row.outcome {
         Outcome::Fitted(_, fit) => {
-            fit.method == Method::MaximumLikelihood && fit.log10p > -libm::log10(p)
+            fit.method == Method::MaximumLikelihood
+                && normal_log10p(fit.beta / fit.se) > -libm::log10(p)
         }
         _ => false,
     };

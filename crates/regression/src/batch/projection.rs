@@ -19,6 +19,9 @@ const MIN_UNEXPLAINED_SHARE: f64 = 1e-3;
 /// If rounding may change a least-squares β or SE by more than this, the round is repeated with two
 /// words per number. The value leaves a margin of 100 to [`MAX_PUBLISHED_ERROR`].
 const MAX_ONE_WORD_ERROR: f64 = 1e-8;
+/// The round is also repeated if rounding may change the residual sum of squares by more than this
+/// share. The value leaves a margin of 50 to the accuracy that is promised for the p-value.
+const MAX_ONE_WORD_RESIDUAL_ERROR: f64 = 2e-6;
 /// The accuracy that cofit promises for every published β and SE.
 const MAX_PUBLISHED_ERROR: f64 = 1e-6;
 /// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
@@ -192,7 +195,12 @@ impl Projected {
             || self.least_squares(null).is_some_and(|estimate| {
                 let relative = self.errors[0] / self.unexplained;
                 let absolute = trait_length(null) * self.errors[1] / self.unexplained;
+                // The p-value does not depend on the trait's units. It needs the share of the trait
+                // that is left unexplained, which is a difference that can cancel.
+                let explained = self.with_outcome * self.with_outcome / self.unexplained;
+                let in_residual = relative + 2.0 * self.errors[1] / self.unexplained.sqrt();
                 (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
+                    && in_residual < MAX_ONE_WORD_RESIDUAL_ERROR * (1.0 - explained)
             })
     }
 
@@ -211,7 +219,7 @@ impl Projected {
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
         let magnified = libm::hypot(se * self.cancelled, in_trait) / self.unexplained.sqrt();
         let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
-        (left > 1e-13 && rounding < MAX_PUBLISHED_ERROR).then(|| {
+        (left > 1e-12 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             Estimate {
                 beta,

@@ -9,7 +9,7 @@ mod newton;
 mod segments;
 mod site_model;
 
-use cofit_core::{Analysis, Columns, Family, Firth, SecureSum};
+use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, ColumnScale};
@@ -51,6 +51,7 @@ pub struct NullModel {
     /// allow.
     pub(crate) shortcuts: bool,
     pub(crate) firth: Firth,
+    pub(crate) test: Test,
     /// Whether the rows report each variant's imputation quality, INFO.
     pub(crate) info: bool,
     pub(crate) offset: Option<ChromosomeOffset>,
@@ -135,6 +136,7 @@ impl NullModel {
         Self {
             shortcuts: !analysis.full_newton,
             firth: analysis.firth,
+            test: analysis.test,
             info: analysis.info,
             ..self
         }
@@ -227,6 +229,7 @@ async fn fit_with(
         leverage: LeverageMoments::default(),
         shortcuts: true,
         firth: Firth::Fallback,
+        test: Test::default(),
         info: false,
         offset,
         male_share: None,

@@ -36,8 +36,8 @@ impl NullModel {
         let mut null = if columns.offsets.contains_key(&segment.chromosome) {
             let offset =
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
-            let Self { shortcuts, firth, info, .. } = *self;
-            Self { shortcuts, firth, info, ..fit_with(columns, Some(offset), sum).await? }
+            let Self { shortcuts, firth, test, info, .. } = *self;
+            Self { shortcuts, firth, test, info, ..fit_with(columns, Some(offset), sum).await? }
         } else {
             self.clone()
         };

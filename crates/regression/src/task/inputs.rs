@@ -47,6 +47,7 @@ pub struct ProfilePoint {
     /// Whether the sums must be computed in float64, because float32 would round too much.
     pub precise: bool,
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if the
-    /// error that this causes in the information is at most this.
+    /// error that this causes in the information is at most this, and that in the gain at most β²
+    /// times this.
     pub series_tolerance: f64,
 }

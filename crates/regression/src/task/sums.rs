@@ -15,6 +15,9 @@ use crate::linalg::{PackedTriangle, add_scaled, total};
 /// sample's leverage is |x|². `docs/profile-rounds.md` has the derivation.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Derivatives {
+    /// The log-likelihood minus that of the null fit. The difference is taken for each sample, so
+    /// that the two large totals never cancel.
+    pub gain: f64,
     /// The genotype's score, Σ (y - p) h.
     pub score: f64,
     /// The genotype's Fisher information and its derivatives in β: Σ w h², Σ w' h³, Σ w'' h⁴ and,
@@ -40,6 +43,7 @@ pub struct Derivatives {
 impl Derivatives {
     /// Adds the derivatives over a disjoint set of samples.
     pub fn add(&mut self, other: &Self) {
+        self.gain += other.gain;
         self.score += other.score;
         add_scaled(&mut self.information, 1.0, &other.information);
         add_scaled(&mut self.covariate_score, 1.0, &other.covariate_score);

@@ -6,22 +6,23 @@
 //! Every decision here depends on pooled totals only, so all sites take the same one. The
 //! coefficient of a site's own intercept differs between the sites, and never enters a decision.
 
-use cofit_core::{Estimate, Method, Outcome};
+use cofit_core::Outcome;
 
 use super::approximation::{ApproximationPolicy, ApproximationStage};
 use super::lbfgs::Lbfgs;
+use super::likelihood_ratio::Maximum;
 use super::limits::{
     APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_FIRTH_ROUNDS,
     MAX_ML_BETA_OR_SE, MAX_ML_ROUNDS, MAX_ROUNDS_WITHOUT_PROGRESS, MAX_SCORING_ROUNDS,
     MAX_SE_GROWTH, MIN_32_BIT_DECREMENT, MIN_COVARIATE_STEP_SHARE, MIN_DECREMENT,
-    MIN_SCORING_STEP_SE, ML_TOLERANCE, PERTURBATION_SHARE, STALLED_TOLERANCE,
+    MIN_SCORING_STEP_SE, ML_TOLERANCE, PENALISED_NULL_DECREMENT, PERTURBATION_SHARE,
+    STALLED_TOLERANCE,
 };
 use super::remainder::{EvaluationRequest, RemainderCorrections};
 use super::system::{self, NewtonSystem};
 use crate::batch::calls::GenotypeColumn;
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
-use crate::p_value::normal_log10p;
 use crate::{Evaluation, NewtonPoint, NullModel, SiteModel};
 
 /// The state of one variant's fit between Newton-Raphson rounds.
@@ -50,6 +51,9 @@ pub(crate) struct NewtonFit {
     last_progress: u32,
     /// The SE in Firth's fit when the genotype was last residualised.
     column_se: Option<f64>,
+    /// Firth's fit, once it has converged. The rounds after that fit the penalised null model, in
+    /// which β is held at zero.
+    alternative: Option<Maximum>,
 }
 
 /// What the next round computes. Each step of Firth's fit takes two rounds.
@@ -86,6 +90,7 @@ impl NewtonFit {
             least_decrement: f64::INFINITY,
             last_progress: 0,
             column_se: None,
+            alternative: None,
         }
     }
 
@@ -148,14 +153,14 @@ impl NewtonFit {
             return None;
         }
         let se = system.as_ref().map_or(f64::MAX, NewtonSystem::se);
-        let estimate = match std::mem::replace(&mut self.phase, NewtonPhase::Penalty) {
+        let maximum = match std::mem::replace(&mut self.phase, NewtonPhase::Penalty) {
             NewtonPhase::Likelihood => {
                 self.phase = NewtonPhase::Likelihood;
-                let estimate = self.accept(system, 0.0).and_then(|system| self.newton(&system));
-                if estimate.is_none() && self.round_count >= MAX_ML_ROUNDS {
+                let maximum = self.accept(system, 0.0).and_then(|system| self.newton(&system));
+                if maximum.is_none() && self.round_count >= MAX_ML_ROUNDS {
                     self.restart_penalised();
                 }
-                estimate
+                maximum
             }
             NewtonPhase::Penalty => {
                 if let Some(fisher) = self.accept(system, 0.5)
@@ -166,11 +171,16 @@ impl NewtonFit {
                 None
             }
             NewtonPhase::PenalisedScore(fisher) => {
+                let system = if self.alternative.is_some() {
+                    system.map(NewtonSystem::holding_beta)
+                } else {
+                    system
+                };
                 system.and_then(|system| self.firth(null, &fisher, &system))
             }
         };
         let is_over =
-            estimate.is_some() || self.round_count >= ApproximationPolicy::MAX_APPROXIMATE_ROUNDS;
+            maximum.is_some() || self.round_count >= ApproximationPolicy::MAX_APPROXIMATE_ROUNDS;
         if is_over && self.policy.is_approximate() {
             self.leave_approximate_stage(se);
             return None;
@@ -178,7 +188,17 @@ impl NewtonFit {
         let calls = self.column.calls;
         let exhausted =
             (self.round_count >= MAX_FIRTH_ROUNDS).then_some(Outcome::NoConvergence(calls));
-        estimate.map(|estimate| Outcome::Fitted(calls, estimate)).or(exhausted)
+        let Some(maximum) = maximum else { return exhausted };
+        let estimate = match self.alternative {
+            Some(alternative) => alternative.against(maximum.objective),
+            None if maximum.needs_penalised_null(null) => {
+                self.restart_penalised();
+                self.alternative = Some(maximum);
+                return None;
+            }
+            None => maximum.estimate(null),
+        };
+        Some(Outcome::Fitted(calls, estimate))
     }
 
     /// Gives later rounds more bits if this round had too few. Returns whether to repeat the round.
@@ -253,8 +273,8 @@ impl NewtonFit {
     }
 
     /// Chooses the next maximum-likelihood step, or restarts with Firth's penalty. Returns the
-    /// estimate if the fit has converged.
-    fn newton(&mut self, system: &NewtonSystem) -> Option<Estimate> {
+    /// maximum if the fit has converged.
+    fn newton(&mut self, system: &NewtonSystem) -> Option<Maximum> {
         let whitened = system.inverse_factor.times(&system.score);
         let step = system.inverse_factor.transposed_times(&whitened);
         let (beta, change, se) = (last(&self.best_point), last(&step), system.se());
@@ -264,7 +284,7 @@ impl NewtonFit {
         let is_within = (beta + change).abs() <= MAX_ML_BETA_OR_SE && se <= MAX_ML_BETA_OR_SE;
         if converged && (is_within || self.policy.is_approximate()) {
             self.set_step(system, &step);
-            return Some(wald(beta + change, se, Method::MaximumLikelihood));
+            return Some(self.maximum(beta + change, se));
         }
         // The profile likelihood is concave, so if it still rises beyond the limit, it has no
         // maximum within it. The error of its slope is of the order of the square of the other
@@ -284,13 +304,13 @@ impl NewtonFit {
         None
     }
 
-    /// Chooses the next step of Firth's fit. Returns the estimate if the fit has converged.
+    /// Chooses the next step of Firth's fit. Returns the maximum if the fit has converged.
     fn firth(
         &mut self,
         null: &NullModel,
         fisher: &NewtonSystem,
         penalised: &NewtonSystem,
-    ) -> Option<Estimate> {
+    ) -> Option<Maximum> {
         let shared = &self.best_point[self.best_point.len() - penalised.score.len()..];
         let mut step = penalised.inverse_factor.squared_times(&penalised.score);
         let is_scoring = penalised.length_of(&step) > MIN_SCORING_STEP_SE
@@ -314,7 +334,7 @@ impl NewtonFit {
             || (stalled && decrement * fisher.se() <= STALLED_TOLERANCE);
         let share = self.set_step(penalised, &step);
         if converged {
-            return Some(wald(last(&self.best_point) + last(&step), fisher.se(), Method::Firth));
+            return Some(self.maximum(last(&self.best_point) + last(&step), fisher.se()));
         }
         let taken = decrement * share * self.limit_covariate_step(null);
         // Exact symmetry, as at a site with one case and one control, can hold the fit on a saddle
@@ -323,10 +343,15 @@ impl NewtonFit {
         None
     }
 
+    fn maximum(&self, beta: f64, se: f64) -> Maximum {
+        Maximum { beta, se, objective: self.objective, is_penalised: self.is_penalised() }
+    }
+
     /// Returns the Newton decrement at which the fit ends. The decrement bounds the error of β in
     /// standard errors, and roughly that of SE.
     fn tolerated_decrement(&self, system: &NewtonSystem) -> f64 {
         let tolerance = match self.policy.stage {
+            _ if self.alternative.is_some() => return PENALISED_NULL_DECREMENT,
             ApproximationStage::Exact if self.is_penalised() => FIRTH_TOLERANCE,
             ApproximationStage::Exact => ML_TOLERANCE,
             ApproximationStage::Bounded { .. } => BOUNDED_STAGE_TOLERANCE,
@@ -386,10 +411,4 @@ impl NewtonFit {
 /// Returns the genotype's coefficient.
 fn last(coefficients: &[f64]) -> f64 {
     coefficients[coefficients.len() - 1]
-}
-
-/// Returns an estimate with the p-value of the Wald test.
-pub(crate) fn wald(beta: f64, se: f64, method: Method) -> Estimate {
-    let z = beta / se;
-    Estimate { beta, se, chisq: z * z, log10p: normal_log10p(z), method }
 }

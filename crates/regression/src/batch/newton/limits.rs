@@ -14,6 +14,9 @@ pub(super) const FIRTH_TOLERANCE: f64 = 2e-9;
 /// The tolerance for a rare variant, in units of β. It is looser because the last steps read every
 /// sample, and cost more than all earlier ones. Tuned.
 pub(super) const BOUNDED_STAGE_TOLERANCE: f64 = 2e-8;
+/// The fit of the penalised null model ends at a Newton decrement this small. Derived: only its
+/// objective is used, whose error is half the decrement's square.
+pub(super) const PENALISED_NULL_DECREMENT: f64 = 2e-5;
 /// The approximate stage ends at a Newton decrement this small, in standard errors. Tuned for
 /// speed.
 pub(super) const APPROXIMATE_STAGE_DECREMENT: f64 = 3e-6;

@@ -6,13 +6,14 @@
 mod approximation;
 mod fit;
 mod lbfgs;
+mod likelihood_ratio;
 mod limits;
 mod remainder;
 mod system;
 
 use cofit_core::{Firth, Row, SecureSum};
 
-pub(super) use self::fit::{NewtonFit, wald};
+pub(super) use self::fit::NewtonFit;
 use self::system::{LocalIntercept, NewtonSystem};
 use super::IterationBudget;
 use super::context::{BatchContext, BatchError};
@@ -23,8 +24,8 @@ use crate::fixed_point::FixedPointLayout;
 /// variants need three or four.
 const MAX_FIRST_PASS_ROUNDS: usize = 6;
 /// The most rounds that a first pass spends on Firth's fit, if the analysis asks for that fit. Each
-/// step takes two rounds. Tuned for speed.
-const MAX_FIRST_PASS_FIRTH_ROUNDS: usize = 30;
+/// step takes two rounds, and the penalised null model needs its own steps. Tuned for speed.
+const MAX_FIRST_PASS_FIRTH_ROUNDS: usize = 46;
 
 /// Advances the fits, which must be in the order of their variants, as far as `budget` allows. Adds
 /// a row for each fit that ends.

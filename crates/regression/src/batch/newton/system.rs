@@ -167,6 +167,17 @@ impl NewtonSystem {
         })
     }
 
+    /// Restricts every step that this system gives to the covariates, so that β stays where it is.
+    ///
+    /// The genotype is the last coordinate, so the other rows of the inverse Cholesky factor are
+    /// those of the covariates' information alone.
+    pub(crate) fn holding_beta(mut self) -> Self {
+        let last = self.score.len() - 1;
+        self.score[last] = 0.0;
+        (0..=last).for_each(|j| self.inverse_factor[(last, j)] = 0.0);
+        self
+    }
+
     /// Returns the genotype's standard error.
     pub(crate) fn se(&self) -> f64 {
         let last = self.score.len() - 1;

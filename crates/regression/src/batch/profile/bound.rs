@@ -26,15 +26,15 @@ pub(super) struct UniformBounds {
     pub noise: f64,
 }
 
-/// Returns bounds on the errors of the profile score and of the profile information after a step
-/// `t`, in the units of `derivatives`.
+/// Returns bounds on the errors of the profile score, the profile information and the gain in
+/// log-likelihood after a step `t`, in the units of `derivatives`.
 pub(super) fn errors(
     null: &NullModel,
     derivatives: &PooledDerivatives,
     scale: f64,
     bounds: UniformBounds,
     t: f64,
-) -> [f64; 2] {
+) -> [f64; 3] {
     let (step, noise) = (t.abs(), derivatives.noise + bounds.noise);
     let length = |vector: usize| derivatives.products[vector][vector].max(0.0).sqrt();
     let cross_information_slope = length(CROSS_INFORMATION_SLOPE);
@@ -73,6 +73,18 @@ pub(super) fn errors(
     });
 
     let cube = step * step * step;
+    // At the null fit the covariates' score is exactly zero, so rounding enters their step only
+    // through the terms in `t`.
+    let step_noise = if derivatives.expansion_point == ExpansionPoint::Null {
+        step.min(1.0) * noise
+    } else {
+        noise
+    };
+    let unmodelled_score = cross_curvature_bound * cube / 6.0 + step_noise;
+    let gain = 0.5 * inverse_error_bound * covariate_step * covariate_step
+        + (1.0 + inverse_error_bound)
+            * unmodelled_score
+            * (covariate_step + 0.5 * unmodelled_score);
     let covariate_step_error = inverse_error_bound * covariate_step
         + (1.0 + inverse_error_bound) * (cross_curvature_bound * cube / 6.0 + noise);
     let covariate_step = covariate_step + covariate_step_error;
@@ -100,5 +112,8 @@ pub(super) fn errors(
         + (cross_information_after + max_cross_information) * cross_information_error
         + REMAINDER_SAFETY_FACTOR * remainder_bound * information_remainder
         + step * noise;
-    [slope, information]
+    let gain = gain
+        + REMAINDER_SAFETY_FACTOR * remainder_bound * slope_remainder * step / 5.0
+        + cube * noise / 6.0;
+    [slope, information, gain]
 }

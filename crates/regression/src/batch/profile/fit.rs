@@ -6,13 +6,14 @@
 //! The tuned constants are checked by `bench/accuracy.py`, and `journal/light-rounds.md` has the
 //! measurements behind them.
 
-use cofit_core::{Estimate, Method};
+use cofit_core::{Estimate, Method, Test};
 
 use super::bound::{self, UniformBounds};
 use super::pooled::{ExpansionPoint, PooledDerivatives};
 use crate::batch::calls::GenotypeColumn;
-use crate::batch::newton::{NewtonFit, wald};
+use crate::batch::newton::NewtonFit;
 use crate::linalg::add_scaled;
+use crate::p_value::{is_accurate_enough, normal_estimate};
 use crate::{GenotypeCoding, NullModel, ProfilePoint, SiteModel};
 
 /// A fit ends when the bounds on the errors of β and SE are below this. Tuned: the promised
@@ -302,22 +303,37 @@ impl ProfileFit {
             ExpansionPoint::Current => POINT_SAFETY_FACTOR,
             ExpansionPoint::Null => 1.0,
         };
-        let [in_slope, in_information] = errors.map(|error| times * error);
+        let [in_slope, in_information, in_gain] = errors.map(|error| times * error);
         let expansion = if derivatives.expansion_point == ExpansionPoint::Current {
             MAX_SERIES_ERROR * (se * se) / (self.se * self.se)
         } else {
             0.0
         };
-        let in_beta = in_slope / information
-            + rounding * (beta.abs() + se + RESIDUAL_ROUNDING_MAGNITUDE)
-            + expansion;
+        let untruncated = rounding * (beta.abs() + se + RESIDUAL_ROUNDING_MAGNITUDE) + expansion;
+        let in_beta = in_slope / information + untruncated;
         let steepness = derivatives.information[1].abs() + 1.0;
         let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
-        let is_accurate = in_beta < MAX_ERROR_BOUND
+        let (chisq, in_chisq) = match model.null.test {
+            Test::Wald => {
+                let z = beta.abs() / se;
+                let in_z = (in_beta + z * in_se) / se;
+                (z * z, (2.0 * z + in_z) * in_z)
+            }
+            Test::LikelihoodRatio => {
+                // An error in the score changes the gain in proportion to β. So does the rounding of
+                // the samples' gains, which are of the order of β times their weights.
+                let in_gain = in_gain
+                    + beta.abs() * information * untruncated
+                    + 0.5 * self.beta.abs() * rounding;
+                (2.0 * self.scale * derivatives.gain_after(t), 2.0 * self.scale * in_gain)
+            }
+        };
+        let estimate = normal_estimate(beta, se, chisq, Method::MaximumLikelihood);
+        let is_accurate = is_accurate_enough(&estimate, in_chisq)
+            && in_beta < MAX_ERROR_BOUND
             && in_se < MAX_ERROR_BOUND
             && bounds.predictor_change < MAX_PREDICTOR_CHANGE;
-        (is_accurate && beta.abs() < MAX_BETA_OR_SE && se < MAX_BETA_OR_SE)
-            .then(|| wald(beta, se, Method::MaximumLikelihood))
+        (is_accurate && beta.abs() < MAX_BETA_OR_SE && se < MAX_BETA_OR_SE).then_some(estimate)
     }
 
     /// Moves β by `t`, moves the covariates with it, and residualises the genotype for the new

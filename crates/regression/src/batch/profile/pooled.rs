@@ -50,8 +50,8 @@ const PAIRS: [(usize, usize); 6] = [
 
 /// The order and the encoding of the numbers that a site sends for one variant.
 ///
-/// First come the score, the information, and the local intercept's terms of the inner products.
-/// Then come, at the round's [`Precision`], the remainder bound, four more scalars and the vectors.
+/// First come the score, the information, the local terms of the inner products and, away from the
+/// null fit, the gain. Then come, at the round's [`Precision`], the remainder bound, four more scalars and the vectors.
 pub(super) struct DerivativesLayout<'a> {
     model: &'a SiteModel,
     expansion_point: ExpansionPoint,
@@ -65,6 +65,7 @@ pub(super) struct DerivativesLayout<'a> {
 /// fit, and vectors by its square root.
 pub(super) struct PooledDerivatives {
     pub expansion_point: ExpansionPoint,
+    pub gain: f64,
     pub score: f64,
     pub information: [f64; 4],
     pub remainder_bound: f64,
@@ -88,8 +89,10 @@ impl<'a> DerivativesLayout<'a> {
         let (vectors, pairs) =
             if expansion_point == ExpansionPoint::Null { (1, 1) } else { (3, PAIRS.len()) };
         let local_pairs = &PAIRS[..pairs * model.null.local_columns()];
-        let (leading, corrections) =
-            (2 + local_pairs.len(), 5 + vectors * model.null.lengths.len());
+        let (leading, corrections) = (
+            2 + local_pairs.len() + usize::from(expansion_point == ExpansionPoint::Current),
+            5 + vectors * model.null.lengths.len(),
+        );
         let fixed_point = FixedPointLayout::new(
             vec![MAX_SCALED_SUM * site_count as f64; leading + corrections],
             WordCount::One,
@@ -130,6 +133,9 @@ impl<'a> DerivativesLayout<'a> {
         let mut numbers = Vec::with_capacity(self.fixed_point.numbers());
         numbers.extend([derivatives.score / scale, information]);
         numbers.extend(self.local_pairs.iter().map(|&(a, b)| local[a] * local[b]));
+        if self.expansion_point == ExpansionPoint::Current {
+            numbers.push(derivatives.gain / scale);
+        }
         numbers.extend([derivatives.remainder_bound / scale, second, third]);
         numbers.extend(match self.expansion_point {
             ExpansionPoint::Null => [fourth, 0.0],
@@ -162,6 +168,10 @@ impl<'a> DerivativesLayout<'a> {
         known: &[f64],
     ) -> Option<PooledDerivatives> {
         let (leading, corrections) = totals.split_at(2 + self.local_pairs.len());
+        let (&gain, corrections) = match self.expansion_point {
+            ExpansionPoint::Null => (&0.0, corrections),
+            ExpansionPoint::Current => corrections.split_first()?,
+        };
         let (&[remainder_bound, second, third, a, b], shared) = corrections.split_first_chunk()?;
         let (null, local) = (&self.model.null, self.local(mine, scale));
         let (length, first) = (null.lengths.len(), null.local_columns());
@@ -186,6 +196,7 @@ impl<'a> DerivativesLayout<'a> {
         let is_at_null = self.expansion_point == ExpansionPoint::Null;
         Some(PooledDerivatives {
             expansion_point: self.expansion_point,
+            gain,
             score: leading[0],
             information: [leading[1], second, third, if is_at_null { a } else { 0.0 }],
             remainder_bound: remainder_bound + self.noise,
@@ -223,6 +234,16 @@ impl PooledDerivatives {
     /// Returns the pooled length of a combination of the three vectors.
     pub(super) fn length(&self, factors: [f64; 3]) -> f64 {
         self.product(factors, factors).max(0.0).sqrt()
+    }
+
+    /// Returns the profile log-likelihood after a step `t` in β, minus that of the null fit. Its
+    /// derivative is the profile score.
+    pub(super) fn gain_after(&self, t: f64) -> f64 {
+        let ([a, b, c, d], covariate_step) = (self.information, Self::covariate_step(t));
+        let curve = a / 2.0 + t * (b / 6.0 + t * (c / 24.0 + t * d / 120.0));
+        self.gain
+            + t * (self.score - t * curve)
+            + 0.5 * self.product(covariate_step, covariate_step)
     }
 
     /// Returns the profile score and the profile information after a step `t` in β.
