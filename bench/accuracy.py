@@ -75,6 +75,7 @@ def main():
                 print(f"    {report}", flush=True)
                 kinds += report.kinds
                 worst[method] = max(worst[method], report.worst)
+                worst["LOG10P"] = max(worst["LOG10P"], report.worst_log10p)
                 wrong += len(report.problems)
     errors = ", ".join(f"{method} {error:.1e}" for method, error in worst.items() if method != "NA")
     print(f"{kinds.total()} rows, {dict(kinds)}\nworst errors: {errors}\n{wrong} rows wrong")

@@ -113,6 +113,8 @@ MODELS = {
     "stratum by a label": Model("height", BASIC, stratum="gender=F"),
     "Firth for all": Model("disease", ["age"], firth="all", site_intercepts=True),
     "Firth below a p-value": Model("disease", BASIC, firth="0.2"),
+    "Wald's test": Model("disease", BASIC, test="wald"),
+    "Wald's test, with Firth": Model("disease", ["age"], firth="0.2", test="wald"),
     "offsets": Model("disease", BASIC, offsets="step1"),
     "offsets, linear": Model("height", BASIC, offsets="step1", site_intercepts=True),
     "males 0/2, with INFO": Model("disease", BASIC, info=True),

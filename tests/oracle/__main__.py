@@ -20,6 +20,7 @@ def main():
     add("--pheno", required=True)
     add("--covar", type=names, default=())
     add("--model", choices=["logistic", "linear"])
+    add("--test", choices=["lrt", "wald"])
     add("--site-intercepts", action="store_true")
     add("--sites", type=names)
     add("--min-carriers", type=int, default=20)
@@ -31,7 +32,9 @@ def main():
     add("--jobs", type=int, help="processes; default: one for each core")
     a = parser.parse_args()
 
-    scan = Scan(a.pheno, a.covar, a.model, a.site_intercepts, a.sites, a.min_carriers, a.group)
+    scan = Scan(
+        a.pheno, a.covar, a.model, a.site_intercepts, a.sites, a.min_carriers, a.group, a.test
+    )
     options = {"engine": a.engine, "partial": a.partial, "sample": a.sample, "jobs": a.jobs}
     report = compare(
         Data(a.data), scan, a.results, site_sets="any" if a.any_sites else (), **options

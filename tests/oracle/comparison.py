@@ -5,12 +5,13 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import groupby
 
-from . import tails
 from .data import Variant
 from .design import Design
 from .rows import expected_rows
 
 TOLERANCE = 1e-6
+# As a share of 1 + LOG10P.
+LOG10P_TOLERANCE = 1e-4
 COLUMNS = "CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES".split()
 
 
@@ -21,6 +22,8 @@ class Report:
     kinds: Counter = field(default_factory=Counter)
     # The largest error in any BETA or SE.
     worst: float = 0.0
+    # The largest error in any LOG10P, as a share of 1 + LOG10P.
+    worst_log10p: float = 0.0
 
     def require(self):
         assert not self.problems, str(self)
@@ -29,6 +32,7 @@ class Report:
     def __str__(self):
         kinds = ", ".join(f"{count} {kind}" for kind, count in self.kinds.most_common())
         summary = f"{self.kinds.total()} rows checked ({kinds}), worst error {self.worst:.1e}"
+        summary += f" ({self.worst_log10p:.1e} in LOG10P)"
         return "\n".join([f"{summary}, {len(self.problems)} problems", *self.problems[:20]])
 
 
@@ -137,10 +141,9 @@ def _check_row(row, expected, design, report):
     if fit := expected.fit:
         wanted.update(METHOD=fit.method, BETA=fit.beta, SE=fit.se)
     if fit and _number(row["SE"]) > 0:
-        # Z and LOG10P magnify errors that BETA and SE are allowed, so they must follow from those.
+        # Z magnifies the errors that BETA and SE are allowed, so it must follow from those.
         beta, se = _number(row["BETA"]), _number(row["SE"])
-        z, df = beta / se, design.degrees_of_freedom
-        wanted.update(Z=z, LOG10P=tails.normal(z) if design.logistic else tails.student(z, df))
+        wanted.update(Z=beta / se, LOG10P=_wanted_log10p(row, fit, design, report))
         report.worst = max(report.worst, abs(beta - fit.beta), abs(se - fit.se))
 
     report.kinds[fit.method if fit else expected.status] += 1
@@ -148,6 +151,16 @@ def _check_row(row, expected, design, report):
     if wrong:
         details = "; ".join(f"{name} is {row[name]}, not {wanted[name]}" for name in wrong)
         report.problems.append(f"{_name(row)}: {details}")
+
+
+def _wanted_log10p(row, fit, design, report):
+    """The pooled fit's LOG10P if the row's is too far from it, and otherwise what CHISQ implies."""
+    published, pooled = _number(row["LOG10P"]), design.log10p(design.chisq(fit))
+    error = abs(published - pooled) / (1 + pooled)
+    report.worst_log10p = max(report.worst_log10p, error)
+    if not error <= LOG10P_TOLERANCE:
+        return pooled
+    return design.log10p(_number(row["CHISQ"])) if "CHISQ" in row else published
 
 
 def _number(text):

@@ -6,6 +6,8 @@ from typing import NamedTuple, Optional, Sequence
 import numpy as np
 import pandas as pd
 
+from . import tails
+
 COLLINEAR_BELOW = 1e-10
 ML_BOUND = 5
 
@@ -22,12 +24,14 @@ class Scan:
     min_carriers: int = 20
     # The privacy groups, from `local status`. They bear only on fits that leave some sites out.
     groups: Sequence[Sequence[str]] = ()
+    test: Optional[str] = None
 
     def arguments(self):
         """The same scan, as `cofit scan submit` takes it."""
         words = ["--pheno", self.pheno]
         words += ["--covar", ",".join(self.covar)] if self.covar else []
         words += ["--model", self.model] if self.model else []
+        words += ["--test", self.test] if self.test else []
         words += ["--sites", ",".join(self.sites)] if self.sites else []
         return words + (["--site-intercepts"] if self.site_intercepts else [])
 
@@ -36,6 +40,8 @@ class Fit(NamedTuple):
     method: str
     beta: float
     se: float
+    # Twice the gain in log likelihood, penalised in Firth's fit. Least squares has none.
+    likelihood_ratio: Optional[float] = None
 
 
 class Design:
@@ -54,6 +60,8 @@ class Design:
         tables = {site: data.sites[site].phenotypes(names) for site in self.sites}
         binary = all(table[scan.pheno].dropna().isin([0, 1]).all() for table in tables.values())
         self.logistic = scan.model == "logistic" or (scan.model is None and binary)
+
+        self.tests_by_ratio = self.logistic and scan.test != "wald"
 
         self.analysed = {}
         for site, table in tables.items():
@@ -87,6 +95,14 @@ class Design:
         for _ in range(2):  # The second pass removes the rounding errors of the first.
             residual = residual - (self.basis @ residual) @ self.basis
         return None if residual @ residual < COLLINEAR_BELOW * (centred @ centred) else residual
+
+    def chisq(self, fit: Fit):
+        """The statistic of the scan's test."""
+        return max(fit.likelihood_ratio, 0) if self.tests_by_ratio else (fit.beta / fit.se) ** 2
+
+    def log10p(self, chisq):
+        root = np.sqrt(chisq)
+        return tails.normal(root) if self.logistic else tails.student(root, self.degrees_of_freedom)
 
     @property
     def degrees_of_freedom(self):

@@ -44,15 +44,17 @@ def _logistic(design, g):
     x = np.vstack([design.basis, g / scale])
     start = np.append(_null_fits[design].coefficients, 0)
 
-    def as_fit(method, point):
-        return Fit(method, point.coefficients[-1] / scale, 1 / point.root[-1, -1] / scale)
+    def as_fit(method, point, null):
+        beta, se = point.coefficients[-1] / scale, 1 / point.root[-1, -1] / scale
+        gain = np.sum(point.terms - null.terms) + (point.penalty - null.penalty)
+        return Fit(method, beta, se, 2 * gain)
 
     if point := _maximum_likelihood(x, design.y, start):
-        fit = as_fit("ML", point)
+        fit = as_fit("ML", point, _null_fits[design])
         if abs(fit.beta) <= ML_BOUND and fit.se <= ML_BOUND:
             return fit
-    point = _firth(x, design.y, start)
-    return point and as_fit("FIRTH", point)
+    point, null = _firth(x, design.y, start), _firth(x, design.y, start, hold_last=True)
+    return point and null and as_fit("FIRTH", point, null)
 
 
 class _Point:
@@ -67,12 +69,13 @@ class _Point:
         residual = sign * np.where(margin > 0, tail, 1) / (1 + tail)
         weighted = x * (np.sqrt(tail) / (1 + tail))
         self.root = cholesky(weighted @ weighted.T, lower=True, check_finite=False)
-        self.value = np.sum(np.minimum(margin, 0) - np.log1p(tail))
+        self.terms, self.penalty = np.minimum(margin, 0) - np.log1p(tail), 0
         if penalised:
             whitened = solve_triangular(self.root, np.eye(len(x)), lower=True) @ weighted
             hat = np.einsum("ij,ij->j", whitened, whitened)
             residual = residual + hat * (0.5 - (y - residual))
-            self.value += np.log(np.diag(self.root)).sum()
+            self.penalty = np.log(np.diag(self.root)).sum()
+        self.value = self.terms.sum() + self.penalty
         self.gradient = x @ residual
         self.scoring_step = cho_solve((self.root, True), self.gradient, check_finite=False)
         self.decrement = self.gradient @ self.scoring_step
@@ -106,17 +109,20 @@ def _maximum_likelihood(x, y, start):
     return None
 
 
-def _firth(x, y, start):
+def _firth(x, y, start, hold_last=False):
     """Short steps, as the penalised likelihood can have several maxima and the nearest is meant.
 
     Fisher scoring alone is slow where the penalty's curvature matters, so BFGS corrects it.
+    With `hold_last`, the genotype's coefficient stays where it starts.
     """
     point, inverse = _Point(x, y, start, penalised=True), None
     for _ in range(1000):
-        if point.decrement < CONVERGED:
+        free_rows = solve_triangular(point.root, np.eye(len(x)), lower=True)[: len(x) - hold_last]
+        decrement = np.sum((free_rows @ point.gradient) ** 2)
+        if decrement < CONVERGED:
             return point
-        if inverse is None or point.decrement > 1e-2:
-            inverse = cho_solve((point.root, True), np.eye(len(x)))
+        if inverse is None or decrement > 1e-2:
+            inverse = free_rows.T @ free_rows
         there = _line_search(x, y, point, inverse @ point.gradient, penalised=True, reach=1)
         if there is None:
             break

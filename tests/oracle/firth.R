@@ -29,11 +29,11 @@ firth <- function(g) {
     if (fit$converged) {
       weights <- fit$fitted.values * (1 - fit$fitted.values)
       last <- ncol(design)
-      return(c(coef(fit)[last], 1 / chol(crossprod(design * sqrt(weights)))[last, last]))
+      return(c(coef(fit), 1 / chol(crossprod(design * sqrt(weights)))[last, last]))
     }
   }
-  c(NaN, NaN)
+  rep(NaN, ncol(design) + 1)
 }
 
-found <- vapply(seq_len(sizes[3]), function(i) firth(take(sizes[1])), numeric(2))
+found <- vapply(seq_len(sizes[3]), function(i) firth(take(sizes[1])), numeric(sizes[2] + 2))
 writeBin(as.vector(found), paths[2])

@@ -6,6 +6,7 @@ import warnings
 from pathlib import Path
 
 import numpy as np
+from scipy import linalg, optimize, special
 from statsmodels.discrete.discrete_model import Logit
 from statsmodels.regression.linear_model import OLS
 
@@ -55,7 +56,8 @@ def _maximum_likelihood(design, g, start):
             with np.errstate(invalid="ignore"):
                 beta, se = result.params[-1], result.bse[-1]
             if abs(beta) <= ML_BOUND and se <= ML_BOUND:
-                return Fit("ML", beta, se)
+                terms = result.model.loglikeobs
+                return Fit("ML", beta, se, 2 * np.sum(terms(result.params) - terms(start)))
     return None
 
 
@@ -67,5 +69,33 @@ def _firth(design, genotypes, start):
         sizes = [len(design.y), len(design.x), len(genotypes)]
         np.concatenate([sizes, start, design.y, design.offset, *design.x, *genotypes]).tofile(given)
         subprocess.run(["Rscript", Path(__file__).with_name("firth.R"), given, found], check=True)
-        pairs = np.fromfile(found).reshape(-1, 2)
-    return [None if np.isnan(beta) else Fit("FIRTH", beta, se) for beta, se in pairs]
+        fits = np.fromfile(found).reshape(len(genotypes), -1)
+    return [
+        None if np.isnan(se) else Fit("FIRTH", at[-1], se, _penalised_ratio(design, g, at, start))
+        for g, (*at, se) in zip(genotypes, fits)
+    ]
+
+
+def _penalised_ratio(design, g, coefficients, start):
+    """brglm2 cannot hold a coefficient at zero and keep it in the penalty, so scipy finds that
+    maximum. It searches in the null fit's standard errors."""
+    x = np.vstack([design.x, g]).T
+
+    def evaluate(at):
+        log_odds = design.offset + x @ at
+        case, control = special.expit(log_odds), special.expit(-log_odds)
+        q, r = np.linalg.qr(x * np.sqrt(case * control)[:, None])
+        value = special.log_expit((2 * design.y - 1) * log_odds).sum()
+        value += np.log(np.abs(np.diag(r))).sum()
+        return value, x.T @ (design.y - case + (q * q).sum(axis=1) * (0.5 - case)), r
+
+    null_value, _, root = evaluate(start)
+    axes = linalg.solve_triangular(root, np.eye(len(start)))[:, :-1]
+
+    def loss(step):
+        value, gradient, _ = evaluate(start + axes @ step)
+        return null_value - value, -gradient @ axes
+
+    best = optimize.minimize(loss, np.zeros(len(start) - 1), jac=True, method="BFGS", tol=1e-6)
+    assert np.abs(best.jac).max() < 1e-4, best
+    return 2 * (evaluate(np.array(coefficients))[0] - null_value + best.fun)

@@ -55,8 +55,8 @@ def right_rows(data):
         if expected.called:
             row.update(N_CALLED=expected.called, ALT_FREQ=expected.frequency)
         if fit := expected.fit:
-            z = fit.beta / fit.se
-            row.update(BETA=fit.beta, SE=fit.se, METHOD=fit.method, Z=z, LOG10P=tails.normal(z))
+            row.update(BETA=fit.beta, SE=fit.se, METHOD=fit.method, Z=fit.beta / fit.se)
+            row.update(CHISQ=design.chisq(fit), LOG10P=design.log10p(design.chisq(fit)))
         rows.append({name: str(value) for name, value in row.items()})
     return rows
 
@@ -100,10 +100,22 @@ def test_an_error_of_2e_6_fails(data, right_rows, method, column):
     row = next(row for row in rows if row["METHOD"] == method)
     row[column] = str(float(row[column]) + 2e-6)
     if column in ("BETA", "SE"):  # So that only the pooled fit can tell.
-        z = float(row["BETA"]) / float(row["SE"])
-        row.update(Z=str(z), LOG10P=str(tails.normal(z)))
+        row.update(Z=str(float(row["BETA"]) / float(row["SE"])))
     (problem,) = compare(data, SCAN, rows, jobs=1).problems
     assert f"{column} is" in problem
+
+
+@pytest.mark.parametrize("method", ["ML", "FIRTH"])
+def test_a_p_value_that_is_slightly_off_or_from_the_other_test_fails(data, right_rows, method):
+    rows = [dict(row) for row in right_rows]
+    row = next(row for row in rows if row["METHOD"] == method)
+    wrong = float(row["LOG10P"]) + 1.2e-4 * (1 + float(row["LOG10P"]))
+    # CHISQ is changed to match, so that only the pooled fit can tell.
+    slightly_off = special.ndtri_exp(-wrong * np.log(10) - np.log(2))
+    for z in (slightly_off, float(row["Z"])):
+        row.update(CHISQ=str(z * z), LOG10P=str(tails.normal(z)))
+        (problem,) = compare(data, SCAN, rows, jobs=1).problems
+        assert "LOG10P is" in problem
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{
-    Analysis, ColumnValue, Digest, Family, Firth, LedgerPosition, NamedVariant, Segment,
+    Analysis, ColumnValue, Digest, Family, Firth, LedgerPosition, NamedVariant, Segment, Test,
 };
 use cofit_masking::{PublicKey, Signature};
 use serde::Serialize;
@@ -42,6 +42,7 @@ fn analysis(old: types::Analysis) -> Analysis {
         family: old.family.map(Family::from),
         site_intercepts: old.site_intercepts,
         full_newton: old.full_newton,
+        test: Test::Wald,
         stratum: old.stratum.map(selector),
         conditioning: old.conditioning.into_iter().map(variant).collect(),
         firth: match old.firth {
