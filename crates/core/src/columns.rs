@@ -29,6 +29,8 @@ pub struct Columns {
     /// The covariates that have a coefficient at each site: the numeric ones and then the
     /// categorical ones, in the order of the request.
     pub site_covariates: Vec<SiteCovariate>,
+    /// Whether samples were left out because the site covariates predict their outcome exactly.
+    pub has_separated_people: bool,
     /// The offset for each chromosome that has one, by chromosome number.
     pub offsets: BTreeMap<u8, Covariate>,
     /// One for a male and zero otherwise. It is present if the scan halves male dosages anywhere.

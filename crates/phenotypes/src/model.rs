@@ -146,6 +146,7 @@ pub fn columns(
     let mut columns = Columns {
         family: *family,
         site_intercepts: analysis.site_intercepts,
+        has_separated_people: false,
         analysed,
         eligible,
         outcome,

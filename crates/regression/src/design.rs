@@ -27,8 +27,9 @@ pub struct Design {
     /// A constant column and then the covariates, whitened so that the pooled information matrix of
     /// the null fit is the identity.
     ///
-    /// With site intercepts, the constant is 1 and takes no part in the whitening, and the other
-    /// columns have a null-weighted mean of zero at each site.
+    /// With site intercepts, the site's own columns come first: the constant, which is 1 and takes
+    /// no part in the whitening, and then the site covariates. Under the null weights, each of them
+    /// is orthogonal to all other columns within the site.
     #[serde(with = "raw::columns")]
     pub columns: Vec<Vec<f64>>,
     /// The males, if this design is for a region where they are hemizygous.

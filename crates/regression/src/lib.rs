@@ -35,6 +35,7 @@
 mod batch;
 mod conditioning;
 mod design;
+mod elimination;
 mod fixed_point;
 pub mod linalg;
 pub mod logistic;
@@ -45,7 +46,10 @@ mod task;
 pub use batch::{BatchError, IterationBudget, fit_batch};
 pub use conditioning::mean_if_enough_carriers;
 pub use design::{Design, DesignShape, MaleSamples};
-pub use null::{NullFitError, NullModel, SiteModel, fit_null};
+pub use null::{
+    NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
+    leave_out_separated,
+};
 pub use task::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
     Partials, ProfilePoint, Task, Work, Workers,

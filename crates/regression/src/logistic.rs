@@ -1,5 +1,7 @@
 //! One sample's terms of the logistic likelihood, computed without cancellation or overflow.
 
+use crate::linalg::total;
+
 /// One sample's residual, weight and loss, for an outcome y with fitted probability p.
 #[derive(Clone, Copy)]
 pub struct LogisticTerms {
@@ -30,30 +32,12 @@ impl LogisticTerms {
     pub fn loss(&self) -> f64 {
         libm::log1p(self.odds) + (-self.margin).max(0.0)
     }
-}
 
-/// Returns the shift of all linear predictors that makes the residuals sum to zero.
-///
-/// This is Newton-Raphson safeguarded by bisection. `outcomes` must have a case and a control.
-pub(crate) fn solve_intercept(predictors: &[f64], outcomes: &[f64], start: f64) -> f64 {
-    let (mut low, mut high) = (f64::NEG_INFINITY, f64::INFINITY);
-    let (mut shift, mut max_step) = (start, 2.0);
-    for _ in 0..200 {
-        let (mut score, mut information) = (0.0, f64::MIN_POSITIVE);
-        for (predictor, &outcome) in predictors.iter().zip(outcomes) {
-            let terms = LogisticTerms::at(predictor + shift, outcome);
-            score += terms.residual;
-            information += terms.weight;
-        }
-        let step = score / information;
-        // Newton's error after a step is below half its square.
-        if step.abs() < 1e-7 {
-            return shift + step;
-        }
-        (low, high) = if score > 0.0 { (shift, high) } else { (low, shift) };
-        let next = shift + step.clamp(-max_step, max_step);
-        shift = if low < next && next < high { next } else { 0.5 * (low + high) };
-        max_step *= 2.0;
+    /// Returns the samples' total loss, and their residuals and weights.
+    pub(crate) fn of_all(predictors: &[f64], outcomes: &[f64]) -> (f64, Vec<f64>, Vec<f64>) {
+        let terms = predictors.iter().zip(outcomes).map(|(&p, &y)| Self::at(p, y));
+        let (losses, residuals, weights): (Vec<f64>, _, _) =
+            terms.map(|terms| (terms.loss(), terms.residual, terms.weight)).collect();
+        (total(&losses), residuals, weights)
     }
-    shift
 }

@@ -13,6 +13,10 @@ pub(crate) struct PooledCohort {
     pub analysed: Vec<bool>,
     pub outcome: Vec<f64>,
     pub covariates: Vec<Vec<f64>>,
+    /// The numeric site covariates, NaN at a site that has no values.
+    pub site_covariates: Vec<Vec<f64>>,
+    /// The categorical site covariates.
+    pub site_levels: Vec<Vec<u32>>,
     /// The indicator of males, if their dosages are halved.
     pub male: Option<Vec<f64>>,
     /// Each variant's dosages, NaN where missing.
@@ -65,6 +69,8 @@ impl PooledCohort {
             analysed: site.iter().map(|_| rng.f64() > 0.03).collect(),
             site,
             covariates,
+            site_covariates: Vec::new(),
+            site_levels: Vec::new(),
             male: None,
             variants: Vec::new(),
         };

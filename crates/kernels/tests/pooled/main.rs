@@ -4,6 +4,7 @@
 mod cohort;
 mod fused;
 mod oracle;
+mod site_covariates;
 mod sites;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -298,13 +299,6 @@ fn a_model_without_a_fit_is_explained() {
         assert_eq!(failure(&|c| c.outcome.fill(1.0)), NullFitError::ConstantTrait);
         let separation = NullFitError::Separation { covariates: vec!["x2".into()] };
         assert_eq!(failure(&|c| c.covariates[2] = c.outcome.clone()), separation);
-        for level in [3, 300] {
-            let only_controls = |c: &mut PooledCohort| {
-                let in_level = |(i, y): (usize, &f64)| f64::from(i % level == 0 && *y == 0.0);
-                c.covariates[2] = c.outcome.iter().enumerate().map(in_level).collect();
-            };
-            assert_eq!(failure(&only_controls), separation);
-        }
         let explained = |c: &mut PooledCohort| {
             (c.family, c.outcome) = (cofit_core::Family::Linear, c.covariates[3].clone());
         };

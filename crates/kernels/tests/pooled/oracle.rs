@@ -65,7 +65,20 @@ impl<'a> Oracle<'a> {
         let dummy = |site| samples.iter().map(|&i| f64::from(cohort.site[i] == site)).collect();
         let dummies = (0..cohort.sites).filter(|_| cohort.site_intercepts).map(dummy);
         let mut basis = vec![normalised(vec![1.0; samples.len()]).0];
-        for column in dummies.chain(cohort.covariates.iter().map(|all| pick(all))) {
+        let mut own: Vec<Vec<f64>> = Vec::new();
+        for site in 0..cohort.sites {
+            let here = |value: &dyn Fn(usize) -> f64| {
+                let value = |&i: &usize| if cohort.site[i] == site { value(i) } else { 0.0 };
+                samples.iter().map(value).collect::<Vec<f64>>()
+            };
+            for levels in &cohort.site_levels {
+                let all = 0..=*levels.iter().max().unwrap();
+                own.extend(all.map(|level| here(&|i| f64::from(levels[i] == level))));
+            }
+            own.extend(cohort.site_covariates.iter().map(|all| here(&|i| all[i])));
+        }
+        own.retain(|column| column.iter().all(|value| !value.is_nan()));
+        for column in dummies.chain(own).chain(cohort.covariates.iter().map(|all| pick(all))) {
             basis.extend(unexplained(&basis, column).map(|residual| normalised(residual).0));
         }
         let (outcome, mut null_predictor) = (pick(&cohort.outcome), vec![0.0; samples.len()]);

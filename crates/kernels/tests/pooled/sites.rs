@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{CHUNK_VARIANTS, Columns, Covariate, Digest, DisclosureThresholds, Row, Segment};
+use cofit_core::{
+    CHUNK_VARIANTS, Columns, Covariate, Digest, DisclosureThresholds, Row, Segment, SiteCovariate,
+    SiteValues,
+};
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Engine, PreparedDesign, Scratch};
 use cofit_regression::{
@@ -150,7 +153,15 @@ pub(crate) fn columns_of(cohort: &PooledCohort, samples: &[usize]) -> Columns {
         name: format!("x{place}"),
         values: mine(all),
     };
+    let numbers = cohort.site_covariates.iter().map(|all| match all[samples[0]].is_nan() {
+        true => SiteValues::Absent,
+        false => SiteValues::Numbers(mine(all)),
+    });
+    let levels = cohort.site_levels.iter();
+    let levels = levels.map(|all| SiteValues::Levels(samples.iter().map(|&i| all[i]).collect()));
+    let site_covariate = |values| SiteCovariate { name: "own".into(), values };
     Columns {
+        site_covariates: numbers.chain(levels).map(site_covariate).collect(),
         family: cohort.family,
         site_intercepts: cohort.site_intercepts,
         analysed: samples.iter().map(|&i| cohort.analysed[i]).collect(),

@@ -15,6 +15,7 @@ mod null_stats;
 mod options;
 mod profile;
 mod projection;
+mod voters;
 
 use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
 
@@ -24,7 +25,7 @@ pub use self::context::BatchError;
 use self::newton::NewtonFit;
 use self::null_stats::BatchNullStats;
 use self::profile::Unfinished;
-use crate::{SiteModel, Workers};
+use crate::{DosageCounts, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -70,6 +71,8 @@ pub async fn fit_batch(
     };
     let passed =
         calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await?;
+    let counts_here = |counts: &DosageCounts| counts.counted_carriers(thresholds) > 0;
+    let passed = voters::filter(&mut context, passed, counts_here, &mut rows).await?;
     let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
     let mut called = calls::pool(&mut context, passed).await?;
     if null.info && null.male_share.is_none() {

@@ -117,8 +117,8 @@ async fn round(
 ) -> Result<Vec<Projected>, BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
     let products = products(context, &columns, null_stats).await?;
-    // The bounds follow from the Cauchy-Schwarz inequality. Centring a column within its site only
-    // shortens it.
+    // The bounds follow from the Cauchy-Schwarz inequality. Regressing a site's own columns out
+    // of a column only shortens it.
     let layout = |&GenotypeColumn { length, .. }: &GenotypeColumn| {
         let with_columns = model.null.lengths.iter().map(|other| other * length);
         FixedPointLayout::new(
@@ -127,15 +127,16 @@ async fn round(
         )
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
-    let mine = products.iter().map(|products| contribution(model, products)).collect();
+    let (own_parts, mine): (Vec<_>, _) =
+        products.iter().map(|products| contribution(model, products)).unzip();
     let totals = context.add(&layouts, mine).await?;
 
     let mut projected = Vec::with_capacity(columns.len());
-    for (((mut column, mine), layout), totals) in
-        columns.into_iter().zip(products).zip(layouts).zip(totals)
+    for (((mut column, own), layout), totals) in
+        columns.into_iter().zip(own_parts).zip(layouts).zip(totals)
     {
         let orthonormal = model.null.to_orthonormal.times(&totals[WITH_COLUMNS..]);
-        let mut projection_coefficients = model.null.to_orthonormal.transposed_times(&orthonormal);
+        let projection_coefficients = model.null.to_orthonormal.transposed_times(&orthonormal);
         let error = |index| layout.error(index, site_count);
         let from_columns: f64 = projection_coefficients
             .iter()
@@ -144,11 +145,6 @@ async fn round(
             .sum();
         let terms = model.null.basis.terms_along(&projection_coefficients)
             * f64::from(model.null.sample_count()).sqrt();
-        if model.null.site_intercepts {
-            let mean = mine.with_columns[0] / model.sample_count().max(1) as f64;
-            projection_coefficients
-                .insert(0, mean - dot(&projection_coefficients, &model.column_means[1..]));
-        }
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
@@ -157,7 +153,7 @@ async fn round(
             squares,
             unexplained: totals[SQUARES_WITHIN_SITES] - dot(&orthonormal, &orthonormal),
             with_outcome: totals[WITH_OUTCOME],
-            projection_coefficients,
+            projection_coefficients: model.unweighted.solve(&own, &projection_coefficients),
             errors: [
                 error(SQUARES_WITHIN_SITES)
                     + from_columns
@@ -172,18 +168,14 @@ async fn round(
     Ok(projected)
 }
 
-/// Returns the numbers that this site sends for one variant.
-fn contribution(model: &SiteModel, products: &CrossProducts) -> Vec<f64> {
-    let local = model.null.local_columns();
-    let total = if model.null.site_intercepts { products.with_columns[0] } else { 0.0 };
-    let between = total * total / model.sample_count().max(1) as f64;
+/// Returns one variant's whitened products with the own columns, and the numbers that this site
+/// sends.
+fn contribution(model: &SiteModel, products: &CrossProducts) -> (Vec<f64>, Vec<f64>) {
+    let (own, shared) = model.unweighted.split(&products.with_columns);
     let with_outcome =
         if model.null.family == Family::Linear { products.with_outcome } else { 0.0 };
-    let shared = products.with_columns.iter().zip(&model.column_means).skip(local);
-    [products.with_itself, products.with_itself - between, with_outcome]
-        .into_iter()
-        .chain(shared.map(|(product, mean)| product - total * mean))
-        .collect()
+    let head = [products.with_itself, products.with_itself - dot(&own, &own), with_outcome];
+    (own, [&head[..], &shared].concat())
 }
 
 impl Projected {

@@ -3,7 +3,7 @@
 use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
-use super::{AnalysedData, add, add_matrices, centre};
+use super::{AnalysedData, add, add_matrices};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, total};
 
@@ -49,7 +49,8 @@ impl ColumnScale {
 }
 
 /// Defines the shared columns: the intercept (unless each site has its own) and the kept
-/// covariates, standardised and then mixed by a triangular matrix.
+/// covariates. They are standardised, residualised on each site's own columns, and then mixed by a
+/// triangular matrix.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Basis {
     sources: Vec<BasisColumn>,
@@ -99,9 +100,7 @@ impl Basis {
         let moments = add(sum, moments.collect()).await;
         let mut variation: Vec<f64> =
             moments.chunks(2).map(|m| m[1] - m[0] * m[0] / samples).collect();
-        if data.site_intercepts {
-            columns.iter_mut().for_each(|column| centre(column));
-        }
+        data.remove_own_columns(&mut columns);
 
         let ones = vec![1.0; data.outcome.len()];
         let mut settled = usize::from(!data.site_intercepts);
@@ -146,9 +145,7 @@ impl Basis {
     /// Returns this site's part of the shared columns.
     pub(crate) fn columns(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
         let mut columns = self.standardised(data);
-        if data.site_intercepts {
-            columns.iter_mut().for_each(|column| centre(column));
-        }
+        data.remove_own_columns(&mut columns);
         substitute_columns(&self.mix.inverse(), &mut columns);
         columns
     }
@@ -162,13 +159,28 @@ impl Basis {
     }
 
     /// Returns the indices of the covariates that contribute most to a combination of the shared
-    /// columns.
+    /// columns. There are none if it is mostly the intercept.
     pub(crate) fn covariates_along(&self, direction: &[f64]) -> Vec<usize> {
-        let parts = self.sources.iter().zip(self.mix.transposed_times(direction));
-        let parts: Vec<(usize, f64)> =
-            parts.filter_map(|(source, part)| Some((source.place()?, part.abs()))).collect();
-        let largest = parts.iter().map(|&(_, part)| part).fold(0.0, f64::max);
-        parts.iter().filter(|&&(_, part)| part >= 0.25 * largest).map(|&(place, _)| place).collect()
+        let parts = self.mix.transposed_times(direction);
+        let largest = parts.iter().fold(0.0, |largest, part| part.abs().max(largest));
+        let large = self.sources.iter().zip(parts).filter(|(_, part)| part.abs() >= 0.25 * largest);
+        large.filter_map(|(source, _)| source.place()).collect()
+    }
+
+    /// Writes a combination of the shared columns as an intercept, followed by a coefficient for
+    /// each of the `requested` covariates on its own scale.
+    pub(crate) fn on_raw_scales(&self, combination: &[f64], requested: usize) -> Vec<f64> {
+        let mut raw = vec![0.0; 1 + requested];
+        for (source, part) in self.sources.iter().zip(self.mix.transposed_times(combination)) {
+            match *source {
+                BasisColumn::Intercept => raw[0] += part,
+                BasisColumn::Covariate { place, scale } => {
+                    raw[1 + place] = part / scale.spread;
+                    raw[0] -= raw[1 + place] * scale.centre;
+                }
+            }
+        }
+        raw
     }
 
     fn standardised(&self, data: &AnalysedData) -> Vec<Vec<f64>> {

@@ -1,7 +1,8 @@
-//! Pooled moments of the samples' leverages, which the error bounds of profile rounds need.
+//! Pooled bounds on the samples' leverages, which the error bounds of profile rounds need.
 //!
 //! A sample's leverage is the squared length of its row in the whitened design, including the
-//! site's own intercept if it has one. Only three pooled moments are revealed, once per scan.
+//! site's own columns. One extreme person can decide a maximum or a sum of high powers, so each site
+//! rounds these up coarsely before they are pooled.
 
 use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
@@ -10,51 +11,111 @@ use super::add;
 use crate::SiteModel;
 use crate::linalg::{dot, total};
 
-/// A secure sum cannot compute a maximum, so the largest squared row length is bounded by the
-/// p-norm with this p. A higher power would be tighter but would overflow sooner.
-const NORM_POWER: f64 = 12.0;
-/// The most that one site adds to a moment, which keeps the secure sum in range. If the total of
-/// the powers reaches it, the longest row is treated as infinite.
-const MAX_SITE_SUM: f64 = 1e65;
+/// The longest row is bounded by a power of two with one of these exponents. A row that is longer
+/// still is treated as infinite.
+const LENGTH_EXPONENTS: std::ops::RangeInclusive<i32> = -12..=24;
+/// The significant bits that a site keeps of its sum of squared leverages.
+const KURTOSIS_BITS: u32 = 3;
+/// The most that one site adds to the kurtosis, which keeps the secure sum in range. Such a sum
+/// comes with an infinite row, and no profile round then ends a fit.
+const MAX_SITE_KURTOSIS: f64 = 1e60;
 
-/// The pooled moments of the leverages at the null fit.
+/// The pooled bounds on the leverages at the null fit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LeverageMoments {
     /// The sum of the null weights.
     pub weight: f64,
-    /// The sum Σ w leverage².
+    /// An upper bound on Σ w leverage².
     pub kurtosis: f64,
-    /// An upper bound on the length of any sample's covariates, without the intercept.
+    /// An upper bound on the length of any sample's shared covariates, without the intercept.
     pub longest: f64,
+    /// An upper bound on the length of any sample's site covariates.
+    pub longest_own: f64,
 }
 
 impl LeverageMoments {
-    /// Computes the moments in two rounds.
+    /// Computes the bounds in one round. A secure sum cannot compute a maximum, so the sites count
+    /// how many of them have a row beyond each power of two.
     pub(crate) async fn pooled(model: &SiteModel, sum: &mut impl SecureSum) -> Self {
         let (design, weights) = (model.design(), model.design().null_weights());
-        let mut squares = vec![0.0; weights.len()];
-        for column in &design.columns[1..] {
-            squares.iter_mut().zip(column).for_each(|(square, value)| *square += value * value);
-        }
+        let (own, shared) = design.columns[1..].split_at(model.own_columns().saturating_sub(1));
+        let [own, shared] = [own, shared].map(|columns| squared_lengths(columns, weights.len()));
         let constant = design.constant_leverage(total(&weights));
-        let leverages: Vec<f64> =
-            squares.iter().map(|square| (square + constant).powi(2)).collect();
-        let mine = vec![total(&weights), dot(&weights, &leverages).min(MAX_SITE_SUM)];
-        let (weight, kurtosis) = match add(sum, mine).await[..] {
-            [weight, kurtosis] => (weight, kurtosis),
-            _ => unreachable!("the length was checked"),
+        let squared_leverages: Vec<f64> = own
+            .iter()
+            .zip(&shared)
+            .map(|(own, shared)| (own + shared + constant).powi(2))
+            .collect();
+        let kurtosis = round_up(dot(&weights, &squared_leverages).min(MAX_SITE_KURTOSIS));
+
+        let mut limits = vec![0.0];
+        limits.extend(LENGTH_EXPONENTS.map(|exponent| libm::ldexp(1.0, exponent)));
+        let mut mine = vec![total(&weights), kurtosis];
+        for squares in [shared, own] {
+            let longest = longest(&squares);
+            mine.extend(limits.iter().map(|&limit| f64::from(longest > limit)));
+        }
+        let totals = add(sum, mine).await;
+        let bound = |beyond: &[f64]| {
+            limits.iter().zip(beyond).find(|(_, sites)| **sites == 0.0).map_or(1e100, |(l, _)| *l)
         };
-        // In this unit an ordinary row's square is near 1.
-        let unit = design.columns.len() as f64 / weight;
-        squares.iter_mut().for_each(|square| *square = (*square / unit).powi(NORM_POWER as i32));
-        let powers = add(sum, vec![total(&squares).min(MAX_SITE_SUM)]).await[0];
-        let longest = (unit * libm::pow(powers, 1.0 / NORM_POWER)).sqrt();
-        Self { weight, kurtosis, longest: if powers < MAX_SITE_SUM { longest } else { 1e100 } }
+        let (shared, own) = totals[2..].split_at(limits.len());
+        let (longest, longest_own) = (bound(shared), bound(own));
+        Self { weight: totals[0], kurtosis: totals[1], longest, longest_own }
     }
 
-    /// Returns an upper bound on the length of any sample's row, with the intercept. It uses that
-    /// `kurtosis` is at least the intercept's part of the leverage.
+    /// Returns an upper bound on the length of any sample's whole row. It uses that `kurtosis` is
+    /// at least the intercept's part of the leverage.
     pub(crate) fn longest_row(&self) -> f64 {
-        (self.longest * self.longest + self.kurtosis).sqrt()
+        (self.longest * self.longest + self.longest_own * self.longest_own + self.kurtosis).sqrt()
+    }
+}
+
+/// Returns the squared length of each sample's row in `columns`.
+pub(super) fn squared_lengths(columns: &[Vec<f64>], samples: usize) -> Vec<f64> {
+    let mut squares = vec![0.0; samples];
+    for column in columns {
+        squares.iter_mut().zip(column).for_each(|(square, value)| *square += value * value);
+    }
+    squares
+}
+
+/// Returns the greatest of the lengths whose `squares` are given.
+pub(super) fn longest(squares: &[f64]) -> f64 {
+    squares.iter().copied().fold(0.0, f64::max).sqrt()
+}
+
+/// Rounds a number that is not negative up to [`KURTOSIS_BITS`] significant bits.
+fn round_up(number: f64) -> f64 {
+    let last_place = 1 << (f64::MANTISSA_DIGITS - KURTOSIS_BITS);
+    f64::from_bits(number.to_bits().next_multiple_of(last_place))
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::sum::local_sums;
+    use cofit_core::{Columns, Covariate, Family};
+
+    use crate::fit_null;
+
+    #[test]
+    fn the_bounds_hardly_depend_on_the_most_extreme_value() {
+        let bounds = |extreme: f64| {
+            let mut values: Vec<f64> = (0..2000).map(|i| f64::from(i / 2 % 7)).collect();
+            values[..2].fill(extreme);
+            let columns = Columns {
+                family: Family::Logistic,
+                analysed: vec![true; 2000],
+                outcome: (0..2000).map(|i| f64::from(i % 2)).collect(),
+                covariates: vec![Covariate { name: "x".into(), values }],
+                ..Columns::default()
+            };
+            let mut sum = local_sums(1).remove(0);
+            let bounds =
+                futures::executor::block_on(fit_null(&columns, &mut sum)).unwrap().leverage;
+            (bounds.longest, bounds.kurtosis)
+        };
+        assert_eq!(bounds(20.0), bounds(20.01));
+        assert_eq!((bounds(20.0).0, bounds(40.0).0), (0.5, 1.0));
     }
 }

@@ -4,20 +4,29 @@
 
 mod basis;
 mod case_rates;
+mod data;
+mod error;
 mod leverage;
 mod newton;
+mod own_columns;
 mod segments;
+mod separation;
+mod sharing;
 mod site_model;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, ColumnScale};
+use self::data::AnalysedData;
+pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
 use self::segments::ChromosomeOffset;
+pub use self::separation::{Separation, leave_out_separated};
+pub(crate) use self::sharing::MIN_VOTERS;
+pub use self::sharing::fit_null_if_shared;
 pub use self::site_model::SiteModel;
-use crate::linalg::{PackedTriangle, add_scaled, dot, total};
-use crate::logistic::solve_intercept;
+use crate::linalg::{PackedTriangle, add_scaled, dot};
 
 /// The fitted null model of a scan.
 ///
@@ -30,15 +39,14 @@ pub struct NullModel {
     pub(crate) site_intercepts: bool,
     /// The pooled number of analysed samples.
     samples: u32,
-    /// The number of intercepts: one, or with site intercepts one per site that analyses any
-    /// sample.
-    intercepts: u32,
+    /// The number of the sites' own columns that are not aliased, at all sites together.
+    own_rank: u32,
     /// The names of the covariates that were dropped as collinear.
     dropped: Vec<String>,
     pub(crate) basis: Basis,
     /// The matrix that turns the shared columns into ones that are orthonormal without weights.
     pub(crate) to_orthonormal: PackedTriangle,
-    /// The coefficients of the shared columns. The sites' own intercepts are never pooled.
+    /// The coefficients of the shared columns. Those of the sites' own are never pooled.
     pub(crate) coefficients: Vec<f64>,
     /// The outcome's pooled mean and spread, which standardise a quantitative trait.
     pub(crate) outcome_scale: ColumnScale,
@@ -58,45 +66,10 @@ pub struct NullModel {
     /// The share of males, where their dosages are halved.
     pub(crate) male_share: Option<f64>,
     case_rates_differ: bool,
-}
-
-/// The reason why the null model has no fit. Every site reaches the same one.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum NullFitError {
-    /// No site has a sample to analyse.
-    #[error(
-        "nobody can be analysed: check that the phenotype files' IIDs match the genotype files', \
-         that some people have the trait and every covariate, and, with --site-intercepts, that \
-         some site has both cases and controls"
-    )]
-    NoPeople,
-    /// All analysed samples have the same value of the trait.
-    #[error("the trait is constant among the analysed people: check the column given to --pheno")]
-    ConstantTrait,
-    /// The model leaves no residual degrees of freedom.
-    #[error("{people} people are too few to fit {terms} terms: use fewer covariates")]
-    TooFewPeople {
-        /// The pooled number of analysed samples.
-        people: u32,
-        /// The number of coefficients, counting the genotype and every intercept.
-        terms: u32,
-    },
-    /// The covariates fit a quantitative trait exactly.
-    #[error(
-        "the covariates and intercepts explain the trait exactly, so nothing is left to test: \
-         remove the trait, or what it was computed from, from --covar"
-    )]
-    TraitExplained,
-    /// The logistic likelihood has no maximum, because covariates separate cases from controls.
-    #[error(
-        "separation by the covariate {}: some of its values occur only in cases or only in \
-         controls, so the model has no fit. Remove it from --covar, or merge its rare levels",
-        .covariates.join(", ")
-    )]
-    Separation {
-        /// The names of the covariates that contribute most to the separation.
-        covariates: Vec<String>,
-    },
+    /// Whether any site left people out because its own covariates separate them.
+    has_separated_people: bool,
+    /// The columns of the shared-covariate test for which only some sites vote.
+    partly_shared: Vec<usize>,
 }
 
 impl NullModel {
@@ -142,8 +115,8 @@ impl NullModel {
         }
     }
 
-    /// Returns warnings for the analyst, about dropped covariates and about case rates that differ
-    /// between the sites.
+    /// Returns warnings for the analyst: about dropped covariates, about people whom site
+    /// covariates separate, and about case rates that differ between the sites.
     pub fn notices(&self) -> Vec<String> {
         let intercept = if self.site_intercepts { "the site intercepts" } else { "the intercept" };
         let notice = |name| {
@@ -151,30 +124,30 @@ impl NullModel {
                 "covariate {name} was dropped: it is collinear with {intercept} and the covariates before it"
             )
         };
+        let separated = "people were left out because their case status follows exactly from their \
+                         site's own covariates, as in a level with no cases or no controls. They \
+                         add nothing to the fit, and are not counted in N";
         let confounded = "the sites differ in their case rates, so any variant whose frequency differs \
                           between them may look associated: pass --site-intercepts";
         self.dropped
             .iter()
             .map(notice)
+            .chain(self.has_separated_people.then(|| separated.into()))
             .chain(self.case_rates_differ.then(|| confounded.into()))
             .collect()
     }
 
     /// Returns the number of coefficients in a variant's fit, counting the genotype and every
-    /// intercept.
+    /// site's own columns.
     pub(crate) fn rank(&self) -> u32 {
-        self.intercepts.saturating_add(self.basis.covariates().count() as u32 + 1)
-    }
-
-    /// Returns how many of the design's first columns belong to this site alone: one with site
-    /// intercepts, and otherwise none.
-    pub(crate) fn local_columns(&self) -> usize {
-        usize::from(self.site_intercepts)
+        self.own_rank.saturating_add(self.coefficients.len() as u32 + 1)
     }
 }
 
 /// Fits the null model to all sites' samples. Every site calls this at once, and gets the same
 /// result.
+///
+/// `columns` must have passed through [`leave_out_separated`].
 ///
 /// # Errors
 ///
@@ -197,7 +170,8 @@ async fn fit_with(
 ) -> Result<NullModel, NullFitError> {
     let data = AnalysedData::of(columns, offset);
     let mine = data.outcome.len() as f64;
-    let counts = add(sum, vec![mine, mine.min(1.0)]).await;
+    let separated = f64::from(columns.has_separated_people);
+    let counts = add(sum, vec![mine, mine.min(1.0), data.own.rank() as f64, separated]).await;
     let samples = counts[0];
     if samples < 1.0 {
         return Err(NullFitError::NoPeople);
@@ -218,7 +192,7 @@ async fn fit_with(
         family: columns.family,
         site_intercepts: columns.site_intercepts,
         samples: samples as u32,
-        intercepts: if columns.site_intercepts { counts[1] as u32 } else { 1 },
+        own_rank: counts[2] as u32,
         dropped: dropped.map(|(_, name)| name).collect(),
         basis,
         to_orthonormal: PackedTriangle::identity(shared.len()),
@@ -234,6 +208,8 @@ async fn fit_with(
         offset,
         male_share: None,
         case_rates_differ: false,
+        has_separated_people: counts[3] > 0.0,
+        partly_shared: Vec::new(),
     };
     if null.samples <= null.rank() {
         return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
@@ -241,12 +217,11 @@ async fn fit_with(
     match columns.family {
         Family::Linear => fit_linear(&mut null, &data, sum).await?,
         Family::Logistic => {
-            let name = |place: usize| columns.covariates[place].name.clone();
-            newton::fit_logistic(&mut null, &data, shared, sum).await.map_err(|places| {
-                NullFitError::Separation { covariates: places.into_iter().map(name).collect() }
-            })?;
+            if let Err(diverged) = newton::fit_logistic(&mut null, &data, shared, sum).await {
+                return Err(separation::explain(&null, diverged, columns, sum).await);
+            }
             let model = SiteModel::new(&null, columns);
-            let shared = &model.design().columns[null.local_columns()..];
+            let shared = &model.design().columns[model.own_columns()..];
             let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
             null.lengths = squares.into_iter().map(f64::sqrt).collect();
             null.leverage = LeverageMoments::pooled(&model, sum).await;
@@ -267,9 +242,7 @@ async fn fit_linear(
     // they are recomputed here in the same way.
     let shared = null.basis.columns(data);
     let mut residual = null.outcome_scale.apply(&data.outcome);
-    if null.site_intercepts {
-        centre(&mut residual);
-    }
+    data.own.unweighted().residualise(&mut residual);
     // The second projection removes what rounding left of the first.
     for _ in 0..2 {
         let step = add(sum, shared.iter().map(|column| dot(column, &residual)).collect()).await;
@@ -281,64 +254,6 @@ async fn fit_linear(
         Ok(())
     } else {
         Err(NullFitError::TraitExplained)
-    }
-}
-
-/// The outcome and covariates of one site's analysed samples, on their original scales.
-pub(crate) struct AnalysedData {
-    pub outcome: Vec<f64>,
-    covariates: Vec<Vec<f64>>,
-    /// The offset of the log odds. For a quantitative trait it is zero, and the offset is
-    /// subtracted from the outcome instead.
-    offset: Vec<f64>,
-    site_intercepts: bool,
-}
-
-impl AnalysedData {
-    pub(crate) fn of(columns: &Columns, offset: Option<ChromosomeOffset>) -> Self {
-        let mut outcome = columns.of_analysed(&columns.outcome);
-        let mut logits = vec![0.0; outcome.len()];
-        if let Some(ChromosomeOffset { chromosome, unit }) = offset
-            && let Some(column) = columns.offsets.get(&chromosome)
-        {
-            let values = columns.of_analysed(&column.values);
-            match columns.family {
-                Family::Logistic => add_scaled(&mut logits, unit, &values),
-                Family::Linear => add_scaled(&mut outcome, -unit, &values),
-            }
-        }
-        Self {
-            outcome,
-            covariates: columns.covariates.iter().map(|c| columns.of_analysed(&c.values)).collect(),
-            offset: logits,
-            site_intercepts: columns.site_intercepts,
-        }
-    }
-
-    /// Returns each sample's linear predictor. With site intercepts, it first solves for this
-    /// site's intercept, starting from `intercept` and storing the solution there.
-    pub(crate) fn logistic_predictor(
-        &self,
-        shared: &[Vec<f64>],
-        coefficients: &[f64],
-        intercept: &mut f64,
-    ) -> Vec<f64> {
-        let mut predictor = self.offset.clone();
-        shared.iter().zip(coefficients).for_each(|(c, &b)| add_scaled(&mut predictor, b, c));
-        if self.site_intercepts {
-            *intercept = solve_intercept(&predictor, &self.outcome, *intercept);
-            predictor.iter_mut().for_each(|value| *value += *intercept);
-        }
-        predictor
-    }
-}
-
-/// Subtracts the mean from `values`.
-pub(crate) fn centre(values: &mut [f64]) {
-    // The second pass removes the rounding error of the first, which grows with the values.
-    for _ in 0..2 {
-        let mean = total(values) / values.len() as f64;
-        values.iter_mut().for_each(|value| *value -= mean);
     }
 }
 

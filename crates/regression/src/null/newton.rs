@@ -1,56 +1,65 @@
 //! Fits the logistic null model by Newton-Raphson with step halving.
 //!
-//! Site intercepts are profiled out at each site, so they are never pooled.
+//! Each site profiles out its own columns, so their coefficients are never pooled.
 
 use cofit_core::SecureSum;
 
 use super::basis::is_well_conditioned;
+use super::separation::NEARLY_CONVERGED_SQUARED_DECREMENT;
 use super::{AnalysedData, NullModel, add};
-use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::linalg::{PackedTriangle, add_scaled, dot};
 use crate::logistic::LogisticTerms;
 
 /// A fit that has not converged after this many rounds is reported as separation.
 const MAX_ROUNDS: usize = 200;
 /// The squared Newton decrement at which the fit has converged.
 const CONVERGED_SQUARED_DECREMENT: f64 = 1e-18;
-/// From this squared decrement, Newton-Raphson reaches an existing maximum in two steps. Under
-/// separation the decrement only shrinks by a constant factor per step. See
-/// `journal/fit-numerics.md`.
-const NEARLY_CONVERGED_SQUARED_DECREMENT: f64 = 1e-9;
 /// A fit that stays nearly converged for more rounds than this is reported as separation.
 const MAX_NEARLY_CONVERGED_ROUNDS: usize = 4;
 
-/// Fits `null.coefficients`, and whitens `null.basis` by the information matrix. The error holds
-/// the indices of the covariates that separate cases from controls.
+/// A fit that has not converged. Its last point is in the null model's coefficients.
+pub(super) struct Diverged {
+    /// The step that would have come next.
+    pub step: Vec<f64>,
+    /// Whether the likelihood is at its supremum, so that only separated samples still move.
+    pub is_at_supremum: bool,
+}
+
+/// Fits `null.coefficients`, and whitens `null.basis` by the information matrix.
 pub(super) async fn fit_logistic(
     null: &mut NullModel,
     data: &AnalysedData,
     mut shared: Vec<Vec<f64>>,
     sum: &mut impl SecureSum,
-) -> Result<(), Vec<usize>> {
+) -> Result<(), Diverged> {
     let rate = null.outcome_scale.centre;
-    let mut local_intercept = libm::log(rate / (1.0 - rate));
     if !null.site_intercepts {
-        null.coefficients[0] = local_intercept * f64::from(null.samples).sqrt();
+        null.coefficients[0] = libm::log(rate / (1.0 - rate)) * f64::from(null.samples).sqrt();
     }
     null.loss = f64::INFINITY;
     let mut step = vec![0.0; shared.len()];
+    // The best predictor so far, and what `step` changes in it if the own columns follow.
+    let mut best = data.logistic_predictor(data.combine(&shared, &null.coefficients));
+    let mut change = vec![0.0; best.len()];
     let mut nearly_converged_rounds = 0;
     for _ in 0..MAX_ROUNDS {
-        let mut trial = null.coefficients.clone();
-        add_scaled(&mut trial, 1.0, &step);
-        let predictor = data.logistic_predictor(&shared, &trial, &mut local_intercept);
-        let mut totals = add(sum, contribution(data, &shared, &predictor)).await;
+        let mut predictor = best.clone();
+        add_scaled(&mut predictor, 1.0, &change);
+        data.fit_own_columns(&mut predictor);
+        let (residualised, mine) = contribution(data, &shared, &predictor);
+        let mut totals = add(sum, mine).await;
         let information =
             PackedTriangle::try_from(totals.split_off(1 + shared.len())).unwrap_or_default();
         let (loss, score) = (totals[0], &totals[1..]);
         let improved = loss <= null.loss * (1.0 + 1e-11) + 1e-9;
         let Some(factor) = information.cholesky().filter(|_| improved) else {
-            step.iter_mut().for_each(|part| *part *= 0.5);
+            step.iter_mut().chain(&mut change).for_each(|part| *part *= 0.5);
             continue;
         };
         let whitener = factor.inverse();
-        (null.coefficients, null.loss, step) = (trial, loss, whitener.squared_times(score));
+        add_scaled(&mut null.coefficients, 1.0, &step);
+        (best, null.loss, step) = (predictor, loss, whitener.squared_times(score));
+        change = data.combine(&residualised, &step);
         let decrement = dot(&step, score);
         nearly_converged_rounds = if decrement < NEARLY_CONVERGED_SQUARED_DECREMENT {
             nearly_converged_rounds + 1
@@ -58,7 +67,7 @@ pub(super) async fn fit_logistic(
             0
         };
         if nearly_converged_rounds > MAX_NEARLY_CONVERGED_ROUNDS {
-            break;
+            return Err(Diverged { step, is_at_supremum: true });
         }
         if decrement < CONVERGED_SQUARED_DECREMENT || !is_well_conditioned(&information, &factor) {
             null.basis.remix(&whitener);
@@ -72,24 +81,24 @@ pub(super) async fn fit_logistic(
             shared = null.basis.columns(data);
         }
     }
-    Err(null.basis.covariates_along(&step))
+    Err(Diverged { step, is_at_supremum: false })
 }
 
-/// Returns this site's loss, score and information, with its own intercept eliminated.
-fn contribution(data: &AnalysedData, shared: &[Vec<f64>], predictor: &[f64]) -> Vec<f64> {
-    let terms = predictor.iter().zip(&data.outcome).map(|(&p, &y)| LogisticTerms::at(p, y));
-    let (losses, (residuals, weights)): (Vec<f64>, (Vec<f64>, Vec<f64>)) =
-        terms.map(|terms| (terms.loss(), (terms.residual, terms.weight))).unzip();
-    let mut score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
-    let mut information = PackedTriangle::gram(shared, &weights);
-    let weight = total(&weights);
-    if data.site_intercepts && weight > 0.0 {
-        let means: Vec<f64> = shared.iter().map(|column| dot(column, &weights) / weight).collect();
-        add_scaled(&mut score, -total(&residuals), &means);
-        information = PackedTriangle::from_fn(shared.len(), |i, j| {
-            information[(i, j)] - weight * means[i] * means[j]
-        });
-    }
+/// Returns the shared columns' weighted residuals on the own ones, and the loss, score and
+/// information that this site sends.
+///
+/// The information is a Schur complement. Under separation it is tiny, and computing it from
+/// residuals avoids a cancellation.
+fn contribution(
+    data: &AnalysedData,
+    shared: &[Vec<f64>],
+    predictor: &[f64],
+) -> (Vec<Vec<f64>>, Vec<f64>) {
+    let (loss, residuals, weights) = LogisticTerms::of_all(predictor, &data.outcome);
+    let (regression, mut shared) = (data.own.weighted(weights.clone()), shared.to_vec());
+    shared.iter_mut().for_each(|column| regression.residualise(column));
+    let score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
+    let information = PackedTriangle::gram(&shared, &weights);
     // A step with such a large loss is rejected anyway, so the cap only keeps the sum in range.
-    [&[total(&losses).min(1e30)], &score[..], information.packed()].concat()
+    (shared, [&[loss.min(1e30)], &score[..], information.packed()].concat())
 }

@@ -37,7 +37,9 @@ impl NullModel {
             let offset =
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { shortcuts, firth, test, info, .. } = *self;
-            Self { shortcuts, firth, test, info, ..fit_with(columns, Some(offset), sum).await? }
+            let (fitted, partly_shared) =
+                (fit_with(columns, Some(offset), sum).await?, self.partly_shared.clone());
+            Self { shortcuts, firth, test, info, partly_shared, ..fitted }
         } else {
             self.clone()
         };

@@ -2,9 +2,12 @@
 
 use cofit_core::{Columns, Family};
 
-use super::{AnalysedData, NullModel, centre};
+use super::leverage::{longest, squared_lengths};
+use super::sharing::votes_for_partly_shared;
+use super::{AnalysedData, NullModel};
 use crate::design::{Design, DesignShape, MaleSamples};
-use crate::linalg::{add_scaled, dot, total};
+use crate::elimination::Elimination;
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
 
@@ -13,8 +16,12 @@ pub struct SiteModel {
     pub(crate) null: NullModel,
     design: Design,
     shape: DesignShape,
-    /// The unweighted means of the design's columns at this site.
-    pub(crate) column_means: Vec<f64>,
+    /// The elimination of the site's own columns from an unweighted regression on the design.
+    pub(crate) unweighted: Elimination,
+    /// The greatest length of any of this site's rows of the design, without the constant.
+    pub(crate) longest_row: f64,
+    /// This site's vote for each shared column for which only some sites vote.
+    pub(crate) votes: Vec<bool>,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
 }
@@ -29,58 +36,67 @@ impl SiteModel {
         let data = AnalysedData::of(columns, null.offset);
         let samples = data.outcome.len();
         let mut shared = null.basis.columns(&data);
-        let (outcome, predictor) = match null.family {
+        let (outcome, predictor, regression) = match null.family {
             Family::Logistic => {
-                let predictor = data.logistic_predictor(&shared, &null.coefficients, &mut 0.0);
-                if null.site_intercepts {
-                    let terms = predictor.iter().zip(&data.outcome);
-                    let weights: Vec<f64> =
-                        terms.map(|(&p, &y)| LogisticTerms::at(p, y).weight).collect();
-                    for column in &mut shared {
-                        let mean = dot(column, &weights) / total(&weights);
-                        column.iter_mut().for_each(|value| *value -= mean);
-                    }
-                }
-                (data.outcome, predictor)
+                let predictor = data.logistic_predictor(data.combine(&shared, &null.coefficients));
+                let regression =
+                    data.own.weighted(LogisticTerms::of_all(&predictor, &data.outcome).2);
+                shared.iter_mut().for_each(|column| regression.residualise(column));
+                (data.outcome, predictor, regression)
             }
             Family::Linear => {
+                let regression = data.own.unweighted();
                 let mut residual = null.outcome_scale.apply(&data.outcome);
-                if null.site_intercepts {
-                    centre(&mut residual);
-                }
+                regression.residualise(&mut residual);
                 for (column, coefficient) in shared.iter().zip(&null.coefficients) {
                     add_scaled(&mut residual, -coefficient, column);
                 }
                 residual.iter_mut().for_each(|value| *value /= null.loss.sqrt());
-                (residual, vec![0.0; samples])
+                (residual, vec![0.0; samples], regression)
             }
         };
-        if null.site_intercepts {
-            shared.insert(0, vec![1.0; samples]);
-        }
-        let column_means = shared.iter().map(|c| total(c) / samples.max(1) as f64).collect();
+        let ones = vec![1.0; samples];
+        let mut all = Vec::from_iter(null.site_intercepts.then(|| ones.clone()));
+        all.extend(regression.whitened_covariates());
+        let own = all.len();
+        all.extend(shared);
+        let gram = if own > 0 {
+            PackedTriangle::gram(&all, &ones)
+        } else {
+            PackedTriangle::zeros(all.len())
+        };
+        let longest_row = longest(&squared_lengths(&all[1..], samples));
         let analysed = columns.analysed.clone();
         let males = columns.male.as_ref().zip(null.male_share);
         let males =
             males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let design = Design {
-            family,
-            site_intercepts,
-            analysed,
-            outcome,
-            predictor,
-            columns: shared,
-            males,
-        };
+        let design =
+            Design { family, site_intercepts, analysed, outcome, predictor, columns: all, males };
         let (shape, ones_products) = (design.shape(), products_of_ones(&design));
-        Self { null: null.clone(), design, shape, column_means, ones_products }
+        let (unweighted, votes) =
+            (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
+        Self { null: null.clone(), design, shape, unweighted, longest_row, votes, ones_products }
     }
 
-    /// Returns the factor that whitens this site's own intercept, or zero if it has none.
-    pub(crate) fn local_intercept_scale(&self) -> f64 {
+    /// Returns how many of the design's first columns belong to this site alone: its intercept and
+    /// its site covariates. Without site intercepts there are none.
+    pub(crate) fn own_columns(&self) -> usize {
+        self.unweighted.own()
+    }
+
+    /// Returns the own columns' entries of `vector`, with the intercept's scaled as if that column
+    /// were whitened like the others.
+    ///
+    /// This turns products with the design into products with whitened columns, and coefficients of
+    /// whitened columns into coefficients of the design.
+    pub(crate) fn whiten_own(&self, vector: &[f64]) -> Vec<f64> {
+        let mut own: Vec<f64> = vector.iter().copied().take(self.own_columns()).collect();
         let weight = self.ones_products.with_itself;
-        if self.null.site_intercepts && weight > 0.0 { 1.0 / weight.sqrt() } else { 0.0 }
+        if let Some(intercept) = own.first_mut() {
+            *intercept = if weight > 0.0 { *intercept / weight.sqrt() } else { 0.0 };
+        }
+        own
     }
 
     /// Returns the design. Its vectors of numbers are empty after [`Self::drop_design_values`].

@@ -4,7 +4,7 @@
 //! likelihood with Firth's penalty (Firth 1993; Heinze and Schemper 2002).
 //!
 //! Every decision here depends on pooled totals only, so all sites take the same one. The
-//! coefficient of a site's own intercept differs between the sites, and never enters a decision.
+//! coefficients of a site's own columns differ between the sites, and never enter a decision.
 
 use cofit_core::Outcome;
 
@@ -234,9 +234,8 @@ impl NewtonFit {
         projection_coefficients.resize(more.len(), 0.0);
         add_scaled(projection_coefficients, 1.0, &more);
         add_scaled(&mut self.best_point, beta, &more);
-        // A local intercept's coefficient is a mean of what the shared columns leave, so it is no
-        // larger than the largest such residual.
-        let shared = projection_coefficients[null.local_columns()..].iter().zip(&null.lengths);
+        // The numbers that a site sends do not depend on the part that lies in its own columns.
+        let shared = projection_coefficients.iter().rev().zip(null.lengths.iter().rev());
         let from_shared: f64 = shared.map(|(part, length)| part.abs() * length).sum();
         self.column.length = (4.0 + 2.0 * from_shared) * f64::from(null.sample_count()).sqrt();
         (self.word_count, self.objective, self.lbfgs) =
@@ -375,14 +374,15 @@ impl NewtonFit {
         shrink
     }
 
-    /// Shortens the step so that the covariates change no sample's log odds by more than 1, unless
-    /// that would make the fit too slow. Returns the share of the step that is kept.
+    /// Shortens the step so that the shared covariates change no sample's log odds by more than 1,
+    /// unless that would make the fit too slow. Returns the share of the step that is kept.
     ///
     /// The penalty acts strongly on a sample with outlying covariates. A whole step can carry that
     /// sample to another maximum, while the gain from the genotype hides the loss.
     fn limit_covariate_step(&mut self, null: &NullModel) -> f64 {
         let length = |coefficients: &[f64]| {
-            let covariates = &coefficients[1..coefficients.len() - 1];
+            let end = coefficients.len() - 1;
+            let covariates = &coefficients[end - null.basis.covariates().count()..end];
             dot(covariates, covariates).sqrt()
         };
         let limit = null

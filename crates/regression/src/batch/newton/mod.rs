@@ -14,7 +14,7 @@ mod system;
 use cofit_core::{Firth, Row, SecureSum};
 
 pub(super) use self::fit::NewtonFit;
-use self::system::{LocalIntercept, NewtonSystem};
+use self::system::{LocalPart, NewtonSystem};
 use super::IterationBudget;
 use super::context::{BatchContext, BatchError};
 use crate::Workers;
@@ -54,10 +54,8 @@ pub(crate) async fn run(
             .for_each(|(fit, one)| fit.choose_information(one));
         let layouts: Vec<FixedPointLayout> =
             newton_fits.iter().map(|fit| fit.layout(&model.null, site_count)).collect();
-        let (locals, mine): (Vec<LocalIntercept>, Vec<Option<Vec<f64>>>) = evaluations
-            .iter()
-            .map(|evaluation| LocalIntercept::eliminate(model, evaluation))
-            .unzip();
+        let (locals, mine): (Vec<LocalPart>, Vec<Option<Vec<f64>>>) =
+            evaluations.into_iter().map(|one| LocalPart::eliminate(model, one)).unzip();
         let totals = context.add_if_in_range(&layouts, mine).await?;
 
         let mut pooled = locals.into_iter().zip(totals).zip(&layouts);

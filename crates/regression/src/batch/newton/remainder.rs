@@ -84,7 +84,7 @@ impl EvaluationRequest<'_> {
         let largest = |coefficients: &[f64]| {
             let covariates = &coefficients[1..coefficients.len() - 1];
             (coefficients[0] * model.shape().constant).abs()
-                + dot(covariates, covariates).sqrt() * model.null.leverage.longest
+                + dot(covariates, covariates).sqrt() * model.longest_row
         };
         let predictor_change = largest(&self.point.coefficients);
         // The margin to the radius ensures that a worker which used the series when the remainder

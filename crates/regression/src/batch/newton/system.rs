@@ -1,9 +1,9 @@
 //! The pooled Newton-Raphson system of one variant at one point.
 //!
-//! With site intercepts, each site eliminates its own intercept from what it sends (a Schur
-//! complement), and recovers that intercept's step afterwards. The shared coordinates are the other
-//! columns, with the genotype last.
+//! Each site eliminates its own columns from what it sends, and recovers their step afterwards. The
+//! shared coordinates are the other columns, with the genotype last.
 
+use crate::elimination::Elimination;
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::{PackedTriangle, dot};
 use crate::{Evaluation, NullModel, SiteModel};
@@ -14,7 +14,11 @@ const LOSS: usize = 0;
 const LOCAL_LOG_INFORMATION: usize = 1;
 const LOCAL_DECREMENT: usize = 2;
 
-/// Returns the position of the score. The two numbers about local intercepts are sent only if the
+/// A point is out of range if the Newton decrement in a site's own columns, or the log determinant
+/// of their information, is larger than this. It is far beyond the values at any useful point.
+const MAX_LOCAL_MAGNITUDE: f64 = 1e5;
+
+/// Returns the position of the score. The two numbers about own columns are sent only if the
 /// sites have their own intercepts.
 fn score_start(null: &NullModel) -> usize {
     if null.site_intercepts { LOCAL_DECREMENT + 1 } else { LOSS + 1 }
@@ -40,9 +44,10 @@ pub(crate) fn layout(
 ) -> FixedPointLayout {
     let (samples, site_count) = (f64::from(null.sample_count()), site_count as f64);
     let lengths = [&null.lengths[..], &[genotype_length]].concat();
-    // Elimination subtracts the residuals' sum times a mean, which is at most the column's length.
-    let residuals = 1.5 * (samples.sqrt() + if null.site_intercepts { samples } else { 0.0 });
-    let head = [site_count * loss_cap(null), site_count * 750.0, site_count];
+    // Elimination subtracts at most the column's length times the own columns' decrement.
+    let own = if null.site_intercepts { site_count.sqrt() * MAX_LOCAL_MAGNITUDE } else { 0.0 };
+    let residuals = 1.5 * samples.sqrt() + own;
+    let head = [site_count * loss_cap(null), site_count * MAX_LOCAL_MAGNITUDE, site_count];
     let information = PackedTriangle::from_fn(lengths.len(), |i, j| 0.5 * lengths[i] * lengths[j]);
     let bounds = head[..score_start(null)].iter().copied();
     let bounds = bounds.chain(lengths.iter().map(|length| residuals * length));
@@ -61,63 +66,45 @@ pub(crate) fn coarse_layout(
         .with_32_bit_fields(first..first + columns * (columns + 1) / 2)
 }
 
-/// The part of an evaluation that concerns this site's own intercept, and stays at the site.
+/// The part of an evaluation that concerns this site's own columns, and stays at the site.
 #[derive(Clone)]
-pub(crate) enum LocalIntercept {
-    /// All sites have one intercept, which is a shared coordinate.
-    Shared,
-    /// The site has its own intercept, but no samples or no usable sums at this point.
-    Uninformed,
-    /// The site has eliminated its intercept, and keeps what it needs to recover the intercept's
-    /// step.
-    Eliminated { score: f64, information: f64, weighted_means: Vec<f64> },
+pub(crate) struct LocalPart {
+    information: Elimination,
+    /// The own columns' score, whitened by their information.
+    score: Vec<f64>,
 }
 
-impl LocalIntercept {
+impl LocalPart {
     /// Splits an evaluation into the part that stays at the site and the numbers that are sent.
     /// There are no numbers if the point is so far from the maximum that they are out of range.
-    pub(crate) fn eliminate(
-        model: &SiteModel,
-        evaluation: &Evaluation,
-    ) -> (Self, Option<Vec<f64>>) {
+    pub(crate) fn eliminate(model: &SiteModel, evaluation: Evaluation) -> (Self, Option<Vec<f64>>) {
         let Evaluation { loss, score, information } = evaluation;
-        let null = &model.null;
-        let shared = score.len() - null.local_columns();
-        let uninformed = if null.site_intercepts { Self::Uninformed } else { Self::Shared };
-        let weight = information[(0, 0)];
-        if model.sample_count() == 0 {
-            // A sum over no samples is zero.
-            return (uninformed, Some(vec![0.0; score_start(null) + shared * (shared + 3) / 2]));
-        } else if loss.is_nan() || *loss >= loss_cap(null) {
-            return (uninformed, None);
-        } else if !null.site_intercepts {
-            return (Self::Shared, Some([&[*loss], &score[..], information.packed()].concat()));
-        } else if weight < 1e-200 {
-            return (uninformed, None);
-        }
-        let means: Vec<f64> = (1..=shared).map(|j| information[(j, 0)] / weight).collect();
+        let information = Elimination::new(information, model.own_columns());
+        let (score, shared_score) = information.split(&score);
+        // A site without samples has no column, so its determinant is the empty product.
+        let log_determinant =
+            if model.sample_count() == 0 { 0.0 } else { information.log_determinant() };
+        let decrement = dot(&score, &score).sqrt();
+        let is_in_range = loss < loss_cap(&model.null)
+            && log_determinant.abs() < MAX_LOCAL_MAGNITUDE
+            && decrement < MAX_LOCAL_MAGNITUDE;
         // Only a small decrement affects a decision, so it is capped at 1.
-        let mut numbers = vec![*loss, libm::log(weight), (score[0].abs() / weight.sqrt()).min(1.0)];
-        numbers.extend(score[1..].iter().zip(&means).map(|(part, mean)| part - score[0] * mean));
-        let within =
-            |i: usize, j: usize| information[(i + 1, j + 1)] - weight * means[i] * means[j];
-        numbers.extend(PackedTriangle::from_fn(shared, within).packed());
-        (
-            Self::Eliminated { score: score[0], information: weight, weighted_means: means },
-            Some(numbers),
-        )
+        let head = &[loss, log_determinant, decrement.min(1.0)][..score_start(&model.null)];
+        let numbers = is_in_range
+            .then(|| [head, &shared_score, information.schur_complement().packed()].concat());
+        (Self { information, score }, numbers)
     }
 }
 
 /// The pooled score and the factored information matrix, in the shared coordinates.
 #[derive(Clone)]
 pub(crate) struct NewtonSystem {
-    local: LocalIntercept,
+    local: LocalPart,
     /// The negative log-likelihood.
     pub loss: f64,
-    /// The log determinant of the whole information matrix, site intercepts included.
+    /// The log determinant of the whole information matrix, the sites' own columns included.
     pub log_determinant: f64,
-    /// A bound on the part of the Newton decrement that lies in the sites' own intercepts.
+    /// A bound on the part of the Newton decrement that lies in the sites' own columns.
     pub local_decrement: f64,
     pub score: Vec<f64>,
     /// The Cholesky factor of the information matrix.
@@ -133,7 +120,7 @@ impl NewtonSystem {
     /// Builds the system, or returns `None` if the information is singular.
     pub(crate) fn from_totals(
         null: &NullModel,
-        local: LocalIntercept,
+        local: LocalPart,
         mut totals: Vec<f64>,
         layout: &FixedPointLayout,
         site_count: usize,
@@ -192,59 +179,28 @@ impl NewtonSystem {
 
     /// Extends a step in the shared coordinates to all of this site's coefficients.
     pub(crate) fn with_local_step(&self, shared: &[f64]) -> Vec<f64> {
-        match &self.local {
-            LocalIntercept::Shared => shared.to_vec(),
-            LocalIntercept::Uninformed => [&[0.0], shared].concat(),
-            LocalIntercept::Eliminated { score, information, weighted_means } => {
-                [&[score / information - dot(weighted_means, shared)], shared].concat()
-            }
-        }
+        self.local.information.solve(&self.local.score, shared)
     }
 
     /// Returns this site's coefficients in the weighted regression of the genotype on the design.
     pub(crate) fn projection_coefficients(&self) -> Vec<f64> {
-        let last = self.score.len() - 1;
-        let residual: Vec<f64> =
-            self.inverse_factor.row(last).iter().map(|part| part / self.se()).collect();
-        let local = match &self.local {
-            LocalIntercept::Shared => None,
-            LocalIntercept::Uninformed => Some(0.0),
-            LocalIntercept::Eliminated { weighted_means, .. } => {
-                Some(dot(weighted_means, &residual))
-            }
-        };
-        local.into_iter().chain(residual[..last].iter().map(|part| -part)).collect()
+        let last = self.inverse_factor.row(self.score.len() - 1);
+        let negated_residual: Vec<f64> = last.iter().map(|part| -part / self.se()).collect();
+        let mut coefficients = self.local.information.solve(&[], &negated_residual);
+        coefficients.pop();
+        coefficients
     }
 
     /// Returns a step of one standard error along every whitened axis, for all of this site's
     /// coefficients.
     pub(crate) fn perturbation(&self) -> Vec<f64> {
         let shared = self.inverse_factor.transposed_times(&vec![1.0; self.score.len()]);
-        let local = match &self.local {
-            LocalIntercept::Shared => None,
-            LocalIntercept::Uninformed => Some(0.0),
-            LocalIntercept::Eliminated { information, weighted_means, .. } => {
-                Some(1.0 / information.sqrt() - dot(weighted_means, &shared))
-            }
-        };
-        local.into_iter().chain(shared).collect()
+        self.local.information.solve(&vec![1.0; self.local.score.len()], &shared)
     }
 
     /// Returns the matrix A with |Ax|² = x' I⁻¹ x for this site's samples, where I is the whole
     /// information matrix.
     pub(crate) fn hat_root(&self) -> PackedTriangle {
-        let dimension = self.inverse_factor.dimension() + 1;
-        match &self.local {
-            LocalIntercept::Shared => self.inverse_factor.clone(),
-            LocalIntercept::Uninformed => PackedTriangle::zeros(dimension),
-            LocalIntercept::Eliminated { information, weighted_means, .. } => {
-                let shifts = self.inverse_factor.times(weighted_means);
-                PackedTriangle::from_fn(dimension, |i, j| match (i, j) {
-                    (0, _) => 1.0 / information.sqrt(),
-                    (_, 0) => -shifts[i - 1],
-                    _ => self.inverse_factor[(i - 1, j - 1)],
-                })
-            }
-        }
+        self.local.information.inverse_factor(&self.inverse_factor)
     }
 }

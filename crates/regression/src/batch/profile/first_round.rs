@@ -35,7 +35,7 @@ pub(super) async fn run(
     null_stats: Option<&BatchNullStats<'_>>,
 ) -> Result<(Vec<ProfileFit>, Vec<GenotypeColumn>), BatchError> {
     let model = context.model;
-    let (local, samples) = (model.null.local_columns(), f64::from(model.null.sample_count()));
+    let (local, samples) = (model.own_columns(), f64::from(model.null.sample_count()));
     // The bounds follow from the Cauchy-Schwarz inequality, since a weight is at most 1/4 and a
     // residual at most 1.
     let layout = |&GenotypeColumn { length, .. }: &GenotypeColumn| {
@@ -46,19 +46,19 @@ pub(super) async fn run(
         layout.with_32_bit_fields(0..WITH_COLUMNS + model.null.lengths.len())
     };
     let layouts: Vec<FixedPointLayout> = columns.iter().map(layout).collect();
-    let (mut site_means, mut mine) = (Vec::new(), Vec::new());
+    let (mut own_coefficients, mut mine) = (Vec::new(), Vec::new());
     for (products, third_moment) in sums(context, &columns, null_stats).await? {
         let CrossProducts { with_columns, with_outcome, with_itself } = products;
-        let mean = with_columns[0] * model.local_intercept_scale() * model.local_intercept_scale();
-        let head = [with_itself, with_itself - mean * with_columns[0], with_outcome, third_moment];
+        let own = model.whiten_own(&with_columns);
+        let head = [with_itself, with_itself - dot(&own, &own), with_outcome, third_moment];
         mine.push([&head, &with_columns[local..]].concat());
-        site_means.push(mean);
+        own_coefficients.push(model.whiten_own(&own));
     }
     let totals = context.add(&layouts, mine).await?;
 
     let (mut fits, mut maybe_collinear) = (Vec::new(), Vec::new());
-    for ((column, totals), site_mean) in columns.into_iter().zip(totals).zip(site_means) {
-        match start(model, &column, &totals, site_mean) {
+    for ((column, totals), own) in columns.into_iter().zip(totals).zip(own_coefficients) {
+        match start(model, &column, &totals, &own) {
             Some(start) => fits.push(ProfileFit::new(&model.null, column, start)),
             None => maybe_collinear.push(column),
         }
@@ -115,7 +115,7 @@ fn start(
     model: &SiteModel,
     column: &GenotypeColumn,
     totals: &[f64],
-    site_mean: f64,
+    own_coefficients: &[f64],
 ) -> Option<NullProjection> {
     let (null, shared) = (&model.null, &totals[WITH_COLUMNS..]);
     let information = totals[SQUARES_WITHIN_SITES] - dot(shared, shared);
@@ -123,11 +123,14 @@ fn start(
         totals[SQUARES] + null.leverage.weight * column.minor_mean() * column.minor_mean();
     let is_clear = MAX_CANCELLATION_RATIO * information > raw_squares
         && information > MIN_RELATIVE_INFORMATION * column.length * column.length;
-    let covariates = &shared[1 - null.local_columns()..];
+    let covariates = &shared[usize::from(!null.site_intercepts)..];
+    let own_length = (totals[SQUARES] - totals[SQUARES_WITHIN_SITES]).max(0.0).sqrt();
     is_clear.then(|| NullProjection {
-        projection_coefficients: [&[site_mean][..null.local_columns()], shared].concat(),
+        projection_coefficients: [own_coefficients, shared].concat(),
         // A dosage is within 2 of any mean of dosages.
-        largest: 2.0 + dot(covariates, covariates).sqrt() * null.leverage.longest,
+        largest: 2.0
+            + dot(covariates, covariates).sqrt() * null.leverage.longest
+            + own_length * null.leverage.longest_own,
         projection_length: (totals[SQUARES] - information).max(0.0).sqrt(),
         score: totals[SCORE],
         information,

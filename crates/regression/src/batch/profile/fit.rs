@@ -1,7 +1,7 @@
 //! The state of one variant's fit during profile rounds.
 //!
-//! Every decision here depends on pooled totals only, so all sites take the same one. The entry for
-//! a site's own intercept differs between the sites, and never enters a decision.
+//! Every decision here depends on pooled totals only, so all sites take the same one. The entries
+//! for a site's own columns differ between the sites, and never enter a decision.
 //!
 //! The tuned constants are checked by `bench/accuracy.py`, and `journal/light-rounds.md` has the
 //! measurements behind them.
@@ -163,18 +163,21 @@ impl ProfileFit {
         self.column.minor_mean() >= MIN_COMMON_MEAN_DOSAGE && error < MAX_NULL_EXPANSION_ERROR
     }
 
-    /// Leaves the last columns out of the residualisation, as long as they explain almost nothing.
+    /// Leaves the last shared columns out of the residualisation, as long as they explain almost nothing.
     ///
     /// This saves the workers those columns' products. The dropped coefficients become the cross
     /// information at the null fit, which is therefore known without another sum.
-    pub(super) fn trim(&mut self) {
+    pub(super) fn trim(&mut self, model: &SiteModel) {
         let (projection_coefficients, mut room) = (
             &mut self.residualised.projection_coefficients,
             MAX_TRIMMED_INFORMATION_SHARE * self.scale,
         );
         self.cross_information = vec![0.0; projection_coefficients.len()];
-        for (part, cross_information) in
-            projection_coefficients.iter_mut().zip(&mut self.cross_information).skip(1).rev()
+        for (part, cross_information) in projection_coefficients
+            .iter_mut()
+            .zip(&mut self.cross_information)
+            .skip(model.own_columns().max(1))
+            .rev()
         {
             room -= *part * *part;
             if room < 0.0 {
@@ -349,10 +352,7 @@ impl ProfileFit {
         for ((vector, covariate_step), cross_information_after) in
             derivatives.vectors.iter().zip(covariate_step).zip(cross_information_after)
         {
-            let mut vector = vector.clone();
-            vector[..model.null.local_columns()]
-                .iter_mut()
-                .for_each(|local| *local *= model.local_intercept_scale());
+            let vector = [&model.whiten_own(vector), &vector[model.own_columns()..]].concat();
             add_scaled(
                 &mut self.residualised.projection_coefficients,
                 unit * cross_information_after,

@@ -54,7 +54,7 @@ pub(crate) async fn run(
         fits.into_iter().partition(ProfileFit::is_in_range);
     let (mut common, mut active): (Vec<_>, Vec<_>) =
         in_range.into_iter().partition(|fit| fit.suits_null_expansion(&model.null));
-    common.iter_mut().for_each(ProfileFit::trim);
+    common.iter_mut().for_each(|fit| fit.trim(model));
     active.iter_mut().for_each(|fit| fit.warm_start(model));
     active = round(context, Precision::Coarse, common, active, rows, &mut fallbacks).await?;
     for _ in 1..MAX_PROFILE_ROUNDS {

@@ -1,8 +1,8 @@
 //! Pools the sites' [`Derivatives`], and evaluates the Taylor polynomials of the profile
 //! likelihood.
 //!
-//! A site's own intercept is one more whitened column, which only that site has. A step needs only
-//! inner products of the derivative vectors, so each site sends its intercept's terms of those.
+//! A site's own columns are more whitened columns, which only that site has. A step needs only
+//! inner products of the derivative vectors, so each site sends its own columns' terms of those.
 
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
@@ -50,8 +50,9 @@ const PAIRS: [(usize, usize); 6] = [
 
 /// The order and the encoding of the numbers that a site sends for one variant.
 ///
-/// First come the score, the information, the local terms of the inner products and, away from the
-/// null fit, the gain. Then come, at the round's [`Precision`], the remainder bound, four more scalars and the vectors.
+/// First come the score, the information, the own columns' terms of the inner products and, away
+/// from the null fit, the gain. Then come, at the round's [`Precision`], the remainder bound, four
+/// more scalars and the vectors.
 pub(super) struct DerivativesLayout<'a> {
     model: &'a SiteModel,
     expansion_point: ExpansionPoint,
@@ -72,8 +73,8 @@ pub(super) struct PooledDerivatives {
     pub information_slope_bound: f64,
     pub information_change_bound: f64,
     pub noise: f64,
-    /// The three vectors in this site's whitened columns. A local intercept's entry differs between
-    /// sites.
+    /// The three vectors in this site's whitened columns. The entries for its own columns come
+    /// first, and differ between the sites.
     pub vectors: [Vec<f64>; 3],
     /// The vectors' pooled inner products, which are the same at all sites.
     pub products: [[f64; 3]; 3],
@@ -88,7 +89,7 @@ impl<'a> DerivativesLayout<'a> {
     ) -> Self {
         let (vectors, pairs) =
             if expansion_point == ExpansionPoint::Null { (1, 1) } else { (3, PAIRS.len()) };
-        let local_pairs = &PAIRS[..pairs * model.null.local_columns()];
+        let local_pairs = &PAIRS[..pairs * usize::from(model.null.site_intercepts)];
         let (leading, corrections) = (
             2 + local_pairs.len() + usize::from(expansion_point == ExpansionPoint::Current),
             5 + vectors * model.null.lengths.len(),
@@ -114,15 +115,18 @@ impl<'a> DerivativesLayout<'a> {
         }
     }
 
-    /// Returns the three vectors' entries for this site's own intercept.
-    fn local(&self, derivatives: &Derivatives, scale: f64) -> [f64; 3] {
-        let factor = self.model.local_intercept_scale() / scale.sqrt();
+    /// Returns the three vectors' entries for this site's own columns.
+    fn local(&self, derivatives: &Derivatives, scale: f64) -> [Vec<f64>; 3] {
         [
             &derivatives.covariate_score,
             &derivatives.cross_information,
             &derivatives.cross_information_slope,
         ]
-        .map(|vector| factor * vector.first().unwrap_or(&0.0))
+        .map(|vector| {
+            let mut own = self.model.whiten_own(vector);
+            own.iter_mut().for_each(|part| *part /= scale.sqrt());
+            own
+        })
     }
 
     /// Returns the numbers that this site sends, or `None` if they are out of range. `scale` is
@@ -132,7 +136,7 @@ impl<'a> DerivativesLayout<'a> {
         let [information, second, third, fourth] = derivatives.information.map(|sum| sum / scale);
         let mut numbers = Vec::with_capacity(self.fixed_point.numbers());
         numbers.extend([derivatives.score / scale, information]);
-        numbers.extend(self.local_pairs.iter().map(|&(a, b)| local[a] * local[b]));
+        numbers.extend(self.local_pairs.iter().map(|&(a, b)| dot(&local[a], &local[b])));
         if self.expansion_point == ExpansionPoint::Current {
             numbers.push(derivatives.gain / scale);
         }
@@ -151,8 +155,7 @@ impl<'a> DerivativesLayout<'a> {
             &derivatives.cross_information_slope,
         ][self.sent()]
         {
-            numbers
-                .extend(vector[self.model.null.local_columns()..].iter().map(|part| factor * part));
+            numbers.extend(vector[self.model.own_columns()..].iter().map(|part| factor * part));
         }
         numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM).then_some(numbers)
     }
@@ -174,10 +177,9 @@ impl<'a> DerivativesLayout<'a> {
         };
         let (&[remainder_bound, second, third, a, b], shared) = corrections.split_first_chunk()?;
         let (null, local) = (&self.model.null, self.local(mine, scale));
-        let (length, first) = (null.lengths.len(), null.local_columns());
-        let mut vectors = local.map(|local| {
-            let mut vector = vec![0.0; first + length];
-            vector[..first].fill(local);
+        let (length, first) = (null.lengths.len(), self.model.own_columns());
+        let mut vectors = local.map(|mut vector| {
+            vector.resize(first + length, 0.0);
             vector
         });
         for (place, vector) in vectors[self.sent()].iter_mut().enumerate() {
@@ -188,8 +190,8 @@ impl<'a> DerivativesLayout<'a> {
         }
         let mut products = [[0.0; 3]; 3];
         for (place, (a, b)) in PAIRS.into_iter().enumerate() {
-            let of_intercepts = leading.get(2 + place).unwrap_or(&0.0);
-            products[a][b] = dot(&vectors[a][first..], &vectors[b][first..]) + of_intercepts;
+            let of_own_columns = leading.get(2 + place).unwrap_or(&0.0);
+            products[a][b] = dot(&vectors[a][first..], &vectors[b][first..]) + of_own_columns;
             products[b][a] = products[a][b];
         }
         let rounded_up = |sum: f64| f64::from(null.rank()) * (sum + self.noise);

@@ -1,0 +1,76 @@
+//! One site's analysed samples, in the form that the null fit reads.
+
+use cofit_core::{Columns, Family};
+
+use super::own_columns::OwnColumns;
+use super::segments::ChromosomeOffset;
+use crate::linalg::{add_scaled, total};
+
+/// The squared Newton decrement at which a fit of the own columns takes its last step. Derived:
+/// that step leaves only rounding error.
+const OWN_FIT_TOLERANCE: f64 = 1e-16;
+
+/// The outcome and covariates of one site's analysed samples, on their original scales.
+pub(crate) struct AnalysedData {
+    pub outcome: Vec<f64>,
+    pub covariates: Vec<Vec<f64>>,
+    pub own: OwnColumns,
+    /// The offset of the log odds. For a quantitative trait it is zero, and the offset is
+    /// subtracted from the outcome instead.
+    offset: Vec<f64>,
+    pub site_intercepts: bool,
+}
+
+impl AnalysedData {
+    pub(crate) fn of(columns: &Columns, offset: Option<ChromosomeOffset>) -> Self {
+        let mut outcome = columns.of_analysed(&columns.outcome);
+        let mut logits = vec![0.0; outcome.len()];
+        if let Some(ChromosomeOffset { chromosome, unit }) = offset
+            && let Some(column) = columns.offsets.get(&chromosome)
+        {
+            let values = columns.of_analysed(&column.values);
+            match columns.family {
+                Family::Logistic => add_scaled(&mut logits, unit, &values),
+                Family::Linear => add_scaled(&mut outcome, -unit, &values),
+            }
+        }
+        Self {
+            outcome,
+            covariates: columns.covariates.iter().map(|c| columns.of_analysed(&c.values)).collect(),
+            own: OwnColumns::of(columns),
+            offset: logits,
+            site_intercepts: columns.site_intercepts,
+        }
+    }
+
+    /// Replaces each of `columns` by its least-squares residual on the own columns.
+    pub(crate) fn remove_own_columns(&self, columns: &mut [Vec<f64>]) {
+        let regression = self.own.unweighted();
+        columns.iter_mut().for_each(|column| regression.residualise(column));
+    }
+
+    /// Returns a linear combination of `columns`.
+    pub(crate) fn combine(&self, columns: &[Vec<f64>], coefficients: &[f64]) -> Vec<f64> {
+        let mut values = vec![0.0; self.outcome.len()];
+        columns.iter().zip(coefficients).for_each(|(c, &b)| add_scaled(&mut values, b, c));
+        values
+    }
+
+    /// Returns each sample's linear predictor: the `shared` columns' part, the offset, and the
+    /// combination of the own columns that fits best with those.
+    pub(crate) fn logistic_predictor(&self, mut shared: Vec<f64>) -> Vec<f64> {
+        add_scaled(&mut shared, 1.0, &self.offset);
+        if self.site_intercepts {
+            let cases = total(&self.outcome);
+            let start = libm::log((cases + 0.5) / (self.outcome.len() as f64 - cases + 0.5));
+            shared.iter_mut().for_each(|value| *value += start);
+        }
+        self.fit_own_columns(&mut shared);
+        shared
+    }
+
+    /// Adds the combination of the own columns to `predictor` that maximises the likelihood.
+    pub(crate) fn fit_own_columns(&self, predictor: &mut [f64]) {
+        self.own.maximise(predictor, &self.outcome, OWN_FIT_TOLERANCE);
+    }
+}

@@ -1,0 +1,77 @@
+//! The reasons why a null fit gives no model.
+
+use super::Separation;
+use super::sharing::MIN_VOTERS;
+
+/// The reason why the null model has no fit. Every site reaches the same one.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum NullFitError {
+    /// No site has a sample to analyse.
+    #[error(
+        "nobody can be analysed: check that the phenotype files' IIDs match the genotype files', \
+         that some people have the trait and every covariate, and, with --site-intercepts, that \
+         some site has both cases and controls"
+    )]
+    NoPeople,
+    /// All analysed samples have the same value of the trait.
+    #[error("the trait is constant among the analysed people: check the column given to --pheno")]
+    ConstantTrait,
+    /// The model leaves no residual degrees of freedom.
+    #[error("{people} people are too few to fit {terms} terms: use fewer covariates")]
+    TooFewPeople {
+        /// The pooled number of analysed samples.
+        people: u32,
+        /// The number of coefficients, counting the genotype and every intercept.
+        terms: u32,
+    },
+    /// The covariates fit a quantitative trait exactly.
+    #[error(
+        "the covariates and intercepts explain the trait exactly, so nothing is left to test: \
+         remove the trait, or what it was computed from, from --covar"
+    )]
+    TraitExplained,
+    /// Covariates separate all cases from all controls, or the fit does not converge.
+    #[error(
+        "separation by the covariate {}: it tells the cases from the controls, so the model has \
+         no fit. Remove it from --covar, or merge its rare levels",
+        .covariates.join(", ")
+    )]
+    Separation {
+        /// The names of the covariates that contribute most to the separation.
+        covariates: Vec<String>,
+    },
+    /// Covariates predict some people's case status exactly. The caller should leave them out with
+    /// [`Separation::leave_out`], apply the disclosure checks again, and repeat the fit.
+    #[error(
+        "the covariate {} predicts some people's case status exactly. Remove it from --covar, or \
+         merge its rare levels",
+        .0.covariates.join(", ")
+    )]
+    Separated(Separation),
+    /// The scan fails the shared-covariate test, so it must be refused.
+    #[error(
+        "the covariate {} is not shared: it varies at fewer than {MIN_VOTERS} sites, or almost \
+         only at one, so a total would be those sites' own sum. No approval allows that. Drop it, \
+         or give it as a site covariate with --site-covar or --site-cat-covar, which may need \
+         approval and those sites' consent",
+        .covariates.join(", ")
+    )]
+    NotShared {
+        /// The names of the columns that fail.
+        covariates: Vec<String>,
+    },
+    /// The shared intercept fails the shared-covariate test, so the scan must be refused.
+    #[error(
+        "the intercept is not shared: one site has almost all of the information, so a total would \
+         be that site's own sum. No approval allows that. Pass --site-intercepts"
+    )]
+    InterceptNotShared,
+}
+
+impl NullFitError {
+    /// Returns whether the scan asks for what the disclosure rules never allow, as opposed to a
+    /// model that has no fit.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::NotShared { .. } | Self::InterceptNotShared)
+    }
+}

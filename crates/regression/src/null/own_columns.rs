@@ -1,0 +1,237 @@
+//! A site's own columns: its intercept and its site covariates, without the aliased ones.
+//!
+//! A categorical covariate is kept as one level number for each sample, so that the cost of a fit
+//! hardly depends on the number of levels. Nothing in this module leaves the site.
+
+use std::collections::BTreeMap;
+
+use cofit_core::{Columns, SiteValues};
+
+use crate::MIN_INDEPENDENT_SHARE;
+use crate::elimination::Elimination;
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::logistic::LogisticTerms;
+
+/// The most Newton-Raphson steps, halved ones included, in a fit of the own columns.
+const MAX_STEPS: usize = 300;
+/// The first step of a fit changes no log odds by more than this, and the limit then doubles with
+/// each step. Tuned for speed.
+const MAX_FIRST_CHANGE: f64 = 4.0;
+
+/// The own columns at the analysed samples. There are none without site intercepts.
+///
+/// The indicator columns come first, starting with the intercept, and then the numeric ones.
+#[derive(Default)]
+pub(crate) struct OwnColumns {
+    /// For the intercept and each categorical covariate, the indicator column in which each sample
+    /// has a 1. A sample whose level is aliased has none.
+    factors: Vec<Vec<Option<u32>>>,
+    indicators: usize,
+    /// The numeric covariates, each made orthonormal to all the columns before it.
+    numeric: Vec<Vec<f64>>,
+    samples: usize,
+}
+
+/// A weighted least-squares regression on the own columns.
+pub(crate) struct OwnRegression<'a> {
+    own: &'a OwnColumns,
+    weights: Vec<f64>,
+    gram: Elimination,
+}
+
+impl OwnColumns {
+    /// Builds the columns. One is dropped if its 1 - R² on those before it, within this site, is
+    /// below [`MIN_INDEPENDENT_SHARE`].
+    pub(crate) fn of(columns: &Columns) -> Self {
+        let mut own = Self { samples: columns.analysed_count(), ..Self::default() };
+        if !columns.site_intercepts || own.samples == 0 {
+            return own;
+        }
+        own.add_factor(std::iter::repeat_n(0, own.samples));
+        for covariate in &columns.site_covariates {
+            if let SiteValues::Levels(levels) = &covariate.values {
+                let analysed = levels.iter().zip(&columns.analysed).filter(|(_, is)| **is);
+                own.add_factor(analysed.map(|(&level, _)| level));
+            }
+        }
+        own.drop_aliased_levels();
+        for covariate in &columns.site_covariates {
+            if let SiteValues::Numbers(values) = &covariate.values {
+                own.add_numeric(columns.of_analysed(values));
+            }
+        }
+        own
+    }
+
+    fn add_factor(&mut self, levels: impl Iterator<Item = u32>) {
+        let mut column_of = BTreeMap::new();
+        let column = |level| {
+            let next = (self.indicators + column_of.len()) as u32;
+            Some(*column_of.entry(level).or_insert(next))
+        };
+        let factor = levels.map(column).collect();
+        self.factors.push(factor);
+        self.indicators += column_of.len();
+    }
+
+    fn drop_aliased_levels(&mut self) {
+        let counts = self.gram(&vec![1.0; self.samples]);
+        let counts =
+            Elimination::with_min_pivot_share(counts, self.indicators, MIN_INDEPENDENT_SHARE);
+        let mut kept = 0..;
+        let renumber = |column| if counts.is_singular(column) { None } else { kept.next() };
+        let renumbered: Vec<Option<u32>> = (0..self.indicators).map(renumber).collect();
+        for column in self.factors.iter_mut().flatten() {
+            *column = column.and_then(|column| renumbered[column as usize]);
+        }
+        self.indicators = kept.start as usize;
+    }
+
+    fn add_numeric(&mut self, mut values: Vec<f64>) {
+        let variation = standardise(&mut values);
+        self.unweighted().residualise(&mut values);
+        let left = dot(&values, &values);
+        if left > MIN_INDEPENDENT_SHARE * variation {
+            let scale = left.sqrt().recip();
+            values.iter_mut().for_each(|value| *value *= scale);
+            self.numeric.push(values);
+        }
+    }
+
+    /// Returns the number of columns, which are linearly independent.
+    pub(crate) fn rank(&self) -> usize {
+        self.indicators + self.numeric.len()
+    }
+
+    /// Returns the inner product of each column with `values`.
+    fn products(&self, values: &[f64]) -> Vec<f64> {
+        let mut products = vec![0.0; self.indicators];
+        for (column, value) in self.factors.iter().flat_map(|factor| factor.iter().zip(values)) {
+            if let Some(column) = column {
+                products[*column as usize] += value;
+            }
+        }
+        products.extend(self.numeric.iter().map(|column| dot(column, values)));
+        products
+    }
+
+    /// Returns the linear combination of the columns with these coefficients.
+    fn times(&self, coefficients: &[f64]) -> Vec<f64> {
+        let mut values = vec![0.0; self.samples];
+        for factor in &self.factors {
+            for (value, column) in values.iter_mut().zip(factor) {
+                *value += column.map_or(0.0, |column| coefficients[column as usize]);
+            }
+        }
+        let numeric = self.numeric.iter().zip(&coefficients[self.indicators..]);
+        numeric.for_each(|(column, &coefficient)| add_scaled(&mut values, coefficient, column));
+        values
+    }
+
+    fn gram(&self, weights: &[f64]) -> PackedTriangle {
+        let mut gram = PackedTriangle::zeros(self.rank());
+        for (place, factor) in self.factors.iter().enumerate() {
+            for earlier in &self.factors[..=place] {
+                for (pair, weight) in factor.iter().zip(earlier).zip(weights) {
+                    if let (&Some(i), &Some(j)) = pair {
+                        gram[(i as usize, j as usize)] += weight;
+                    }
+                }
+            }
+        }
+        for (i, column) in (self.indicators..).zip(&self.numeric) {
+            for (j, &product) in self.products(&weigh(column, weights))[..=i].iter().enumerate() {
+                gram[(i, j)] = product;
+            }
+        }
+        gram
+    }
+
+    /// Prepares regressions with one weight for each sample.
+    pub(crate) fn weighted(&self, weights: Vec<f64>) -> OwnRegression<'_> {
+        let gram = Elimination::new(self.gram(&weights), self.rank());
+        OwnRegression { own: self, weights, gram }
+    }
+
+    /// Prepares ordinary least-squares regressions.
+    pub(crate) fn unweighted(&self) -> OwnRegression<'_> {
+        self.weighted(vec![1.0; self.samples])
+    }
+
+    /// Adds the combination of the columns to `predictor` that maximises the logistic likelihood,
+    /// by Newton-Raphson with step halving.
+    ///
+    /// The fit ends with the first step whose squared Newton decrement is below `tolerance`, and
+    /// returns that step's change of each sample's predictor. It is empty if there is no such step.
+    pub(crate) fn maximise(
+        &self,
+        predictor: &mut [f64],
+        outcome: &[f64],
+        tolerance: f64,
+    ) -> Vec<f64> {
+        let (mut best_loss, mut change) = (f64::INFINITY, Vec::new());
+        let mut max_change = MAX_FIRST_CHANGE;
+        for _ in 0..if self.rank() == 0 { 0 } else { MAX_STEPS } {
+            let (loss, residuals, weights) = LogisticTerms::of_all(predictor, outcome);
+            if loss > best_loss * (1.0 + 1e-12) {
+                change.iter_mut().for_each(|part| *part *= 0.5);
+                add_scaled(predictor, -1.0, &change);
+                continue;
+            }
+            let gram = self.weighted(weights).gram;
+            let score = gram.split(&self.products(&residuals)).0;
+            change = self.times(&gram.solve(&score, &[]));
+            if dot(&score, &score) < tolerance {
+                add_scaled(predictor, 1.0, &change);
+                return change;
+            }
+            let shrink = max_change / largest(&change).max(max_change);
+            change.iter_mut().for_each(|part| *part *= shrink);
+            add_scaled(predictor, 1.0, &change);
+            (best_loss, max_change) = (loss, (2.0 * max_change).min(1e12));
+        }
+        Vec::new()
+    }
+}
+
+impl OwnRegression<'_> {
+    /// Replaces `values` by their residuals.
+    pub(crate) fn residualise(&self, values: &mut [f64]) {
+        // The second pass removes the rounding error of the first, which grows with the values.
+        for _ in 0..if self.own.rank() == 0 { 0 } else { 2 } {
+            let products = self.own.products(&weigh(values, &self.weights));
+            let coefficients = self.gram.solve(&self.gram.split(&products).0, &[]);
+            add_scaled(values, -1.0, &self.own.times(&coefficients));
+        }
+    }
+
+    /// Returns columns that span the own ones together with the intercept. Under the weights, they
+    /// are orthonormal and have a mean of zero.
+    pub(crate) fn whitened_covariates(&self) -> Vec<Vec<f64>> {
+        let inverse = self.gram.inverse_factor(&PackedTriangle::default());
+        let column = |i: usize| {
+            let mut coefficients = inverse.row(i).to_vec();
+            coefficients.resize(self.own.rank(), 0.0);
+            self.own.times(&coefficients)
+        };
+        (1..self.own.rank()).filter(|&i| !self.gram.is_singular(i)).map(column).collect()
+    }
+}
+
+/// Centres `values`, scales them so that their squares cannot overflow, and returns their sum of
+/// squares. That is exactly zero for a constant.
+pub(super) fn standardise(values: &mut [f64]) -> f64 {
+    let first = values.first().copied().unwrap_or(0.0);
+    values.iter_mut().for_each(|value| *value -= first);
+    let (mean, unit) = (total(values) / values.len() as f64, largest(values).max(1e-300));
+    values.iter_mut().for_each(|value| *value = (*value - mean) / unit);
+    dot(values, values)
+}
+
+fn largest(values: &[f64]) -> f64 {
+    values.iter().fold(0.0, |largest, value| value.abs().max(largest))
+}
+
+fn weigh(values: &[f64], weights: &[f64]) -> Vec<f64> {
+    values.iter().zip(weights).map(|(value, weight)| value * weight).collect()
+}

@@ -1,0 +1,148 @@
+//! The shared-covariate test, which keeps a total from being one site's own sum.
+//!
+//! A variant's total with a shared column is a sum over the sites at which that column is not
+//! aliased with their own columns. These are the column's *voters*. The test has three parts:
+//!
+//! 1. A column must have no voters, or at least [`MIN_VOTERS`].
+//! 2. No site may hold nearly all the information on any combination of the shared columns.
+//! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate. That
+//!    part is in `batch/voters.rs`.
+
+use cofit_core::{Columns, Covariate, SecureSum};
+
+use super::own_columns::{OwnColumns, standardise};
+use super::{NullFitError, NullModel, SiteModel, add, fit_null};
+use crate::MIN_INDEPENDENT_SHARE;
+use crate::linalg::{PackedTriangle, add_scaled, dot};
+
+/// The fewest sites that a total may be a sum over. With two, each could subtract its own part.
+pub(crate) const MIN_VOTERS: u32 = 3;
+/// The largest share of the information on any combination of the shared columns that one site may
+/// hold. The value is part of the disclosure rules.
+const MAX_INFORMATION_SHARE: f64 = 0.99;
+/// Differences below this share of a column's values are taken for rounding error. Derived: it is
+/// a few thousand units in the last place.
+const MIN_RELATIVE_VARIATION: f64 = 1e-12;
+/// The name by which messages refer to a categorical covariate's reference level.
+const REFERENCE_LEVEL: &str = "(its first level)";
+
+/// Is like [`fit_null`], but also applies the shared-covariate test, and makes the model's batches
+/// apply its last part.
+///
+/// # Errors
+///
+/// Returns [`NullFitError::NotShared`] if the test fails, and otherwise fails as [`fit_null`] does.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn fit_null_if_shared(
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<NullModel, NullFitError> {
+    let candidates = with_reference_levels(columns);
+    let mut mine: Vec<f64> = votes(columns, &candidates).into_iter().map(f64::from).collect();
+    mine.push(f64::from(columns.analysed_count() > 0));
+    let mut voters = add(sum, mine).await;
+    let sites = voters.pop().unwrap_or(0.0);
+    let too_few = |&count: &f64| 0.0 < count && count < f64::from(MIN_VOTERS);
+    refuse(candidates.into_iter().map(|column| column.name), voters.iter().map(too_few))?;
+
+    let mut null = fit_null(columns, sum).await?;
+    let mut mine = vec![0.0; 1 + columns.covariates.len()];
+    if let Some(direction) = dominated_direction(&SiteModel::new(&null, columns)) {
+        let named = null.basis.covariates_along(&direction);
+        mine[0] = f64::from(named.is_empty());
+        named.into_iter().for_each(|place| mine[1 + place] = 1.0);
+    }
+    let names = columns.covariates.iter().map(|column| column.name.clone());
+    let dominated = add(sum, mine).await;
+    refuse(names, dominated[1..].iter().map(|&sites| sites > 0.0))?;
+    if dominated[0] > 0.0 {
+        return Err(NullFitError::InterceptNotShared);
+    }
+    // Where every site votes, the gate alone asks for carriers at enough of them.
+    let is_partly_shared = |&place: &usize| 0.0 < voters[place] && voters[place] < sites;
+    null.partly_shared = (0..voters.len()).filter(is_partly_shared).collect();
+    Ok(null)
+}
+
+fn refuse(
+    names: impl Iterator<Item = String>,
+    fails: impl Iterator<Item = bool>,
+) -> Result<(), NullFitError> {
+    let covariates: Vec<String> =
+        names.zip(fails).filter_map(|(name, fails)| fails.then_some(name)).collect();
+    if covariates.is_empty() { Ok(()) } else { Err(NullFitError::NotShared { covariates }) }
+}
+
+/// Returns this site's vote for each of the columns that only some sites vote for.
+pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
+    if null.partly_shared.is_empty() {
+        return Vec::new();
+    }
+    let votes = votes(columns, &with_reference_levels(columns));
+    null.partly_shared.iter().map(|&place| votes.get(place) == Some(&true)).collect()
+}
+
+/// Says for each of the `candidates` whether this site's own columns leave some of it.
+fn votes(columns: &Columns, candidates: &[Covariate]) -> Vec<bool> {
+    let own = OwnColumns::of(columns);
+    let regression = own.unweighted();
+    let vote = |candidate: &Covariate| {
+        let mut values = columns.of_analysed(&candidate.values);
+        if own.rank() == 0 {
+            return values.iter().any(|&value| value != 0.0);
+        }
+        let first = values[0];
+        let differs = |value: &f64| (value - first).abs() > MIN_RELATIVE_VARIATION * first.abs();
+        let varies = values.iter().any(differs);
+        let variation = standardise(&mut values);
+        regression.residualise(&mut values);
+        varies && dot(&values, &values) > MIN_INDEPENDENT_SHARE * variation
+    };
+    candidates.iter().map(vote).collect()
+}
+
+/// Returns a combination of the shared columns on which this site holds too much of the pooled
+/// information, if there is one.
+///
+/// The design is whitened, so the site's information matrix is its share. No eigenvalue of that
+/// exceeds the limit exactly if the limit minus the share has a Cholesky factor, and the row at
+/// which factoring fails gives a combination that exceeds it.
+fn dominated_direction(model: &SiteModel) -> Option<Vec<f64>> {
+    let design = model.design();
+    let share =
+        PackedTriangle::gram(&design.columns[model.own_columns()..], &design.null_weights());
+    let dimension = share.dimension();
+    let slack = |i, j| MAX_INFORMATION_SHARE * f64::from(i == j) - share[(i, j)];
+    let slack = PackedTriangle::from_fn(dimension, slack);
+    let mut factor = PackedTriangle::identity(dimension);
+    let failed = (0..dimension).find(|&i| {
+        let pivot = factor.eliminate_row(&slack, i);
+        factor[(i, i)] = if pivot > 0.0 { pivot.sqrt() } else { 1.0 };
+        pivot <= 0.0
+    })?;
+    let mut direction = factor.inverse().row(failed).to_vec();
+    direction.resize(dimension, 0.0);
+    Some(direction)
+}
+
+/// Returns the shared covariates, followed by an indicator of each categorical one's reference
+/// level. The model has no such column, but it follows from the intercept and the other levels.
+pub(super) fn with_reference_levels(columns: &Columns) -> Vec<Covariate> {
+    let mut all = columns.covariates.clone();
+    let alike = |a: &Covariate, b: &Covariate| covariate_of(&a.name) == covariate_of(&b.name);
+    for levels in columns.covariates.chunk_by(alike).filter(|levels| levels[0].name.contains('=')) {
+        let mut values: Vec<f64> = columns.analysed.iter().copied().map(f64::from).collect();
+        levels.iter().for_each(|level| add_scaled(&mut values, -1.0, &level.values));
+        let name = format!("{}={REFERENCE_LEVEL}", covariate_of(&levels[0].name));
+        all.push(Covariate { name, values });
+    }
+    all
+}
+
+/// Returns the covariate that a column belongs to. A level's column is named `covariate=level`.
+pub(super) fn covariate_of(column: &str) -> &str {
+    column.split_once('=').map_or(column, |(covariate, _)| covariate)
+}
