@@ -6,8 +6,10 @@
 //! all sites agree on it.
 
 mod local;
+mod lockstep;
 
 pub use local::{LocalSum, local_sums};
+pub use lockstep::{SharedSum, in_lockstep};
 
 /// Adds vectors across sites, so that every site learns the total and nothing else.
 ///
