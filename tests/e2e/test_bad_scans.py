@@ -14,7 +14,7 @@ def add_columns(site, table):
     table["plink_coded"] = table["disease"] + 1
     table["nobody"] = 0
     table["unmeasured"] = np.nan
-    table["treated"] = table["disease"] * (table["age"] > 55)
+    table["treated"] = table["disease"]
     table["months"] = 12 * table["age"]
     table["typo"] = table["age"].astype(object)
     if site == "site02":

@@ -38,6 +38,7 @@ mod evaluate;
 mod limits;
 mod model;
 mod offsets;
+mod own_components;
 mod resolve;
 mod table;
 

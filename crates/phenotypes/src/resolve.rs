@@ -10,15 +10,14 @@ use cofit_core::{Analysis, Family, Firth, SecureSum, SiteName};
 use crate::column_report::{ColumnReport, PrivateCounts};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
-use crate::{ModelError, PhenotypeTable, ResolvedModel, coding};
+use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, own_components};
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
 /// Decides the family and the categorical levels of `analysis`. Every site calls this at once, and
 /// gets the same result, which does not depend on whom the analysis's filters keep.
 ///
-/// `samples` are the ids in the store's order. This takes one gather, and one more round if there
-/// are categorical covariates or halved males.
+/// `samples` are the ids in the store's order. This takes one gather, and up to two more rounds.
 ///
 /// # Errors
 ///
@@ -67,6 +66,7 @@ pub async fn resolve_model(
     if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
         return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
+    notices.extend(own_components::notice(table, samples, analysis, sum).await);
     let levels = levels.into_iter().map(Vec::from_iter).collect();
     Ok(ResolvedModel { analysis: analysis.clone(), family, levels, notices })
 }

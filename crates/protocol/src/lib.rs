@@ -43,7 +43,7 @@ pub mod site;
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
-pub use records::{Admissions, Admitted, Batch, Freeze, Plan, Verdict, keys};
+pub use records::{Admissions, Admitted, Batch, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
 

@@ -9,7 +9,7 @@ use cofit_disclosure::{
     Admission, GenotypeFingerprint, GenotypeFingerprints, VariantEligibility, Withdrawals,
 };
 use cofit_phenotypes::ResolvedModel;
-use cofit_regression::NullModel;
+use cofit_regression::{NullModel, Separation};
 use serde::{Deserialize, Serialize};
 
 use crate::{FreezeRequest, JobRecord, Signable, format1};
@@ -91,12 +91,23 @@ pub struct Admitted {
     pub withdrawals: Withdrawals,
     /// What the disclosure rules allow the scan to reveal.
     pub admissions: Admissions,
+    /// The null fits that left people out, in order, before the one that converged.
+    pub separations: Vec<SeparatedFit>,
     /// The mean dosage of each conditioning variant, which replaces its missing dosages.
     pub conditioning_means: Vec<f64>,
     /// The fit of the model without any tested variant.
     pub null_model: NullModel,
     /// The null model of each of the analysis's segments.
     pub segment_models: Vec<NullModel>,
+}
+
+/// A null fit in which the shared covariates predicted some people's case status exactly.
+#[derive(Serialize, Deserialize)]
+pub struct SeparatedFit {
+    /// The mean dosages of the conditioning variants among the people in that fit.
+    pub conditioning_means: Vec<f64>,
+    /// What each site needs to find its separated people.
+    pub separation: Separation,
 }
 
 /// The admission results for each set of samples whose sums a scan reveals.
@@ -139,7 +150,9 @@ impl Admissions {
 impl Admitted {
     /// Returns the warnings about the model and its null fit that the analyst should read.
     pub fn notices(&self) -> Vec<String> {
-        [self.model.notices(), &self.null_model.notices()].concat()
+        let separated: Vec<_> =
+            self.separations.iter().map(|fit| fit.separation.notice()).collect();
+        [self.model.notices(), &separated, &self.null_model.notices()].concat()
     }
 }
 

@@ -11,6 +11,7 @@ use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 use super::plan::{columns_digest, disallowed_column};
 use super::{
     DeclineReason, GatewayState, VerifiedPlan, admission, conditioning, frozen_genotypes, gaps,
+    separation,
 };
 use crate::blocking::block_in_place_future;
 use crate::gateway::models::ReservedModel;
@@ -125,6 +126,8 @@ async fn build_model(
     let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());
     leave_out(&mut columns, &manifest.samples, &withdrawn, withdrawals, secret);
     let (analysis, means) = (&plan.scan.request.analysis, &plan.admitted.conditioning_means);
+    separation::leave_out(site, &manifest, analysis, &plan.admitted.separations, &mut columns)
+        .await;
     conditioning::add_covariates(site, &manifest, analysis, means, &mut columns).await;
     let pinned = plan
         .sites

@@ -9,6 +9,7 @@ mod conditioning;
 mod freeze;
 mod gaps;
 mod plan;
+mod separation;
 
 use std::fmt;
 use std::sync::Arc;

@@ -5,8 +5,10 @@ use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
 use cofit_disclosure::Withdrawals;
 use cofit_phenotypes::ResolvedModel;
-use cofit_protocol::{Admissions, Admitted, Plan, Verdict};
-use cofit_regression::{NullFitError, NullModel, fit_null};
+use cofit_protocol::{Admissions, Admitted, Plan, SeparatedFit, Verdict};
+use cofit_regression::{
+    NullFitError, NullModel, fit_null, fit_null_if_shared, leave_out_separated,
+};
 
 use super::{
     DeclineReason, GatewayState, VerifiedScan, admission, conditioning, frozen_genotypes, gather,
@@ -63,17 +65,28 @@ async fn evaluate_request(
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
-    let (withdrawals, admissions, conditioning_means) =
-        match admit(site, scan, manifest, sites, &model, &mut columns, sum).await? {
+    let (mut separations, covariates) = (Vec::new(), columns.covariates.len());
+    leave_out_separated(&mut columns);
+    // A null fit that leaves more people out is followed by new checks and a new fit.
+    let ((withdrawals, admissions, conditioning_means), (null_model, segment_models)) = loop {
+        let admitted = match admit(site, scan, manifest, sites, &model, &mut columns, sum).await? {
             Ok(_) if scan.request.dry_run => {
                 return Ok(Verdict::Admissible(model.notices().into()));
             }
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
-    let (null_model, segment_models) = match fit_nulls(analysis, &columns, sum).await {
-        Ok(models) => models,
-        Err(error) => return Ok(Verdict::Failed(error.to_string())),
+        leave_out_separated(&mut columns);
+        match fit_nulls(site, analysis, &columns, sum).await {
+            Ok(models) => break (admitted, models),
+            Err(NullFitError::Separated(separation)) => {
+                separation.leave_out(&mut columns);
+                columns.covariates.truncate(covariates);
+                separations.push(SeparatedFit { conditioning_means: admitted.2, separation });
+            }
+            Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
+            Err(error) => return Ok(Verdict::Failed(error.to_string())),
+        }
     };
     let mine = (columns_digest(site, scan, &columns), columns.analysed_count() > 0);
     let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
@@ -84,6 +97,7 @@ async fn evaluate_request(
         columns: digests,
         withdrawals,
         admissions,
+        separations,
         conditioning_means,
         null_model,
         segment_models,
@@ -139,13 +153,19 @@ async fn admit(
     })
 }
 
-/// Fits the genome-wide null model, and one for each of the analysis's segments.
+/// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has
+/// checks, the first fit includes the shared-covariate test.
 async fn fit_nulls(
+    site: &GatewayState,
     analysis: &Analysis,
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
-    let whole = fit_null(columns, sum).await?.with_options(analysis);
+    let whole = match site.charter().rules.policy.has_checks() {
+        true => fit_null_if_shared(columns, sum).await?,
+        false => fit_null(columns, sum).await?,
+    };
+    let whole = whole.with_options(analysis);
     let mut segments = Vec::new();
     for segment in &analysis.segments {
         segments.push(whole.for_segment(segment, columns, sum).await?);
