@@ -91,13 +91,16 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
         config.settings.threads = threads.or(config.settings.threads);
         config.store_importer()?
     };
-    match importer
-        .context("the settings have no [genotypes] table with `files` and `variants`")?
-        .import_if_stale()?
-    {
-        Some(report) => output.print_value(&report),
-        None => output.print(&"the store already holds these files", &json!({})),
-    }
+    let importer =
+        importer.context("the settings have no [genotypes] table with `files` and `variants`")?;
+    let (text, mut fields) = match importer.import_if_stale()? {
+        Some(report) => (report.to_string(), serde_json::to_value(&report)?),
+        None => ("the store already holds these files".into(), json!({})),
+    };
+    let warnings: Vec<_> = importer.warnings()?.iter().map(ToString::to_string).collect();
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    fields["warnings"] = warnings.into();
+    output.print(&text, &fields)
 }
 
 /// Asks the consortium for a freeze of the given variant list.

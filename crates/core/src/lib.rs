@@ -35,6 +35,7 @@ mod row;
 mod sites;
 pub mod sum;
 mod thresholds;
+mod warning;
 
 pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment, Test};
 pub use columns::{Columns, Covariate, SiteCovariate, SiteValues};
@@ -48,6 +49,7 @@ pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use sites::{SiteName, SiteSet};
 pub use sum::SecureSum;
 pub use thresholds::{DisclosureThresholds, Policy};
+pub use warning::SiteWarning;
 
 /// A variant's index in the consortium's variant list, which is in genome order.
 pub type VariantIndex = u32;

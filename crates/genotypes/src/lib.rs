@@ -48,6 +48,7 @@ pub use input::bgzf;
 pub use record::{FloatDecoder, QuantisedDecoder};
 pub use simd_level::SimdLevel;
 pub use store::{
-    Chunk, EncodedChunk, Inventory, Shard, Store, StoreRepair, StoreWriter, VariantSummary,
+    Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, Shard, Store, StoreRepair, StoreWriter,
+    VariantSummary,
 };
 pub use variants::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};

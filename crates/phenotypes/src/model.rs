@@ -41,6 +41,11 @@ impl ResolvedModel {
     pub fn notices(&self) -> &[String] {
         &self.notices
     }
+
+    /// Appends notices, which must be the same at every site.
+    pub fn add_notices(&mut self, notices: Vec<String>) {
+        self.notices.extend(notices);
+    }
 }
 
 /// Returns the value of a column or an expression for each of `samples`, or NaN where it is missing.

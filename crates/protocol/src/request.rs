@@ -157,6 +157,12 @@ impl Selection {
         self.0.get(after).is_some_and(|range| range.contains(&variant))
     }
 
+    /// Returns whether any of `variants` is selected.
+    pub fn overlaps(&self, variants: &Range<VariantIndex>) -> bool {
+        let after = self.0.partition_point(|range| range.end <= variants.start);
+        self.0.get(after).is_some_and(|range| range.start < variants.end)
+    }
+
     /// Iterates over the selected variants in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = VariantIndex> {
         self.0.iter().cloned().flatten()

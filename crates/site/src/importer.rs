@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use cofit_core::{Digest, durable};
+use cofit_core::{Digest, SiteWarning, durable};
 use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_sidecar_files};
 
 use crate::imputation::ImputationScheduler;
@@ -108,6 +108,15 @@ impl StoreImporter {
         };
         Store::open(&self.store).is_ok()
             && self.input_fingerprint().map_or(self.imputing.is_none(), matches)
+    }
+
+    /// Returns the warnings that the store keeps.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store does not open.
+    pub fn warnings(&self) -> Result<Vec<SiteWarning>, ImporterError> {
+        Ok(Store::open(&self.store).map_err(failed)?.inventory().warnings.clone())
     }
 
     fn fingerprint_path(&self) -> PathBuf {

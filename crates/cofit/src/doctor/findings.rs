@@ -59,6 +59,15 @@ impl Findings {
         self.add(Severity::Fail, subject, finding, Some(remedy.to_string()));
     }
 
+    /// Records a site's warnings about its own data.
+    pub(crate) fn site_warnings(
+        &mut self,
+        subject: &'static str,
+        warnings: &[cofit_core::SiteWarning],
+    ) {
+        warnings.iter().for_each(|warning| self.add(Severity::Warn, subject, warning, None));
+    }
+
     /// Returns the value in `result`, or records its error as a failure and returns `None`.
     pub(crate) fn require<T>(
         &mut self,

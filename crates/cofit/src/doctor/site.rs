@@ -173,8 +173,9 @@ fn imputed_store(
     Some((array.sample_ids().iter().cloned().collect(), list.len()))
 }
 
-/// Checks evenly spaced chunks of the store for damage.
+/// Reports the warnings that the store keeps, and checks evenly spaced chunks for damage.
 fn check_some_chunks(store: &Store, findings: &mut Findings) {
+    findings.site_warnings("genotypes", &store.inventory().warnings);
     let chunks = &store.inventory().chunks;
     let sampled = chunks.iter().step_by(chunks.len().div_ceil(MAX_CHECKED_CHUNKS).max(1));
     let checked = sampled.clone().try_for_each(|&(chunk, _)| store.check(chunk));

@@ -185,6 +185,9 @@ impl LocalCluster {
         {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
         }
+        for warning in importer.warnings()? {
+            eprintln!("warning: site {}: {warning}", site.name);
+        }
         Ok(Store::open(&self.store(site))?.inventory().sample_ids.len() as u64)
     }
 

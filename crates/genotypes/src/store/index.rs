@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex, durable};
+use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning, VariantIndex, durable};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -19,7 +19,9 @@ pub(super) const CHECKPOINT_FILE: &str = "progress";
 pub(super) const DATA_PREFIX: &str = "chunks.";
 /// The domain of the index's checksum. It includes the format version, so that an index of another
 /// version fails the checksum.
-const HASH_DOMAIN: &str = "cofit store index 2";
+const HASH_DOMAIN: &str = "cofit store index 3";
+/// The domain of the checksum in the indexes of release 0.1.0.
+const HASH_DOMAIN_0_1_0: &str = "cofit store index 2";
 
 /// A subset of the chunks: those whose number equals `index` modulo `count`.
 ///
@@ -49,21 +51,40 @@ impl Shard {
 
 /// Describes the contents of a store.
 ///
-/// It depends only on the data, not on the files' format or on when they were imported. Two workers
-/// can therefore compare their stores by comparing inventories.
+/// The chunks' digests depend only on the data, not on the files' format or on when they were
+/// imported. Two workers can therefore compare their stores by comparing those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     /// The digest of the variant list that the store is aligned to.
     pub list: Digest,
     /// The length of that list.
     pub variants: u32,
-    /// The samples' IIDs, in the order of the dosages.
+    /// The samples' ids, in the order of the dosages. A sample's id is its IID, or its FID, a tab
+    /// and its IID if another sample has the same IID.
     pub sample_ids: Vec<String>,
     /// Each stored chunk's number and digest, in ascending order of number.
     pub chunks: Vec<(u32, Digest)>,
+    /// The samples' FIDs, in the same order. An FID is empty where the files give none, and the
+    /// whole vector may be empty if they give none at all.
+    pub family_ids: Vec<String>,
+    /// The revision of the importer that wrote the store: see [`IMPORTER_VERSION`].
+    pub importer_version: u32,
+    /// What the import found doubtful, with at most one warning for each check.
+    pub warnings: Vec<SiteWarning>,
 }
 
+/// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1. Raise it
+/// whenever some file is read differently, so that `cofit doctor` checks older stores.
+pub const IMPORTER_VERSION: u32 = 2;
+
 impl Inventory {
+    /// Describes a new store that has no chunks yet.
+    pub(super) fn empty(list: Digest, variants: u32, sample_ids: Vec<String>) -> Self {
+        let (chunks, family_ids, warnings) = Default::default();
+        let importer_version = IMPORTER_VERSION;
+        Self { list, variants, sample_ids, chunks, family_ids, importer_version, warnings }
+    }
+
     /// Returns the variants of a chunk. The range is empty beyond the end of the list.
     pub fn variants_of(&self, chunk: u32) -> Range<VariantIndex> {
         let start = chunk.saturating_mul(CHUNK_VARIANTS).min(self.variants);
@@ -100,12 +121,26 @@ impl StoreIndex {
             ErrorKind::NotFound => StoreError::Unfinished(path.parent().unwrap_or(path).into()),
             _ => StoreError::io(path)(error),
         })?;
-        bytes
-            .split_first_chunk()
-            .filter(|(digest, body)| Digest(**digest) == Digest::of_bytes(HASH_DOMAIN, body))
-            .and_then(|(_, body)| postcard::from_bytes::<Self>(body).ok())
+        Self::parse(&bytes)
             .filter(|index| index.layout.offsets.len() == index.inventory.chunks.len())
             .ok_or_else(|| StoreError::CorruptIndex(path.into()))
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let (&checksum, body) = bytes.split_first_chunk()?;
+        let is_of = |domain| Digest(checksum) == Digest::of_bytes(domain, body);
+        if is_of(HASH_DOMAIN) {
+            return postcard::from_bytes(body).ok();
+        }
+        let body = is_of(HASH_DOMAIN_0_1_0).then_some(body)?;
+        let (list, variants, sample_ids, chunks, layout, source) =
+            postcard::from_bytes(body).ok()?;
+        let inventory = Inventory::empty(list, variants, sample_ids);
+        Some(Self {
+            inventory: Inventory { chunks, importer_version: 1, ..inventory },
+            layout,
+            source,
+        })
     }
 
     pub(super) fn write(&self, path: &Path) -> Result<(), StoreError> {

@@ -14,7 +14,7 @@ mod writer;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
-pub use index::{Inventory, Shard};
+pub use index::{IMPORTER_VERSION, Inventory, Shard};
 pub use reader::Store;
 pub use repair::StoreRepair;
 pub use writer::StoreWriter;

@@ -6,12 +6,13 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use cofit_core::Digest;
+use cofit_core::{Digest, SiteWarning};
 
 use super::chunk::EncodedChunk;
 use super::files::{lock, open_for_writing, remove_all_but};
 use super::index::{
-    CHECKPOINT_FILE, DataLayout, INDEX_FILE, Inventory, Shard, StoreIndex, data_path,
+    CHECKPOINT_FILE, DataLayout, IMPORTER_VERSION, INDEX_FILE, Inventory, Shard, StoreIndex,
+    data_path,
 };
 use super::locked;
 use crate::{Dosages, StoreError};
@@ -25,7 +26,7 @@ const CHECKPOINT_BYTES: u64 = 2 << 30;
 /// A store that is already in the folder stays readable until [`finish`](Self::finish) replaces it.
 pub struct StoreWriter {
     dir: PathBuf,
-    /// The new store's inventory, with an empty list of chunks.
+    /// The new store's inventory, without its chunks and warnings.
     inventory: Inventory,
     shard: Shard,
     source: Option<Digest>,
@@ -48,6 +49,8 @@ struct WrittenChunks {
     end: u64,
     /// The number of bytes written since the last automatic checkpoint.
     unsaved_bytes: u64,
+    /// The warnings so far, which are checkpointed with the chunks that raised them.
+    warnings: Vec<SiteWarning>,
 }
 
 impl StoreWriter {
@@ -65,7 +68,7 @@ impl StoreWriter {
         sample_ids: Vec<String>,
         shard: Shard,
     ) -> Result<Self, StoreError> {
-        Self::start(dir, Inventory { list, variants, sample_ids, chunks: Vec::new() }, shard, None)
+        Self::start(dir, Inventory::empty(list, variants, sample_ids), shard, None)
     }
 
     /// Starts a store as [`create`](Self::create) does, but keeps the chunks that an earlier writer
@@ -86,12 +89,7 @@ impl StoreWriter {
     ) -> Result<Self, StoreError> {
         let source =
             Digest::of("cofit store source", &(source, list, variants, &sample_ids, shard));
-        Self::start(
-            dir,
-            Inventory { list, variants, sample_ids, chunks: Vec::new() },
-            shard,
-            Some(source),
-        )
+        Self::start(dir, Inventory::empty(list, variants, sample_ids), shard, Some(source))
     }
 
     fn start(
@@ -111,12 +109,14 @@ impl StoreWriter {
                 |index| {
                     source.is_some()
                         && index.source == source
+                        && index.inventory.importer_version == IMPORTER_VERSION
                         && data_path(dir, index.layout.generation).exists()
                 },
             );
         let mut written = WrittenChunks::default();
         let generation = match earlier {
             Some(StoreIndex { inventory, layout, .. }) => {
+                written.warnings = inventory.warnings;
                 let chunks = inventory.chunks.into_iter().zip(layout.offsets);
                 written.chunks =
                     chunks.map(|((chunk, digest), at)| (chunk, (at, digest))).collect();
@@ -142,6 +142,17 @@ impl StoreWriter {
             spare_chunks: Mutex::default(),
             _lock: lock,
         })
+    }
+
+    /// Sets the samples' [FIDs](Inventory::family_ids).
+    pub fn with_family_ids(mut self, family_ids: Vec<String>) -> Self {
+        self.inventory.family_ids = family_ids;
+        self
+    }
+
+    /// Keeps a warning with the store, from where it reaches every scan that it concerns.
+    pub fn warn(&self, warning: SiteWarning) {
+        warning.add_to(&mut locked(&self.written).warnings);
     }
 
     /// Returns the shard's chunks that have not been written yet, in ascending order.
@@ -244,7 +255,8 @@ impl StoreWriter {
             .map(|(&chunk, &(at, digest))| ((chunk, digest), at))
             .unzip();
         self.data.sync_data().map_err(StoreError::io(&self.dir))?;
-        let inventory = Inventory { chunks, ..self.inventory.clone() };
+        let warnings = locked(&self.written).warnings.clone();
+        let inventory = Inventory { chunks, warnings, ..self.inventory.clone() };
         let layout = DataLayout { generation: self.generation, offsets };
         StoreIndex { inventory, layout, source: self.source }.write(&self.dir.join(name))
     }

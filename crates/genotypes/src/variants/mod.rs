@@ -55,6 +55,7 @@ pub struct VariantList {
     chromosomes: Vec<(String, Range<u32>)>,
     positions: Vec<u32>,
     names: NameTable,
+    is_reference_aligned: bool,
     digest: OnceLock<Digest>,
 }
 
@@ -67,6 +68,12 @@ impl VariantList {
     /// Returns whether the list has no variants.
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty()
+    }
+
+    /// Returns whether REF is known to be the reference genome's allele, because the list's file
+    /// has a `##reference` line. No genotype file proves that: many tools put another allele there.
+    pub fn is_reference_aligned(&self) -> bool {
+        self.is_reference_aligned
     }
 
     /// Returns the number of chunks that the list is divided into. The last may be short.

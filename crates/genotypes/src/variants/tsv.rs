@@ -8,6 +8,8 @@ use super::{Variant, VariantList, VariantListBuilder};
 use crate::InputError;
 
 const COLUMNS: [&str; 5] = ["CHROM", "POS", "ID", "REF", "ALT"];
+/// The start of the line which declares that REF is the reference genome's allele, as in a VCF.
+const REFERENCE_LINE: &str = "##reference";
 
 impl VariantList {
     /// Reads a list from a text file. If the file has a header line, its columns may be in any
@@ -19,9 +21,11 @@ impl VariantList {
     pub fn read_tsv(path: &Path) -> Result<Self, InputError> {
         let file = File::open(path).map_err(|error| InputError::unreadable(path, error))?;
         let mut builder = VariantListBuilder::default();
-        let mut columns = [0, 1, 2, 3, 4];
+        let (mut columns, mut is_reference_aligned) = ([0, 1, 2, 3, 4], false);
         for (line, number) in BufReader::new(file).lines().zip(1u64..) {
             let line = line.map_err(|error| InputError::unreadable(path, error))?;
+            let line = line.trim_start_matches('\u{feff}');
+            is_reference_aligned |= line.starts_with(REFERENCE_LINE);
             let bad = |problem: &str| InputError::new(path, format!("line {number}: {problem}"));
             let fields: Vec<&str> = line.trim_start_matches('#').split_ascii_whitespace().collect();
             if line.starts_with("##") || fields.is_empty() {
@@ -43,7 +47,7 @@ impl VariantList {
                 position.parse().map_err(|_| bad("POS is not a whole number; fix it"))?;
             builder.push(Variant { chromosome, position, id, reference, alternate });
         }
-        Ok(builder.finish())
+        Ok(Self { is_reference_aligned, ..builder.finish() })
     }
 
     /// Writes the list, with a header line, atomically and durably.
@@ -53,6 +57,9 @@ impl VariantList {
     /// Fails if the file cannot be written.
     pub fn write_tsv(&self, path: &Path) -> io::Result<()> {
         let mut text = Vec::new();
+        if self.is_reference_aligned {
+            writeln!(text, "{REFERENCE_LINE}")?;
+        }
         writeln!(text, "{}", COLUMNS.join("\t"))?;
         for Variant { chromosome, position, id, reference, alternate } in self.iter() {
             writeln!(text, "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}")?;

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::path::Path;
 
 use cofit_core::Digest;
-use cofit_core::decode::decode_within;
+use cofit_core::decode::decode_first;
 use cofit_core::format::{self, FormatError};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,10 @@ const MIN_DECODE_LIMIT_BYTES: usize = 16 << 20;
 /// The largest decompressed size. It allows about 80 bytes for each of 50 million variants, where
 /// real lists need 20 to 30.
 const MAX_DECODE_LIMIT_BYTES: usize = 4 << 30;
+
+/// The byte that follows a reference-aligned list. Other lists have none, and so keep the digests
+/// that release 0.1.0 gave them.
+const REFERENCE_ALIGNED: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct WireList<'a> {
@@ -76,16 +80,21 @@ impl VariantList {
             (name.as_str(), positions.iter().zip(before).map(|(at, before)| at - before).collect())
         });
         let wire = WireList { chromosomes: chromosomes.collect(), names: &self.names.text };
-        postcard::to_stdvec(&wire).expect("our own types serialise")
+        let mut bytes = postcard::to_stdvec(&wire).expect("our own types serialise");
+        if self.is_reference_aligned {
+            bytes.push(REFERENCE_ALIGNED);
+        }
+        bytes
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {
         let mut uncompressed = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).ok()?;
         decoder.take(decode_limit(bytes) as u64).read_to_end(&mut uncompressed).ok()?;
-        let wire: WireList =
-            decode_within(&uncompressed, 2 * uncompressed.len() + MIN_DECODE_LIMIT_BYTES)?;
-        let mut list = Self::default();
+        let limit_bytes = 2 * uncompressed.len() + MIN_DECODE_LIMIT_BYTES;
+        let decoded = decode_first::<WireList>(&uncompressed, limit_bytes).ok()?;
+        let (wire, is_reference_aligned) = (decoded.value, decoded.rest == [REFERENCE_ALIGNED]);
+        let mut list = Self { is_reference_aligned, ..Self::default() };
         for (name, gaps) in wire.chromosomes {
             let last = list.chromosomes.last().map(|(name, _)| chromosome_key(name));
             if last >= Some(chromosome_key(name)) || name.contains(char::is_control) {

@@ -8,6 +8,7 @@ mod batch;
 mod conditioning;
 mod freeze;
 mod gaps;
+mod notices;
 mod plan;
 mod separation;
 

@@ -12,6 +12,7 @@ use cofit_regression::{
 
 use super::{
     DeclineReason, GatewayState, VerifiedScan, admission, conditioning, frozen_genotypes, gather,
+    notices,
 };
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -57,7 +58,7 @@ async fn evaluate_request(
     let table = site.phenotypes().map_err(|e| e.to_string())?;
     let resolved =
         cofit_phenotypes::resolve_model(&table, &site.name, &manifest.samples, analysis, sum);
-    let model = match resolved.await {
+    let mut model = match resolved.await {
         Ok(model) => model,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
@@ -65,6 +66,7 @@ async fn evaluate_request(
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
+    model.add_notices(notices::gather(site, scan, manifest, Vec::new(), sum).await);
     let (mut separations, covariates) = (Vec::new(), columns.covariates.len());
     leave_out_separated(&mut columns);
     // A null fit that leaves more people out is followed by new checks and a new fit.

@@ -1,6 +1,6 @@
 //! Works out which genotypes a site has, from the inventories of its workers' stores.
 
-use cofit_core::{CHUNK_VARIANTS, Digest};
+use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
 use cofit_genotypes::Inventory;
 
 use crate::worker::messages::PinnedChunk;
@@ -11,9 +11,14 @@ pub(crate) struct SiteManifest {
     pub list: Digest,
     /// The number of variants in that list.
     pub variants: u32,
-    /// The sample ids, in the order of the genotypes.
+    /// The sample ids, in the order of the genotypes: see [`Inventory::sample_ids`].
     pub samples: Vec<String>,
-    /// A digest of the other fields and of every chunk's contents.
+    /// The samples' FIDs: see [`Inventory::family_ids`].
+    #[allow(dead_code)]
+    pub family_ids: Vec<String>,
+    /// The warnings that the stores keep, with one for each check.
+    pub warnings: Vec<SiteWarning>,
+    /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
     chunks: Vec<PinnedChunk>,
 }
@@ -55,15 +60,21 @@ impl SiteManifest {
                 return None;
             }
             let mut chunks = vec![None; wanted];
-            for &(number, digest) in compatible.flat_map(|worker| &worker.inventory.chunks) {
+            for &(number, digest) in compatible.clone().flat_map(|worker| &worker.inventory.chunks)
+            {
                 *chunks.get_mut(number as usize)? = Some(PinnedChunk { number, digest });
             }
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
             let digest = Digest::of("cofit genotypes", &(reference.cohort, &chunks));
+            let mut warnings = Vec::new();
+            let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
+            kept.for_each(|warning| warning.clone().add_to(&mut warnings));
             Some(Self {
                 list: *list,
                 variants: *variants,
                 samples: samples.clone(),
+                family_ids: reference.inventory.family_ids.clone(),
+                warnings,
                 digest,
                 chunks,
             })

@@ -181,6 +181,7 @@ impl Scheduler {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
             PoolEvent::Joined(worker, sender, WorkerHello { threads, inventory }) => {
+                inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
                     threads,

@@ -1,0 +1,33 @@
+//! Turns the sites' warnings about their own data into a scan's notices.
+
+use std::ops::Range;
+
+use cofit_core::{SecureSum, SiteWarning, VariantIndex};
+
+use super::{GatewayState, VerifiedScan};
+use crate::gateway::worker_pool::SiteManifest;
+
+/// Returns every site's verdicts that concern `scan`, in site order. Each site gives those that
+/// its store keeps, and the `others` that it found while planning the scan.
+pub(super) async fn gather(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
+    others: Vec<SiteWarning>,
+    sum: &mut impl SecureSum,
+) -> Vec<String> {
+    let is_scanned = |range: &Range<VariantIndex>| scan.request.variants.overlaps(range);
+    let mut warnings = Vec::new();
+    for warning in manifest.warnings.iter().cloned().chain(others) {
+        if warning.variants.is_empty() || warning.variants.iter().any(is_scanned) {
+            warning.add_to(&mut warnings);
+        }
+    }
+    let mut mine = String::new();
+    for warning in &warnings {
+        tracing::warn!(scan = %scan.request.id(), "{warning}");
+        mine += &(warning.notice(&site.name) + "\n");
+    }
+    let all = sum.all_gather(mine.into_bytes()).await.concat();
+    String::from_utf8_lossy(&all).lines().map(String::from).collect()
+}
