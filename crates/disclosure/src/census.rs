@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use cofit_core::{Digest, SecureSum, VariantIndex};
+use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::tally::tally;
@@ -86,6 +86,23 @@ impl VariantEligibility {
     /// Whether a scan that has lost a group must leave the variant until the group is back.
     pub fn needs_every_group(&self, variant: VariantIndex) -> bool {
         self.carried_widely(variant) && !self.reducible(variant)
+    }
+
+    /// Returns at least how many of `sites` hold the variant in their files.
+    pub fn holders_among(
+        &self,
+        variant: VariantIndex,
+        freeze_sites: &SiteSet,
+        sites: &SiteSet,
+    ) -> usize {
+        let indices = freeze_sites.iter().enumerate().filter(|(_, site)| sites.contains(site));
+        match self.holders(variant) {
+            None => 0,
+            Some(Holders::Pattern(pattern)) => {
+                indices.filter(|&(index, _)| self.holds(pattern, index)).count()
+            }
+            Some(Holders::AllBut(lacking)) => indices.count().saturating_sub(lacking),
+        }
     }
 
     /// How many different sets of sites hold some variant.

@@ -14,6 +14,7 @@
 mod admission;
 mod bits;
 mod census;
+pub mod checks;
 mod freezes;
 mod geometry;
 mod groups;
@@ -49,6 +50,12 @@ impl Consortium<'_> {
     /// Whether some of the charter's groups are missing from this sum.
     pub fn is_reduced(&self) -> bool {
         self.sites.len() < self.groups.iter().map(|group| group.len()).sum()
+    }
+
+    /// Returns the charter's sites that are not in this sum.
+    fn absent_sites(&self) -> SiteSet {
+        let members = self.groups.iter().flat_map(|group| group.iter());
+        members.filter(|site| !self.sites.contains(site)).cloned().collect()
     }
 
     /// Every site in the charter, whether in this sum or not.

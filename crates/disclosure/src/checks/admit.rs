@@ -1,0 +1,190 @@
+//! The admission job, which checks many scans in a number of rounds that does not grow with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::{Digest, SecureSum};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::column::ColumnSource;
+use super::decide::{Evidence, Outcome, decide};
+use super::distance::Distances;
+use super::evaluate::Evaluator;
+use super::history::{
+    Body, Entry, EntryRef, Event, History, HistoryError, Part, Record, View, agree,
+};
+use super::job::{Job, Submission, Target};
+use super::outlier::find_outliers;
+use super::pair::{Comparer, Pairs};
+use super::rounds::gather;
+use super::verdict::{Cause, Decision, Hold, Verdict};
+use crate::Consortium;
+
+/// The result of an admission job, which is the same at every site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Admissions {
+    /// The decision on each scan, in the order of submission.
+    pub decisions: Vec<Decision>,
+    /// What the job added to the history, if anything. This site has stored it. No admitted scan
+    /// may run before all sites have signed that they did so too.
+    pub record: Option<Record>,
+}
+
+/// What each site tells the others at the end of the job.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    /// For each scan, the site's fingerprint, and whether the scan waits for its consent.
+    scans: Vec<(Digest, bool)>,
+    part: ByteBuf,
+}
+
+/// Checks `submissions` against the history and each other, and adds the admitted columns to it.
+///
+/// The future computes for seconds between its rounds, so it needs a thread that may block.
+///
+/// # Errors
+///
+/// Fails at this site alone if it cannot use its history. The job must then be abandoned.
+pub async fn admit(
+    consortium: &Consortium<'_>,
+    history: &mut History,
+    source: &impl ColumnSource,
+    submissions: &[Submission],
+    sum: &mut impl SecureSum,
+) -> Result<Admissions, HistoryError> {
+    agree(history, sum).await?;
+    let view = View::of(history);
+    if view.needs_rebuild {
+        return Err(HistoryError::WrongKey);
+    }
+    let evaluator = Evaluator::new(consortium, history, &view, source)?;
+    let scans: Vec<_> = submissions.iter().map(|submission| &submission.scan).collect();
+    let evaluated = evaluator.scans(&scans, sum).await?;
+    let job =
+        Job::new(consortium, &view, submissions, &evaluated, || evaluator.everyone(), sum).await;
+
+    // Each check is run only on the scans that have passed those before it.
+    let pairs = Pairs::sum(&job, sum).await;
+    let mut evidence = Evidence { pairs: &pairs, distances: None, outliers: None };
+    let distances = match &evaluator.values {
+        Some(values) => {
+            let columns = passing_columns(&job, evidence);
+            Some(Distances::sum(&job, &pairs, &columns, &evaluator, values, sum).await?)
+        }
+        None => None,
+    };
+    evidence.distances = distances.as_ref();
+    let outliers = find_outliers(&job, &pairs, passing_columns(&job, evidence), sum).await;
+    let outcome = decide(&job, Evidence { outliers: Some(&outliers), ..evidence });
+
+    let mut body = Body::new(consortium, history.next_number(), Event::Admission);
+    let (mut part, max_consents) = enter_columns(&job, &pairs, &outcome, &mut body);
+    part.withdrawals = view.withdrawals.is_none().then(|| evaluator.withdrawals());
+    let has_record = submissions.iter().any(|submission| !submission.dry_run)
+        && (!body.entries.is_empty() || max_consents > 0);
+    let scans = evaluated.iter().enumerate();
+    let report = Report {
+        scans: scans
+            .map(|(i, scan)| (scan.fingerprint, withholds_consent(&job, &outcome, i)))
+            .collect(),
+        part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
+    };
+    let reports = gather(report, sum).await?;
+    if reports.iter().any(|report| report.scans.len() != submissions.len()) {
+        return Err(HistoryError::Peer);
+    }
+    let decisions = decisions(&job, outcome.verdicts, &reports);
+    let parts = reports.into_iter().map(|report| report.part).collect();
+    let record = has_record.then(|| history.commit(body, parts)).transpose()?;
+    Ok(Admissions { decisions, record })
+}
+
+/// Returns the columns of the scans that would be admitted on this evidence.
+fn passing_columns(job: &Job, evidence: Evidence) -> Vec<usize> {
+    let scans = job.scans.iter().zip(decide(job, evidence).verdicts);
+    let passing = scans.filter(|(_, verdict)| matches!(verdict, Verdict::Admitted(_)));
+    passing.flat_map(|(scan, _)| scan.columns.clone()).collect()
+}
+
+/// Adds the admitted columns to `body`. Returns this site's part, and the most consents that any
+/// site's part can hold.
+fn enter_columns(job: &Job, pairs: &Pairs, outcome: &Outcome, body: &mut Body) -> (Part, usize) {
+    let mut part = Part::default();
+    let mut references = BTreeMap::new();
+    for (index, column) in job.columns.iter().enumerate() {
+        let Some(standing) = &outcome.standings[index] else { continue };
+        // A repeat needs an entry too unless it is a duplicate, or the version that was scanned
+        // between two rebuilds would be forgotten.
+        let totals = pairs.column(index);
+        let known = totals.duplicate_of.map(|entry| &job.view.entries[entry]);
+        let known = known.filter(|known| {
+            known.entry.standing == *standing && known.voters() == standing.voters.as_ref()
+        });
+        let here = body.entries.iter().position(|entry| {
+            let scan = entry.scan.map(|scan| &body.scans[scan]);
+            entry.standing == *standing && job.has_definition(index, &entry.spec, scan)
+        });
+        let duplicate = known.map(|known| known.reference()).or(here.map(EntryRef::Here));
+        references.insert(index, duplicate.unwrap_or(EntryRef::Here(body.entries.len())));
+        if duplicate.is_none() {
+            let scan = job.scan_of(index).map(|scan| {
+                if body.scans.last() != Some(&scan.submission.scan) {
+                    body.scans.push(scan.submission.scan.clone());
+                }
+                body.scans.len() - 1
+            });
+            let (spec, standing) = (column.spec.clone(), standing.clone());
+            body.entries.push(Entry { scan, spec, nonzero: totals.nonzero, standing });
+            part.digests.push(Some(column.summary.digests));
+        }
+    }
+    let mut consents = BTreeSet::new();
+    let mut max_consents = 0;
+    for pairs in &outcome.consent_pairs {
+        if pairs.first().is_some_and(|(column, _)| references.contains_key(column)) {
+            max_consents += pairs.len();
+            consents.extend(objections(job, pairs).map(|(column, target)| {
+                let other = match target {
+                    Target::Zero => EntryRef::Zero,
+                    Target::Entry(index) => job.view.entries[index].reference(),
+                    Target::Column(index) => references[&index],
+                };
+                (references[&column], other)
+            }));
+        }
+    }
+    part.consents = consents.into_iter().collect();
+    (part, max_consents)
+}
+
+/// Returns those of `pairs` to which this site objects, by the consents already in the history.
+fn objections(job: &Job, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usize, Target)> {
+    pairs.chunk_by(|a, b| a.0 == b.0).flat_map(|of_one_column| {
+        let comparer = Comparer::new(job, of_one_column[0].0);
+        of_one_column.iter().copied().filter(move |&(_, target)| comparer.compare(target)[2])
+    })
+}
+
+/// Returns whether an approved scan is held for want of this site's consent.
+fn withholds_consent(job: &Job, outcome: &Outcome, scan: usize) -> bool {
+    !job.scans[scan].has_consent() && objections(job, &outcome.consent_pairs[scan]).next().is_some()
+}
+
+/// Completes the verdicts with what the sites reported.
+fn decisions(job: &Job, verdicts: Vec<Verdict>, reports: &[Report]) -> Vec<Decision> {
+    let decision = |(index, mut verdict): (usize, Verdict)| {
+        let answers =
+            || job.consortium.sites.iter().cloned().zip(reports.iter().map(|r| r.scans[index]));
+        if let Verdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) = &mut verdict {
+            *sites =
+                answers().filter(|(_, (_, withholds))| *withholds).map(|(site, _)| site).collect();
+        }
+        let in_scan =
+            answers().filter(|(site, _)| job.scans[index].submission.scan.sites.contains(site));
+        Decision {
+            verdict,
+            fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
+        }
+    };
+    verdicts.into_iter().enumerate().map(decision).collect()
+}

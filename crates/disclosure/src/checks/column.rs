@@ -1,0 +1,145 @@
+//! The columns that the checks examine, and the interface through which a site supplies them.
+
+use cofit_core::{Analysis, Columns, Covariate, SiteCovariate, SiteSet, SiteValues};
+use serde::{Deserialize, Serialize};
+
+/// What a column does in its scan, which decides how it is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// One for each person who is analysed. The columns that follow it are zero for everyone else.
+    Analysed,
+    /// The trait.
+    Outcome,
+    /// A shared covariate, an offset or a conditioning variant.
+    Covariate,
+    /// A numeric covariate with its own coefficient at each site.
+    SiteCovariate,
+    /// A categorical site covariate. Its values are level numbers from one, in any order.
+    SiteCategorical,
+}
+
+impl Role {
+    /// Returns whether each site eliminates the column itself, so that no total is weighted by it.
+    pub(crate) fn is_local(self) -> bool {
+        matches!(self, Self::SiteCovariate | Self::SiteCategorical)
+    }
+}
+
+/// One site's values of one column of a scan.
+#[derive(Clone)]
+pub struct Column {
+    /// The name by which a hold refers to the column. It is unique among those of its role.
+    pub name: String,
+    /// What the column does in the scan.
+    pub role: Role,
+    /// Whether the charter registers the covariate, so that it is checked once over everyone.
+    pub registered: bool,
+    /// One raw value for each person, which is zero if they are not analysed and NaN for a missing
+    /// dosage. No value may depend on a pooled total, or a change at one site would seem to be a
+    /// change at all of them.
+    pub values: Vec<f64>,
+}
+
+/// The public description of a [`Column`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ColumnSpec {
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    pub(crate) registered: bool,
+}
+
+impl Column {
+    pub(crate) fn spec(&self) -> ColumnSpec {
+        ColumnSpec { name: self.name.clone(), role: self.role, registered: self.registered }
+    }
+}
+
+impl ColumnSpec {
+    /// Describes the built-in column that is one for every person.
+    pub(crate) fn everyone() -> Self {
+        Self { name: "everyone".into(), role: Role::Analysed, registered: false }
+    }
+}
+
+/// The public description of a scan, from which any site can compute its own columns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanDefinition {
+    /// The scan's id, by which later holds name it.
+    pub id: String,
+    /// What [`ColumnSource::scan`] needs. Equal analyses should have equal recipes.
+    #[serde(with = "serde_bytes")]
+    pub recipe: Vec<u8>,
+    /// The sites whose people the scan analyses. Its columns are zero at all others.
+    pub sites: SiteSet,
+}
+
+/// Computes columns from a site's present files. Every vector has one entry for each person.
+pub trait ColumnSource: Sync {
+    /// Returns an id for each person, which is unique within the site.
+    fn people(&self) -> &[String];
+
+    /// Returns whether each person has withdrawn.
+    fn withdrawn(&self) -> &[bool];
+
+    /// Returns a scan's columns without the people in `left_out`, starting with who is analysed.
+    /// The recipe may be that of a scan from long ago.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message for the analyst if the files do not yield the columns.
+    fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String>;
+
+    /// Returns a registered column for everyone, with NaN for those who lack a value.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message for the analyst if the files do not yield the column.
+    fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String>;
+}
+
+/// Lists the columns by which a scan's sums weight the genotypes.
+///
+/// A scan that halves male dosages differs from one that does not by sums over the males alone, so
+/// its columns are listed a second time for the males.
+pub fn checked_columns(
+    columns: Columns,
+    analysis: &Analysis,
+    is_registered: impl Fn(&str) -> bool,
+) -> Vec<Column> {
+    let column = |name: String, role, values| {
+        let is_covariate = !matches!(role, Role::Analysed | Role::Outcome);
+        Column { registered: is_covariate && is_registered(&name), name, role, values }
+    };
+    let analysed = columns.analysed.iter().map(|&is| f64::from(is)).collect();
+    let mut all = vec![
+        column("who is analysed".into(), Role::Analysed, analysed),
+        column(analysis.phenotype.clone(), Role::Outcome, columns.outcome),
+    ];
+    let shared = columns.covariates.into_iter().chain(columns.offsets.into_values());
+    all.extend(shared.map(|Covariate { name, values }| column(name, Role::Covariate, values)));
+    let people = columns.analysed.len();
+    all.extend(columns.site_covariates.into_iter().map(|SiteCovariate { name, values }| {
+        let values = match values {
+            SiteValues::Absent => vec![0.0; people],
+            SiteValues::Numbers(values) => values,
+            SiteValues::Levels(levels) => levels.into_iter().map(f64::from).collect(),
+        };
+        let is_categorical = analysis.site_categorical.contains(&name);
+        column(
+            name,
+            if is_categorical { Role::SiteCategorical } else { Role::SiteCovariate },
+            values,
+        )
+    }));
+    if let Some(male) = columns.male {
+        let of_males = |whole: &Column| Column {
+            name: format!("{}{}", whole.name, if whole.registered { "" } else { " among males" }),
+            values: (whole.values.iter().zip(&male))
+                .map(|(&value, &male)| if male == 1.0 { value } else { 0.0 })
+                .collect(),
+            ..*whole
+        };
+        all.extend(all.iter().map(of_males).collect::<Vec<_>>());
+    }
+    all
+}

@@ -1,0 +1,179 @@
+//! The distance check of the strict policy: a new column must be far from every linear combination
+//! of earlier ones, at three sites.
+//!
+//! Each site regresses the column on its own history and votes. No total of products is opened. A
+//! column that is exactly a combination of earlier ones at every site, as women are everyone less
+//! men, reveals nothing new and passes too.
+
+mod ballot;
+mod factor;
+mod span;
+mod values;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::{SecureSum, SiteSet};
+
+use self::ballot::{Combination, Voter};
+pub(crate) use self::span::update_span;
+pub(crate) use self::values::{ValueCache, Values};
+use super::column::Role;
+use super::evaluate::Evaluator;
+use super::history::HistoryError;
+use super::job::{Job, Target};
+use super::outlier::Spread;
+use super::pair::Pairs;
+use super::rounds::{count_sites, gather};
+use super::verdict::Voters;
+use crate::MIN_SITES;
+
+/// The weight, in people, that must be left of a column at a site for the site's vote.
+const MIN_RESIDUAL_PEOPLE: f64 = 50.0;
+/// The share of its pooled weight that must also be left of a trait or an unregistered covariate.
+const MIN_RESIDUAL_SHARE: f64 = 0.0025;
+/// Each site rounds a column's weight down to a multiple of this before it is pooled.
+const WEIGHT_STEP_PEOPLE: f64 = 100.0;
+
+/// How much one person's difference in a column amounts to at this site.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Scale {
+    /// The difference that counts as one whole person, or zero for a column of zeros.
+    unit: f64,
+    /// The weight of the whole column, in people.
+    weight: f64,
+}
+
+impl Scale {
+    pub(crate) fn of(spread: &Spread, values: &[f64], analysed: &[f64]) -> Self {
+        let (centre, unit) = match spread.has_three_values {
+            true => (spread.mean, spread.deviation),
+            false if spread.min < spread.max => (0.0, spread.max - spread.min),
+            false => (0.0, spread.max.abs()),
+        };
+        let present = values.iter().zip(analysed).filter(|(x, is)| **is != 0.0 && !x.is_nan());
+        let weight = present.map(|(x, _)| ((x - centre) / unit).powi(2).min(1.0)).sum();
+        Self { unit, weight: if unit > 0.0 { weight } else { 0.0 } }
+    }
+}
+
+/// The results of the distance check for the columns of a job.
+pub(crate) struct Distances {
+    results: Vec<Distance>,
+    /// The index of each column's result. Equal columns of one job share the result of the first.
+    indices: BTreeMap<usize, usize>,
+}
+
+/// The result of the distance check for one column.
+pub(crate) struct Distance {
+    /// The sites that voted for it, if there are three. Their votes stand even if an earlier scan of
+    /// the job is held, because regressing on fewer columns leaves no less.
+    pub(crate) voters: Option<Voters>,
+    /// The terms of each combination that every site confirmed.
+    pub(crate) combinations: Vec<Vec<Target>>,
+    /// Whether it might pass if the job's earlier scans were not there.
+    pub(crate) may_pass_alone: bool,
+}
+
+impl Distances {
+    /// Applies the check to these `columns` of the job, in at most four rounds.
+    pub(crate) async fn sum(
+        job: &Job<'_>,
+        pairs: &Pairs,
+        columns: &[usize],
+        evaluator: &Evaluator<'_>,
+        values: &Values<'_>,
+        sum: &mut impl SecureSum,
+    ) -> Result<Self, HistoryError> {
+        let everyone = (0..job.columns.len()).filter(|&column| job.columns[column].scan.is_none());
+        let shared = columns.iter().copied().filter(|&c| !job.columns[c].spec.role.is_local());
+        let columns: Vec<usize> = everyone.chain(shared).collect();
+        let (tested, indices) = choose_tested(job, pairs, &columns);
+        if tested.is_empty() {
+            return Ok(Self { results: Vec::new(), indices });
+        }
+        let weights = tested.iter().map(|&column| {
+            let weight = job.columns[column].summary.scale.weight;
+            if has_relative_threshold(job, column) {
+                (weight / WEIGHT_STEP_PEOPLE) as i64
+            } else {
+                0
+            }
+        });
+        let weights = sum.sum_i64(weights.collect()).await.into_iter();
+        let thresholds = weights
+            .map(|w| MIN_RESIDUAL_PEOPLE.max(MIN_RESIDUAL_SHARE * WEIGHT_STEP_PEOPLE * w as f64));
+        let tests: Vec<(usize, f64)> = tested.iter().copied().zip(thresholds).collect();
+
+        let voter = Voter::new(job, &columns, evaluator, values)?;
+        let ballots = gather(voter.ballots(&tests)?, sum).await?;
+        if ballots.iter().any(|ballots| ballots.len() != tests.len()) {
+            return Err(HistoryError::Peer);
+        }
+        let proposals = |index: usize| -> BTreeSet<&Combination> {
+            ballots.iter().filter_map(|ballots| ballots[index].proposal.as_ref()).collect()
+        };
+        let mut flags = Vec::new();
+        for (index, &(column, threshold)) in tests.iter().enumerate() {
+            flags.push(voter.might_vote_on_history_alone(column, threshold));
+            flags.extend(
+                proposals(index).into_iter().map(|proposal| voter.confirms(column, proposal)),
+            );
+        }
+        let mut totals = count_sites(flags, sum).await.into_iter();
+        let results = (0..tests.len()).map(|index| {
+            let votes = job
+                .consortium
+                .sites
+                .iter()
+                .zip(&ballots)
+                .filter(|(_, ballots)| ballots[index].vote);
+            let voters: SiteSet = votes.map(|(site, _)| site.clone()).collect();
+            let might_get_votes = totals.next() >= Some(MIN_SITES);
+            let confirmed =
+                proposals(index).into_iter().filter(|_| totals.next() == Some(ballots.len()));
+            let combinations: Vec<Vec<Target>> =
+                confirmed.map(|terms| terms.iter().map(|&(term, _)| term).collect()).collect();
+            Distance {
+                voters: (voters.len() >= MIN_SITES).then(|| Voters(vec![voters])),
+                may_pass_alone: might_get_votes || !combinations.is_empty(),
+                combinations,
+            }
+        });
+        Ok(Self { results: results.collect(), indices })
+    }
+
+    /// Returns a column's result, or `None` if it was not tested.
+    pub(crate) fn of(&self, column: usize) -> Option<&Distance> {
+        self.indices.get(&column).map(|&index| &self.results[index])
+    }
+}
+
+/// Returns those of `columns` that need a test of their own, and which test serves each column.
+fn choose_tested(
+    job: &Job,
+    pairs: &Pairs,
+    columns: &[usize],
+) -> (Vec<usize>, BTreeMap<usize, usize>) {
+    let (mut tested, mut indices) = (Vec::new(), BTreeMap::new());
+    for &column in columns.iter().filter(|&&column| job.columns[column].scan.is_some()) {
+        let repeats = |target| pairs.pair(column, target).differs == 0;
+        let always_lends_votes = |target| match target {
+            Target::Zero => true,
+            Target::Entry(index) => job.view.entries[index].voters().is_some(),
+            Target::Column(index) => job.columns[index].scan.is_none(),
+        };
+        if !job.targets(column).any(|target| always_lends_votes(target) && repeats(target)) {
+            let first = tested.iter().position(|&earlier| repeats(Target::Column(earlier)));
+            indices.insert(column, first.unwrap_or(tested.len()));
+            tested.extend(first.is_none().then_some(column));
+        }
+    }
+    (tested, indices)
+}
+
+/// Returns whether a column's threshold grows with its weight, which holds for all but who is
+/// analysed and the registered covariates.
+fn has_relative_threshold(job: &Job, column: usize) -> bool {
+    let spec = &job.columns[column].spec;
+    spec.role != Role::Analysed && !spec.registered
+}

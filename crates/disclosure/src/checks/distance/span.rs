@@ -1,0 +1,81 @@
+//! Keeps the Cholesky factor of the history's columns up to date.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use super::factor::{Factor, Reader};
+use super::values::Values;
+use crate::checks::digest::ColumnDigest;
+use crate::checks::evaluate::Evaluator;
+use crate::checks::history::{HistoryError, Known, View};
+use crate::checks::rounds::{decode, encode};
+
+/// The distinct columns of the history and then of a job, with their factor.
+pub(crate) struct Span {
+    pub(super) digests: Vec<ColumnDigest>,
+    pub(super) positions: BTreeMap<ColumnDigest, usize>,
+    /// How many of the columns are from the history.
+    pub(super) history_length: usize,
+    pub(super) factor: Factor,
+}
+
+impl Span {
+    pub(super) fn reader(&self, values: &Values) -> impl Reader {
+        |position| values.read(self.digests[position])
+    }
+}
+
+/// Factorises the history followed by `new` columns, and deletes all other stored values.
+///
+/// The stored factor is reused as far as its columns are the same. Lost values are recomputed. If
+/// the site's files no longer yield them, the result is `None`, and the site cannot vote until a
+/// rebuild.
+pub(crate) fn update_span(
+    view: &View,
+    new: &[ColumnDigest],
+    evaluator: &Evaluator,
+    values: &Values,
+) -> Result<Option<Span>, HistoryError> {
+    let mut lost: Vec<&Known> =
+        view.entries.iter().filter(|k| !k.entry.spec.role.is_local()).collect();
+    let history: Vec<ColumnDigest> = lost.iter().filter_map(|known| known.current).collect();
+    let is_lost = |known: &&Known| known.current.is_some_and(|digest| !values.has(digest));
+    lost = lost.into_par_iter().filter(is_lost).collect();
+    for with_pending in [false, true] {
+        evaluator.recompute(&lost, with_pending);
+        lost.retain(is_lost);
+    }
+    values.check_writes()?;
+
+    let (mut digests, mut positions) = (Vec::new(), BTreeMap::new());
+    let [history_length, _] = [&history[..], new].map(|columns| {
+        for &digest in columns {
+            positions.entry(digest).or_insert_with(|| {
+                digests.push(digest);
+                digests.len() - 1
+            });
+        }
+        digests.len()
+    });
+    values.retain(&digests)?;
+    if let Some(known) = lost.first() {
+        tracing::warn!(
+            "the stored values of {} are lost and the files have changed, so this site cannot vote \
+             in the distance check; consent to a `cofit history rebuild`",
+            known.entry.spec.name
+        );
+        values.write_factor(Vec::new())?;
+        return Ok(None);
+    }
+
+    let stored =
+        values.read_factor().and_then(|bytes| decode::<(Vec<ColumnDigest>, Factor)>(&bytes));
+    let (stored_digests, mut factor) = stored.unwrap_or_default();
+    factor.truncate(stored_digests.iter().zip(&digests).take_while(|(a, b)| a == b).count());
+    factor.extend(digests.len(), values.people, &|position| values.read(digests[position]))?;
+    if stored_digests != digests {
+        values.write_factor(encode(&(&digests, &factor)))?;
+    }
+    Ok(Some(Span { digests, positions, history_length, factor }))
+}

@@ -1,0 +1,263 @@
+//! Reduces a site's columns to the few numbers that the checks need.
+//!
+//! A scan's values are dropped as soon as they are summarised, so memory does not grow with the
+//! number of scans in a job. Under the strict policy they go to the [`Values`] on disk first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use cofit_core::{Digest, Policy, SecureSum, SiteSet};
+use rayon::prelude::*;
+
+use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
+use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
+use super::distance::{Scale, Values};
+use super::history::{History, HistoryError, Known, View};
+use super::outlier::Spread;
+use super::rounds::gather;
+use crate::Consortium;
+
+/// What a site keeps of one column during a job. The default describes a column of zeros.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Summary {
+    /// The digests of the column, or of a registered covariate over everyone.
+    pub(crate) digests: Digests,
+    /// The scale of the same values, under the strict policy.
+    pub(crate) scale: Scale,
+    /// The spread of the values among the analysed people.
+    pub(crate) spread: Spread,
+}
+
+/// One scan's columns, as this site sees them.
+pub(crate) struct Evaluated {
+    /// The columns on which the sites agree. There are none if no site could compute them.
+    pub(crate) specs: Vec<ColumnSpec>,
+    /// This site's summary of each column, or `None` if it could not compute them.
+    pub(crate) summaries: Option<Vec<Summary>>,
+    pub(crate) fingerprint: Digest,
+    /// Why some site could not compute the columns, which is the same at every site.
+    pub(crate) failure: Option<String>,
+}
+
+/// A scan's fingerprint and columns at this site, or a message that says why it has none.
+type LocalScan = Result<(Digest, Vec<(ColumnSpec, Summary)>), String>;
+
+/// Computes and summarises columns for one job.
+pub(crate) struct Evaluator<'a> {
+    consortium: &'a Consortium<'a>,
+    source: &'a dyn ColumnSource,
+    digester: Digester,
+    /// Whether each person's withdrawal has been accepted, by a rebuild or the site's first record.
+    accepted: Vec<bool>,
+    /// The values on disk, under the strict policy.
+    pub(crate) values: Option<Values<'a>>,
+    /// The registered covariates that this job has summarised, since most scans share them.
+    registered: Mutex<BTreeMap<ColumnSpec, Summary>>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub(crate) fn new(
+        consortium: &'a Consortium<'a>,
+        history: &'a History,
+        view: &View,
+        source: &'a dyn ColumnSource,
+    ) -> Result<Self, HistoryError> {
+        let digester = history.digester(source.people());
+        let mut accepted = source.withdrawn().to_vec();
+        if let Some(withdrawals) = view.withdrawals {
+            let withdrawals: BTreeSet<_> = withdrawals.iter().collect();
+            for (pseudonym, position) in digester.pseudonyms() {
+                accepted[*position] = accepted[*position] && withdrawals.contains(pseudonym);
+            }
+        }
+        let values = (consortium.rules.policy == Policy::Strict)
+            .then(|| history.values.open(digester.people_digest(), accepted.len()))
+            .transpose()?;
+        Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
+    }
+
+    /// Returns the people who have withdrawn.
+    pub(crate) fn withdrawals(&self) -> Vec<Pseudonym> {
+        let people = self.digester.pseudonyms().iter();
+        people
+            .filter(|(_, at)| self.source.withdrawn()[*at])
+            .map(|&(pseudonym, _)| pseudonym)
+            .collect()
+    }
+
+    /// Returns whether somebody has withdrawn whose withdrawal no rebuild has accepted.
+    pub(crate) fn has_pending_withdrawals(&self) -> bool {
+        self.accepted != self.source.withdrawn()
+    }
+
+    /// Summarises the column of everyone.
+    pub(crate) fn everyone(&self) -> Summary {
+        self.summarise_whole(Role::Analysed, vec![1.0; self.accepted.len()], &self.accepted)
+    }
+
+    /// Summarises each scan's columns, and agrees with the other sites on which columns those are.
+    pub(crate) async fn scans(
+        &self,
+        scans: &[&ScanDefinition],
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<Evaluated>, HistoryError> {
+        let local = |scan: &&ScanDefinition| {
+            scan.sites.contains(self.consortium.me).then(|| self.scan(scan))
+        };
+        let local: Vec<Option<LocalScan>> = in_batches(scans, local);
+        self.values.as_ref().map(Values::check_writes).transpose()?;
+        let specs_of = |scan: &LocalScan| match scan {
+            Ok((_, columns)) => {
+                Ok(columns.iter().map(|(spec, _)| spec.clone()).collect::<Vec<_>>())
+            }
+            Err(message) => Err(format!("site {}: {message}", self.consortium.me)),
+        };
+        let mine: Vec<_> = local.iter().map(|scan| scan.as_ref().map(specs_of)).collect();
+        let all = gather(mine, sum).await?;
+        let agreed = local.into_iter().enumerate().map(|(index, local)| {
+            let answers = || all.iter().filter_map(|site| site.get(index)?.as_ref());
+            let specs = answers().flatten().next().cloned().unwrap_or_default();
+            let is_valid = specs.first().is_some_and(|spec| spec.role == Role::Analysed)
+                && answers().flatten().all(|other| *other == specs);
+            let failure = answers().find_map(|answer| answer.clone().err());
+            let failure =
+                failure.or((!is_valid).then(|| "the sites disagree on the scan's columns".into()));
+            let (fingerprint, summaries) = match local {
+                None => (Digest::default(), Some(vec![Summary::default(); specs.len()])),
+                Some(Ok((fingerprint, columns))) if is_valid => {
+                    (fingerprint, Some(columns.into_iter().map(|(_, summary)| summary).collect()))
+                }
+                Some(_) => (Digest::default(), None),
+            };
+            Evaluated { specs, summaries, fingerprint, failure }
+        });
+        Ok(agreed.collect())
+    }
+
+    /// Returns the digest that each entry has on today's files, or `None` if they do not yield it.
+    /// The pending withdrawals are applied if `with_pending` is set.
+    pub(crate) fn recompute(
+        &self,
+        entries: &[&Known],
+        with_pending: bool,
+    ) -> Vec<Option<ColumnDigest>> {
+        let left_out = if with_pending { self.source.withdrawn() } else { &self.accepted };
+        let mut digests = vec![Some(ColumnDigest::ZERO); entries.len()];
+        // Entries with the same recipe, or of the same registered covariate, are computed together.
+        let mut by_source = BTreeMap::<_, Vec<usize>>::new();
+        for (index, known) in
+            entries.iter().enumerate().filter(|(_, known)| self.is_covered_by(known))
+        {
+            let spec = &known.entry.spec;
+            let recipe = known.scan().filter(|_| !spec.registered).map(|scan| &scan.recipe[..]);
+            by_source.entry(recipe.ok_or(spec)).or_default().push(index);
+        }
+        let by_source: Vec<_> = by_source.into_iter().collect();
+        let computed = in_batches(&by_source, |(source, indices)| match source {
+            Ok(recipe) => {
+                let columns = self.source.scan(recipe, left_out).unwrap_or_default();
+                let digest = |&index: &usize| {
+                    let mut columns = columns.iter().zip(analysed_of(&columns));
+                    let ColumnSpec { name, role, .. } = &entries[index].entry.spec;
+                    let (column, analysed) =
+                        columns.find(|(c, _)| c.name == *name && c.role == *role)?;
+                    let digest = self.digester.digest(column.role, &column.values, analysed);
+                    self.store(digest, column.role, &column.values, analysed);
+                    Some(digest)
+                };
+                indices.iter().map(digest).collect()
+            }
+            Err(spec) => {
+                let values = match spec.registered {
+                    true => self.source.registered(&spec.name, spec.role).ok(),
+                    false => Some(vec![1.0; left_out.len()]),
+                };
+                let summary =
+                    values.map(|values| self.summarise_whole(spec.role, values, left_out));
+                vec![summary.map(|summary| summary.digests.used); indices.len()]
+            }
+        });
+        for ((_, indices), computed) in by_source.iter().zip(computed) {
+            indices.iter().zip(computed).for_each(|(&index, digest)| digests[index] = digest);
+        }
+        digests
+    }
+
+    /// Returns whether an entry's definition covers this site's people. A scan of the whole
+    /// consortium also covers the sites that joined later.
+    fn is_covered_by(&self, known: &Known) -> bool {
+        let members: SiteSet =
+            known.body.groups.iter().flat_map(|group| group.iter().cloned()).collect();
+        known.sites().contains(self.consortium.me) || *known.sites() == members
+    }
+
+    fn scan(&self, scan: &ScanDefinition) -> LocalScan {
+        let baseline = match self.has_pending_withdrawals() {
+            true => Some(self.digester.digests(&self.source.scan(&scan.recipe, &self.accepted)?)),
+            false => None,
+        };
+        let columns = self.source.scan(&scan.recipe, self.source.withdrawn())?;
+        let used = self.digester.digests(&columns);
+        let mut summaries = Vec::new();
+        for (index, (column, analysed)) in columns.iter().zip(analysed_of(&columns)).enumerate() {
+            let Column { role, values, .. } = column;
+            let mut summary = if column.registered {
+                self.registered(column.spec())?
+            } else {
+                let baseline = baseline.as_ref().and_then(|digests| digests.get(index));
+                let digests =
+                    Digests { used: used[index], baseline: *baseline.unwrap_or(&used[index]) };
+                let scale = self.store(digests.used, *role, values, analysed);
+                Summary { digests, scale, ..Summary::default() }
+            };
+            summary.spread = Spread::of(*role, values, analysed);
+            summaries.push((column.spec(), summary));
+        }
+        Ok((self.digester.fingerprint(&scan.id, &used), summaries))
+    }
+
+    fn registered(&self, spec: ColumnSpec) -> Result<Summary, String> {
+        let summaries = || self.registered.lock().expect("no thread panicked");
+        if let Some(&summary) = summaries().get(&spec) {
+            return Ok(summary);
+        }
+        // The source may itself use the thread pool, so the lock is not held while it works.
+        let values = self.source.registered(&spec.name, spec.role)?;
+        let summary = self.summarise_whole(spec.role, values, &self.accepted);
+        summaries().insert(spec, summary);
+        Ok(summary)
+    }
+
+    /// Summarises a column over everyone who has a value and is not left out.
+    fn summarise_whole(&self, role: Role, mut values: Vec<f64>, left_out: &[bool]) -> Summary {
+        let has_value = |(value, &is_out): (&f64, &bool)| f64::from(!value.is_nan() && !is_out);
+        let present: Vec<f64> = values.iter().zip(left_out).map(has_value).collect();
+        values
+            .iter_mut()
+            .zip(&present)
+            .filter(|(_, is)| **is == 0.0)
+            .for_each(|(value, _)| *value = 0.0);
+        let used = self.digester.digest(role, &values, &present);
+        let scale = self.store(used, role, &values, &present);
+        Summary { digests: Digests { used, baseline: used }, scale, ..Summary::default() }
+    }
+
+    /// Keeps the values for the distance check, if that applies to them, and returns their scale.
+    fn store(&self, digest: ColumnDigest, role: Role, values: &[f64], analysed: &[f64]) -> Scale {
+        let Some(cache) = self.values.as_ref().filter(|_| !role.is_local()) else {
+            return Scale::default();
+        };
+        let spread = Spread::of(role, values, analysed);
+        cache.write(digest, values, spread.mean);
+        Scale::of(&spread, values, analysed)
+    }
+}
+
+/// Maps `items` in parallel, a few at a time, since each holds a scan's columns in memory.
+fn in_batches<T: Sync, R: Send>(items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    const MAX_SCANS_AT_ONCE: usize = 8;
+    items
+        .chunks(MAX_SCANS_AT_ONCE)
+        .flat_map(|batch| batch.par_iter().map(&map).collect::<Vec<_>>())
+        .collect()
+}

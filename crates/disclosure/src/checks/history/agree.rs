@@ -1,0 +1,42 @@
+//! Brings the sites of a job to the same history, which is the union of their records.
+
+use std::collections::BTreeMap;
+
+use cofit_core::{Digest, SecureSum};
+
+use super::{History, HistoryError, Record};
+use crate::checks::rounds::gather;
+
+/// The most records that are sent at once, which bounds the memory of a site that lost them all.
+const MAX_RECORDS_PER_GATHER: usize = 32;
+
+/// Gives every site each record that any of them holds. This takes two rounds if none is missing.
+///
+/// # Errors
+///
+/// Fails if this site cannot store a record, or has a damaged one that no other site holds.
+pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<(), HistoryError> {
+    let ids: Vec<Digest> = history.ids().collect();
+    // A file that has vanished is fetched again like any other that this site lacks.
+    history.records.retain(|id, _| ids.binary_search(id).is_ok());
+    let summaries = gather(Digest::of("cofit history ids", &ids), sum).await?;
+    if summaries.iter().any(|summary| *summary != summaries[0]) {
+        let mut holders = BTreeMap::<Digest, Vec<usize>>::new();
+        for (site_index, ids) in gather(ids, sum).await?.into_iter().enumerate() {
+            ids.into_iter().for_each(|id| holders.entry(id).or_default().push(site_index));
+        }
+        let missing: Vec<_> =
+            holders.iter().filter(|(_, at)| at.len() < sum.site_count()).collect();
+        for batch in missing.chunks(MAX_RECORDS_PER_GATHER) {
+            let mine = batch.iter().filter(|(_, holders)| holders[0] == sum.site_index());
+            let mine: Vec<Record> =
+                mine.map(|(id, _)| history.read(&id.to_string())).collect::<Result<_, _>>()?;
+            for record in gather(mine, sum).await?.into_iter().flatten() {
+                history.insert(record)?;
+            }
+        }
+    }
+    // An operator who deletes a damaged file accepts its loss.
+    let mut damaged = history.damaged.iter().map(|name| history.path(name));
+    damaged.find(|path| path.exists()).map_or(Ok(()), |path| Err(HistoryError::Damaged(path)))
+}

@@ -1,0 +1,222 @@
+//! The history of admitted columns, as a grow-only set of records of which every site keeps a copy.
+//!
+//! A site stores a record before it signs it, and every job starts from the union of its sites'
+//! records ([`agree`]). A scan runs only on a fully signed record, so any later job that shares one
+//! intact disk with it knows of it. Unsigned records count too, since remembering too much is safe.
+
+mod agree;
+mod record;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use cofit_core::format::Stored;
+use cofit_core::{Digest, SiteName, durable};
+use serde_bytes::ByteBuf;
+
+pub use self::agree::agree;
+pub use self::record::Record;
+pub(crate) use self::record::{Body, Entry, EntryRef, Event, Part, Standing};
+pub(crate) use self::view::{Known, View};
+use super::column::Column;
+use super::digest::Digester;
+use super::distance::ValueCache;
+
+/// Why this site cannot take part in a job. The other sites do not share the error.
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    /// A file of the history cannot be read or written.
+    #[error("cannot use {0} in the history of scans: {1}; check that disk and its free space")]
+    Io(PathBuf, #[source] io::Error),
+    /// A record's file does not match its name, and no other copy was found.
+    #[error(
+        "{0} in the history of scans is damaged or from a newer release, and no other site of this \
+         job has a copy; restore it from a backup or another site, or else delete it"
+    )]
+    Damaged(PathBuf),
+    /// The site's own parts of the records were encrypted under another key.
+    #[error(
+        "it cannot decrypt its history of scans; restore its key, or consent to a \
+         `cofit history rebuild`"
+    )]
+    WrongKey,
+    /// Another site sent something that cannot be decoded.
+    #[error(
+        "another site sent a malformed message about the history; check that all run one release"
+    )]
+    Peer,
+}
+
+/// Returns a function that attaches `path` to an I/O error.
+pub(crate) fn io_error(path: &Path) -> impl FnOnce(io::Error) -> HistoryError {
+    move |error| HistoryError::Io(path.into(), error)
+}
+
+/// One site's copy of the history.
+pub struct History {
+    directory: PathBuf,
+    secret: [u8; 32],
+    me: SiteName,
+    records: BTreeMap<Digest, Opened>,
+    /// The names of the files that should hold records, but do not.
+    damaged: BTreeSet<String>,
+    pub(crate) values: ValueCache,
+}
+
+/// What a site keeps in memory of a record. The other sites' parts stay on the disk.
+struct Opened {
+    body: Body,
+    /// This site's part, which is empty if it took no part, or `None` if it cannot be decrypted.
+    part: Option<Part>,
+}
+
+impl History {
+    /// Opens the history in `directory`, which need not exist yet.
+    ///
+    /// `secret` keys the site's digests and encrypts its parts. It must outlive both the directory
+    /// and any rotation of the site's signing key.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the directory cannot be listed. Damaged records are replaced later, by [`agree`].
+    pub fn open(directory: &Path, secret: [u8; 32], me: SiteName) -> Result<Self, HistoryError> {
+        let values = ValueCache::new(directory.join("values"));
+        let directory = directory.join("records");
+        fs::create_dir_all(&directory).map_err(io_error(&directory))?;
+        let files = fs::read_dir(&directory).map_err(io_error(&directory))?;
+        let (records, damaged) = Default::default();
+        let mut history = Self { directory, secret, me, records, damaged, values };
+        for file in files {
+            let name = file.map_err(io_error(&history.directory))?.file_name();
+            let Some(name) = name.to_str().and_then(|name| name.strip_suffix(".record")) else {
+                continue;
+            };
+            if let Ok(record) = history.read(name) {
+                history.remember(record.id(), record);
+            }
+        }
+        Ok(history)
+    }
+
+    /// Returns the ids of the records that this site holds.
+    pub fn ids(&self) -> impl Iterator<Item = Digest> {
+        self.records.keys().copied().filter(|id| self.path(&id.to_string()).exists())
+    }
+
+    /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
+    /// may be asked for again.
+    pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {
+        self.bodies().flat_map(|body| &body.scans).map(|scan| &scan.recipe[..])
+    }
+
+    /// Returns whether this site holds no record.
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// Stores a record durably, unless it is here already. The caller must have checked the
+    /// signatures of a record that comes from the ledger.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the record is malformed or cannot be written.
+    pub fn insert(&mut self, record: Record) -> Result<(), HistoryError> {
+        let id = record.id();
+        if !record.is_well_formed() {
+            return Err(HistoryError::Peer);
+        }
+        let path = self.path(&id.to_string());
+        if !self.records.contains_key(&id) || !path.exists() {
+            durable::write(&path, &record.to_stored()).map_err(io_error(&path))?;
+            self.remember(id, record);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the rebuild with this request has been applied.
+    pub fn has_rebuild(&self, request: Digest) -> bool {
+        self.rebuild_record(request).is_some()
+    }
+
+    /// Returns whether a rebuild has entered all the scans that it was given to carry over.
+    pub fn carried_over(&self) -> bool {
+        self.bodies().any(|body| matches!(body.event, Event::Rebuild { carried_over: true, .. }))
+    }
+
+    /// Returns this site's entry in the [`Fingerprints`](super::Fingerprints) of a scan with these
+    /// columns.
+    pub fn fingerprint(&self, scan_id: &str, people: &[String], columns: &[Column]) -> Digest {
+        let digester = self.digester(people);
+        digester.fingerprint(scan_id, &digester.digests(columns))
+    }
+
+    pub(crate) fn digester(&self, people: &[String]) -> Digester {
+        Digester::new(&self.secret, people)
+    }
+
+    /// Returns a digest of this site's genotypes that tells others only whether they have changed.
+    pub(crate) fn store_fingerprint(&self, store: Digest) -> Digest {
+        Digest::of("cofit history store", &(self.secret, store))
+    }
+
+    /// Encrypts this site's part of the record with this body.
+    pub(crate) fn seal(&self, part: &Part, body: &Body, max_consents: usize) -> ByteBuf {
+        part.seal(&self.secret, &self.me, body, max_consents)
+    }
+
+    /// Stores the record that a job has made, and returns it for signing.
+    pub(crate) fn commit(
+        &mut self,
+        body: Body,
+        parts: Vec<ByteBuf>,
+    ) -> Result<Record, HistoryError> {
+        let record = Record { body, parts };
+        self.insert(record.clone())?;
+        Ok(record)
+    }
+
+    pub(crate) fn next_number(&self) -> u64 {
+        self.bodies().map(|body| body.number.saturating_add(1)).max().unwrap_or(0)
+    }
+
+    pub(crate) fn bodies(&self) -> impl Iterator<Item = &Body> {
+        self.records.values().map(|record| &record.body)
+    }
+
+    pub(crate) fn rebuild_record(&self, wanted: Digest) -> Option<Digest> {
+        let is_wanted =
+            |body: &Body| matches!(body.event, Event::Rebuild { request, .. } if request == wanted);
+        self.records.iter().find(|(_, record)| is_wanted(&record.body)).map(|(&id, _)| id)
+    }
+
+    /// Reads a whole record from the disk. One that fails is forgotten, so that the next job fetches
+    /// it from another site.
+    pub(crate) fn read(&mut self, name: &str) -> Result<Record, HistoryError> {
+        let path = self.path(name);
+        let record = fs::read(&path).ok().and_then(|bytes| Record::from_stored(&bytes).ok());
+        let record =
+            record.filter(|record| record.is_well_formed() && record.id().to_string() == name);
+        record.ok_or_else(|| {
+            tracing::warn!("{} is damaged; asking the other sites for a copy", path.display());
+            self.records.retain(|id, _| id.to_string() != name);
+            self.damaged.insert(name.into());
+            HistoryError::Damaged(path)
+        })
+    }
+
+    fn remember(&mut self, id: Digest, Record { body, parts }: Record) {
+        let sealed = body.sites.index_of(&self.me).map(|index| &parts[index]);
+        let part = match sealed.filter(|sealed| !sealed.is_empty()) {
+            Some(sealed) => Part::open(sealed, &self.secret, &self.me, &body),
+            None => Some(Part::default()),
+        };
+        self.damaged.remove(&id.to_string());
+        self.records.insert(id, Opened { body, part });
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.directory.join(format!("{name}.record"))
+    }
+}

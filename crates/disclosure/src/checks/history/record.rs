@@ -1,0 +1,224 @@
+//! The record that a job adds to the history: public entries, and one encrypted part for each site.
+
+use chacha20poly1305::aead::AeadInOut;
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use cofit_core::format::Stored;
+use cofit_core::{Digest, SiteName, SiteSet};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::Consortium;
+use crate::checks::column::{ColumnSpec, ScanDefinition};
+use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
+use crate::checks::rounds::{decode, encode};
+use crate::checks::verdict::Voters;
+
+const NONCE_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
+/// An upper bound on the encoded size of one digest or [`EntryRef`], with its framing.
+const MAX_ITEM_BYTES: usize = 40;
+/// The number of withdrawals is padded to a multiple of this.
+const WITHDRAWAL_STEP: usize = 1024;
+
+/// What one job added to the history. It holds nothing that the coordinator may not see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub(crate) body: Body,
+    /// Each site's encrypted [`Part`], in the order of `body.sites`.
+    pub(crate) parts: Vec<ByteBuf>,
+}
+
+/// The public contents of a [`Record`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Body {
+    /// One more than the largest number among the records that the job knew.
+    pub(crate) number: u64,
+    /// The sites of the job.
+    pub(crate) sites: SiteSet,
+    /// The charter's privacy groups at the time.
+    pub(crate) groups: Vec<SiteSet>,
+    pub(crate) event: Event,
+    pub(crate) scans: Vec<ScanDefinition>,
+    pub(crate) entries: Vec<Entry>,
+}
+
+/// The kind of job that made a record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Event {
+    Admission,
+    Rebuild {
+        request: Digest,
+        accepted: SiteSet,
+        without_consent: SiteSet,
+        /// Whether every scan that was to be carried over had all of its sites present.
+        carried_over: bool,
+    },
+    /// A freeze was accepted, with this keyed digest of each site's genotypes.
+    Freeze(Vec<Digest>),
+}
+
+/// The public description of one column in the history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The column's scan, as an index into the record's scans, or `None` for the column of everyone.
+    pub(crate) scan: Option<usize>,
+    pub(crate) spec: ColumnSpec,
+    /// For each of the record's groups, at how many sites the column is not zero.
+    pub(crate) nonzero: Vec<usize>,
+    pub(crate) standing: Standing,
+}
+
+/// What an admitted column passes on to its repeats.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The votes that it has, or `None` if it skipped the distance check as a site covariate.
+    pub(crate) voters: Option<Voters>,
+    /// Whether an approver has accepted its outliers.
+    pub(crate) outliers_approved: bool,
+}
+
+impl Standing {
+    /// Returns the standing of a column that is admitted without votes.
+    pub(crate) fn exempt(spec: &ColumnSpec) -> Self {
+        Self { voters: (!spec.role.is_local()).then(Voters::default), outliers_approved: false }
+    }
+}
+
+/// Identifies an entry from within a [`Part`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum EntryRef {
+    /// The column of zeros, which no record holds.
+    Zero,
+    /// An entry of the record that holds the part.
+    Here(usize),
+    /// An entry of another record.
+    In(Digest, usize),
+}
+
+/// What one site keeps to itself about a record.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// The digests of each of the record's entries, or `None` where the site could not compute them.
+    pub(crate) digests: Vec<Option<Digests>>,
+    /// The pairs of columns whose difference at this site the site has agreed to.
+    pub(crate) consents: Vec<(EntryRef, EntryRef)>,
+    /// The recomputed digests of each earlier record's entries, if the site accepted a rebuild.
+    pub(crate) recomputed: Vec<(Digest, Vec<Option<ColumnDigest>>)>,
+    /// The withdrawals that are accepted from now on, if this record changes them.
+    pub(crate) withdrawals: Option<Vec<Pseudonym>>,
+}
+
+impl Stored for Record {
+    const NAME: &'static str = "a record of the history of scans";
+    const FORMAT: u8 = 1;
+}
+
+impl Record {
+    /// Returns the hash that identifies the record.
+    pub fn id(&self) -> Digest {
+        Digest::of("cofit history record", self)
+    }
+
+    /// Returns the sites that made the record, all of which must sign it.
+    pub fn sites(&self) -> &SiteSet {
+        &self.body.sites
+    }
+
+    /// Returns whether every index and length in the record is in range.
+    pub(super) fn is_well_formed(&self) -> bool {
+        let Body { sites, groups, scans, entries, .. } = &self.body;
+        let fits = |entry: &Entry| {
+            entry.nonzero.len() == groups.len() && entry.scan.is_none_or(|scan| scan < scans.len())
+        };
+        self.parts.len() == sites.len() && entries.iter().all(fits)
+    }
+}
+
+impl Body {
+    /// Starts the body of a job's record, with no entries.
+    pub(crate) fn new(consortium: &Consortium, number: u64, event: Event) -> Self {
+        let (sites, groups) = (consortium.sites.clone(), consortium.groups.to_vec());
+        Self { number, sites, groups, event, scans: Vec::new(), entries: Vec::new() }
+    }
+}
+
+impl Part {
+    /// Encrypts the part with XChaCha20-Poly1305, bound to the site and the record's body.
+    ///
+    /// The length shows neither which digests changed nor what the site consented to, since room is
+    /// always left for `max_consents`. The nonce is a keyed hash of the message (a synthetic IV), so
+    /// that it never repeats after a disk is restored.
+    pub(crate) fn seal(
+        &self,
+        secret: &[u8; 32],
+        site: &SiteName,
+        body: &Body,
+        max_consents: usize,
+    ) -> ByteBuf {
+        let recomputed: usize = self.recomputed.iter().map(|(_, digests)| 2 + digests.len()).sum();
+        let withdrawals = self.withdrawals.as_ref().map_or(0, |people| people.len() + 1);
+        let mut text = encode(self);
+        let padded = MAX_ITEM_BYTES * (1 + self.digests.len() + 2 * max_consents)
+            + MAX_ITEM_BYTES / 2 * recomputed
+            + size_of::<Pseudonym>() * withdrawals.next_multiple_of(WITHDRAWAL_STEP);
+        text.resize(padded.max(text.len()), 0);
+        let (cipher, context) = cipher(secret, site, body);
+        let nonce =
+            Digest::of("cofit history nonce", &(secret, context, blake3::hash(&text).as_bytes()));
+        let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|index| nonce.0[index]);
+        let tag = cipher
+            .encrypt_inout_detached(&nonce.into(), &context.0, (&mut text[..]).into())
+            .expect("a part is far below the cipher's limit of 256 GB");
+        ByteBuf::from([&nonce[..], &text, &tag].concat())
+    }
+
+    /// Decrypts a part, or returns `None` if it was sealed under another key.
+    pub(super) fn open(
+        sealed: &[u8],
+        secret: &[u8; 32],
+        site: &SiteName,
+        body: &Body,
+    ) -> Option<Self> {
+        let (&nonce, rest) = sealed.split_first_chunk::<NONCE_BYTES>()?;
+        let (text, &tag) = rest.split_last_chunk::<TAG_BYTES>()?;
+        let ((cipher, context), mut text) = (cipher(secret, site, body), text.to_vec());
+        cipher
+            .decrypt_inout_detached(&nonce.into(), &context.0, (&mut text[..]).into(), &tag.into())
+            .ok()?;
+        decode(&text)
+    }
+}
+
+fn cipher(secret: &[u8; 32], site: &SiteName, body: &Body) -> (XChaCha20Poly1305, Digest) {
+    let key = blake3::derive_key("cofit history part", secret);
+    (XChaCha20Poly1305::new(&key.into()), Digest::of("cofit history context", &(site, body)))
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::DisclosureThresholds;
+
+    use super::*;
+
+    #[test]
+    fn a_sealed_part_opens_only_in_its_own_place_and_its_length_hides_its_contents() {
+        let (me, rules, sites) =
+            (&"a".into(), &DisclosureThresholds::default(), &SiteSet::default());
+        let body = |number| {
+            Body::new(&Consortium { rules, groups: &[], sites, me }, number, Event::Admission)
+        };
+        let far = EntryRef::In(Digest([255; 32]), u32::MAX as usize);
+        let part = |full: bool| Part {
+            digests: vec![full.then(Digests::default); 300],
+            consents: vec![(far, far); if full { 200 } else { 0 }],
+            recomputed: vec![(Digest::default(), vec![full.then(ColumnDigest::default); 200]); 200],
+            withdrawals: Some(vec![[1; 8]; if full { 1000 } else { 0 }]),
+        };
+        let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));
+        assert_eq!(empty.len(), full.len());
+        assert_eq!(Part::open(&full, &[1; 32], me, &body(1)).unwrap().consents.len(), 200);
+        assert!(Part::open(&full, &[2; 32], me, &body(1)).is_none());
+        assert!(Part::open(&full, &[1; 32], &"b".into(), &body(1)).is_none());
+        assert!(Part::open(&full, &[1; 32], me, &body(2)).is_none());
+    }
+}

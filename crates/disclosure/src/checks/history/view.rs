@@ -1,0 +1,143 @@
+//! Derives what a site knows of each earlier column from the set of records, and from nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::{Digest, SiteSet};
+
+use super::{Body, Entry, EntryRef, History};
+use crate::checks::column::ScanDefinition;
+use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
+use crate::checks::verdict::Voters;
+
+/// The history as one site sees it during a job.
+pub(crate) struct View<'a> {
+    /// The entries of all records, in an order on which the sites agree.
+    pub(crate) entries: Vec<Known<'a>>,
+    /// For each difference that this site has agreed to, the versions of its two columns.
+    consents: Vec<[Vec<ColumnDigest>; 2]>,
+    /// The accepted withdrawals, or `None` if this site has never had a part in a record.
+    pub(crate) withdrawals: Option<&'a [Pseudonym]>,
+    /// Whether the site cannot decrypt a part, and has accepted no rebuild since.
+    pub(crate) needs_rebuild: bool,
+}
+
+/// One entry of the history, with this site's digests of it.
+pub(crate) struct Known<'a> {
+    pub(crate) record: Digest,
+    pub(crate) index: usize,
+    pub(crate) body: &'a Body,
+    pub(crate) entry: &'a Entry,
+    /// The digests at admission, or `None` if they are lost.
+    pub(crate) original: Option<Digests>,
+    /// The digest from the last accepted rebuild that could compute the column.
+    rebuilt: Option<ColumnDigest>,
+    /// The digest of the values that the distance check uses, or `None` if a rebuild erased them.
+    pub(crate) current: Option<ColumnDigest>,
+    /// Whether another record has the same number, so that neither was checked against the other.
+    is_forked: bool,
+}
+
+impl<'a> Known<'a> {
+    /// Returns the digests under which a column counts as the same as this one.
+    pub(crate) fn versions(&self) -> impl Iterator<Item = ColumnDigest> {
+        self.original.map(|digests| digests.used).into_iter().chain(self.rebuilt)
+    }
+
+    /// Returns the column's scan, or `None` for the column of everyone.
+    pub(crate) fn scan(&self) -> Option<&'a ScanDefinition> {
+        self.entry.scan.map(|index| &self.body.scans[index])
+    }
+
+    /// Returns the sites whose people the column covers.
+    pub(crate) fn sites(&self) -> &'a SiteSet {
+        self.scan().map_or(&self.body.sites, |scan| &scan.sites)
+    }
+
+    /// Returns the votes that a repeat of the column, or a combination with it, may use.
+    pub(crate) fn voters(&self) -> Option<&'a Voters> {
+        self.entry.standing.voters.as_ref().filter(|_| !self.is_forked || self.entry.scan.is_none())
+    }
+
+    pub(crate) fn reference(&self) -> EntryRef {
+        EntryRef::In(self.record, self.index)
+    }
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn of(history: &'a History) -> Self {
+        let mut records: Vec<_> = history.records.iter().collect();
+        records.sort_by_key(|(id, record)| (record.body.number, **id));
+        let mut view = Self {
+            entries: Vec::new(),
+            consents: Vec::new(),
+            withdrawals: None,
+            needs_rebuild: false,
+        };
+        let mut ranges = BTreeMap::new();
+        for same_number in records.chunk_by(|a, b| a.1.body.number == b.1.body.number) {
+            for &(&record, opened) in same_number {
+                let (body, start) = (&opened.body, view.entries.len());
+                ranges.insert(record, start..start + body.entries.len());
+                for (index, entry) in body.entries.iter().enumerate() {
+                    // A site that took no part has an empty list, and its columns were zero.
+                    let digests = opened.part.as_ref().map(|part| part.digests.get(index).copied());
+                    let original =
+                        digests.and_then(|digests| digests.unwrap_or(Some(Digests::default())));
+                    let (current, is_forked) = (original.map(|d| d.used), same_number.len() > 1);
+                    let rebuilt = None;
+                    view.entries.push(Known {
+                        record,
+                        index,
+                        body,
+                        entry,
+                        original,
+                        rebuilt,
+                        current,
+                        is_forked,
+                    });
+                }
+            }
+        }
+        let mut consents = Vec::new();
+        for (&id, opened) in records {
+            let Some(part) = &opened.part else {
+                view.needs_rebuild = true;
+                continue;
+            };
+            if let Some(withdrawals) = &part.withdrawals {
+                (view.withdrawals, view.needs_rebuild) = (Some(&withdrawals[..]), false);
+            }
+            for (record, digests) in &part.recomputed {
+                let entries = ranges.get(record).cloned().unwrap_or_default();
+                for (known, &digest) in view.entries[entries].iter_mut().zip(digests) {
+                    (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
+                }
+            }
+            consents.extend(part.consents.iter().map(|&(a, b)| (id, [a, b])));
+        }
+        let versions = |own_record: Digest, reference| {
+            let (record, index) = match reference {
+                EntryRef::Zero => return vec![ColumnDigest::ZERO],
+                EntryRef::Here(index) => (own_record, index),
+                EntryRef::In(record, index) => (record, index),
+            };
+            let position = ranges.get(&record).and_then(|range| range.clone().nth(index));
+            position.into_iter().flat_map(|position| view.entries[position].versions()).collect()
+        };
+        let consents = consents.into_iter().map(|(id, pair)| pair.map(|entry| versions(id, entry)));
+        view.consents = consents.collect::<BTreeSet<_>>().into_iter().collect();
+        view
+    }
+
+    /// Returns the digests from which this site has agreed that `digest` may differ.
+    ///
+    /// A consent names two entries rather than two digests, so it follows both through rebuilds.
+    pub(crate) fn consented_against(&self, digest: ColumnDigest) -> BTreeSet<ColumnDigest> {
+        let both_ways = self.consents.iter().flat_map(|[a, b]| [(a, b), (b, a)]);
+        both_ways
+            .filter(|(one, _)| one.contains(&digest))
+            .flat_map(|(_, other)| other)
+            .copied()
+            .collect()
+    }
+}

@@ -1,0 +1,176 @@
+//! The scans and columns of one admission job, beside the history that they are compared with.
+
+use std::ops::Range;
+
+use cofit_core::{Policy, SecureSum};
+
+use super::column::{ColumnSpec, ScanDefinition};
+use super::evaluate::{Evaluated, Summary};
+use super::history::{Known, View};
+use super::rounds::count_sites;
+use super::verdict::{Cause, Fingerprints, Hold, Verdict};
+use crate::{Consortium, MIN_SITES};
+
+/// The number of people that three sites must each analyse. A smaller scan is held with one fixed
+/// message before its columns are compared, or a filter could be used to look up one person.
+const MIN_ANALYSED_PEOPLE: usize = 5;
+
+/// A scan that waits to be checked.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// The scan. Its sites must be among those of the job.
+    pub scan: ScanDefinition,
+    /// Whether the scan is only checked, and leaves no trace in the history.
+    pub dry_run: bool,
+    /// The approval of an earlier hold of this scan, if it has one.
+    pub approval: Option<Approval>,
+}
+
+/// An approver's decision that a held scan may run on the data on which it was held.
+#[derive(Clone, Debug)]
+pub struct Approval {
+    /// The fingerprints of the hold that was approved.
+    pub fingerprints: Fingerprints,
+    /// Whether this site agrees to be singled out by the scan. Each site gives its own value.
+    pub consent: bool,
+}
+
+/// Everything that the checks of one job work on.
+pub(crate) struct Job<'a> {
+    pub(crate) consortium: &'a Consortium<'a>,
+    pub(crate) view: &'a View<'a>,
+    pub(crate) scans: Vec<Scan<'a>>,
+    /// The columns of the scans that passed the size check, in order. They follow the column of
+    /// everyone if this is the first job on its site set.
+    pub(crate) columns: Vec<Candidate>,
+}
+
+/// One scan of a job.
+pub(crate) struct Scan<'a> {
+    pub(crate) submission: &'a Submission,
+    /// The scan's positions in [`Job::columns`].
+    pub(crate) columns: Range<usize>,
+    /// The verdict, if it was reached before the columns were compared.
+    pub(crate) early_verdict: Option<Verdict>,
+    /// Whether the scan has an approval that matches every site's data.
+    pub(crate) is_approved: bool,
+}
+
+/// One new column of a job.
+pub(crate) struct Candidate {
+    /// The index of its scan, or `None` for the column of everyone.
+    pub(crate) scan: Option<usize>,
+    pub(crate) spec: ColumnSpec,
+    pub(crate) summary: Summary,
+}
+
+/// A column with which a new one is compared.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Target {
+    Zero,
+    /// An index into [`View::entries`].
+    Entry(usize),
+    /// An index into [`Job::columns`].
+    Column(usize),
+}
+
+impl Scan<'_> {
+    /// Returns whether this site agrees to the differences that the scan makes.
+    pub(crate) fn has_consent(&self) -> bool {
+        self.is_approved
+            && self.submission.approval.as_ref().is_some_and(|approval| approval.consent)
+    }
+
+    pub(crate) fn held(&self, cause: Cause) -> Verdict {
+        let approval_lapsed = self.submission.approval.is_some() && !self.is_approved;
+        Verdict::Held(Hold { cause, approval_lapsed })
+    }
+}
+
+impl<'a> Job<'a> {
+    /// Applies the size check and verifies the approvals, in one round, and lists the columns of
+    /// the scans that go on. `everyone` is asked for only if the history lacks that column.
+    pub(crate) async fn new(
+        consortium: &'a Consortium<'a>,
+        view: &'a View<'a>,
+        submissions: &'a [Submission],
+        evaluated: &[Evaluated],
+        everyone: impl FnOnce() -> Summary,
+        sum: &mut impl SecureSum,
+    ) -> Self {
+        let flags = submissions.iter().zip(evaluated).flat_map(|(submission, evaluated)| {
+            let people = evaluated.summaries.iter().flatten().next().map_or(0, |s| s.spread.people);
+            let approved =
+                submission.approval.as_ref().and_then(|a| a.fingerprints.get(consortium.me));
+            let has_changed = submission.scan.sites.contains(consortium.me)
+                && approved != Some(&evaluated.fingerprint);
+            [people >= MIN_ANALYSED_PEOPLE, has_changed]
+        });
+        let totals = count_sites(flags.collect(), sum).await;
+
+        let mut job = Self { consortium, view, scans: Vec::new(), columns: Vec::new() };
+        let is_everyone =
+            |known: &Known| known.scan().is_none() && known.sites() == consortium.sites;
+        if !view.entries.iter().any(is_everyone) {
+            job.columns.push(Candidate {
+                scan: None,
+                spec: ColumnSpec::everyone(),
+                summary: everyone(),
+            });
+        }
+        for (index, (submission, evaluated)) in submissions.iter().zip(evaluated).enumerate() {
+            let (large_sites, changed_sites) = (totals[2 * index], totals[2 * index + 1]);
+            let is_approved = submission.approval.is_some() && changed_sites == 0;
+            let start = job.columns.len();
+            let mut scan =
+                Scan { submission, columns: start..start, early_verdict: None, is_approved };
+            if let Some(failure) = &evaluated.failure {
+                scan.early_verdict = Some(Verdict::Failed(failure.clone()));
+            } else if large_sites < MIN_SITES && !is_approved {
+                scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
+            } else {
+                let columns =
+                    evaluated.specs.iter().cloned().zip(evaluated.summaries.iter().flatten());
+                job.columns.extend(columns.map(|(spec, &summary)| Candidate {
+                    scan: Some(index),
+                    spec,
+                    summary,
+                }));
+                scan.columns.end = job.columns.len();
+            }
+            job.scans.push(scan);
+        }
+        job
+    }
+
+    pub(crate) fn is_strict(&self) -> bool {
+        self.consortium.rules.policy == Policy::Strict
+    }
+
+    /// Returns everything that comes before a column: zero, the history and the job's earlier columns.
+    pub(crate) fn targets(&self, column: usize) -> impl DoubleEndedIterator<Item = Target> + use<> {
+        let entries = (0..self.view.entries.len()).map(Target::Entry);
+        [Target::Zero].into_iter().chain(entries).chain((0..column).map(Target::Column))
+    }
+
+    /// Returns a column's scan, or `None` for the column of everyone.
+    pub(crate) fn scan_of(&self, column: usize) -> Option<&Scan<'a>> {
+        self.columns[column].scan.map(|index| &self.scans[index])
+    }
+
+    /// Returns whether a column is computed in the same way as one with `spec` in `scan`.
+    pub(crate) fn has_definition(
+        &self,
+        column: usize,
+        spec: &ColumnSpec,
+        scan: Option<&ScanDefinition>,
+    ) -> bool {
+        let own = self.scan_of(column).map(|scan| &scan.submission.scan);
+        self.columns[column].spec == *spec
+            && own.zip(scan).is_some_and(|(own, other)| {
+                own.sites == other.sites && (spec.registered || own.recipe == other.recipe)
+            })
+    }
+}

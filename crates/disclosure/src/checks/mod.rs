@@ -1,0 +1,24 @@
+//! The checks that a scan must pass before it runs, and the history that they compare it with.
+
+mod admit;
+mod column;
+mod decide;
+mod digest;
+mod distance;
+mod evaluate;
+mod freeze;
+mod history;
+mod job;
+mod outlier;
+mod pair;
+mod rebuild;
+mod rounds;
+mod verdict;
+
+pub use admit::{Admissions, admit};
+pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use freeze::{FreezeVerdict, accept_freeze};
+pub use history::{History, HistoryError, Record, agree};
+pub use job::{Approval, Submission};
+pub use rebuild::{Rebuilt, rebuild};
+pub use verdict::{Cause, Decision, Earlier, Fingerprints, Hold, Verdict, Voters};

@@ -1,0 +1,160 @@
+//! The outlier check: no person may carry much of a column, or its sums would show their genotypes.
+//!
+//! The check runs before the columns are in the history, so it must open nothing exact: the exact
+//! means of two held scans that differ by one person would give that person's value. Each site
+//! therefore rounds its moments before they are pooled.
+
+use std::collections::BTreeMap;
+
+use cofit_core::SecureSum;
+
+use super::column::Role;
+use super::job::Job;
+use super::pair::Pairs;
+use super::rounds::count_sites;
+
+/// The largest share of a column's variance that one person may contribute.
+const MAX_VARIANCE_SHARE: f64 = 0.25;
+/// Under the strict policy, the most standard deviations that a person may lie from the mean.
+const MAX_DEVIATIONS: f64 = 12.0;
+/// The fewest people that a level of a site covariate may have.
+const MIN_LEVEL_PEOPLE: usize = 5;
+/// The fewest people whose moments a site contributes. A smaller site still tests its people.
+const MIN_MOMENT_PEOPLE: usize = 10;
+/// The ratio between neighbouring values to which counts and standard deviations are rounded.
+const GRID_RATIO: f64 = 1.05;
+/// A mean is rounded to this share of the rounded standard deviation.
+const MEAN_STEP_DEVIATIONS: f64 = 0.125;
+/// The largest value whose moments fit in a secure sum. Anything larger is an outlier.
+const MAX_MAGNITUDE: f64 = 1e28;
+
+/// How a column's values are spread among one site's analysed people, missing dosages aside.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Spread {
+    pub(crate) people: usize,
+    pub(crate) mean: f64,
+    pub(crate) deviation: f64,
+    pub(crate) min: f64,
+    pub(crate) max: f64,
+    /// Whether some value lies strictly between the extremes.
+    pub(crate) has_three_values: bool,
+    /// The size of the rarest level, for a site covariate that has two or more levels.
+    rarest_level: Option<usize>,
+}
+
+impl Spread {
+    pub(crate) fn of(role: Role, values: &[f64], analysed: &[f64]) -> Self {
+        let present = || {
+            let pairs = values.iter().zip(analysed);
+            pairs.filter(|(value, is)| **is != 0.0 && !value.is_nan()).map(|(&value, _)| value)
+        };
+        let Some(first) = present().next() else { return Self::default() };
+        let (people, total, min, max) =
+            present().fold((0, 0.0, first, first), |(n, total, min, max), x| {
+                (
+                    n + 1,
+                    total + (x - first),
+                    if x < min { x } else { min },
+                    if x > max { x } else { max },
+                )
+            });
+        let mean = first + total / people as f64;
+        let deviation = (present().map(|x| (x - mean).powi(2)).sum::<f64>() / people as f64).sqrt();
+        let has_three_values = present().any(|x| min < x && x < max);
+        let has_levels = role == Role::SiteCategorical || role.is_local() && !has_three_values;
+        let mut levels = BTreeMap::<u64, usize>::new();
+        if has_levels && min < max {
+            present().for_each(|x| *levels.entry((x + 0.0).to_bits()).or_default() += 1);
+        }
+        let rarest_level = levels.into_values().min();
+        Self { people, mean, deviation, min, max, has_three_values, rarest_level }
+    }
+
+    /// Returns whether the values here show that the column is not binary. Two values that are
+    /// further apart than any usual coding do so too, such as zeros and one mistyped 1000.
+    pub(crate) fn is_quantitative(&self) -> bool {
+        self.has_three_values || self.max - self.min > 2.0
+    }
+
+    fn is_in_range(&self) -> bool {
+        self.min.abs().max(self.max.abs()) <= MAX_MAGNITUDE
+    }
+
+    /// Returns the rounded count, sum and sum of squares that this site contributes.
+    fn coarse_moments(&self) -> [f64; 3] {
+        if self.people < MIN_MOMENT_PEOPLE || !self.is_in_range() {
+            return [0.0; 3];
+        }
+        let on_grid = |x: f64| GRID_RATIO.powf(x.log(GRID_RATIO).round());
+        let (people, deviation) = (on_grid(self.people as f64), on_grid(self.deviation));
+        let step = MEAN_STEP_DEVIATIONS * deviation;
+        let mean = if step > 0.0 { (self.mean / step).round() * step } else { self.mean };
+        [people, people * mean, people * (mean * mean + deviation * deviation)]
+    }
+
+    /// Returns whether somebody here is an outlier among `people` with this mean and variance.
+    fn has_outlier(&self, people: f64, mean: f64, variance: f64, is_strict: bool) -> bool {
+        let by_share = MAX_VARIANCE_SHARE * people;
+        let limit = if is_strict { by_share.min(MAX_DEVIATIONS.powi(2)) } else { by_share };
+        let furthest = (self.max - mean).max(mean - self.min);
+        let is_within = self.is_in_range() && furthest.powi(2) <= limit * variance;
+        self.people > 0 && !is_within
+    }
+
+    /// Applies the check to a site covariate, which no other site shares.
+    fn has_local_outlier(&self, is_strict: bool) -> bool {
+        match self.rarest_level {
+            Some(people) => people < MIN_LEVEL_PEOPLE,
+            None => {
+                self.has_outlier(self.people as f64, self.mean, self.deviation.powi(2), is_strict)
+            }
+        }
+    }
+}
+
+/// Tests the `columns` of the job, in at most two rounds, and returns whether each has an outlier.
+pub(crate) async fn find_outliers(
+    job: &Job<'_>,
+    pairs: &Pairs,
+    columns: Vec<usize>,
+    sum: &mut impl SecureSum,
+) -> BTreeMap<usize, bool> {
+    let spread = |column: usize| &job.columns[column].summary.spread;
+    let pooled: Vec<usize> =
+        columns.iter().copied().filter(|&c| pairs.column(c).is_quantitative).collect();
+    let moments: Vec<f64> =
+        pooled.iter().flat_map(|&column| spread(column).coarse_moments()).collect();
+    let moments = if moments.is_empty() { moments } else { sum.sum_f64(moments).await };
+    let moments: BTreeMap<usize, &[f64; 3]> =
+        pooled.into_iter().zip(moments.as_chunks().0).collect();
+    let has_outlier = |&column: &usize| match moments.get(&column) {
+        Some(&&[people, total, squares]) => {
+            let mean = total / people;
+            spread(column).has_outlier(
+                people,
+                mean,
+                squares / people - mean * mean,
+                job.is_strict(),
+            )
+        }
+        None => {
+            job.columns[column].spec.role.is_local()
+                && spread(column).has_local_outlier(job.is_strict())
+        }
+    };
+    let sites = count_sites(columns.iter().map(has_outlier).collect(), sum).await;
+    columns.into_iter().zip(sites).map(|(column, sites)| (column, sites > 0)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_more_person_seldom_changes_the_moments_that_a_site_contributes() {
+        let values: Vec<f64> = (0..1100).map(|i| 170.0 + 10.0 * f64::from(i * i).sin()).collect();
+        let moments = |n| Spread::of(Role::Outcome, &values[..n], &vec![1.0; n]).coarse_moments();
+        assert!((1000..1100).filter(|&n| moments(n) != moments(n + 1)).count() <= 10);
+        assert_eq!(moments(MIN_MOMENT_PEOPLE - 1), [0.0; 3]);
+    }
+}

@@ -1,0 +1,187 @@
+//! The pair check: no two columns may differ at only one or two sites, unless those have agreed.
+//!
+//! For each new column and everything before it, a site contributes three bits, of which only the
+//! totals are opened:
+//!
+//! - whether the two *differ* here;
+//! - whether that *counts*, which it does not if pending withdrawals alone explain it, since three
+//!   withdrawals at three sites hide nothing;
+//! - whether the site *objects*, which it does unless it has consented to the difference.
+//!
+//! A pair passes if it counts at three sites or no site objects. Consent therefore never makes a
+//! pair fail, and a lost consent never makes one pass.
+
+use std::collections::BTreeSet;
+
+use cofit_core::{SecureSum, SiteSet};
+
+use super::digest::{ColumnDigest, Digests};
+use super::history::Known;
+use super::job::{Job, Target};
+use super::rounds::Counts;
+use crate::{Consortium, MIN_SITES};
+
+/// The totals of the pair round.
+pub(crate) struct Pairs {
+    totals: Counts,
+    /// Where each column's totals start. Its own [`ColumnTotals`] come first, and then its pairs.
+    starts: Vec<usize>,
+    groups: usize,
+    /// What the sites outside the job add for each entry of the history.
+    outside: Vec<PairTotals>,
+    /// For each column, the latest entry that has its definition.
+    same_definition: Vec<Option<usize>>,
+}
+
+/// At how many sites a pair differs, counts and is objected to.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PairTotals {
+    pub(crate) differs: usize,
+    pub(crate) counts: usize,
+    pub(crate) objects: usize,
+}
+
+impl PairTotals {
+    pub(crate) fn passes(self) -> bool {
+        self.objects == 0 || self.counts >= MIN_SITES
+    }
+
+    /// Returns whether the pair can pass only by consent.
+    pub(crate) fn needs_consent(self) -> bool {
+        self.differs > 0 && self.counts < MIN_SITES
+    }
+}
+
+/// The totals that the pair round opens about one column alone.
+pub(crate) struct ColumnTotals {
+    /// For each privacy group, at how many sites the column is not zero.
+    pub(crate) nonzero: Vec<usize>,
+    /// Whether the column has more than two values.
+    pub(crate) is_quantitative: bool,
+    /// An entry that has the same definition, and was admitted with the same values at every site.
+    pub(crate) duplicate_of: Option<usize>,
+}
+
+/// One new column at this site, ready to be compared.
+pub(crate) struct Comparer<'a> {
+    job: &'a Job<'a>,
+    digests: Digests,
+    consented: BTreeSet<ColumnDigest>,
+}
+
+impl<'a> Comparer<'a> {
+    pub(crate) fn new(job: &'a Job<'a>, column: usize) -> Self {
+        let digests = job.columns[column].summary.digests;
+        Self { job, digests, consented: job.view.consented_against(digests.used) }
+    }
+
+    /// Returns whether the pair differs, counts and is objected to at this site, by the consents
+    /// that are already in the history.
+    pub(crate) fn compare(&self, target: Target) -> [bool; 3] {
+        let single = |digests: Digests| self.bits(|| [digests.used].into_iter(), Some(digests));
+        match target {
+            Target::Zero => single(Digests::default()),
+            Target::Column(index) => single(self.job.columns[index].summary.digests),
+            Target::Entry(index) => {
+                let known = &self.job.view.entries[index];
+                self.bits(|| known.versions(), known.original)
+            }
+        }
+    }
+
+    fn bits<I: Iterator<Item = ColumnDigest>>(
+        &self,
+        versions: impl Fn() -> I,
+        original: Option<Digests>,
+    ) -> [bool; 3] {
+        let Digests { used, baseline } = self.digests;
+        let differs = versions().all(|version| version != used);
+        // A site that has no digest of the earlier column objects and does not count.
+        let differs_anyway = versions().next().is_some()
+            && versions().chain(original.map(|d| d.baseline)).all(|version| version != baseline);
+        let is_consented = versions().any(|version| self.consented.contains(&version));
+        [differs, differs && differs_anyway, differs && !is_consented]
+    }
+}
+
+impl Pairs {
+    /// Compares every column of the job with everything before it, in one round.
+    pub(crate) async fn sum(job: &Job<'_>, sum: &mut impl SecureSum) -> Self {
+        let Consortium { groups, me, .. } = *job.consortium;
+        let entries = &job.view.entries;
+        let mut mine = Counts::new(sum.site_count());
+        let (mut starts, mut same_definition) = (vec![0], Vec::new());
+        for (index, column) in job.columns.iter().enumerate() {
+            let used = column.summary.digests.used;
+            let same =
+                entries.iter().rposition(|e| job.has_definition(index, &e.entry.spec, e.scan()));
+            let original = same.and_then(|entry| entries[entry].original);
+            same_definition.push(same);
+            mine.push(original.is_none_or(|digests| digests.used != used).into());
+            mine.push(
+                (column.summary.spread.is_quantitative() && !column.spec.role.is_local()).into(),
+            );
+            groups
+                .iter()
+                .for_each(|g| mine.push((g.contains(me) && used != ColumnDigest::ZERO).into()));
+
+            let comparer = Comparer::new(job, index);
+            let has_consent = job.scan_of(index).is_some_and(|scan| scan.has_consent());
+            for target in job.targets(index) {
+                let [differs, counts, objects] = comparer.compare(target);
+                [differs, counts, objects && !has_consent]
+                    .into_iter()
+                    .for_each(|bit| mine.push(bit.into()));
+            }
+            starts.push(starts[index] + 2 + groups.len() + 3 * (1 + entries.len() + index));
+        }
+        let absent = job.consortium.absent_sites();
+        let outside = entries.iter().map(|known| outside_totals(known, &absent)).collect();
+        Self { totals: mine.sum(sum).await, starts, groups: groups.len(), outside, same_definition }
+    }
+
+    /// Returns the totals of a pair, including what the sites outside the job add.
+    pub(crate) fn pair(&self, column: usize, target: Target) -> PairTotals {
+        let (position, outside) = match target {
+            Target::Zero => (0, PairTotals::default()),
+            Target::Entry(index) => (1 + index, self.outside[index]),
+            Target::Column(index) => (1 + self.outside.len() + index, PairTotals::default()),
+        };
+        let total =
+            |field| self.totals.get(self.starts[column] + 2 + self.groups + 3 * position + field);
+        PairTotals {
+            differs: total(0) + outside.differs,
+            counts: total(1) + outside.counts,
+            objects: total(2) + outside.objects,
+        }
+    }
+
+    pub(crate) fn column(&self, column: usize) -> ColumnTotals {
+        let total = |field| self.totals.get(self.starts[column] + field);
+        ColumnTotals {
+            duplicate_of: self.same_definition[column].filter(|_| total(0) == 0),
+            is_quantitative: total(1) > 0,
+            nonzero: (0..self.groups).map(|group| total(2 + group)).collect(),
+        }
+    }
+
+    /// Returns whether a site outside the job may differ from `target`.
+    pub(crate) fn involves_absent_site(&self, target: Target) -> bool {
+        matches!(target, Target::Entry(index) if self.outside[index].objects > 0)
+    }
+}
+
+/// Returns what the `absent` sites add to a pair with an entry. A new column is zero there, so each
+/// differs if the entry was not zero there.
+///
+/// Only each group's number of such sites is known. If the groups have changed since, the fewest
+/// possible are counted and the most possible object. A site that has left adds nothing.
+fn outside_totals(known: &Known, absent: &SiteSet) -> PairTotals {
+    let mut totals = PairTotals::default();
+    for (group, &nonzero) in known.body.groups.iter().zip(&known.entry.nonzero) {
+        let absent = absent.intersection(group).count();
+        totals.counts += nonzero.saturating_sub(group.len() - absent);
+        totals.objects += nonzero.min(absent);
+    }
+    PairTotals { differs: totals.objects, ..totals }
+}

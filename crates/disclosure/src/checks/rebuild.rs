@@ -1,0 +1,142 @@
+//! The rebuild job, by which consenting sites accept their corrections and withdrawals.
+
+use std::collections::BTreeSet;
+
+use cofit_core::{Digest, SecureSum, SiteSet};
+
+use super::column::{ColumnSource, ScanDefinition};
+use super::digest::ColumnDigest;
+use super::distance::update_span;
+use super::evaluate::Evaluator;
+use super::history::{
+    Body, Entry, Event, History, HistoryError, Known, Part, Record, Standing, View, agree,
+};
+use super::rounds::{count_sites, gather};
+use crate::Consortium;
+
+/// The result of a rebuild.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rebuilt {
+    /// The record, which this site has stored.
+    pub record: Record,
+    /// The sites whose data had changed, and which consented.
+    pub accepted: SiteSet,
+    /// The sites whose data have changed, but which did not consent.
+    pub without_consent: SiteSet,
+    /// The names of the columns that changed at this site. They are for its own operator only.
+    pub changed_here: Vec<String>,
+}
+
+/// Recomputes every column of the history from the sites' present files.
+///
+/// A site that gives its `consent` keeps both the original and the recomputed digests, and from then
+/// on counts either as unchanged. Under the strict policy it also replaces the stored values, which
+/// erases those of people who have withdrawn.
+///
+/// Each `request` is applied once, so a replay returns the first result. `carry_over` lists scans
+/// that ran before there was a history. They are entered unchecked, as today's files give them.
+///
+/// # Errors
+///
+/// Fails at this site alone if it cannot use its history. The job must then be abandoned.
+pub async fn rebuild(
+    consortium: &Consortium<'_>,
+    history: &mut History,
+    source: &impl ColumnSource,
+    request: Digest,
+    consent: bool,
+    carry_over: &[ScanDefinition],
+    sum: &mut impl SecureSum,
+) -> Result<Rebuilt, HistoryError> {
+    agree(history, sum).await?;
+    if let Some(id) = history.rebuild_record(request) {
+        return Ok(Rebuilt::of(history.read(&id.to_string())?, Vec::new()));
+    }
+    let view = View::of(history);
+    let evaluator = Evaluator::new(consortium, history, &view, source)?;
+    let entries: Vec<&Known> = view.entries.iter().collect();
+    let recomputed = evaluator.recompute(&entries, true);
+    let changed =
+        entries.iter().zip(&recomputed).filter(|(known, digest)| known.current != **digest);
+    let changed_here: BTreeSet<String> =
+        changed.map(|(known, _)| known.entry.spec.name.clone()).collect();
+    let has_changed =
+        !changed_here.is_empty() || view.needs_rebuild || evaluator.has_pending_withdrawals();
+
+    let answers = gather(has_changed.then_some(consent), sum).await?;
+    let sites_with = |wanted| {
+        let sites = consortium.sites.iter().zip(&answers);
+        sites.filter(|(_, answer)| **answer == Some(wanted)).map(|(site, _)| site.clone()).collect()
+    };
+    let (accepted, without_consent) = (sites_with(true), sites_with(false));
+    let entered: BTreeSet<_> =
+        history.bodies().flat_map(|b| &b.scans).map(|s| (&s.id, &s.sites)).collect();
+    let absent = consortium.absent_sites();
+    let (present, postponed): (Vec<_>, Vec<_>) = carry_over
+        .iter()
+        .filter(|scan| !entered.contains(&(&scan.id, &scan.sites)))
+        .partition(|scan| scan.sites.is_disjoint(&absent));
+    let event =
+        Event::Rebuild { request, accepted, without_consent, carried_over: postponed.is_empty() };
+    let mut body = Body::new(consortium, history.next_number(), event);
+    let mut part = enter_scans(consortium, &evaluator, &present, &mut body, sum).await?;
+    if has_changed && consent {
+        let mut recomputed = recomputed.into_iter();
+        let by_record = entries.chunk_by(|a, b| a.record == b.record);
+        part.recomputed =
+            by_record.map(|r| (r[0].record, recomputed.by_ref().take(r.len()).collect())).collect();
+    }
+    if has_changed && consent || view.withdrawals.is_none() && !view.needs_rebuild {
+        part.withdrawals = Some(evaluator.withdrawals());
+    }
+    let parts = gather(history.seal(&part, &body, 0), sum).await?;
+    let record = history.commit(body, parts)?;
+
+    let view = View::of(history);
+    let evaluator = Evaluator::new(consortium, history, &view, source)?;
+    if let Some(values) = &evaluator.values {
+        update_span(&view, &[], &evaluator, values)?;
+    }
+    Ok(Rebuilt::of(record, changed_here.into_iter().collect()))
+}
+
+impl Rebuilt {
+    fn of(record: Record, changed_here: Vec<String>) -> Self {
+        let (accepted, without_consent) = match record.body.event.clone() {
+            Event::Rebuild { accepted, without_consent, .. } => (accepted, without_consent),
+            Event::Admission | Event::Freeze(_) => Default::default(),
+        };
+        Self { record, accepted, without_consent, changed_here }
+    }
+}
+
+/// Adds the columns of `scans` to `body` without checking them, and returns this site's part.
+async fn enter_scans(
+    consortium: &Consortium<'_>,
+    evaluator: &Evaluator<'_>,
+    scans: &[&ScanDefinition],
+    body: &mut Body,
+    sum: &mut impl SecureSum,
+) -> Result<Part, HistoryError> {
+    let mut part = Part::default();
+    for (index, scan) in evaluator.scans(scans, sum).await?.into_iter().enumerate() {
+        body.scans.push(scans[index].clone());
+        for (position, spec) in scan.specs.into_iter().enumerate() {
+            part.digests.push(scan.summaries.as_ref().map(|summaries| summaries[position].digests));
+            let standing = Standing::exempt(&spec);
+            body.entries.push(Entry { scan: Some(index), spec, nonzero: Vec::new(), standing });
+        }
+    }
+    let mut flags = Vec::new();
+    for digests in &part.digests {
+        let is_nonzero = digests.is_some_and(|digests| digests.used != ColumnDigest::ZERO);
+        flags.extend(
+            consortium.groups.iter().map(|group| is_nonzero && group.contains(consortium.me)),
+        );
+    }
+    let totals = count_sites(flags, sum).await;
+    for (entry, nonzero) in body.entries.iter_mut().zip(totals.chunks(consortium.groups.len())) {
+        entry.nonzero = nonzero.to_vec();
+    }
+    Ok(part)
+}

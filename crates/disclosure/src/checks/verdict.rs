@@ -1,0 +1,213 @@
+//! What the checks decide about a scan, and how a hold is explained to the analyst.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use cofit_core::{Digest, SiteName, SiteSet, VariantIndex};
+use serde::{Deserialize, Serialize};
+
+use super::column::Role;
+use crate::{MIN_SITES, VariantEligibility};
+
+/// Each site's keyed digest of a scan's columns, which ties a verdict to the data that it judged.
+pub type Fingerprints = BTreeMap<SiteName, Digest>;
+
+/// The result of checking one scan, which is the same at every site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// Whether the scan may run.
+    pub verdict: Verdict,
+    /// The data on which the verdict was reached.
+    pub fingerprints: Fingerprints,
+}
+
+/// Whether a scan may run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The scan may run on the variants that its voters allow. A dry run would have been admitted.
+    Admitted(Voters),
+    /// The scan waits for an approval, a site's consent or a rebuild.
+    Held(Hold),
+    /// The verdict depends on an earlier scan of the job that was not admitted, so the scan must be
+    /// checked in another job. A job's first scan is never deferred.
+    Deferred,
+    /// A site could not compute the scan's columns, for the reason given.
+    Failed(String),
+}
+
+/// For each column that needed votes in the distance check, the sites at which it is far from all
+/// earlier columns. The default allows every variant.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Voters(pub(crate) Vec<SiteSet>);
+
+impl Voters {
+    /// Returns whether three of each column's voters hold `variant` in their files. Otherwise the
+    /// people who hide the column's difference from earlier ones add nothing to that variant's sums.
+    pub fn allow(
+        &self,
+        census: &VariantEligibility,
+        freeze_sites: &SiteSet,
+        variant: VariantIndex,
+    ) -> bool {
+        self.0.iter().all(|voters| census.holders_among(variant, freeze_sites, voters) >= MIN_SITES)
+    }
+
+    /// Adds the requirements of `other`, and drops those that a smaller set implies.
+    pub(crate) fn include(&mut self, other: &Self) {
+        for voters in &other.0 {
+            if !self.0.iter().any(|kept| kept.is_subset(voters)) {
+                self.0.retain(|kept| !voters.is_subset(kept));
+                self.0.push(voters.clone());
+            }
+        }
+    }
+}
+
+/// Why a scan is held. It is displayed as a reason for the analyst, which has no counts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The first check that the scan failed.
+    pub cause: Cause,
+    /// Whether the scan had an approval, which lapsed because a site's data have changed since.
+    pub approval_lapsed: bool,
+}
+
+/// The check that a held scan failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Fewer than three sites analyse five people each.
+    TooFewPeople,
+    /// A column differs from another at only one or two sites.
+    Pair {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+        /// The column from which it differs.
+        earlier: Earlier,
+    },
+    /// A column is too close to a linear combination of earlier ones.
+    Distance {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+    },
+    /// One person, or a few, carry too much of a column.
+    Outlier {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+    },
+    /// The scan is approved, but singles out sites that have not consented.
+    Consent {
+        /// The sites of the job that must consent.
+        sites: SiteSet,
+        /// The sites outside the job that may have to. They can answer only in a job on all sites.
+        absent: SiteSet,
+    },
+}
+
+/// The other column of a pair that failed the pair check.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Earlier {
+    /// The column of zeros.
+    Zero,
+    /// The column that is one for every person.
+    Everyone,
+    /// A column of an admitted scan.
+    Scan {
+        /// That scan's id.
+        scan: String,
+        /// That column's name.
+        column: String,
+    },
+    /// The column of this name in the held scan itself.
+    SameScan(String),
+}
+
+const APPROVE: &str = "an approver can let the scan run as it is";
+const REBUILD: &str = "If a site has corrected its files or somebody has withdrawn, an approver can \
+                       accept the change with `cofit history rebuild`.";
+const UNSHARE: &str = "If only a few sites have this covariate, drop it or give it as a site \
+                       covariate (--site-covar, --site-cat-covar).";
+
+impl fmt::Display for Hold {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.approval_lapsed {
+            f.write_str("the approval has lapsed, because a site's data changed after the hold; ")?;
+        }
+        match &self.cause {
+            Cause::TooFewPeople => write!(
+                f,
+                "held by the size check: who is analysed is too few people, or people at too few \
+                 sites. Check the filters and which sites have the columns (`cofit traits`), or \
+                 {APPROVE}"
+            ),
+            Cause::Pair { column, role, earlier } => {
+                write!(f, "held by the pair check: {} ", describe(column, *role))?;
+                match earlier {
+                    Earlier::Zero => write!(f, "is zero or absent at nearly every site"),
+                    Earlier::Everyone => write!(f, "is the same as everyone at nearly every site"),
+                    Earlier::Scan { scan, column } => write!(
+                        f,
+                        "is the same as in scan {scan} ({column}) at nearly every site, but not all"
+                    ),
+                    Earlier::SameScan(other) => {
+                        write!(f, "is the same as this scan's {other} at nearly every site")
+                    }
+                }?;
+                write!(f, ", so the results could expose a site or a person. ")?;
+                if matches!(earlier, Earlier::Everyone | Earlier::Scan { .. }) {
+                    write!(f, "{REBUILD} ")?;
+                }
+                if *role == Role::Covariate {
+                    write!(f, "{UNSHARE} ")?;
+                }
+                write!(f, "Otherwise {APPROVE}, and the sites that differ must then consent")
+            }
+            Cause::Distance { column, role } => write!(
+                f,
+                "held by the distance check: {} is carried by too few people, or differs in too few \
+                 from a combination of columns already scanned, so the results could expose them. {} \
+                 Otherwise {APPROVE}",
+                describe(column, *role),
+                if *role == Role::Covariate { UNSHARE } else { REBUILD },
+            ),
+            Cause::Outlier { column, role } => write!(
+                f,
+                "held by the outlier check: {} has {}, so the results could expose the genotypes \
+                 of those people. {}, or {APPROVE}",
+                describe(column, *role),
+                if role.is_local() {
+                    "an extreme value or a very rare level"
+                } else {
+                    "an extreme value"
+                },
+                if *role == Role::SiteCategorical {
+                    "Ask the sites to merge levels of under five people"
+                } else {
+                    "Use log() or rint() of it, ask the sites to look for mistyped values"
+                },
+            ),
+            Cause::Consent { sites, absent } => {
+                let all: SiteSet = sites.union(absent).cloned().collect();
+                write!(
+                    f,
+                    "approved, but held by the pair check until the sites that it singles out \
+                     consent: {all}"
+                )
+            }
+        }
+    }
+}
+
+fn describe(column: &str, role: Role) -> String {
+    match role {
+        Role::Analysed => column.into(),
+        Role::Outcome => format!("the trait {column}"),
+        Role::Covariate => format!("the covariate {column}"),
+        Role::SiteCovariate | Role::SiteCategorical => format!("the site covariate {column}"),
+    }
+}
