@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use cofit_protocol::analyst::{Reply, Request, RequestError, Response};
-use cofit_protocol::{Charter, Coordinator};
+use cofit_protocol::{CharterChain, Coordinator};
 use cofit_transport::{HandshakeError, Link, handshake};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,7 +21,7 @@ const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl CoordinatorApi for Analyst {
-    fn charter(&self) -> &Charter {
+    fn charter(&self) -> &CharterChain {
         &self.charter
     }
 
@@ -101,7 +101,7 @@ impl Analyst {
                 ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
                 _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
             })?;
-        handshake(&mut link, Some(self.charter.digest())).await.map_err(|error| match error {
+        handshake(&mut link, Some(self.charter.root())).await.map_err(|error| match error {
             HandshakeError::Version(_) | HandshakeError::Charter { .. } => {
                 Error::Rejected(describe(&error))
             }

@@ -30,7 +30,7 @@ use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    Charter, FreezeRequest, ScanId, ScanRequest, Signed, VerificationError, keys,
+    CharterChain, FreezeRequest, ScanId, ScanRequest, Signed, VerificationError, keys,
 };
 use cofit_transport::{Dial, Link};
 
@@ -50,7 +50,7 @@ const MAX_LIST_PART_BYTES: usize = 16 << 20;
 /// taken effect.
 pub struct Analyst {
     /// The consortium's charter, which gives the coordinators' addresses and the sites' keys.
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     /// How long a request is retried while no coordinator can answer. The default is one minute.
     pub retry_timeout: Duration,
     identity: Identity,
@@ -115,7 +115,7 @@ pub fn fresh_nonce() -> [u8; 16] {
 
 impl Analyst {
     /// Creates a client that signs requests with `identity` and opens links with `dialer`.
-    pub fn new(charter: Arc<Charter>, identity: Identity, dialer: Arc<dyn Dial>) -> Self {
+    pub fn new(charter: Arc<CharterChain>, identity: Identity, dialer: Arc<dyn Dial>) -> Self {
         Self {
             charter,
             identity,

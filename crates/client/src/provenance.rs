@@ -1,13 +1,13 @@
 //! Describes how a scan was run, for the header of its exported results.
 
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::Snapshot;
 use cofit_report::Provenance;
 
 /// Returns the provenance fields that come from the charter and the scan's request and status.
-pub(crate) fn provenance(charter: &Charter, snapshot: &Snapshot) -> Provenance {
+pub(crate) fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provenance {
     let request = &snapshot.request.body;
-    let analyst = snapshot.request.analyst(charter).unwrap_or("(revoked)").to_owned();
+    let analyst = snapshot.request.past_analyst(charter).unwrap_or("(revoked)").to_owned();
     let fields = [
         ("consortium", charter.name.clone()),
         ("analyst", analyst),

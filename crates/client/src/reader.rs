@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
-use cofit_protocol::{Batch, Certified, Charter, Freeze, FreezeOutline, Plan, ScanId, keys};
+use cofit_protocol::{Batch, Certified, CharterChain, Freeze, FreezeOutline, Plan, ScanId, keys};
 use cofit_report::{Results, SiteSetId};
 use rayon::prelude::*;
 
@@ -20,7 +20,7 @@ use crate::{Error, ask, untrusted};
 /// A way to send requests to a coordinator, either over a link or within the same process.
 pub trait CoordinatorApi {
     /// Returns the charter against which signatures are verified.
-    fn charter(&self) -> &Charter;
+    fn charter(&self) -> &CharterChain;
     /// Sends a request and returns the reply, which has not been verified.
     ///
     /// # Errors
@@ -199,8 +199,8 @@ impl ScanReader {
         let last = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
         let charter = source.charter();
         let check = |(_, bytes): &(u64, _)| {
-            let batch =
-                Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?.verify(charter)?;
+            let batch = Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?
+                .verify_published(charter)?;
             let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
             let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
@@ -253,7 +253,6 @@ impl ScanReader {
             if plan.scan != self.snapshot.request.digest() || !request.may_run_on(&plan.sites) {
                 return Err(untrusted("a plan belongs to another scan"));
             }
-            source.charter().check_site_set(&plan.sites).map_err(untrusted)?;
             if let Some(cohort) = plan.cohort {
                 let fields = &mut results.provenance.fields;
                 if self.plans.is_empty() {

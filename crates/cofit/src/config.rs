@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
 use cofit_genotypes::Shard;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::{Charter, parse_toml};
+use cofit_protocol::{CharterChain, parse_toml};
 use cofit_site::StoreImporter;
 use cofit_transport::TlsDialer;
 use serde::de::DeserializeOwned;
@@ -218,7 +218,7 @@ impl<T> Loaded<T> {
     /// # Errors
     ///
     /// Fails if the file cannot be read or is not a valid charter.
-    pub fn charter(&self, charter: &Path) -> Result<Arc<Charter>> {
+    pub fn charter(&self, charter: &Path) -> Result<Arc<CharterChain>> {
         Ok(Arc::new(read_charter(&self.path(charter))?))
     }
 
@@ -319,7 +319,7 @@ impl AnalystProfile {
 }
 
 /// Reads the charter at `path` and checks that it is valid.
-pub(crate) fn read_charter(path: &Path) -> anyhow::Result<Charter> {
-    let read = || anyhow::Ok(Charter::from_toml(&std::fs::read_to_string(path)?)?);
+pub(crate) fn read_charter(path: &Path) -> anyhow::Result<CharterChain> {
+    let read = || anyhow::Ok(CharterChain::from_toml(&std::fs::read_to_string(path)?)?);
     read().map_err(|error| anyhow::anyhow!("cannot read the charter {}: {error}", path.display()))
 }

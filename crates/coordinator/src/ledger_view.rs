@@ -11,7 +11,7 @@ use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
-use cofit_protocol::{Charter, ScanId, ScanRequest, Signed};
+use cofit_protocol::{Charter, CharterChain, ScanId, ScanRequest, Signed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -120,7 +120,7 @@ pub(crate) struct LedgerView {
     /// The watermark up to which rows are served. Enough sites would detect the loss of these
     /// entries.
     pub witnessed: watch::Sender<u64>,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
@@ -128,7 +128,7 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
-    pub(crate) fn new(ledger: Arc<dyn Ledger>, charter: Arc<Charter>) -> Self {
+    pub(crate) fn new(ledger: Arc<dyn Ledger>, charter: Arc<CharterChain>) -> Self {
         Self {
             ledger,
             charter,

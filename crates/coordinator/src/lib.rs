@@ -15,13 +15,13 @@
 //! use cofit_coordinator::{Coordinator, NotInCharter};
 //! use cofit_ledger::MemoryLedger;
 //! use cofit_masking::Identity;
-//! use cofit_protocol::Charter;
+//! use cofit_protocol::CharterChain;
 //! use cofit_transport::Link;
 //! use tokio::sync::mpsc;
 //!
 //! /// Serves the authenticated links that a listener has accepted.
 //! async fn serve(
-//!     charter: Arc<Charter>,
+//!     charter: Arc<CharterChain>,
 //!     identity: Identity,
 //!     links: mpsc::Receiver<Link>,
 //! ) -> Result<(), NotInCharter> {
@@ -48,7 +48,7 @@ use std::sync::{Arc, OnceLock};
 use cofit_core::SiteSet;
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::{Request, Response};
 use cofit_transport::{HandshakeError, Link, MemoryBudget, handshake};
 use tokio::sync::mpsc;
@@ -70,7 +70,7 @@ type WebLoginFn = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
 /// One coordinator of a consortium. [`Coordinator::run`] serves its sites and analysts.
 pub struct Coordinator {
     name: String,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     identity: Identity,
     view: LedgerView,
     witnesses: WitnessTracker,
@@ -105,7 +105,7 @@ impl Coordinator {
     ///
     /// Fails if the charter has no coordinator with the key of `identity`.
     pub fn new(
-        charter: Arc<Charter>,
+        charter: Arc<CharterChain>,
         identity: Identity,
         ledger: Arc<dyn Ledger>,
     ) -> Result<Arc<Self>, NotInCharter> {
@@ -195,7 +195,7 @@ impl Coordinator {
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
         let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
-        match handshake(&mut link, Some(self.charter.digest())).await {
+        match handshake(&mut link, Some(self.charter.root())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
             Err(HandshakeError::Unpinned) => {

@@ -22,7 +22,7 @@
 //!     if let Some(custodian) = &charter.custodian
 //!         && open_verified(path, &custodian.model).is_none()
 //!     {
-//!         fetch(dialer, custodian, charter.digest(), path).await?;
+//!         fetch(dialer, custodian, charter.root(), path).await?;
 //!     }
 //!     Ok(())
 //! }

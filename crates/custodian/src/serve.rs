@@ -9,7 +9,7 @@ use std::time::Duration;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use cofit_transport::{Link, MemoryBudget, handshake};
 use serde_bytes::Bytes;
 use tokio::sync::mpsc;
@@ -28,7 +28,7 @@ const MAX_BYTES_PER_SITE: usize = 1 << 30;
 /// The settings of a custodian, which [`CustodianNode::run`] starts.
 pub struct CustodianNode {
     /// The consortium's charter, which names the custodian's key and pins the model's digest.
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     /// The custodian's key, with which it signs the model.
     pub identity: Identity,
     /// The file of phased reference haplotypes.
@@ -121,11 +121,11 @@ impl CustodianNode {
 /// Sends one site the release, and then each chunk that it requests, until the link fails.
 async fn serve(
     mut link: Link,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     model: Arc<Model>,
 ) -> Result<Infallible, Error> {
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
-    handshake(&mut link, Some(charter.digest())).await?;
+    handshake(&mut link, Some(charter.root())).await?;
     link.sender.send(model.release());
     loop {
         let chunk = link.receiver.recv::<u32>().await? as usize;

@@ -7,7 +7,7 @@ use cofit_custodian::{CustodianNode, Error, fetch, model_path, open_verified};
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
-use cofit_protocol::{Charter, Member};
+use cofit_protocol::{Charter, CharterChain, Member};
 use cofit_transport::{Link, Listener, TlsDialer, handshake};
 use serde_bytes::Bytes;
 use tempfile::TempDir;
@@ -23,7 +23,7 @@ fn identity(who: u8) -> Identity {
 
 struct Fixture {
     folder: TempDir,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
 }
 
 impl Fixture {
@@ -51,7 +51,7 @@ impl Fixture {
             (build.run().unwrap().digest.to_string(), Listener::bind("127.0.0.1:0").await.unwrap());
         let (address, key) =
             (listener.address().unwrap().to_string(), identity(CUSTODIAN).public());
-        let charter = Arc::new(Charter {
+        let charter = Arc::new(CharterChain::from(Charter {
             name: "test".into(),
             registered: Vec::new(),
             approvers: Vec::new(),
@@ -66,7 +66,7 @@ impl Fixture {
                 key,
                 model,
             }),
-        });
+        }));
         (Self { folder, charter }, listener.serve(identity(CUSTODIAN), Arc::new(|_| true)))
     }
 
@@ -89,7 +89,7 @@ impl Fixture {
 
     async fn fetch(&self, who: u8) -> Result<(), Error> {
         let custodian = self.charter.custodian.as_ref().unwrap();
-        fetch(&TlsDialer::new(identity(who)), custodian, self.charter.digest(), &self.path("copy"))
+        fetch(&TlsDialer::new(identity(who)), custodian, self.charter.root(), &self.path("copy"))
             .await
     }
 
@@ -135,7 +135,7 @@ async fn a_failed_fetch_keeps_only_its_verified_chunks() {
     // Serves what is asked for, with the wrong bytes for one chunk, and returns the requests.
     let mut serve = async |forged: u32| {
         let (mut link, mut asked) = (links.recv().await.unwrap(), Vec::new());
-        handshake(&mut link, Some(fixture.charter.digest())).await.unwrap();
+        handshake(&mut link, Some(fixture.charter.root())).await.unwrap();
         link.sender.send(model.release());
         while let Ok(chunk) = link.receiver.recv::<u32>().await {
             asked.push(chunk);

@@ -239,8 +239,30 @@ impl<'de> Deserialize<'de> for PublicKey {
 }
 
 /// An Ed25519 signature on a [`Digest`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature(#[serde(with = "serde_bytes")] [u8; 64]);
+///
+/// It is written as 128 hexadecimal digits in text.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Signature([u8; 64]);
+
+impl Serialize for Signature {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => to.serialize_str(&hex::encode(self.0)),
+            false => to.serialize_bytes(&self.0),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Signature {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if !from.is_human_readable() {
+            return serde_bytes::deserialize(from).map(Self);
+        }
+        let mut bytes = [0; 64];
+        hex::decode_to_slice(String::deserialize(from)?, &mut bytes).map_err(de::Error::custom)?;
+        Ok(Self(bytes))
+    }
+}
 
 impl Signature {
     /// Wraps the signature's bytes without checking them.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// The configuration that every member shares: who takes part, and on what terms.
 ///
-/// Nodes compare its digest when they connect, so all of them must have the same charter.
+/// This is one edition. A [`CharterChain`](crate::CharterChain) also holds those before it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
@@ -139,11 +139,15 @@ impl Charter {
     ///
     /// Fails if the text cannot be parsed, or if [`Charter::check`] fails.
     pub fn from_toml(text: &str) -> Result<Self, CharterError> {
-        let converted = crate::charter_policy::add_if_missing(text);
-        let charter: Self =
-            parse_toml(converted.as_deref().unwrap_or(text)).map_err(CharterError::Syntax)?;
+        let charter = Self::parse(text)?;
         charter.check()?;
         Ok(charter)
+    }
+
+    /// Parses one edition without checking it, since it may predate today's rules.
+    pub(crate) fn parse(text: &str) -> Result<Self, CharterError> {
+        let converted = crate::charter_policy::add_if_missing(text);
+        parse_toml(converted.as_deref().unwrap_or(text)).map_err(CharterError::Syntax)
     }
 
     /// Returns the text of the charter's file.
@@ -206,11 +210,6 @@ impl Charter {
             .map_err(|e| e.to_string())
     }
 
-    /// Returns the hash of the whole charter, which nodes compare when they connect.
-    pub fn digest(&self) -> Digest {
-        Digest::of("cofit charter", self)
-    }
-
     /// Returns a hash of what a freeze depends on: the name, the groups and the thresholds.
     ///
     /// Keys and analysts are left out, so that they can change without a new freeze.
@@ -258,7 +257,7 @@ impl Charter {
         self.holders().find(|(.., held)| held == key).map(|(role, name, _)| (role, name.as_str()))
     }
 
-    fn holders(&self) -> impl Iterator<Item = (&'static str, &String, PublicKey)> {
+    pub(crate) fn holders(&self) -> impl Iterator<Item = (&'static str, &String, PublicKey)> {
         let sites = self.sites.iter().map(|m| ("site", &m.name, m.key));
         let analysts = self.analysts.iter().map(|m| ("analyst", &m.name, m.key));
         let coordinators = self.coordinators.iter().map(|c| ("coordinator", &c.name, c.key));

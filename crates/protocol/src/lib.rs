@@ -30,6 +30,7 @@
 //! ```
 
 pub mod analyst;
+mod chain;
 mod charter;
 mod charter_policy;
 pub mod format1;
@@ -40,6 +41,7 @@ mod request;
 mod signed;
 pub mod site;
 
+pub use chain::{CharterChain, Edition, Endorsement};
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};

@@ -7,7 +7,7 @@ use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Digest, Family, SiteSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admitted, Certified, Charter, Freeze, Plan, Verdict, VerificationError, format1};
+use crate::{Admitted, Certified, CharterChain, Freeze, Plan, Verdict, VerificationError, format1};
 
 /// What a reader needs of a [`Freeze`].
 pub struct FreezeOutline {
@@ -97,9 +97,9 @@ impl Certified<Plan> {
     ///
     /// # Errors
     ///
-    /// Fails as [`Certified::verify`] does.
-    pub fn verify_outline(&self, charter: &Charter) -> Result<PlanOutline, VerificationError> {
-        self.verify_as(charter, read_plan, |outline| &outline.sites)
+    /// Fails as [`Certified::verify_published`] does.
+    pub fn verify_outline(&self, charter: &CharterChain) -> Result<PlanOutline, VerificationError> {
+        self.verify_as(&charter.all(), read_plan, |outline| &outline.sites)
     }
 }
 
@@ -108,8 +108,11 @@ impl Certified<Freeze> {
     ///
     /// # Errors
     ///
-    /// Fails as [`Certified::verify`] does.
-    pub fn verify_outline(&self, charter: &Charter) -> Result<FreezeOutline, VerificationError> {
-        self.verify_as(charter, read_freeze, |outline| &outline.sites)
+    /// Fails as [`Certified::verify_published`] does.
+    pub fn verify_outline(
+        &self,
+        charter: &CharterChain,
+    ) -> Result<FreezeOutline, VerificationError> {
+        self.verify_as(&charter.all(), read_freeze, |outline| &outline.sites)
     }
 }

@@ -1,5 +1,6 @@
 //! Signs and verifies requests, which one member signs, and records, which all of their sites sign.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use cofit_core::defence::Defence;
@@ -9,7 +10,7 @@ use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::Charter;
+use crate::{Charter, CharterChain};
 
 /// A value that can be signed.
 pub trait Signable: Stored {
@@ -53,8 +54,8 @@ pub enum VerificationError {
         /// The signature's position in the record's list of signatures.
         site_index: usize,
     },
-    /// The sites that signed are not the sites that the record names.
-    #[error("a record does not have one signature for each of its sites")]
+    /// The sites that signed are not the sites that the record names, or are not whole groups.
+    #[error("a record does not have one signature for each site of whole privacy groups")]
     SiteSet,
     /// The request does not carry a valid signature of one of the charter's analysts.
     #[error("a request is not signed by an analyst of the charter")]
@@ -127,6 +128,19 @@ impl<T: Signable> Signed<T> {
             .ok_or(VerificationError::Analyst)
     }
 
+    /// Does what [`Signed::analyst`] does, but also accepts an analyst who was later revoked.
+    ///
+    /// # Errors
+    ///
+    /// Fails unless the signature is valid for an analyst of some edition of the charter.
+    pub fn past_analyst<'a>(
+        &self,
+        charter: &'a CharterChain,
+    ) -> Result<&'a str, VerificationError> {
+        let analyst = charter.past_analyst(&self.signer).filter(|_| self.is_authentic());
+        analyst.ok_or(VerificationError::Analyst)
+    }
+
     /// Returns whether the signature is valid for a current or former key of one of the charter's
     /// coordinators.
     pub fn is_from_coordinator(&self, charter: &Charter) -> bool {
@@ -186,19 +200,32 @@ impl<T: JobRecord> Certified<T> {
     /// Fails if a signature is invalid, the record cannot be decoded, or the signers are not
     /// exactly the record's sites.
     pub fn verify(&self, charter: &Charter) -> Result<T, VerificationError> {
-        self.verify_as(charter, T::from_format, T::sites)
+        self.verify_as(&[charter], T::from_format, T::sites)
     }
 
-    /// Does what [`Certified::verify`] does, but decodes the record with `read`.
+    /// Does what [`Certified::verify`] does, but against the charter of the record's time: one
+    /// edition must list all the keys that signed, for sites that are whole privacy groups in it.
+    ///
+    /// Readers use this, so that results outlive members and keys. Sites do not, so that a revoked
+    /// key starts no job.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Certified::verify`] does.
+    pub fn verify_published(&self, charter: &CharterChain) -> Result<T, VerificationError> {
+        self.verify_as(&charter.all(), T::from_format, T::sites)
+    }
+
+    /// Checks the signatures against any one of `editions`, and decodes the record with `read`.
     pub(crate) fn verify_as<R>(
         &self,
-        charter: &Charter,
+        editions: &[&Charter],
         read: fn(u8, &[u8]) -> Result<R, FormatError>,
         sites: fn(&R) -> &SiteSet,
     ) -> Result<R, VerificationError> {
         // The signatures are checked first, because decoding can expand a few bytes into very many.
         let signers =
-            Defence::SignedRecords.is_enabled().then(|| self.signers(charter)).transpose()?;
+            Defence::SignedRecords.is_enabled().then(|| self.signers(editions)).transpose()?;
         let record = read(self.format, &self.record)?;
         if signers.is_some_and(|signers| signers != *sites(&record)) {
             return Err(VerificationError::SiteSet);
@@ -206,21 +233,34 @@ impl<T: JobRecord> Certified<T> {
         Ok(record)
     }
 
-    /// Returns the sites that signed. Signatures are in the order of the sites' names, so one pass
-    /// over the sorted sites finds them all.
-    fn signers(&self, charter: &Charter) -> Result<SiteSet, VerificationError> {
-        if self.signatures.is_empty() {
-            return Err(VerificationError::SiteSet);
-        }
-        let mut sites: Vec<_> = charter.sites.iter().collect();
-        sites.sort_by_key(|site| &site.name);
-        let (mut sites, digest) = (sites.into_iter(), self.digest());
-        let signer = |(site_index, signature)| {
-            let site = sites.find(|site| site.keys().any(|key| key.verify(&digest, signature)));
-            site.map(|site| site.name.as_str().into())
-                .ok_or(VerificationError::Unsigned { site_index })
+    /// Returns the sites that signed, by the first of `editions` that accounts for every signature.
+    fn signers(&self, editions: &[&Charter]) -> Result<SiteSet, VerificationError> {
+        // Most editions list the same keys, so each key is tried only once on each signature.
+        let (digest, mut tried) = (self.digest(), BTreeMap::new());
+        let mut is_by = |site_index: usize, key: &PublicKey| {
+            let verify = || key.verify(&digest, &self.signatures[site_index]);
+            *tried.entry((site_index, *key)).or_insert_with(verify)
         };
-        self.signatures.iter().enumerate().map(signer).collect()
+        let mut first_error = None;
+        for charter in editions {
+            // Signatures are in the order of the sites' names, so one pass finds them all.
+            let mut sites: Vec<_> = charter.sites.iter().collect();
+            sites.sort_by_key(|site| &site.name);
+            let mut sites = sites.into_iter();
+            let signer = |site_index| {
+                let site = sites.find(|site| site.keys().any(|key| is_by(site_index, key)));
+                site.map(|site| site.name.as_str().into())
+                    .ok_or(VerificationError::Unsigned { site_index })
+            };
+            match (0..self.signatures.len()).map(signer).collect::<Result<SiteSet, _>>() {
+                Ok(sites) if !sites.is_empty() && charter.check_site_set(&sites).is_ok() => {
+                    return Ok(sites);
+                }
+                Ok(_) => {}
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.unwrap_or(VerificationError::SiteSet))
     }
 }
 

@@ -11,7 +11,7 @@ pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Certified, Charter, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
+use crate::{Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
 
 /// A message from a coordinator to a gateway.
 #[derive(Clone, Serialize, Deserialize)]
@@ -180,8 +180,8 @@ pub fn record_sender(job: JobId, site_count: usize) -> usize {
     (job.0 % site_count as u64) as usize
 }
 
-/// Returns the hash that a site's key offer is bound to: the protocol version, the charter and the
-/// site set.
-pub fn epoch_context(charter: &Charter, sites: &SiteSet) -> Digest {
-    Digest::of("cofit epoch context", &(PROTOCOL_VERSION, charter.digest(), sites))
+/// Returns the hash that a site's key offer is bound to: the protocol version, the consortium, its
+/// terms and the site set. Sites whose editions differ only in keys or analysts get the same hash.
+pub fn epoch_context(charter: &CharterChain, sites: &SiteSet) -> Digest {
+    Digest::of("cofit epoch context", &(PROTOCOL_VERSION, charter.root(), charter.terms(), sites))
 }

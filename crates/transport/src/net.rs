@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::tls::{self, KeyFilter};
-use crate::{AbortOnDrop, Link, spawn};
+use crate::{AbortOnDrop, Link, Live, spawn};
 
 /// How long connecting and the TLS handshake may take together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,19 +37,19 @@ pub trait Dial: Send + Sync {
 /// Opens links over TCP with mutual TLS.
 #[derive(Clone)]
 pub struct TlsDialer {
-    identity: Identity,
+    identity: Live<Identity>,
 }
 
 impl TlsDialer {
     /// Creates a dialler that authenticates itself as `identity`.
-    pub fn new(identity: Identity) -> Self {
-        Self { identity }
+    pub fn new(identity: impl Into<Live<Identity>>) -> Self {
+        Self { identity: identity.into() }
     }
 }
 
 impl Dial for TlsDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        let (address, identity) = (address.to_owned(), self.identity.clone());
+        let (address, identity) = (address.to_owned(), self.identity.get());
         Box::pin(async move {
             let link = with_timeout(async {
                 let stream = TcpStream::connect(&address).await?;
@@ -70,7 +70,7 @@ impl Dial for TlsDialer {
 /// Fails if the address cannot be bound.
 pub async fn listen(
     address: &str,
-    identity: Identity,
+    identity: impl Into<Live<Identity>>,
     allowed: KeyFilter,
 ) -> io::Result<mpsc::Receiver<Link>> {
     Ok(Listener::bind(address).await?.serve(identity, allowed))
@@ -106,7 +106,12 @@ impl Listener {
     /// # Panics
     ///
     /// Panics if it is called outside a Tokio runtime.
-    pub fn serve(self, identity: Identity, allowed: KeyFilter) -> mpsc::Receiver<Link> {
+    pub fn serve(
+        self,
+        identity: impl Into<Live<Identity>>,
+        allowed: KeyFilter,
+    ) -> mpsc::Receiver<Link> {
+        let identity = identity.into();
         let (links, accepted) = mpsc::channel(64);
         tokio::spawn(async move {
             tokio::select! {
@@ -118,7 +123,12 @@ impl Listener {
         accepted
     }
 
-    async fn accept_all(self, identity: Identity, allowed: KeyFilter, links: &mpsc::Sender<Link>) {
+    async fn accept_all(
+        self,
+        identity: Live<Identity>,
+        allowed: KeyFilter,
+        links: &mpsc::Sender<Link>,
+    ) {
         let mut pending = VecDeque::<AbortOnDrop<()>>::new();
         loop {
             let (stream, from) = match self.0.accept().await {
@@ -134,7 +144,7 @@ impl Listener {
             if pending.len() >= MAX_PENDING_HANDSHAKES {
                 pending.pop_front();
             }
-            let (identity, allowed, links) = (identity.clone(), allowed.clone(), links.clone());
+            let (identity, allowed, links) = (identity.get(), allowed.clone(), links.clone());
             pending.push_back(spawn(async move {
                 let link = with_timeout(async {
                     stream.set_nodelay(true)?;

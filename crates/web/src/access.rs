@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use cofit_client::fresh_nonce;
 use cofit_core::Digest;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use tokio::time::Instant;
 
 use crate::lock;
@@ -35,7 +35,7 @@ pub(crate) enum TokenPurpose {
 
 /// Issues and verifies one-time tokens and session tokens.
 pub(crate) struct AccessControl {
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     mac_key: [u8; 32],
     tokens: Mutex<VecDeque<OneTimeToken>>,
 }
@@ -49,7 +49,7 @@ struct OneTimeToken {
 }
 
 impl AccessControl {
-    pub(crate) fn new(charter: Arc<Charter>, identity: Identity) -> Self {
+    pub(crate) fn new(charter: Arc<CharterChain>, identity: Identity) -> Self {
         // The key is derived from a signature, which is deterministic and never revealed. A digest
         // keyed by the long-term secret would survive a key rotation, so whoever had the old key
         // file could still issue session tokens.
@@ -109,7 +109,7 @@ fn unix_seconds(time: SystemTime) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use cofit_protocol::Member;
+    use cofit_protocol::{Charter, Member};
 
     use super::*;
 
@@ -129,7 +129,7 @@ mod tests {
             coordinators: Vec::new(),
             custodian: None,
         };
-        AccessControl::new(Arc::new(charter), Identity::from_seed([coordinator; 32]))
+        AccessControl::new(Arc::new(charter.into()), Identity::from_seed([coordinator; 32]))
     }
 
     #[tokio::test(start_paused = true)]

@@ -38,7 +38,7 @@ use std::sync::Arc;
 
 use cofit_coordinator::Coordinator;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use tokio::sync::Semaphore;
 
 use access::{AccessControl, TokenPurpose};
@@ -55,7 +55,7 @@ const MAX_CONCURRENT_QUERIES: usize = 2;
 /// The state that all request handlers share.
 struct AppState {
     coordinator: Arc<Coordinator>,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     access: AccessControl,
     cache: Arc<ScanCache>,
     queries: Arc<Semaphore>,
@@ -84,7 +84,7 @@ impl AppState {
 pub async fn serve(
     listener: Listener,
     coordinator: Arc<Coordinator>,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     identity: Identity,
 ) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

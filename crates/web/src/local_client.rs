@@ -6,18 +6,18 @@ use cofit_client::{CoordinatorApi, Error};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Overview, Reply, Request, RequestError, ScanStatus};
-use cofit_protocol::{Charter, ScanId};
+use cofit_protocol::{CharterChain, ScanId};
 
 /// A client of the coordinator in this process, which makes requests in one analyst's name.
 #[derive(Clone)]
 pub(crate) struct LocalClient {
     pub coordinator: Arc<Coordinator>,
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     pub analyst: PublicKey,
 }
 
 impl CoordinatorApi for LocalClient {
-    fn charter(&self) -> &Charter {
+    fn charter(&self) -> &CharterChain {
         &self.charter
     }
 

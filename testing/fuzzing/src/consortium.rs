@@ -173,7 +173,10 @@ impl Consortium {
         entries: Vec<Entry>,
         network: RecordingNetwork,
     ) -> Self {
-        let (charter, ledger) = (Arc::new(charter()), Arc::new(MemoryLedger::new()));
+        let (charter, ledger) = (
+            Arc::new(cofit_protocol::CharterChain::from(charter())),
+            Arc::new(MemoryLedger::new()),
+        );
         let _ = ledger.append(None, entries).await;
         let coordinator = Coordinator::new(charter.clone(), identity("hub"), ledger.clone());
         let coordinator = coordinator.expect("it is in the charter");

@@ -173,7 +173,7 @@ pub(crate) fn recorded_analyst(edit: Option<(usize, &[u8])>) -> Analyst {
             {}
         });
     });
-    Analyst::new(Arc::new(charter()), identity("analyst"), Arc::new(coordinator))
+    Analyst::new(Arc::new(charter().into()), identity("analyst"), Arc::new(coordinator))
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use cofit::config::{
 };
 use cofit::scan::{SubmitArgs, requests};
 use cofit_masking::Identity;
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use tokio::time::timeout;
 
 use crate::consortium::in_virtual_time;
@@ -21,9 +21,11 @@ pub(crate) fn settings(input: &[u8]) {
     let file = file_of(input, ".toml");
     let path = file.path();
     let _ = (Identity::load(path), cofit_site::gateway::read_withdrawn(path));
-    if let Ok(Ok(charter)) = std::fs::read_to_string(path).map(|text| Charter::from_toml(&text)) {
-        let again = Charter::from_toml(&charter.to_toml());
-        assert_eq!(again.expect("a charter reads back").digest(), charter.digest());
+    if let Ok(Ok(charter)) =
+        std::fs::read_to_string(path).map(|text| CharterChain::from_toml(&text))
+    {
+        let again = CharterChain::from_toml(&charter.to_toml());
+        assert_eq!(again.expect("a charter reads back").fingerprint(), charter.fingerprint());
     }
     let _ = (Loaded::<AnalystConfig>::read(path), Loaded::<CustodianConfig>::read(path));
     let _ = Loaded::<GatewayConfig>::read(path).and_then(|gateway| gateway.store_importer());

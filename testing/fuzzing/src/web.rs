@@ -33,8 +33,12 @@ async fn serve(address: SocketAddr, login_sender: mpsc::Sender<String>) {
     let mut consortium = Consortium::start(folder, entries, RecordingNetwork::default()).await;
     let listener = Listener::new(&address.to_string(), None, None).expect("it is on loopback");
     let coordinator = consortium.coordinator.clone();
-    let page =
-        tokio::spawn(cofit_web::serve(listener, coordinator, Arc::new(charter()), identity("hub")));
+    let page = tokio::spawn(cofit_web::serve(
+        listener,
+        coordinator,
+        Arc::new(charter().into()),
+        identity("hub"),
+    ));
     loop {
         if let Ok(Some(link)) = consortium.analyst.web_login().await {
             login_sender.send(link).expect("it is awaited");

@@ -8,7 +8,7 @@ use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
 use cofit_core::Digest;
 use cofit_ledger::{MemoryLedger, MemorySnapshot};
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
 use cofit_transport::{AbortOnDrop, spawn};
@@ -27,7 +27,7 @@ use crate::{InjectedBug, lock};
 pub(crate) struct Cluster {
     pub dataset: Arc<Dataset>,
     pub bug: Option<InjectedBug>,
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     pub network: Arc<SimulatedNetwork>,
     pub ledger: MemoryLedger,
     pub trace: Arc<Mutex<Trace>>,
@@ -57,7 +57,7 @@ impl Cluster {
         let cluster = Self {
             nodes: coordinators.chain(sites).collect(),
             network: Arc::new(SimulatedNetwork::new(rng.fork(), trace.clone(), bug)),
-            charter: Arc::new(charter),
+            charter: Arc::new(charter.into()),
             ledger: MemoryLedger::new(),
             freeze: OnceCell::new(),
             old_ledger: Mutex::default(),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_masking::PublicKey;
-use cofit_protocol::{Charter, Coordinator, Member};
+use cofit_protocol::{Charter, CharterChain, Coordinator, Member};
 
 use super::{fields, public_key};
 
@@ -54,15 +54,15 @@ pub(crate) struct RevokeArgs {
 }
 
 /// A charter before and after a change.
-type Amendment = (Charter, Charter);
+type Amendment = (CharterChain, CharterChain);
 
 /// Applies `change` to the charter in `file`, and writes the result back if it is valid.
 fn amend(file: &Path, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Amendment> {
     let old = crate::config::read_charter(file)?;
-    let mut new = old.clone();
+    let mut new = (*old).clone();
     change(&mut new)?;
-    new.check()?;
-    crate::config::write(file, &new)?;
+    let new = old.amended(new)?;
+    cofit_core::durable::write(file, new.to_toml().as_bytes())?;
     Ok((old, new))
 }
 

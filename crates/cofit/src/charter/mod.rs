@@ -114,7 +114,7 @@ pub(crate) fn run_key(command: KeyCommand, output: &Printer) -> Result<()> {
 pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
     let amended = |(old, new)| (Some(old), new);
     let (old, charter) = match command {
-        CharterCommand::Init(args) => (None, init(&args)?),
+        CharterCommand::Init(args) => (None, init(&args)?.into()),
         CharterCommand::Check { file, against } => (
             against.as_deref().map(crate::config::read_charter).transpose()?,
             crate::config::read_charter(&file)?,
@@ -125,7 +125,7 @@ pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
     };
     let groups: String =
         charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
-    let fingerprint = charter.digest().to_string();
+    let fingerprint = charter.fingerprint().to_string();
     let mut text = format!("consortium   {}\n{groups}fingerprint  {fingerprint}\n", charter.name);
     let mut object =
         json!({ "name": charter.name, "groups": charter.groups, "fingerprint": fingerprint });

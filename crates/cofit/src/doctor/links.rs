@@ -100,9 +100,7 @@ pub(crate) async fn custodian(
     let peer =
         DialTarget { role: "custodian", address, key, key_mismatch_remedy: COMPARE_CHARTERS };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer
-        .require_handshake(handshake(&mut link, Some(charter.digest())).await, findings)
-        .is_some()
+    if peer.require_handshake(handshake(&mut link, Some(charter.root())).await, findings).is_some()
     {
         findings.ok("custodian", format!("{address} accepts this site"));
     }
@@ -144,7 +142,7 @@ async fn check_coordinator(
     let asked = SystemTime::now();
     let mut link = peer.dial(identity, findings).await?;
     let report: HealthReport =
-        peer.require_handshake(request_health(&mut link, charter.digest()).await, findings)?;
+        peer.require_handshake(request_health(&mut link, charter.root()).await, findings)?;
     clock(name, report.clock, [asked, SystemTime::now()], findings);
     match &report.ledger_error {
         None => findings.ok("coordinator", format!("{name} at {address} pins the same charter")),

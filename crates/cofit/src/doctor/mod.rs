@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cofit_masking::Identity;
-use cofit_protocol::Charter;
+use cofit_protocol::CharterChain;
 use serde::de::DeserializeOwned;
 
 use self::findings::Findings;
@@ -81,7 +81,7 @@ fn settings<T: DeserializeOwned>(
 
 /// A secret key, and the charter that lists it.
 struct CharterMember {
-    charter: Charter,
+    charter: CharterChain,
     identity: Identity,
 }
 
@@ -95,7 +95,7 @@ fn membership(
     let identity = files::key(key, findings);
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
     let charter = findings.require("charter", crate::config::read_charter(charter), remedy)?;
-    let (key, fingerprint) = (identity.as_ref()?.public(), charter.digest());
+    let (key, fingerprint) = (identity.as_ref()?.public(), charter.fingerprint());
     let Some((_, name)) = charter.holder_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(
             "charter",

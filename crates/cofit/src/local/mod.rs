@@ -248,7 +248,7 @@ impl LocalCluster {
 
     /// Prints the nodes with their process ids, and the privacy groups.
     fn show(&self, output: &Printer) -> Result<()> {
-        let groups = crate::config::read_charter(&self.charter_path())?.groups;
+        let groups = crate::config::read_charter(&self.charter_path())?.groups.clone();
         let mut rows = vec![["NODE", "ROLE", "PID", "STATE DIRECTORY"].map(String::from)];
         let mut nodes = Vec::new();
         for node in &self.node_list.nodes {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
 use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
-use cofit_protocol::{Certified, Charter, JobRecord};
+use cofit_protocol::{Certified, CharterChain, JobRecord};
 
 use super::exchange::{Exchange, ExchangeError};
 use super::{SharedJobContext, SiteConnections};
@@ -31,7 +31,7 @@ type EpochSlot = tokio::sync::Mutex<Option<Arc<ActiveEpoch>>>;
 /// Keeps the current epoch of each site set, and replaces it when it ends.
 pub(crate) struct EpochManager {
     site_connections: Arc<SiteConnections>,
-    charter: Arc<Charter>,
+    charter: Arc<CharterChain>,
     current: Mutex<BTreeMap<SiteSet, Arc<EpochSlot>>>,
 }
 
@@ -96,7 +96,7 @@ impl<'a> JobAttempts<'a> {
 }
 
 impl EpochManager {
-    pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Arc<Charter>) -> Self {
+    pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Arc<CharterChain>) -> Self {
         Self { site_connections, charter, current: Mutex::default() }
     }
 

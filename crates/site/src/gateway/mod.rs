@@ -29,7 +29,7 @@ use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
 use cofit_phenotypes::{PhenotypeCache, PhenotypeTable, TableError};
-use cofit_protocol::Charter;
+use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
@@ -44,7 +44,7 @@ use crate::{ImporterError, StoreImporter};
 /// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
     /// The consortium's charter, which must list this site's key.
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     /// The site's key.
     pub identity: Identity,
     /// The directory for the audit log and the witnessed ledger position. The gateway still gives
@@ -174,7 +174,7 @@ pub fn read_withdrawn(path: &Path) -> std::io::Result<BTreeSet<String>> {
 }
 
 impl GatewayState {
-    fn charter(&self) -> &Charter {
+    fn charter(&self) -> &CharterChain {
         &self.settings.charter
     }
 
@@ -189,7 +189,7 @@ impl GatewayState {
 
     /// Returns what the disclosure rules need to know about a job on `sites`.
     fn consortium<'a>(&'a self, sites: &'a SiteSet) -> Consortium<'a> {
-        let Charter { rules, groups, .. } = self.charter();
+        let Charter { rules, groups, .. } = &**self.charter();
         Consortium { rules, groups, sites, me: &self.name }
     }
 }

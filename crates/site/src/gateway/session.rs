@@ -41,7 +41,7 @@ pub(super) async fn serve(
 ) -> Result<Infallible, BoxError> {
     let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
     link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
-    handshake(&mut link, Some(site.charter().digest())).await?;
+    handshake(&mut link, Some(site.charter().root())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
     let sender = AuditedSender {

@@ -9,7 +9,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
     EncodedChunk, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter, VariantList,
 };
-use cofit_protocol::{Charter, Custodian};
+use cofit_protocol::{CharterChain, Custodian};
 use cofit_transport::{Dial, Link, handshake};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -66,9 +66,9 @@ struct ImputationFiles<'a> {
 impl ImputationScheduler {
     /// Creates a scheduler that fetches the model through `dialer`. Returns `None` if the charter
     /// names no custodian.
-    pub fn new(charter: &Charter, dialer: Arc<dyn Dial>) -> Option<Self> {
+    pub fn new(charter: &CharterChain, dialer: Arc<dyn Dial>) -> Option<Self> {
         let (custodian, wanted) = (charter.custodian.clone()?, watch::Sender::new(None));
-        Some(Self { custodian, charter: charter.digest(), dialer, wanted })
+        Some(Self { custodian, charter: charter.root(), dialer, wanted })
     }
 
     /// Returns the digest of the panel model that the charter pins.

@@ -160,7 +160,7 @@ impl MaliciousCoordinator {
     pub(crate) async fn accept_sites(&mut self, sites: usize) {
         for _ in 0..sites {
             let mut link = self.arrivals.recv().await.unwrap();
-            handshake(&mut link, Some(self.testbed.charter.digest())).await.unwrap();
+            handshake(&mut link, Some(self.testbed.charter.root())).await.unwrap();
             let site = self.testbed.charter.site_with_key(&link.peer).unwrap();
             self.links.insert(site.to_string(), link);
         }

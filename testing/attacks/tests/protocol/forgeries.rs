@@ -1,6 +1,5 @@
 //! Attacks in which the coordinator alters what analysts and sites have signed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::LedgerPosition;
@@ -103,7 +102,7 @@ fn a_freeze_that_makes_every_variant_eligible() {
 fn a_made_up_ledger_position_stops_the_ledger_until_its_signer_is_revoked() {
     run(None, async {
         let (mut testbed, thief) = (Testbed::without_admission(), identity("stolen"));
-        Arc::make_mut(&mut testbed.charter).coordinators[0].former_keys.push(thief.public());
+        testbed.amend(|charter| charter.coordinators[0].former_keys.push(thief.public()));
         let attacker = MaliciousCoordinator::new(testbed).await;
         let position = LedgerPosition { sequence: u64::MAX, ..LedgerPosition::default() };
         attacker.send_to(&SITES, &ToSite::Witness(Signed::new(position, &thief)));
@@ -116,7 +115,7 @@ fn a_made_up_ledger_position_stops_the_ledger_until_its_signer_is_revoked() {
         assert!(stopped.contains(&thief.public().to_string()), "{stopped}");
 
         drop(coordinator);
-        Arc::make_mut(&mut testbed.charter).coordinators[0].former_keys.clear();
+        testbed.amend(|charter| charter.coordinators[0].former_keys.clear());
         SITES.into_iter().for_each(|site| testbed.start(site));
         let _coordinator = testbed.honest_coordinator();
         testbed.analyst("analyst").freeze(&testbed.list).await.unwrap();

@@ -85,7 +85,7 @@ async fn dial(testbed: &Testbed, name: &str) -> Link {
     let coordinator = identity("coordinator").public();
     let stream = testbed.network.connect_raw(identity(name).public(), coordinator);
     let mut link = Link::over(stream, coordinator);
-    handshake(&mut link, Some(testbed.charter.digest())).await.unwrap();
+    handshake(&mut link, Some(testbed.charter.root())).await.unwrap();
     link
 }
 

@@ -116,7 +116,7 @@ fn a_site_may_have_exactly_80_percent_of_its_group_and_any_part_of_a_single_one(
         assert!(unbalanced(24).await.freeze().await.is_err());
 
         let mut testbed = Testbed::without_admission();
-        std::sync::Arc::make_mut(&mut testbed.charter).groups = vec![site_set(&SITES)];
+        testbed.amend(|charter| charter.groups = vec![site_set(&SITES)]);
         for site in &SITES[1..] {
             testbed.write_store(site, 4, |sample, variant| dosage(site, sample, variant));
         }

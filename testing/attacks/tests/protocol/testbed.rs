@@ -15,7 +15,9 @@ use cofit_core::{
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_ledger::MemoryLedger;
 use cofit_masking::Identity;
-use cofit_protocol::{Charter, Coordinator, Member, OnSiteLoss, ScanRequest, Selection};
+use cofit_protocol::{
+    Charter, CharterChain, Coordinator, Member, OnSiteLoss, ScanRequest, Selection,
+};
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
 use cofit_transport::{AbortOnDrop, spawn};
@@ -71,7 +73,7 @@ pub(crate) fn measurements(site: &str, sample: usize) -> [String; 3] {
 
 /// The sites' files and running nodes, and the network that connects them.
 pub(crate) struct Testbed {
-    pub charter: Arc<Charter>,
+    pub charter: Arc<CharterChain>,
     pub network: MemoryNetwork,
     pub list: VariantList,
     pub allowed_columns: Option<Vec<String>>,
@@ -81,6 +83,13 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
+    /// Adds an edition to the charter with which nodes are started from now on.
+    pub(crate) fn amend(&mut self, change: impl FnOnce(&mut Charter)) {
+        let mut charter = Charter::clone(&self.charter);
+        change(&mut charter);
+        self.charter = Arc::new(self.charter.amended(charter).unwrap());
+    }
+
     /// Makes a testbed whose admission rules allow everything, so that they cannot hide the absence
     /// of the defence under test.
     pub(crate) fn without_admission() -> Self {
@@ -132,7 +141,7 @@ impl Testbed {
             alternate: "G",
         };
         let testbed = Self {
-            charter: Arc::new(charter),
+            charter: Arc::new(charter.into()),
             network: MemoryNetwork::default(),
             list: (1..=variants).map(variant).collect(),
             allowed_columns: None,

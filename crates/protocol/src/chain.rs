@@ -1,0 +1,307 @@
+//! Defines the charter's history: a hash chain of its editions, with the signatures that endorse
+//! them.
+//!
+//! A charter file holds the newest edition at its top level, followed by the `earlier` editions and
+//! the `endorsements`. A file with neither, such as one of release 0.1.0, is a chain of one edition.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cofit_core::Digest;
+use cofit_masking::{Identity, PublicKey, Signature};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use toml::{Table, Value};
+
+use crate::{Charter, CharterError, parse_toml};
+
+/// The largest charter file that is parsed. It has room for a thousand editions of 100 sites.
+const MAX_CHAIN_BYTES: usize = 32 << 20;
+
+/// Every edition of a consortium's charter, oldest first. It dereferences to the newest.
+///
+/// Its serialised form is the text of its file.
+#[derive(Clone, Debug)]
+pub struct CharterChain {
+    editions: Vec<Arc<Edition>>,
+    /// The valid signatures, by the edition's index and the signer.
+    endorsements: BTreeMap<(u32, PublicKey), Signature>,
+}
+
+/// One version of the charter.
+#[derive(Debug)]
+pub struct Edition {
+    /// What this edition says.
+    pub charter: Charter,
+    /// The hash of this edition and all earlier ones, which members compare as its fingerprint.
+    pub digest: Digest,
+    /// The edition as it was written. The hash covers this form and not `charter`, so it stays the
+    /// same when a release adds or removes a field.
+    written: Table,
+}
+
+/// A member's signature on one edition, and so on all earlier ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    /// The edition's index, counted from 0.
+    pub edition: u32,
+    /// The key that signed.
+    pub key: PublicKey,
+    signature: Signature,
+}
+
+/// The part of a charter file that follows the newest edition.
+#[derive(Serialize, Deserialize)]
+struct Appendix {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<Table>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    endorsements: Vec<Endorsement>,
+}
+
+/// Hashes what a TOML value means, whatever the layout, comments and order of keys in its file.
+fn hash(value: &Value) -> Digest {
+    match value {
+        Value::Table(table) => {
+            let sorted: BTreeMap<_, _> = table.iter().map(|(key, v)| (key, hash(v))).collect();
+            Digest::of("cofit charter table", &sorted)
+        }
+        Value::Array(items) => {
+            Digest::of("cofit charter array", &items.iter().map(hash).collect::<Vec<_>>())
+        }
+        Value::String(text) => Digest::of("cofit charter string", text),
+        Value::Integer(number) => Digest::of("cofit charter integer", number),
+        Value::Float(number) => Digest::of("cofit charter float", number),
+        Value::Boolean(flag) => Digest::of("cofit charter boolean", flag),
+        Value::Datetime(time) => Digest::of("cofit charter time", &time.to_string()),
+    }
+}
+
+impl Edition {
+    /// Returns the edition's own text, from which [`CharterChain::from_parts`] restores it.
+    pub fn text(&self) -> String {
+        self.written.to_string()
+    }
+}
+
+impl From<Charter> for CharterChain {
+    /// Starts a chain, without checking the charter.
+    fn from(charter: Charter) -> Self {
+        let mut chain = Self::empty();
+        chain.push(Table::try_from(&charter).expect("a charter is plain data"), charter);
+        chain
+    }
+}
+
+impl std::ops::Deref for CharterChain {
+    type Target = Charter;
+
+    fn deref(&self) -> &Charter {
+        &self.newest().charter
+    }
+}
+
+impl CharterChain {
+    fn empty() -> Self {
+        Self { editions: Vec::new(), endorsements: BTreeMap::new() }
+    }
+
+    fn push(&mut self, written: Table, charter: Charter) {
+        let previous = self.editions.last().map(|edition| edition.digest);
+        let digest = Digest::of("cofit edition", &(previous, hash(&written.clone().into())));
+        self.editions.push(Arc::new(Edition { charter, digest, written }));
+    }
+
+    /// Parses the text of a charter file, and checks its newest edition.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an edition cannot be parsed, or the newest fails [`Charter::check`].
+    pub fn from_toml(text: &str) -> Result<Self, CharterError> {
+        if text.len() > MAX_CHAIN_BYTES {
+            return Err(CharterError::Invalid("it is larger than any real charter".into()));
+        }
+        let Appendix { earlier, endorsements } = parse_toml(text).map_err(CharterError::Syntax)?;
+        let mut newest: Table = parse_toml(text).map_err(CharterError::Syntax)?;
+        if newest.remove("earlier").or(newest.remove("endorsements")).is_none() {
+            // Parsing the file itself gives an error the right line number.
+            Charter::from_toml(text)?;
+        }
+        let texts: Vec<_> = earlier.iter().chain([&newest]).map(Table::to_string).collect();
+        Self::from_parts(&texts, &endorsements)
+    }
+
+    /// Builds a chain from each edition's text. Endorsements that are not valid are left out.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`CharterChain::from_toml`] does, or if there is no edition.
+    pub fn from_parts(texts: &[String], signed: &[Endorsement]) -> Result<Self, CharterError> {
+        let mut chain = Self::empty();
+        for text in texts {
+            chain.push(parse_toml(text).map_err(CharterError::Syntax)?, Charter::parse(text)?);
+        }
+        let newest = chain.editions.last();
+        newest.ok_or_else(|| CharterError::Invalid("it is empty".into()))?.charter.check()?;
+        chain.add_endorsements(signed.iter().cloned());
+        Ok(chain)
+    }
+
+    /// Returns the text of the charter's file.
+    pub fn to_toml(&self) -> String {
+        let earlier = self.editions[..self.editions.len() - 1].iter();
+        let appendix = Appendix {
+            earlier: earlier.map(|edition| edition.written.clone()).collect(),
+            endorsements: self.endorsements().collect(),
+        };
+        let appendix = toml::to_string(&appendix).expect("a charter is plain data");
+        if appendix.is_empty() {
+            return self.newest().text();
+        }
+        let heading = "# The charter's history. Change this file only with `cofit charter`.";
+        format!("{}\n{heading}\n\n{appendix}", self.newest().text())
+    }
+
+    /// Returns the editions, oldest first. There is at least one.
+    pub fn editions(&self) -> &[Arc<Edition>] {
+        &self.editions
+    }
+
+    /// Returns what each edition says, newest first.
+    pub(crate) fn all(&self) -> Vec<&Charter> {
+        self.editions.iter().rev().map(|edition| &edition.charter).collect()
+    }
+
+    fn newest(&self) -> &Edition {
+        self.editions.last().expect("a chain has an edition")
+    }
+
+    /// Returns the fingerprint of the newest edition.
+    pub fn fingerprint(&self) -> Digest {
+        self.newest().digest
+    }
+
+    /// Returns the fingerprint of the first edition. It identifies the consortium for good, and
+    /// nodes compare it when they connect.
+    pub fn root(&self) -> Digest {
+        self.editions[0].digest
+    }
+
+    /// Returns this chain with `charter` as its newest edition.
+    ///
+    /// # Errors
+    ///
+    /// Fails if [`Charter::check`] does.
+    pub fn amended(&self, charter: Charter) -> Result<Self, CharterError> {
+        charter.check()?;
+        let mut chain = self.clone();
+        chain.push(Table::try_from(&charter).expect("a charter is plain data"), charter);
+        Ok(chain)
+    }
+
+    /// Returns whether this chain starts with all of `other`'s editions.
+    pub fn includes(&self, other: &Self) -> bool {
+        let same_place = self.editions.get(other.editions.len() - 1);
+        same_place.is_some_and(|edition| edition.digest == other.fingerprint())
+    }
+
+    /// Returns whether this chain is `other` with at least one more edition.
+    pub fn extends(&self, other: &Self) -> bool {
+        self.includes(other) && self.editions.len() > other.editions.len()
+    }
+
+    /// Iterates over the endorsements, all of which are valid.
+    pub fn endorsements(&self) -> impl Iterator<Item = Endorsement> {
+        let endorsement = |(&(edition, key), &signature)| Endorsement { edition, key, signature };
+        self.endorsements.iter().map(endorsement)
+    }
+
+    /// Signs the newest edition as `identity`. The first edition needs no endorsement.
+    pub fn endorse(&mut self, identity: &Identity) {
+        let (edition, key) = (self.editions.len() as u32 - 1, identity.public());
+        let signature = identity.sign(&self.fingerprint());
+        self.add_endorsements([Endorsement { edition, key, signature }]);
+    }
+
+    /// Adds the endorsements that are valid for this chain and were made by one of its members.
+    pub fn add_endorsements(&mut self, endorsements: impl IntoIterator<Item = Endorsement>) {
+        let holders = self.editions.iter().flat_map(|edition| edition.charter.holders());
+        let members: BTreeSet<_> = holders.map(|(.., key)| key).collect();
+        let mut tried = BTreeSet::new();
+        for Endorsement { edition, key, signature } in endorsements {
+            let signed = self.editions.get(edition as usize).filter(|_| edition > 0);
+            if members.contains(&key)
+                && !self.endorsements.contains_key(&(edition, key))
+                && tried.insert((edition, key))
+                && signed.is_some_and(|signed| key.verify(&signed.digest, &signature))
+            {
+                self.endorsements.insert((edition, key), signature);
+            }
+        }
+    }
+
+    /// Returns whether `key` has endorsed the edition with this index, or a later one.
+    pub fn is_endorsed_by(&self, edition: usize, key: &PublicKey) -> bool {
+        (edition..self.editions.len()).any(|at| self.endorsements.contains_key(&(at as u32, *key)))
+    }
+
+    /// Returns this chain, extended by those of `other`'s editions that the sites have endorsed.
+    ///
+    /// An edition is trusted once half of the sites of the last trusted edition have signed it.
+    /// `other` need not be trusted, and may be older than this chain or unrelated to it.
+    pub fn following_sites(&self, other: &Self) -> Self {
+        self.following(other, |trusted, has_signed| {
+            let signers = trusted.sites.iter().filter(|site| has_signed(&site.key)).count();
+            signers > 0 && 2 * signers >= trusted.sites.len()
+        })
+    }
+
+    /// Returns this chain, extended by those of `other`'s editions that an approver of the last
+    /// trusted edition has signed.
+    pub fn following_approvers(&self, other: &Self) -> Self {
+        self.following(other, |trusted, has_signed| {
+            trusted.analysts.iter().any(|a| trusted.is_approver(&a.name) && has_signed(&a.key))
+        })
+    }
+
+    fn following(
+        &self,
+        other: &Self,
+        is_enough: impl Fn(&Charter, &dyn Fn(&PublicKey) -> bool) -> bool,
+    ) -> Self {
+        let mut chain = self.clone();
+        for index in (self.editions.len()..other.editions.len()).filter(|_| other.includes(self)) {
+            let has_signed =
+                |key: &PublicKey| other.endorsements.contains_key(&(index as u32, *key));
+            if is_enough(&chain, &has_signed) && other.editions[index].charter.check().is_ok() {
+                chain.editions = other.editions[..=index].to_vec();
+            }
+        }
+        chain.add_endorsements(other.endorsements());
+        chain
+    }
+
+    /// Returns the name of the analyst who holds or once held `key`.
+    pub fn past_analyst(&self, key: &PublicKey) -> Option<&str> {
+        let mut analysts = self.editions.iter().rev().flat_map(|edition| &edition.charter.analysts);
+        analysts.find(|analyst| analyst.keys().any(|held| held == key)).map(|a| a.name.as_str())
+    }
+}
+
+impl PartialEq for CharterChain {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprint() == other.fingerprint() && self.endorsements == other.endorsements
+    }
+}
+
+impl Serialize for CharterChain {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&self.to_toml())
+    }
+}
+
+impl<'de> Deserialize<'de> for CharterChain {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::from_toml(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+}
