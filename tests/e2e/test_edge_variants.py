@@ -61,6 +61,14 @@ def consortium(tmp_path_factory):
         yield cluster, list(dosages)
 
 
+@pytest.fixture(scope="module")
+def unfiltered(consortium, tmp_path_factory):
+    """The same data without the carrier filter, which withholds variants that barely vary."""
+    data, rules = consortium[0].data, NO_ADMISSION | {"min_carriers": 0}
+    with Cluster(data, tmp_path_factory.mktemp("unfiltered") / "state", rules) as cluster:
+        yield cluster, consortium[1]
+
+
 def outcomes(consortium, scan):
     cluster, names = consortium
     rows = read_results(cluster.scan(*scan.arguments()))
@@ -83,11 +91,23 @@ def test_logistic(consortium, intercepts):
         "carriers who are not analysed",
         "fixed differently by site",
         "never called",
+        "all heterozygous",
+        "a site",
+        "barely varies",
     }
-    collinear = {"all heterozygous", "a covariate"} | ({"a site"} if intercepts else set())
-    assert having("STATUS", "COLLINEAR") == collinear
+    assert having("STATUS", "COLLINEAR") == {"a covariate"}
     separated = {"only cases", "only cases, some by a sliver", "only controls", "the trait itself"}
-    assert having("METHOD", "FIRTH") == separated | {"a huge effect", "barely varies"}
+    assert having("METHOD", "FIRTH") == separated | {"a huge effect"}
+
+
+@pytest.mark.parametrize("intercepts", [False, True])
+@pytest.mark.parametrize("pheno, method", [("case", "FIRTH"), ("level", "OLS")])
+def test_variants_that_barely_vary_without_the_filter(unfiltered, intercepts, pheno, method):
+    scan = Scan(pheno, ["age", "copies"], site_intercepts=intercepts, min_carriers=0)
+    rows = outcomes(unfiltered, scan)
+    assert rows["all heterozygous"]["STATUS"] == "COLLINEAR"
+    assert rows["a site"]["STATUS"] == ("COLLINEAR" if intercepts else "OK")
+    assert rows["barely varies"]["METHOD"] == method
 
 
 @pytest.mark.parametrize("intercepts", [False, True])

@@ -71,24 +71,41 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
     return rows
 
 
-def passes_carrier_filter(dosages, analysed, min_carriers):
-    """`dosages` has every site of the consortium, since the freeze counts over them all."""
+def passes_carrier_filter(dosages, analysed, min_carriers, site_covariates=None):
+    """`dosages` has every site of the consortium, since the freeze counts over them all.
+
+    `site_covariates` has a site's own columns, with a row for each of its people.
+    """
     if min_carriers == 0:
         return not all(np.isnan(d).all() for d in dosages.values())
-    carriers = {site: _carriers(d) for site, d in dosages.items()}
-    counts = [carriers[site][chosen].sum() for site, chosen in analysed.items()]
-    counted = sum(min(count, -(-min_carriers // 3)) for count in counts)
-    return counted >= min_carriers and sum(who.any() for who in carriers.values()) >= 3
+    counted = 0
+    for site, chosen in analysed.items():
+        own = (site_covariates or {}).get(site)
+        count = _counted_carriers(dosages[site][chosen], None if own is None else own[chosen])
+        counted += min(count, -(-min_carriers // 3))
+    return counted >= min_carriers and sum(_counted_carriers(d) > 0 for d in dosages.values()) >= 3
 
 
 def _exposes_a_group(dosages, groups, min_carriers):
-    counts = {site: _carriers(d).sum() for site, d in dosages.items()}
+    counts = {site: _counted_carriers(d) for site, d in dosages.items()}
     if sum(count > 0 for count in counts.values()) < 3:
         return False  # The carrier filter withholds it from every site set.
     most = max(min_carriers // 2, 1)
     return any(sum(min(counts[site], most) for site in group) < min_carriers for group in groups)
 
 
-def _carriers(dosages):
-    commoner_homozygote = 0 if np.nansum(dosages) <= np.isfinite(dosages).sum() else 2
-    return np.abs(dosages - commoner_homozygote) >= 0.5
+def _counted_carriers(dosages, covariates=None):
+    """One site's carriers, but no more than 8 times the dosages' residual sum of squares."""
+    has_dosage = ~np.isnan(dosages)
+    called = dosages[has_dosage]
+    if not len(called):
+        return 0
+    commoner_homozygote = 0 if called.sum() <= len(called) else 2
+    carriers = np.sum(np.abs(called - commoner_homozygote) >= 0.5)
+    residual = called - called.mean()
+    if covariates is not None:
+        x = covariates[has_dosage] - covariates[has_dosage].mean(axis=0)
+        x = x[:, np.ptp(x, axis=0) > 0]
+        x = x / np.linalg.norm(x, axis=0)
+        residual = residual - x @ np.linalg.lstsq(x, residual, rcond=1e-7)[0]
+    return min(carriers, int(8 * (residual @ residual) + 1e-6))

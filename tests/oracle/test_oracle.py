@@ -167,6 +167,7 @@ def test_the_carrier_filter_counts_a_third_at_each_site():
     assert passes([7, 7, 6], 20) and passes([7, 7, 6], 20, base=2)
     assert not passes([40, 40, 5], 20)
     assert not passes([2, 2, 0], 4)
+    assert not passes([7, 7, 50], 20), "a site with one dosage for everyone counts nobody"
 
 
 @pytest.mark.parametrize("format_", FORMATS)

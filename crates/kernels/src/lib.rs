@@ -30,14 +30,17 @@
 //! }
 //! ```
 
+mod carriers;
 mod reference;
 mod simd;
 mod tiled;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, Partials, Task, Work};
+use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
 
+use self::carriers::CarrierLimits;
+pub use self::carriers::limit_carriers;
 use self::tiled::{RowMajorDesign, SampleBlock};
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.
@@ -69,6 +72,9 @@ pub struct PreparedDesign {
     columns: usize,
     halves_males: bool,
     layout: DesignLayout,
+    /// This is `None` only for a malformed design.
+    carrier_limits: Option<CarrierLimits>,
+    site_covariates: usize,
 }
 
 enum DesignLayout {
@@ -100,6 +106,8 @@ impl PreparedDesign {
         let (family, samples, columns) =
             (design.family, design.analysed.len(), design.columns.len());
         let halves_males = design.males.is_some();
+        let carrier_limits = design.is_whole().then(|| CarrierLimits::new(&design));
+        let site_covariates = carrier_limits.as_ref().map_or(0, |_| design.site_covariates().len());
         let layout = match engine {
             _ if !design.is_whole() => DesignLayout::Malformed,
             Engine::Reference => DesignLayout::Reference(design),
@@ -107,7 +115,7 @@ impl PreparedDesign {
                 DesignLayout::Tiled(Box::new(RowMajorDesign::new(&design)), level)
             }
         };
-        Self { family, samples, columns, halves_males, layout }
+        Self { family, samples, columns, halves_males, layout, carrier_limits, site_covariates }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -116,7 +124,7 @@ impl PreparedDesign {
 
     /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.samples * (self.columns + 3) * size_of::<f64>()
+        self.samples * (self.columns + self.site_covariates + 3) * size_of::<f64>()
     }
 }
 
@@ -215,6 +223,13 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
             results.extend(tiled.ok_or_else(|| find_decode_error(tasks))?);
         }
     }
+    for (ChunkTask { chunk, design, task }, reply) in tasks.iter().zip(&mut results) {
+        design
+            .carrier_limits
+            .as_ref()
+            .ok_or(KernelError::Malformed)?
+            .complete(chunk, task, reply)?;
+    }
     Ok(results)
 }
 
@@ -223,8 +238,8 @@ impl ChunkTask<'_> {
     fn check(&self) -> Result<(), KernelError> {
         let PreparedDesign { family, samples, columns, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
-            Work::Count | Work::CrossProducts(_) => true,
-            Work::CountMales => halves_males,
+            Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
+            Work::Count { .. } => halves_males,
             Work::NullStats { .. } => !halves_males,
             Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {
                 family == Family::Logistic

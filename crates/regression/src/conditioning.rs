@@ -5,8 +5,8 @@
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
-use crate::DosageCounts;
 use crate::null::add;
+use crate::{CarrierLimit, DosageCounts};
 
 /// Returns the pooled mean dosage of the analysed samples, or `None` if the minimum-carrier filter
 /// withholds the variant.
@@ -24,23 +24,26 @@ pub async fn mean_if_enough_carriers(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
-    let mut dosages = columns.of_analysed(dosages);
-    let mut parts = vec![dosages.clone()];
+    let all = CarrierLimit::new(&columns.analysed, &[]);
+    let mut analysed = columns.of_analysed(dosages);
+    let mut groups = vec![vec![true; analysed.len()]];
     if let Some(male) = columns.male.as_ref().filter(|_| halved) {
         let male = columns.of_analysed(male);
-        let of_sex = |sex| {
-            dosages.iter().zip(&male).filter_map(|(&d, &m)| (m == sex).then_some(d)).collect()
-        };
-        parts.extend([0.0, 1.0].map(of_sex));
+        groups.extend([0.0, 1.0].map(|sex| male.iter().map(|&male| male == sex).collect()));
     }
-    for mut part in parts {
-        let carriers = DosageCounts::of(&mut part).counted_carriers(thresholds);
-        let totals = add(sum, vec![carriers.into(), part.len() as f64]).await;
+    for chosen in groups {
+        let mut part: Vec<f64> =
+            analysed.iter().zip(&chosen).filter_map(|(&d, &is_in)| is_in.then_some(d)).collect();
+        let carriers =
+            DosageCounts::of(&mut part).carriers().min(thresholds.carriers_counted_per_site());
+        let counted =
+            all.among(chosen.into_iter()).apply(carriers, dosages.iter().copied().enumerate());
+        let totals = add(sum, vec![counted.into(), part.len() as f64]).await;
         if totals[0] < f64::from(thresholds.min_carriers) && totals[1] > 0.0 {
             return None;
         }
     }
-    let counts = DosageCounts::of(&mut dosages);
+    let counts = DosageCounts::of(&mut analysed);
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
     Some(totals[0] / totals[1].max(1.0))
 }

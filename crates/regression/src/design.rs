@@ -61,6 +61,11 @@ impl Design {
             && vectors.all(|vector| vector.len() == samples)
     }
 
+    /// Returns the columns of the site's own covariates, without the intercept.
+    pub fn site_covariates(&self) -> &[Vec<f64>] {
+        &[]
+    }
+
     /// Returns the design's dimensions and its constant.
     pub fn shape(&self) -> DesignShape {
         DesignShape {

@@ -33,6 +33,7 @@
 //! ```
 
 mod batch;
+mod carrier_count;
 mod conditioning;
 mod design;
 mod elimination;
@@ -44,6 +45,7 @@ mod p_value;
 mod task;
 
 pub use batch::{BatchError, IterationBudget, fit_batch};
+pub use carrier_count::CarrierLimit;
 pub use conditioning::mean_if_enough_carriers;
 pub use design::{Design, DesignShape, MaleSamples};
 pub use null::{
@@ -52,7 +54,7 @@ pub use null::{
 };
 pub use task::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
-    Partials, ProfilePoint, Task, Work, Workers,
+    Partials, ProfilePoint, SampleGroup, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.

@@ -74,11 +74,17 @@ fn failure_with(
 }
 
 fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
-    let counts = DosageCounts { called: 4, dosage: 4.0, away_from_zero: 3, away_from_two: 3 };
+    let counts = DosageCounts {
+        called: 4,
+        dosage: 4.0,
+        away_from_zero: 3,
+        away_from_two: 3,
+        counted_carriers: 0,
+    };
     let products =
         CrossProducts { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
-        Work::Count => Partials::Counts(vec![counts]),
+        Work::Count { .. } => Partials::Counts(vec![counts]),
         Work::NullStats { .. } => {
             let stats = NullStats {
                 counts,
@@ -101,7 +107,10 @@ fn only_sound_replies_and_totals_give_a_row() {
     assert_eq!(failure(|work| reply(work, 2, 2.0), 0), Some(MalformedReply));
     assert_eq!(failure(|work| reply(work, 1, 1e9), 0), Some(SumOutOfRange));
     assert_eq!(failure(|work| reply(work, 1, f64::NAN), 0), Some(SumOutOfRange));
-    assert_eq!(failure(|_| reply(&Work::Count, 1, 2.0), 0), Some(MalformedReply));
+    assert_eq!(
+        failure(|_| reply(&Work::CrossProducts(Vec::new()), 1, 2.0), 0),
+        Some(MalformedReply)
+    );
     assert_eq!(failure(|_| vec![Partials::Counts(Vec::new())], 0), Some(MalformedReply));
     assert_eq!(failure(|_| Vec::new(), 0), Some(MalformedReply));
 }

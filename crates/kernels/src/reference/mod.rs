@@ -5,16 +5,15 @@ mod profile;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
-use cofit_regression::{Design, DosageCounts, Partials, Task, Work};
+use cofit_regression::{Design, Partials, Task, Work};
 
 /// Computes the sums that `task` asks for.
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
     let variants = TaskVariants { chunk, design, task };
     let major_homozygote = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
     Ok(match task.work() {
-        Work::Count => Partials::Counts(variants.map(|_, dosages| DosageCounts::of(dosages))?),
-        Work::CountMales => {
-            Partials::Counts(variants.map(|_, dosages| sums::count_males(design, dosages))?)
+        Work::Count { group, .. } => {
+            Partials::Counts(variants.map(|_, dosages| sums::count(design, *group, dosages))?)
         }
         Work::NullStats { .. } => Partials::NullStats(
             variants

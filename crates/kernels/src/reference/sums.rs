@@ -1,18 +1,21 @@
-//! Defines the sums of the Newton-Raphson rounds, the cross products and the males' counts.
+//! Defines the sums of the Newton-Raphson rounds, the cross products and the counts.
 //!
 //! Each kernel takes the analysed samples' dosages, NaN where missing, and may overwrite them.
 
 use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
 use cofit_regression::logistic::LogisticTerms;
 use cofit_regression::{
-    CrossProducts, Design, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint,
+    CrossProducts, Design, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, SampleGroup,
 };
 
-/// Counts the calls and carriers among the males.
-pub(crate) fn count_males(design: &Design, dosages: &mut [f64]) -> DosageCounts {
-    let indicator = design.males.iter().flat_map(|males| &males.indicator);
-    let males = dosages.iter().zip(indicator).filter(|(_, male)| **male == 1.0);
-    DosageCounts::of(&mut males.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
+/// Counts the calls and carriers among the samples of `group`.
+pub(crate) fn count(design: &Design, group: SampleGroup, dosages: &mut [f64]) -> DosageCounts {
+    let Some(males) = design.males.as_ref().filter(|_| group != SampleGroup::All) else {
+        return DosageCounts::of(dosages);
+    };
+    let sex = f64::from(group == SampleGroup::Males);
+    let chosen = dosages.iter().zip(&males.indicator).filter(|(_, male)| **male == sex);
+    DosageCounts::of(&mut chosen.map(|(&dosage, _)| dosage).collect::<Vec<_>>())
 }
 
 /// Computes the genotype column's unweighted products X'g, y'g and g'g.

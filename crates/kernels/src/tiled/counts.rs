@@ -1,7 +1,7 @@
 //! Counts a variant's calls, dosage and carriers, one tile at a time.
 
 use cofit_genotypes::MISSING;
-use cofit_regression::DosageCounts;
+use cofit_regression::{DosageCounts, SampleGroup};
 
 use super::decoder::{DosageSource, VariantSlot};
 use super::design::RowMajorDesign;
@@ -12,28 +12,31 @@ use super::tile_loop::{Kernel, TileLoop};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
 use crate::simd::{Real, SimdVector, reals};
 
-/// Adds a visitor to `fused` that only counts: over all analysed samples, or over the males among
-/// them if `MALES` is true.
-pub(super) fn plan<'a, V: SimdVector, const MALES: bool>(
+/// Adds a visitor to `fused` that only counts, over the samples of `group`. Each request gives the
+/// number beyond which carriers need not be counted.
+pub(super) fn plan<'a, V: SimdVector>(
     design: &'a RowMajorDesign,
-    requests: Vec<VariantRequest<'a, ()>>,
+    group: SampleGroup,
+    requests: Vec<VariantRequest<'a, u32>>,
     fused: &mut FusedRun<'a, '_>,
-) -> Option<()> {
+) {
     let variants =
-        requests.iter().map(|one| (one.id, one.slot, CallCounter::new(u32::MAX))).collect();
+        requests.iter().map(|one| (one.id, one.slot, CallCounter::new(*one.parameters))).collect();
     let answer = |(id, _, counter): &(usize, VariantSlot, CallCounter),
                   _: &[f64],
                   results: &mut VariantResults| {
         results[*id] = Some(VariantResult::DosageCounts(counter.finish()));
     };
-    let kernel = CountKernel::<MALES>(Box::new(SampleMask::new()));
+    let kernel = CountKernel { group, sample_mask: Box::new(SampleMask::new()) };
     fused.visitors.extend(TileLoop::<V, _>::new(design, kernel).into_visitor(variants, answer));
-    Some(())
 }
 
-struct CountKernel<const MALES: bool>(Box<SampleMask>);
+struct CountKernel {
+    group: SampleGroup,
+    sample_mask: Box<SampleMask>,
+}
 
-impl<V: SimdVector, const MALES: bool> Kernel<V> for CountKernel<MALES> {
+impl<V: SimdVector> Kernel<V> for CountKernel {
     type Item = (usize, VariantSlot, CallCounter);
 
     /// Returns one although no accumulator is used, because the tile loop needs at least one for
@@ -44,10 +47,13 @@ impl<V: SimdVector, const MALES: bool> Kernel<V> for CountKernel<MALES> {
 
     fn begin(&mut self, tile: &DesignTile<V>) {
         match tile.parts().males {
-            Some((males, _)) if MALES => {
-                self.0.set::<V>(reals(&males[..tile.steps]).iter().map(|male| male.wide() == 1.0));
+            Some((males, _)) if self.group != SampleGroup::All => {
+                let sex = f64::from(self.group == SampleGroup::Males);
+                let samples = reals(&males[..tile.steps]).iter().zip(tile.analysed());
+                self.sample_mask
+                    .set::<V>(samples.map(|(male, is_analysed)| is_analysed && male.wide() == sex));
             }
-            _ => self.0.set::<V>(tile.analysed()),
+            _ => self.sample_mask.set::<V>(tile.analysed()),
         }
     }
 
@@ -59,7 +65,7 @@ impl<V: SimdVector, const MALES: bool> Kernel<V> for CountKernel<MALES> {
         source: &mut DosageSource,
         _: &mut [V],
     ) -> Option<()> {
-        counter.add(tile.parts().slice(source, *slot)?, &self.0);
+        counter.add(tile.parts().slice(source, *slot)?, &self.sample_mask);
         Some(())
     }
 }

@@ -36,7 +36,7 @@ use cofit_core::Family;
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
-    Partials, ProfilePoint, Task, Work,
+    Partials, ProfilePoint, SampleGroup, Task, Work,
 };
 
 pub(crate) use self::decoder::SampleBlock;
@@ -92,7 +92,7 @@ fn pack(task: &Task, results: impl Iterator<Item = VariantResult>) -> Partials {
         };
     }
     match task.work() {
-        Work::Count | Work::CountMales => Partials::Counts(all!(DosageCounts)),
+        Work::Count { .. } => Partials::Counts(all!(DosageCounts)),
         Work::NullStats { .. } => Partials::NullStats(all!(NullStats)),
         Work::CrossProducts(_) => Partials::CrossProducts(all!(CrossProducts)),
         Work::DerivativesAtNull(_) | Work::DerivativesAt(_) => {
@@ -120,8 +120,8 @@ impl<T> VariantRequest<'_, T> {
 /// All the requests of one scan in a fused run, grouped by the kernel that answers them.
 #[derive(Default)]
 struct RequestsByKind<'a> {
-    counts: Vec<VariantRequest<'a, ()>>,
-    male_counts: Vec<VariantRequest<'a, ()>>,
+    /// The requests for each [`SampleGroup`], in the order of its declaration.
+    counts: [Vec<VariantRequest<'a, u32>>; 3],
     null_stats: Vec<VariantRequest<'a, u32>>,
     products: Vec<VariantRequest<'a, GenotypeCoding>>,
     null_derivatives: Vec<VariantRequest<'a, GenotypeCoding>>,
@@ -134,8 +134,9 @@ impl<'a> RequestsByKind<'a> {
     #[inline(always)]
     fn add(&mut self, id: usize, slot: VariantSlot, work: &'a Work, index: usize) {
         match work {
-            Work::Count => self.counts.push(VariantRequest { id, slot, parameters: &() }),
-            Work::CountMales => self.male_counts.push(VariantRequest { id, slot, parameters: &() }),
+            Work::Count { group, enough } => {
+                self.counts[*group as usize].push(VariantRequest { id, slot, parameters: enough })
+            }
             Work::NullStats { enough } => {
                 self.null_stats.push(VariantRequest { id, slot, parameters: enough })
             }
@@ -182,8 +183,12 @@ impl<'a> RequestsByKind<'a> {
             Family::Linear => null_stats::plan::<V::Wide>,
         };
         let [singles, doubles] = self.profile_points;
-        each(counts::plan::<V, false>, design, self.counts, fused)?;
-        each(counts::plan::<V, true>, design, self.male_counts, fused)?;
+        let groups = [SampleGroup::All, SampleGroup::Males, SampleGroup::Females];
+        for (group, requests) in groups.into_iter().zip(self.counts) {
+            if !requests.is_empty() {
+                counts::plan::<V>(design, group, requests, fused);
+            }
+        }
         each(plan_null_stats, design, self.null_stats, fused)?;
         each(cross_products::plan::<V::Wide>, design, self.products, fused)?;
         each(null_derivatives::plan::<V>, design, self.null_derivatives, fused)?;

@@ -272,18 +272,26 @@ fn the_minimum_carrier_filter_needs_analysed_carriers_at_three_sites() {
     let mut cohort = PooledCohort::new(CohortShape { case_rate: None, ..ORDINARY }, rng);
     cohort.analysed = cohort.site.iter().map(|&site| site != 3).collect();
     for carriers in [[7, 7, 6, 0], [99, 99, 5, 0], [7, 7, 5, 9]] {
-        let mut dosages = vec![0.49; cohort.site.len()];
+        let mut dosages: Vec<f64> = (0..cohort.site.len()).map(|i| [0.0, 0.49][i % 2]).collect();
         for (site, carriers) in carriers.into_iter().enumerate() {
             cohort.samples_at(site)[..carriers].iter().for_each(|&i| dosages[i] = 0.5);
         }
         cohort.variants.push(dosages.iter().map(|dosage| 2.0 - dosage).collect());
         cohort.variants.push(dosages);
     }
+    // Every sample of the third site is a carrier, but their dosages vary too little to count.
+    for spread in [0.0, 0.07, 0.08] {
+        let dosage = |(i, &site): (usize, &usize)| match site {
+            2 => 0.7 + [-spread, spread][i % 2],
+            _ => f64::from(site < 2 && i % 3 == 0),
+        };
+        cohort.variants.push(cohort.site.iter().enumerate().map(dosage).collect());
+    }
     cohort.add_hostile_variants(200, rng);
     let rows = check(&cohort, 20).rows;
     let withheld: Vec<bool> =
-        rows[..6].iter().map(|row| row.outcome == Outcome::Withheld).collect();
-    assert_eq!(withheld, [false, false, true, true, true, true]);
+        rows[..9].iter().map(|row| row.outcome == Outcome::Withheld).collect();
+    assert_eq!(withheld, [false, false, true, true, true, true, true, true, false]);
 }
 
 #[test]

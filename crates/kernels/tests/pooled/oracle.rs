@@ -177,7 +177,9 @@ impl<'a> Oracle<'a> {
         let here = self.samples.iter().filter(|&&i| self.cohort.site[i] == site);
         let called: Vec<f64> = here.map(|&i| dosages[i]).filter(|d| !d.is_nan()).collect();
         let major = if called.iter().sum::<f64>() <= called.len() as f64 { 0.0 } else { 2.0 };
-        called.iter().filter(|&dosage| (dosage - major).abs() >= 0.5).count()
+        let carriers = called.iter().filter(|&dosage| (dosage - major).abs() >= 0.5).count();
+        let residual = centred(called);
+        carriers.min((8.0 * dot(&residual, &residual) + 1e-6) as usize)
     }
 }
 

@@ -5,7 +5,7 @@ use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, Varia
 
 use super::context::{BatchContext, BatchError};
 use crate::fixed_point::{FixedPointLayout, WordCount};
-use crate::{DosageCounts, GenotypeCoding, Partials, Work, Workers};
+use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers};
 
 /// A variant that has passed the minimum-carrier filter, as a column of the regression.
 #[derive(Clone)]
@@ -24,14 +24,17 @@ impl GenotypeColumn {
     }
 }
 
-/// Asks the workers for this site's counts of each variant.
+/// Asks the workers for this site's counts of each variant, among the samples of `group`.
 pub(crate) async fn count(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
     variants: &[VariantIndex],
+    group: SampleGroup,
 ) -> Result<Vec<DosageCounts>, BatchError> {
-    let requests = variants.iter().map(|&variant| (variant, ())).collect();
+    let work = Work::Count { group, enough: thresholds.carriers_counted_per_site() };
+    let requests = variants.iter().map(|&variant| (variant, work.clone())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
-    context.ask(requests, |_| Work::Count, unpack).await
+    context.ask(requests, |mut same| same.swap_remove(0), unpack).await
 }
 
 /// Reveals one sum of capped carrier counts per variant, and returns the variants that have enough.
@@ -43,7 +46,9 @@ pub(crate) async fn filter_by_carriers(
     counts: Vec<DosageCounts>,
     rows: &mut Vec<Row>,
 ) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
-    let counted = |counts: &DosageCounts| i64::from(counts.counted_carriers(thresholds));
+    let counted = |counts: &DosageCounts| {
+        i64::from(counts.counted_carriers.min(thresholds.carriers_counted_per_site()))
+    };
     let carriers = context.add_words(counts.iter().map(counted).collect()).await?;
     let mut passed = Vec::new();
     for ((&variant, counts), carriers) in variants.iter().zip(counts).zip(carriers) {

@@ -25,7 +25,7 @@ pub use self::context::BatchError;
 use self::newton::NewtonFit;
 use self::null_stats::BatchNullStats;
 use self::profile::Unfinished;
-use crate::{DosageCounts, SiteModel, Workers};
+use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -67,7 +67,7 @@ pub async fn fit_batch(
     };
     let counts = match &null_stats {
         Some(null_stats) => null_stats.counts(),
-        None => calls::count(&mut context, variants).await?,
+        None => calls::count(&mut context, thresholds, variants, SampleGroup::All).await?,
     };
     let passed =
         calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await?;

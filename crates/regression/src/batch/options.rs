@@ -9,7 +9,7 @@ use super::newton::NewtonFit;
 use super::{IterationBudget, newton, projection};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::p_value::normal_log10p;
-use crate::{DosageCounts, Partials, Work, Workers};
+use crate::{DosageCounts, Partials, SampleGroup, Work, Workers};
 
 /// Applies the minimum-carrier filter to males and to females separately, if males' dosages are
 /// halved.
@@ -26,12 +26,9 @@ pub(super) async fn filter_each_sex(
         return Ok(passed);
     }
     let variants: Vec<VariantIndex> = passed.iter().map(|&(variant, _)| variant).collect();
-    let requests = variants.iter().map(|&variant| (variant, ())).collect();
-    let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
-    let males = context.ask(requests, |_| Work::CountMales, unpack).await?;
-    let females = passed.iter().zip(&males).map(|((_, all), males)| all.minus(males)).collect();
     let mut withheld = Vec::new();
-    for counts in [males, females] {
+    for sex in [SampleGroup::Males, SampleGroup::Females] {
+        let counts = calls::count(context, thresholds, &variants, sex).await?;
         calls::filter_by_carriers(context, thresholds, &variants, counts, &mut withheld).await?;
     }
     let failed =

@@ -35,11 +35,14 @@ pub struct Task {
 /// The kind of sums that a [`Task`] asks for. Each list has one entry per variant of the task.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Work {
-    /// Asks for the [`DosageCounts`] of the analysed samples.
-    Count,
-    /// Asks for the [`DosageCounts`] of the analysed males. The design must have
-    /// [`MaleSamples`](crate::MaleSamples).
-    CountMales,
+    /// Asks for the [`DosageCounts`].
+    Count {
+        /// The samples to count. For one sex, the design must have
+        /// [`MaleSamples`](crate::MaleSamples).
+        group: SampleGroup,
+        /// The worker may stop counting carriers once it has found this many.
+        enough: u32,
+    },
     /// Asks for the [`NullStats`].
     NullStats {
         /// The worker may stop counting carriers once it has found this many.
@@ -55,10 +58,21 @@ pub enum Work {
     Evaluate(Vec<NewtonPoint>),
 }
 
+/// Some of a design's analysed samples.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SampleGroup {
+    /// All of them.
+    All,
+    /// The males.
+    Males,
+    /// Those who are not male.
+    Females,
+}
+
 /// A worker's reply to a [`Task`]: this site's partial sums, with one entry per variant.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Partials {
-    /// Answers [`Work::Count`] and [`Work::CountMales`].
+    /// Answers [`Work::Count`].
     Counts(Vec<DosageCounts>),
     /// Answers [`Work::NullStats`].
     NullStats(Vec<NullStats>),
@@ -98,7 +112,7 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.dimension() == columns + 1)
         };
         match self.work() {
-            Work::Count | Work::CountMales | Work::NullStats { .. } => true,
+            Work::Count { .. } | Work::NullStats { .. } => true,
             Work::CrossProducts(genotypes) | Work::DerivativesAtNull(genotypes) => {
                 self.has_one_each(genotypes, genotype_suits)
             }
@@ -148,6 +162,7 @@ impl Partials {
         let possible = |one: &DosageCounts| {
             one.called as usize <= design.samples
                 && one.away_from_zero.max(one.away_from_two) <= one.called
+                && one.counted_carriers <= one.carriers()
                 && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
         };
         let lengths = |one: &Derivatives| {
@@ -158,7 +173,7 @@ impl Partials {
             ]
         };
         match (self, task.work()) {
-            (Self::Counts(all), Work::Count | Work::CountMales) => task.has_one_each(all, possible),
+            (Self::Counts(all), Work::Count { .. }) => task.has_one_each(all, possible),
             (Self::NullStats(all), Work::NullStats { .. }) => task.has_one_each(all, |one| {
                 let mut both = one.missing.iter().chain([&one.centred]);
                 possible(&one.counts) && both.all(|each| each.with_columns.len() == columns)

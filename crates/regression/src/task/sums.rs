@@ -1,6 +1,5 @@
 //! The sums that a worker returns for one variant, over one site's analysed samples.
 
-use cofit_core::DisclosureThresholds;
 use serde::{Deserialize, Serialize};
 
 use crate::linalg::{PackedTriangle, add_scaled, total};
@@ -87,6 +86,9 @@ pub struct DosageCounts {
     pub away_from_zero: u32,
     /// The number of samples with a dosage of at most 1.5, which carry the reference allele.
     pub away_from_two: u32,
+    /// What the site counts towards the minimum-carrier filter: its [`Self::carriers`], up to the
+    /// number that the task calls enough, and within the [`CarrierLimit`](crate::CarrierLimit).
+    pub counted_carriers: u32,
 }
 
 impl DosageCounts {
@@ -102,22 +104,10 @@ impl DosageCounts {
         Self { dosage: total(dosages), ..counts }
     }
 
-    /// Returns the counts over the samples that are not in `part`.
-    pub(crate) fn minus(&self, part: &Self) -> Self {
-        Self {
-            called: self.called.saturating_sub(part.called),
-            dosage: self.dosage - part.dosage,
-            away_from_zero: self.away_from_zero.saturating_sub(part.away_from_zero),
-            away_from_two: self.away_from_two.saturating_sub(part.away_from_two),
-        }
-    }
-
-    /// Returns this site's input to the minimum-carrier filter: the carriers of its minor allele,
-    /// up to the cap for one site.
-    pub(crate) fn counted_carriers(&self, thresholds: &DisclosureThresholds) -> u32 {
+    /// Returns the number of samples that carry the site's minor allele.
+    pub fn carriers(&self) -> u32 {
         let mostly_zero = self.dosage <= f64::from(self.called);
-        let carriers = if mostly_zero { self.away_from_zero } else { self.away_from_two };
-        carriers.min(thresholds.carriers_counted_per_site())
+        if mostly_zero { self.away_from_zero } else { self.away_from_two }
     }
 }
 

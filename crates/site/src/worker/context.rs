@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, Store};
-use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch};
+use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch, limit_carriers};
+use cofit_regression::CarrierLimit;
 use cofit_regression::{Partials, Task};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -110,7 +111,9 @@ impl WorkerContext {
                 Err("this worker's store does not have the requested version of the chunk".into())
             }
             RequestKind::Fit(tasks) => self.fit(chunk.number, tasks).await,
-            RequestKind::Describe(ChunkQuery::Summary) => self.summarise(chunk.number).await,
+            RequestKind::Describe(ChunkQuery::Summary { enough }) => {
+                self.summarise(chunk.number, enough).await
+            }
             RequestKind::Describe(ChunkQuery::Dosages(variant)) => {
                 self.dosages(chunk.number, variant).await
             }
@@ -126,9 +129,31 @@ impl WorkerContext {
         outputs.map_err(|error| error.to_string())
     }
 
-    async fn summarise(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
+    /// Answers [`ChunkQuery::Summary`]. A chunk's table does not say how much the dosages vary, so this
+    /// reads the records of the variants that have carriers.
+    async fn summarise(
+        self: &Arc<Self>,
+        chunk: u32,
+        enough: u32,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
         let context = self.clone();
-        Ok(vec![TaskOutput::Summary(run_blocking(move || context.store.summary(chunk)).await?)])
+        let _permit = self.thread_permits.acquire().await?;
+        run_blocking(move || {
+            let (store, mut summaries) = (&context.store, context.store.summary(chunk)?);
+            summaries
+                .iter_mut()
+                .for_each(|summary| summary.carriers = summary.carriers.min(enough));
+            let variants = store.inventory().variants_of(chunk);
+            let carried = variants.clone().zip(&summaries).filter(|(_, one)| one.carriers > 0);
+            let records =
+                store.read(chunk, &carried.map(|(variant, _)| variant).collect::<Vec<_>>())?;
+            let limit = CarrierLimit::new(&vec![true; records.sample_count() as usize], &[]);
+            for (variant, summary) in variants.zip(&mut summaries) {
+                summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers)?;
+            }
+            Ok(vec![TaskOutput::Summary(summaries)])
+        })
+        .await
     }
 
     async fn uncalled(

@@ -55,8 +55,12 @@ pub enum ToWorker<D = Box<Design>> {
 /// A question about a chunk's genotypes that needs no design.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ChunkQuery {
-    /// Asks for the counts of carriers and missing calls of every variant in the chunk.
-    Summary,
+    /// Asks for the counts of carriers and missing calls of every variant in the chunk. The carriers
+    /// are counted as the minimum-carrier filter counts them, over all samples.
+    Summary {
+        /// Carriers are counted only up to this number.
+        enough: u32,
+    },
     /// Asks which samples have a missing call at each of these variants.
     Uncalled(Vec<VariantIndex>),
     /// Asks for every sample's dosage of this variant.

@@ -35,7 +35,7 @@ pub(super) async fn take(
     let genotypes = gather(genotype_fingerprint(site, &manifest), sum).await;
     admission::of_freeze(site, &manifest.samples, &sites, &genotypes, sum).await?;
     let _reservation = link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
-    let summaries = site.pool.summaries(&manifest).await;
+    let summaries = site.pool.summaries(&manifest, site.charter().rules.min_carriers).await;
     if summaries.len() != manifest.variants as usize {
         return Err("its workers described too few or too many variants".into());
     }

@@ -123,13 +123,19 @@ impl WorkerPool {
         }
     }
 
-    /// Returns the summary of every variant in `manifest`, in order.
-    pub(super) async fn summaries(&self, manifest: &SiteManifest) -> Vec<VariantSummary> {
+    /// Returns the summary of every variant in `manifest`, in order. Carriers are counted up to
+    /// `enough`.
+    pub(super) async fn summaries(
+        &self,
+        manifest: &SiteManifest,
+        enough: u32,
+    ) -> Vec<VariantSummary> {
         let priority = self.next_serial();
         let mut summaries = Vec::new();
         for chunks in manifest.chunks().chunks(1024) {
-            let tasks =
-                chunks.iter().map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Summary)));
+            let tasks = chunks
+                .iter()
+                .map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Summary { enough })));
             for output in self.submit(priority, tasks.collect()).await {
                 if let TaskOutput::Summary(summary) = output {
                     summaries.extend(summary);

@@ -331,7 +331,9 @@ impl Scheduler {
     ) -> Result<Vec<TaskOutput>, String> {
         let is_valid = |(id, output)| match (self.pending.get(id).map(|task| &task.kind), output) {
             (None, _)
-            | (Some(TaskKind::Describe(ChunkQuery::Summary)), &TaskOutput::Summary(_)) => true,
+            | (Some(TaskKind::Describe(ChunkQuery::Summary { .. })), &TaskOutput::Summary(_)) => {
+                true
+            }
             (
                 Some(TaskKind::Describe(ChunkQuery::Uncalled(variants))),
                 TaskOutput::Uncalled(sets),

@@ -1,0 +1,204 @@
+//! The number of carriers that one site counts towards the minimum-carrier filter.
+//!
+//! A site that has imputed one dosage for everyone, or one for each of its batches, adds nothing to
+//! a fit, and so hides no other site's sums. Yet all its samples may look like carriers. A site
+//! therefore counts at most 8 times the dosages' residual sum of squares (RSS), after an unweighted
+//! regression on an intercept and its site covariates, over the samples that have a dosage.
+//!
+//! The RSS of some samples is a lower bound on that of all. So the count reads ever longer prefixes
+//! of the samples, and stops at the first whose RSS allows every carrier to be counted.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::MIN_INDEPENDENT_SHARE;
+use crate::linalg::{PackedTriangle, add_scaled, dot};
+
+/// The most carriers that a site counts for each unit of RSS. It is part of the filter's definition.
+const MAX_CARRIERS_PER_UNIT_RSS: f64 = 8.0;
+/// Is added before the count is rounded down, so that an RSS of exactly k / 8 counts as k whichever
+/// way it was rounded.
+const ROUNDING_ALLOWANCE: f64 = 1e-6;
+/// The number of samples in the first prefix. Each later one is twice as long. Tuned for speed.
+const FIRST_PREFIX_SAMPLES: usize = 256;
+
+/// Limits counts of carriers by the RSS of their dosages, for one set of samples.
+pub struct CarrierLimit {
+    /// Says for each sample in the store whether it is in the set.
+    included: Vec<bool>,
+    /// The site covariates of each sample in the store, row after row.
+    rows: Arc<[f64]>,
+    covariates: usize,
+    /// The prefixes' cross products. Each is computed when a variant first needs it.
+    prefixes: Vec<OnceLock<Prefix>>,
+}
+
+/// The cross products of the intercept and the site covariates over a prefix of the samples.
+struct Prefix {
+    gram: PackedTriangle,
+    factor: PackedTriangle,
+}
+
+impl CarrierLimit {
+    /// Prepares the regression over the samples that are `analysed`. Each of the `site_covariates`
+    /// has one value for each of those, and they must not be nearly collinear with each other.
+    pub fn new(analysed: &[bool], site_covariates: &[Vec<f64>]) -> Self {
+        let covariates = site_covariates.len();
+        let mut rows = vec![0.0; analysed.len() * covariates];
+        let samples = (0..analysed.len()).filter(|&sample| analysed[sample]);
+        for (index, sample) in samples.enumerate() {
+            let row = rows[sample * covariates..].iter_mut().zip(site_covariates);
+            row.for_each(|(value, column)| *value = column[index]);
+        }
+        Self::over(analysed.to_vec(), rows.into(), covariates)
+    }
+
+    fn over(included: Vec<bool>, rows: Arc<[f64]>, covariates: usize) -> Self {
+        let doublings = included.len().div_ceil(FIRST_PREFIX_SAMPLES).next_power_of_two().ilog2();
+        let prefixes = (0..=doublings).map(|_| OnceLock::new()).collect();
+        Self { included, rows, covariates, prefixes }
+    }
+
+    /// Returns the limit for a subset. `chosen` has one entry for each sample of this set.
+    pub fn among(&self, mut chosen: impl Iterator<Item = bool>) -> Self {
+        let included = self.included.iter().map(|&is_in| is_in && chosen.next() == Some(true));
+        Self::over(included.collect(), self.rows.clone(), self.covariates)
+    }
+
+    /// Returns the lesser of `carriers` and 8 times the RSS, rounded down.
+    ///
+    /// `dosages` gives samples' indices in the store, in ascending order, each with its dosage minus
+    /// any one constant, or NaN if it is missing. Zeros may be left out. It is read only as far as
+    /// needed.
+    pub fn apply(&self, carriers: u32, dosages: impl Iterator<Item = (usize, f64)>) -> u32 {
+        if carriers == 0 {
+            return 0;
+        }
+        let mut dosages = dosages.peekable();
+        let (mut squares, mut products) = (0.0, vec![0.0; 1 + self.covariates]);
+        let mut missing: Option<PackedTriangle> = None;
+        let mut allowed = 0;
+        for (doublings, prefix) in self.prefixes.iter().enumerate() {
+            let end = self.included.len().min(FIRST_PREFIX_SAMPLES << doublings);
+            while let Some((sample, dosage)) = dosages.next_if(|&(sample, _)| sample < end) {
+                if dosage == 0.0 || !self.included[sample] {
+                } else if dosage.is_nan() {
+                    self.add_sample(missing.get_or_insert_with(|| self.empty_gram()), sample);
+                } else {
+                    squares += dosage * dosage;
+                    products[0] += dosage;
+                    add_scaled(&mut products[1..], dosage, self.row(sample));
+                }
+            }
+            // The RSS is at most `squares`, so most prefixes need no regression.
+            if end < self.included.len() && count_for(squares) < carriers {
+                continue;
+            }
+            let Prefix { gram, factor } = prefix.get_or_init(|| self.prefix(end));
+            let explained = match &missing {
+                None => explained(factor, &products),
+                Some(missing) => explained(&factor_without(gram, missing), &products),
+            };
+            allowed = count_for(squares - explained);
+            if allowed >= carriers {
+                break;
+            }
+        }
+        allowed.min(carriers)
+    }
+
+    fn row(&self, sample: usize) -> &[f64] {
+        &self.rows[sample * self.covariates..][..self.covariates]
+    }
+
+    fn empty_gram(&self) -> PackedTriangle {
+        PackedTriangle::zeros(1 + self.covariates)
+    }
+
+    /// Adds one sample's cross products to `gram`.
+    fn add_sample(&self, gram: &mut PackedTriangle, sample: usize) {
+        let (row, packed) = (self.row(sample), gram.packed_mut());
+        packed[0] += 1.0;
+        for (i, &value) in row.iter().enumerate().filter(|&(_, &value)| value != 0.0) {
+            let entries = &mut packed[(i + 1) * (i + 2) / 2..][..i + 2];
+            entries[0] += value;
+            add_scaled(&mut entries[1..], value, &row[..=i]);
+        }
+    }
+
+    fn prefix(&self, end: usize) -> Prefix {
+        let mut gram = self.empty_gram();
+        (0..end).filter(|&i| self.included[i]).for_each(|i| self.add_sample(&mut gram, i));
+        Prefix { factor: factor_without(&gram, &self.empty_gram()), gram }
+    }
+}
+
+/// Returns how many carriers an RSS allows. The cast rounds down, and turns a negative value to zero.
+fn count_for(residual_squares: f64) -> u32 {
+    (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
+}
+
+/// Returns the Cholesky factor of `gram - missing`.
+///
+/// A column that is aliased among the remaining samples gets an infinite pivot, which removes it from
+/// every later division.
+fn factor_without(gram: &PackedTriangle, missing: &PackedTriangle) -> PackedTriangle {
+    let called = PackedTriangle::from_fn(gram.dimension(), |i, j| gram[(i, j)] - missing[(i, j)]);
+    let mut factor = PackedTriangle::zeros(gram.dimension());
+    for i in 0..gram.dimension() {
+        let pivot = factor.eliminate_row(&called, i);
+        let is_aliased = pivot <= MIN_INDEPENDENT_SHARE * gram[(i, i)];
+        factor[(i, i)] = if is_aliased { f64::INFINITY } else { pivot.sqrt() };
+    }
+    factor
+}
+
+/// Returns the sum of squares that the regression explains, by forward substitution.
+fn explained(factor: &PackedTriangle, products: &[f64]) -> f64 {
+    let mut whitened = Vec::with_capacity(products.len());
+    for (i, product) in products.iter().enumerate() {
+        whitened.push((product - dot(&factor.row(i)[..i], &whitened)) / factor[(i, i)]);
+    }
+    dot(&whitened, &whitened)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SAMPLES: usize = 3000;
+
+    fn count(limit: &CarrierLimit, dosage: impl Fn(usize) -> f64) -> u32 {
+        limit.apply(1000, (0..SAMPLES).map(|sample| (sample, dosage(sample))))
+    }
+
+    /// Returns the limit for three batches of 1,000 samples, one after another.
+    fn with_batches() -> CarrierLimit {
+        let batch = |number| (0..SAMPLES).map(|i| f64::from(i / 1000 == number)).collect();
+        CarrierLimit::new(&[true; SAMPLES], &[batch(1), batch(2)])
+    }
+
+    #[test]
+    fn dosages_that_the_site_covariates_explain_count_for_nothing() {
+        let (plain, batched) = (CarrierLimit::new(&[true; SAMPLES], &[]), with_batches());
+        let by_batch = |i: usize| [0.6, 1.3, 0.7][i / 1000];
+        assert_eq!([count(&plain, |_| 0.7), count(&plain, by_batch)], [0, 1000]);
+        assert_eq!(count(&batched, by_batch), 0);
+        // Missing dosages, even of a whole batch, do not make the others vary.
+        let with_gaps = |i: usize| if i < 1000 || i % 7 == 1 { f64::NAN } else { by_batch(i) };
+        assert_eq!(count(&batched, with_gaps), 0);
+    }
+
+    #[test]
+    fn the_count_is_eight_times_the_residual_sum_of_squares() {
+        // The last ten samples differ from their batch by ±0.5, so the RSS is 2.5.
+        let dosage = |i: usize| 1.0 + if i < 2990 { 0.0 } else { (i % 2) as f64 - 0.5 };
+        assert_eq!(count(&with_batches(), dosage), 20);
+        assert_eq!(count(&with_batches().among((0..SAMPLES).map(|i| i < 2994)), dosage), 8);
+    }
+
+    #[test]
+    fn a_common_variant_is_read_only_until_the_count_is_reached() {
+        let dosages = (0..SAMPLES).map(|i| (i, (i % 3) as f64)).inspect(|&(i, _)| assert!(i < 300));
+        assert_eq!(with_batches().apply(1000, dosages), 1000);
+    }
+}
