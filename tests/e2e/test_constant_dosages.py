@@ -44,7 +44,9 @@ def consortium(tmp_path_factory):
         variants = [(1 + i, "A", "C", d) for i, d in enumerate(dosages.values())]
         write_vcf(folder / "data/sites" / site, table["IID"], variants)
         write_phenotypes(folder / "data/sites" / site, table)
-    with Cluster(folder / "data", folder / "state", NO_ADMISSION | {"min_carriers": 300}) as cluster:
+    with Cluster(
+        folder / "data", folder / "state", NO_ADMISSION | {"min_carriers": 300}
+    ) as cluster:
         yield cluster, list(dosages)
 
 

@@ -35,6 +35,7 @@ def data(tmp_path_factory):
 
         blur = np.where(random.random((30, size)) < 0.1, random.random((30, size)) * 0.6, 0)
         dosages = [*np.abs(genotypes - blur).round(3), table["common"] * 1.0, np.ones(size)]
+        dosages.append(age / 40)
         dosages[1][::7] = np.nan
         variants = [(100 + i, "A", "G", d) for i, d in enumerate(dosages)]
         write_vcf(folder / "sites" / name, people, variants)
@@ -74,7 +75,11 @@ def test_numpy_agrees_with_statsmodels_and_brglm2(data, scan, methods):
     design, variants = Design(data, scan, data.sites), variants_of(data)
     fast = expected_rows(data, design, variants, 0, "fast", jobs=2)
     reference = expected_rows(data, design, variants, 0, "reference", jobs=1)
-    assert Counter(row.status for row in reference) == {"OK": 31, "COLLINEAR": 1}
+    collinear = 1 + ("age" in scan.covar)
+    assert Counter(row.status for row in reference) == {
+        "OK": 33 - collinear,
+        "COLLINEAR": collinear,
+    }
     assert {row.fit.method for row in reference if row.fit} == methods
     for ours, theirs in zip(fast, reference):
         assert ours.status == theirs.status

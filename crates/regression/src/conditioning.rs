@@ -5,7 +5,7 @@
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
-use crate::null::add;
+use crate::null::{OwnColumns, add};
 use crate::{CarrierLimit, DosageCounts};
 
 /// Returns the pooled mean dosage of the analysed samples, or `None` if the minimum-carrier filter
@@ -24,7 +24,8 @@ pub async fn mean_if_enough_carriers(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
-    let all = CarrierLimit::new(&columns.analysed, &[]);
+    let site_covariates = OwnColumns::of(columns).unweighted().whitened_covariates();
+    let all = CarrierLimit::new(&columns.analysed, &site_covariates);
     let mut analysed = columns.of_analysed(dosages);
     let mut groups = vec![vec![true; analysed.len()]];
     if let Some(male) = columns.male.as_ref().filter(|_| halved) {

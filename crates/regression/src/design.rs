@@ -32,6 +32,8 @@ pub struct Design {
     /// is orthogonal to all other columns within the site.
     #[serde(with = "raw::columns")]
     pub columns: Vec<Vec<f64>>,
+    /// The number of columns after the constant that are this site's own covariates.
+    pub site_covariate_count: usize,
     /// The males, if this design is for a region where they are hemizygous.
     pub males: Option<MaleSamples>,
 }
@@ -58,12 +60,17 @@ impl Design {
             .chain(self.males.iter().map(|males| &males.indicator));
         let is_constant = |column: &Vec<f64>| column.iter().all(|&value| value == column[0]);
         self.columns.first().is_some_and(is_constant)
+            && self.site_covariate_count < self.columns.len()
             && vectors.all(|vector| vector.len() == samples)
     }
 
     /// Returns the columns of the site's own covariates, without the intercept.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there are too few columns, which [`Self::is_whole`] rules out.
     pub fn site_covariates(&self) -> &[Vec<f64>] {
-        &[]
+        &self.columns[1..=self.site_covariate_count]
     }
 
     /// Returns the design's dimensions and its constant.

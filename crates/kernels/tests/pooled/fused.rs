@@ -14,10 +14,10 @@ use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::sites::{columns_of, store_of, wire};
 use crate::{ORDINARY, rng};
 
-struct TaskRecorder<'a> {
-    store: &'a Store,
-    design: PreparedDesign,
-    tasks: Vec<Task>,
+pub(crate) struct TaskRecorder<'a> {
+    pub store: &'a Store,
+    pub design: PreparedDesign,
+    pub tasks: Vec<Task>,
 }
 
 impl Workers for TaskRecorder<'_> {

@@ -71,7 +71,7 @@ pub async fn fit_batch(
     };
     let passed =
         calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await?;
-    let counts_here = |counts: &DosageCounts| counts.counted_carriers(thresholds) > 0;
+    let counts_here = |counts: &DosageCounts| counts.counted_carriers > 0;
     let passed = voters::filter(&mut context, passed, counts_here, &mut rows).await?;
     let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
     let mut called = calls::pool(&mut context, passed).await?;

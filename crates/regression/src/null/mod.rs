@@ -21,6 +21,7 @@ use self::basis::{Basis, ColumnScale};
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
+pub(crate) use self::own_columns::OwnColumns;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
 pub(crate) use self::sharing::MIN_VOTERS;

@@ -71,8 +71,16 @@ impl SiteModel {
         let males =
             males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let design =
-            Design { family, site_intercepts, analysed, outcome, predictor, columns: all, males };
+        let design = Design {
+            family,
+            site_intercepts,
+            analysed,
+            outcome,
+            predictor,
+            columns: all,
+            site_covariate_count: own.saturating_sub(1),
+            males,
+        };
         let (shape, ones_products) = (design.shape(), products_of_ones(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
