@@ -18,6 +18,7 @@ def add_columns(site, table):
         table[name] = values * 10.0 ** (k // 2 - 6)
     table["months"] = 12 * table["age"] + 6
     table["micrometres"] = 1e4 * table["height"]
+    table["gigametres"] = 1e-11 * table["height"]
     table["uncommon"] = (random.random(len(table)) < 0.012).astype(int) * (site != "site05")
     table["local"] = table["disease"] if site != "site03" else np.nan
     # Some people have genotypes but no phenotypes, and one has phenotypes but no genotypes.
@@ -55,6 +56,7 @@ SCANS = {
     "linear, site intercepts": Scan("height", COVARIATES, site_intercepts=True),
     "linear, 40 raw covariates": Scan("height", COVARIATES + RAW, site_intercepts=True),
     "linear, large units": Scan("micrometres", ["age", "sex"]),
+    "linear, small units": Scan("gigametres", ["age", "sex"]),
     "linear, binary trait": Scan("disease", ["age"], model="linear"),
 }
 
@@ -69,10 +71,11 @@ def test_every_row_matches_the_pooled_fit(data, cluster, name):
     assert report.kinds["FIRTH"] > 5 or not name.startswith("few cases")
 
 
-def test_a_scan_of_one_privacy_group(data, cluster):
+@pytest.mark.parametrize("test", ["lrt", "wald"])
+def test_a_scan_of_one_privacy_group(data, cluster, test):
     groups = cluster.status()["groups"]
     assert len(groups) == 2
-    scan = Scan("disease", ["age", "sex"], sites=groups[0], groups=groups)
+    scan = Scan("disease", ["age", "sex"], sites=groups[0], groups=groups, test=test)
     compare(data, scan, cluster.scan(*scan.arguments()), engine="reference", jobs=4).require()
 
 

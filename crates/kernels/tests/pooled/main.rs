@@ -206,6 +206,15 @@ fn a_quantitative_trait_in_any_units() {
 }
 
 #[test]
+fn the_p_value_of_a_nearly_perfect_fit_in_small_units() {
+    check_hostile(CohortShape { case_rate: None, ..ORDINARY }, 0, |cohort, rng| {
+        let dosages: Vec<f64> = cohort.site.iter().map(|_| 1.0 + 1e-4 * normal(rng)).collect();
+        cohort.outcome = dosages.iter().map(|d| 1e-9 * (d - 1.0 + 1e-8 * normal(rng))).collect();
+        cohort.variants.push(dosages);
+    });
+}
+
+#[test]
 fn variants_on_both_sides_of_collinear() {
     for case_rate in [Some(0.3), None] {
         let scans = check_hostile(CohortShape { case_rate, ..ORDINARY }, 0, |cohort, rng| {

@@ -99,6 +99,6 @@ fn contribution(
     shared.iter_mut().for_each(|column| regression.residualise(column));
     let score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
     let information = PackedTriangle::gram(&shared, &weights);
-    // A step with such a large loss is rejected anyway, so the cap only keeps the sum in range.
-    (shared, [&[loss.min(1e30)], &score[..], information.packed()].concat())
+    // If the loss is beyond the range of a secure sum, every total is NaN and the step is halved.
+    (shared, [&[loss], &score[..], information.packed()].concat())
 }

@@ -47,7 +47,8 @@ pub(crate) fn layout(
     // Elimination subtracts at most the column's length times the own columns' decrement.
     let own = if null.site_intercepts { site_count.sqrt() * MAX_LOCAL_MAGNITUDE } else { 0.0 };
     let residuals = 1.5 * samples.sqrt() + own;
-    let head = [site_count * loss_cap(null), site_count * MAX_LOCAL_MAGNITUDE, site_count];
+    let head =
+        [loss_cap(null), MAX_LOCAL_MAGNITUDE, MAX_LOCAL_MAGNITUDE].map(|most| site_count * most);
     let information = PackedTriangle::from_fn(lengths.len(), |i, j| 0.5 * lengths[i] * lengths[j]);
     let bounds = head[..score_start(null)].iter().copied();
     let bounds = bounds.chain(lengths.iter().map(|length| residuals * length));
@@ -88,8 +89,7 @@ impl LocalPart {
         let is_in_range = loss < loss_cap(&model.null)
             && log_determinant.abs() < MAX_LOCAL_MAGNITUDE
             && decrement < MAX_LOCAL_MAGNITUDE;
-        // Only a small decrement affects a decision, so it is capped at 1.
-        let head = &[loss, log_determinant, decrement.min(1.0)][..score_start(&model.null)];
+        let head = &[loss, log_determinant, decrement][..score_start(&model.null)];
         let numbers = is_in_range
             .then(|| [head, &shared_score, information.schur_complement().packed()].concat());
         (Self { information, score }, numbers)
