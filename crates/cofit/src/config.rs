@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
-use cofit_genotypes::Shard;
+use cofit_genotypes::{Shard, expand_pattern};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{CharterChain, parse_toml};
 use cofit_site::StoreImporter;
@@ -168,13 +168,17 @@ pub struct ImputationConfig {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenotypesConfig {
-    /// The site's genotype files.
+    /// The site's genotype files. A path may be a pattern with `*`, `?` or `[...]`.
     pub files: Vec<PathBuf>,
     /// The consortium's variant list.
     pub variants: PathBuf,
     /// The part of the chunks to import: `[i, n]` takes every nth chunk, starting with chunk i and
     /// counting from 0. By default, all are imported.
     pub shard: Option<(u32, u32)>,
+    /// A file that names variants to leave out, each by the list's ID or as `CHROM:POS:REF:ALT`.
+    pub exclude: Option<PathBuf>,
+    /// Whether to leave out all A/T and C/G SNPs, whose strand cannot be checked.
+    pub exclude_palindromic: Option<bool>,
 }
 
 /// Settings together with the directory of their file, against which relative paths resolve.
@@ -228,15 +232,23 @@ impl<T> Loaded<T> {
         store: PathBuf,
         threads: Option<NonZeroUsize>,
     ) -> Result<Option<Arc<StoreImporter>>> {
-        let Some(GenotypesConfig { files, variants, shard }) = genotypes else { return Ok(None) };
+        let Some(GenotypesConfig { files, variants, shard, exclude, exclude_palindromic }) =
+            genotypes
+        else {
+            return Ok(None);
+        };
         let (index, count) = shard.unwrap_or((0, 1));
         ensure!(
             index < count,
             "shard = [{index}, {count}] must count from 0 and stay below {count}"
         );
-        let files = files.iter().map(|file| self.path(file)).collect();
+        let files = files.iter().flat_map(|file| expand_pattern(&self.path(file))).collect();
         let importer =
-            StoreImporter::new(files, self.path(variants), store, Shard { index, count });
+            StoreImporter::new(files, self.path(variants), store, Shard { index, count })
+                .excluding(
+                    exclude.as_ref().map(|file| self.path(file)),
+                    exclude_palindromic.unwrap_or(false),
+                );
         Ok(Some(Arc::new(importer.with_threads(threads.map(usize::from)))))
     }
 }

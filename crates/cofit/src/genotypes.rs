@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use cofit_genotypes::VariantList;
+use cofit_genotypes::{VariantList, expand_pattern};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded, WorkerConfig};
@@ -65,7 +65,10 @@ pub(crate) struct FreezeArgs {
 /// Writes the variant list of some genotype files, or the union of several lists.
 pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()> {
     let (list, out) = match command {
-        VariantsCommand::List(args) => (VariantList::of_files(&args.files)?, args.out),
+        VariantsCommand::List(args) => {
+            let files: Vec<_> = args.files.iter().flat_map(|file| expand_pattern(file)).collect();
+            (VariantList::of_files(&files)?, args.out)
+        }
         VariantsCommand::Union(args) => {
             let lists: Result<Vec<_>, _> =
                 args.files.iter().map(|f| VariantList::read_tsv(f)).collect();
@@ -93,7 +96,7 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
     };
     let importer =
         importer.context("the settings have no [genotypes] table with `files` and `variants`")?;
-    let (text, mut fields) = match importer.import_if_stale()? {
+    let (text, mut fields) = match importer.import_on_request()? {
         Some(report) => (report.to_string(), serde_json::to_value(&report)?),
         None => ("the store already holds these files".into(), json!({})),
     };

@@ -7,7 +7,7 @@
 //! # Example
 //!
 //! ```
-//! use cofit_genotypes::{Dosages, Import, Shard, Store, VariantList};
+//! use cofit_genotypes::{Dosages, Import, Store, VariantList};
 //!
 //! let folder = tempfile::tempdir()?;
 //! let files = [folder.path().join("genotypes.vcf")];
@@ -17,7 +17,7 @@
 //!
 //! let list = VariantList::of_files(&files)?;
 //! let store = folder.path().join("store");
-//! Import { files: &files, list: &list, store: &store, shard: Shard::WHOLE, threads: 1 }.run()?;
+//! Import::new(&files, &list, &store).run()?;
 //!
 //! // Read variant 0, which is in chunk 0.
 //! let (mut dosages, mut values) = (Dosages::default(), Vec::new());
@@ -27,6 +27,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod alleles;
 mod dosages;
 mod error;
 mod formats;
@@ -37,13 +38,16 @@ mod simd_level;
 mod store;
 mod variants;
 
+pub use alleles::{
+    AlleleKind, AlleleMatch, AlleleOrder, Counterpart, Mismatch, Orientation, OrientationVotes,
+};
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
-    GenotypeFile, GenotypeFormat, HaplotypeFile, NO_CALL, PhasedVariant, find_genotype_files,
-    with_sidecar_files,
+    GenotypeFile, GenotypeFormat, HaplotypeFile, NO_CALL, PhasedVariant, expand_pattern,
+    find_genotype_files, with_sidecar_files,
 };
-pub use import::{Import, ImportReport};
+pub use import::{Exclusions, Import, ImportReport};
 pub use input::bgzf;
 pub use record::{FloatDecoder, QuantisedDecoder};
 pub use simd_level::SimdLevel;

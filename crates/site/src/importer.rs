@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use cofit_core::{Digest, SiteWarning, durable};
-use cofit_genotypes::{Import, ImportReport, Shard, Store, VariantList, with_sidecar_files};
+use cofit_genotypes::{
+    Exclusions, IMPORTER_VERSION, Import, ImportReport, Shard, Store, VariantList,
+    with_sidecar_files,
+};
 
 use crate::imputation::ImputationScheduler;
 
@@ -17,6 +20,10 @@ pub struct StoreImporter {
     files: Vec<PathBuf>,
     variant_list: PathBuf,
     store: PathBuf,
+    /// The file that names the variants to leave out, if there is one.
+    exclude: Option<PathBuf>,
+    /// Whether to leave out all A/T and C/G SNPs.
+    exclude_palindromic: bool,
     shard: Shard,
     threads: usize,
     /// If this is set, `files` is one file of array genotypes, from which the workers impute the
@@ -41,13 +48,33 @@ impl StoreImporter {
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let import_lock = Mutex::new(());
-        Self { files, variant_list, store, shard, threads, imputing: None, import_lock }
+        Self {
+            files,
+            variant_list,
+            store,
+            exclude: None,
+            exclude_palindromic: false,
+            shard,
+            threads,
+            imputing: None,
+            import_lock,
+        }
     }
 
     /// Sets the number of threads for an import. The default, which `None` leaves in place, is
     /// every core that the process may use.
     pub fn with_threads(self, threads: Option<usize>) -> Self {
         Self { threads: threads.unwrap_or(self.threads), ..self }
+    }
+
+    /// Leaves out the variants that the file `exclude` names, and perhaps all A/T and C/G SNPs.
+    pub fn excluding(self, exclude: Option<PathBuf>, exclude_palindromic: bool) -> Self {
+        Self { exclude, exclude_palindromic, ..self }
+    }
+
+    /// Returns the genotype files.
+    pub fn files(&self) -> &[PathBuf] {
+        &self.files
     }
 
     /// Creates an importer that has `scheduler`'s workers impute the whole store from the phased
@@ -78,10 +105,59 @@ impl StoreImporter {
     /// on a blocking thread of a Tokio runtime.
     pub fn import_if_stale(&self) -> Result<Option<ImportReport>, ImporterError> {
         let _guard = self.import_lock.lock().expect("no import panicked");
-        let fingerprint = self.input_fingerprint().map(|digest| digest.to_string());
-        if self.is_current() {
+        if !self.is_current() {
+            return self.import_now();
+        } else if let Some(path) = self.missing_input() {
+            tracing::warn!("{} does not exist, so the store keeps the last import", path.display());
+        }
+        Ok(None)
+    }
+
+    /// Imports at an operator's request. Unlike [`Self::import_if_stale`], it fails if an input is
+    /// missing, and it replaces a store that an earlier importer wrote from the same files.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an input is missing or cannot be parsed, or if the store cannot be written.
+    ///
+    /// # Panics
+    ///
+    /// Panics in the same cases as [`Self::import_if_stale`].
+    pub fn import_on_request(&self) -> Result<Option<ImportReport>, ImporterError> {
+        let _guard = self.import_lock.lock().expect("no import panicked");
+        if let Some(path) = self.missing_input() {
+            let problem = "does not exist, so nothing was imported; check its path in the settings";
+            return Err(ImporterError(format!("{}: {problem}", path.display())));
+        }
+        let is_outdated = |store: Store| store.inventory().importer_version < IMPORTER_VERSION;
+        if self.is_current() && !Store::open(&self.store).is_ok_and(is_outdated) {
             return Ok(None);
         }
+        self.import_now()
+    }
+
+    /// Compares the store with a new reading of its files: see [`Import::differing_chromosomes`].
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store does not open, or if an import would stop.
+    pub fn differing_chromosomes(&self) -> Result<(Vec<String>, Vec<SiteWarning>), ImporterError> {
+        self.import(&self.list()?, &self.exclusions()?).differing_chromosomes().map_err(failed)
+    }
+
+    /// Returns an input file that does not exist, if there is one.
+    pub fn missing_input(&self) -> Option<PathBuf> {
+        self.inputs().find(|path| !path.exists())
+    }
+
+    fn inputs(&self) -> impl Iterator<Item = PathBuf> {
+        let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
+        files.chain([self.variant_list.clone()]).chain(self.exclude.clone())
+    }
+
+    /// Imports or imputes the store. The caller holds `import_lock`.
+    fn import_now(&self) -> Result<Option<ImportReport>, ImporterError> {
+        let fingerprint = self.input_fingerprint().map(|digest| digest.to_string());
         tracing::info!(store = %self.store.display(), "importing genotypes");
         let (list, source) = (self.list()?, Digest::of("cofit stamp", &fingerprint));
         let report = match &self.imputing {
@@ -89,7 +165,7 @@ impl StoreImporter {
                 .fill(&self.files[0], &list, &self.store, source)
                 .map(|()| None)
                 .map_err(failed)?,
-            None => Some(self.import(&list).run().map_err(failed)?),
+            None => Some(self.import(&list, &self.exclusions()?).run().map_err(failed)?),
         };
         durable::write(&self.fingerprint_path(), fingerprint.unwrap_or_default().as_bytes())
             .map_err(failed)?;
@@ -145,7 +221,7 @@ impl StoreImporter {
             Some(scheduler) => {
                 scheduler.repair(&self.files[0], &list, &self.store, chunk).map_err(failed)
             }
-            None => self.import(&list).repair(chunk).map_err(failed),
+            None => self.import(&list, &self.exclusions()?).repair(chunk).map_err(failed),
         }
     }
 
@@ -153,9 +229,20 @@ impl StoreImporter {
         VariantList::read_tsv(&self.variant_list).map_err(failed)
     }
 
-    fn import<'a>(&'a self, list: &'a VariantList) -> Import<'a> {
+    fn exclusions(&self) -> Result<Exclusions, ImporterError> {
+        Exclusions::read(self.exclude.as_deref(), self.exclude_palindromic).map_err(failed)
+    }
+
+    fn import<'a>(&'a self, list: &'a VariantList, exclusions: &'a Exclusions) -> Import<'a> {
         let threads = self.threads;
-        Import { files: &self.files, list, store: &self.store, shard: self.shard, threads }
+        Import {
+            files: &self.files,
+            list,
+            store: &self.store,
+            exclusions,
+            shard: self.shard,
+            threads,
+        }
     }
 
     /// Returns a digest of the inputs' sizes and modification times, the shard and the panel model,
@@ -168,11 +255,16 @@ impl StoreImporter {
             let metadata = path.metadata().ok()?;
             Some((metadata.len(), metadata.modified().ok()?))
         };
-        let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
-        let inputs: Option<Vec<_>> =
-            files.chain([self.variant_list.clone()]).map(describe).collect();
+        let inputs: Option<Vec<_>> = self.inputs().map(describe).collect();
         let model = self.imputing.as_ref().map(|scheduler| scheduler.model());
-        Some(Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model)))
+        let digest =
+            Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model));
+        // Without this setting the digest is that of release 0.1.0, whose stores so stay current.
+        Some(if self.exclude_palindromic {
+            Digest::of("cofit no palindromes", &digest)
+        } else {
+            digest
+        })
     }
 }
 

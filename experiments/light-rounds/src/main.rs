@@ -101,7 +101,7 @@ fn import(args: &Args, list: &VariantList, folder: &Path) -> Fallible<Store> {
     let store = &args.data.join("stores").join(name_of(folder));
     if !store.exists() {
         let files = &find_genotype_files(folder)?;
-        Import { files, list, store, shard: Shard::WHOLE, threads: 8 }.run()?;
+        Import { threads: 8, ..Import::new(files, list, store) }.run()?;
     }
     Ok(Store::open(store)?)
 }

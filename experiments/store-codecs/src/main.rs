@@ -32,7 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let dir = scratch.path().join("store");
     let import =
-        Import { files: &files, list: &list, store: &dir, shard: Shard::WHOLE, threads: 1 };
+        Import { threads: 1, ..Import::new(&files, &list, &dir) };
     println!("import {}", time(dosages, || drop(import.run().expect("the file imports"))));
     let stored = std::fs::read_dir(&dir)?.map(|entry| Ok(entry?.metadata()?.len()));
     let (stored, given) = (stored.sum::<std::io::Result<u64>>()?, files[0].metadata()?.len());

@@ -3,6 +3,7 @@
 //! The node may be running or not, and is not disturbed. Findings give counts of participants,
 //! never their ids, so that a report can be shared.
 
+mod earlier_import;
 mod files;
 mod findings;
 mod links;

@@ -108,9 +108,10 @@ fn imported_store<T>(
     findings: &mut Findings,
 ) -> Option<CohortSummary> {
     let store = Store::open(path).ok().filter(|_| importer.is_current());
-    let source = import_inputs(config, genotypes, store.is_some(), findings);
+    let source = import_inputs(config, genotypes, importer, store.is_some(), findings);
     if let Some(store) = store {
         check_some_chunks(&store, findings);
+        super::earlier_import::check(&store, importer, findings);
         let Inventory { sample_ids, variants, .. } = store.inventory();
         return Some((sample_ids.iter().cloned().collect(), *variants));
     }
@@ -128,14 +129,15 @@ fn imported_store<T>(
 fn import_inputs<T>(
     config: &Loaded<T>,
     genotypes: &GenotypesConfig,
+    importer: &StoreImporter,
     is_imported: bool,
     findings: &mut Findings,
 ) -> Option<ImportInputs> {
     let read = || -> anyhow::Result<ImportInputs> {
         anyhow::ensure!(!genotypes.files.is_empty(), "`files` is empty");
         let mut sample_ids = BTreeSet::new();
-        for file in &genotypes.files {
-            sample_ids.extend(GenotypeFile::open(&config.path(file))?.sample_ids().iter().cloned());
+        for file in importer.files() {
+            sample_ids.extend(GenotypeFile::open(file)?.sample_ids().iter().cloned());
         }
         Ok(ImportInputs {
             sample_ids,

@@ -30,6 +30,8 @@ struct SiteFiles {
     /// The genotype files. There are none at a site that imputes from an array.
     genotypes: Vec<PathBuf>,
     array: Option<PathBuf>,
+    /// The file that names the variants which the site leaves out.
+    exclude: Option<PathBuf>,
     phenotypes: PathBuf,
 }
 
@@ -119,7 +121,8 @@ fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
                 (Err(_), Some(array)) => (Vec::new(), Some(array)),
                 (genotypes, _) => (genotypes?, None),
             };
-        Ok(SiteFiles { name, genotypes, array, phenotypes })
+        let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
+        Ok(SiteFiles { name, genotypes, array, exclude, phenotypes })
     };
     folders.into_par_iter().map(site).collect()
 }
@@ -179,7 +182,8 @@ impl LocalCluster {
         }
         let list = self.variants_path();
         let importer =
-            StoreImporter::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE);
+            StoreImporter::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE)
+                .excluding(site.exclude.clone(), false);
         if let Some(report) =
             importer.import_if_stale().with_context(|| format!("site {}", site.name))?
         {
@@ -261,6 +265,8 @@ impl LocalCluster {
                 files: site.genotypes.clone(),
                 variants,
                 shard: None,
+                exclude: site.exclude.clone(),
+                exclude_palindromic: None,
             }),
             imputation: imputation.clone(),
         };

@@ -26,29 +26,39 @@ pub(crate) struct SelectionArgs {
 /// One value of `--region`.
 #[derive(Clone)]
 struct Region {
+    /// The value as it was written.
+    text: String,
     chromosomes: RangeInclusive<ChromosomeKey>,
     positions: RangeInclusive<u32>,
 }
 
 fn parse_region(text: &str) -> Result<Region, String> {
     let Some((chromosome, span)) = text.rsplit_once(':') else {
-        return Ok(Region { chromosomes: chromosomes(text), positions: 0..=u32::MAX });
+        return Ok(Region {
+            text: text.into(),
+            chromosomes: chromosomes(text),
+            positions: 0..=u32::MAX,
+        });
     };
     let (from, to) = span.split_once('-').unwrap_or((span, span));
     match (from.parse(), to.parse()) {
-        (Ok(from), Ok(to)) if from <= to => {
-            Ok(Region { chromosomes: chromosomes(chromosome), positions: from..=to })
-        }
+        (Ok(from), Ok(to)) if from <= to => Ok(Region {
+            text: text.into(),
+            chromosomes: chromosomes(chromosome),
+            positions: from..=to,
+        }),
         _ => Err("write a region as 6:25000000-35000000, without commas in the numbers".into()),
     }
 }
 
-/// Parses one chromosome's name, or a range of autosomes such as `1-22`.
+/// Parses one chromosome's name, or a range such as `1-22`, `1-23` or `1-X`.
 fn chromosomes(text: &str) -> RangeInclusive<ChromosomeKey> {
-    let is_number = |name| matches!(chromosome_key(name), ChromosomeKey::Autosome(_));
+    let is_number = |name| !matches!(chromosome_key(name), ChromosomeKey::Contig(_));
     let ends = text.split_once('-').filter(|&(first, last)| is_number(first) && is_number(last));
     let (first, last) = ends.unwrap_or((text, text));
-    chromosome_key(first)..=chromosome_key(last)
+    // PLINK's 25 is a part of X, but in a range it comes after Y.
+    let end = if ends.is_some() && last == "25" { ChromosomeKey::Y } else { chromosome_key(last) };
+    chromosome_key(first)..=end
 }
 
 /// Formats a variant as `CHR:POS:REF:ALT`.
@@ -70,7 +80,7 @@ impl SelectionArgs {
             return Ok(Selection::all(freeze.variants));
         }
         let list = analyst.variant_list(freeze.digest).await?;
-        let mut chosen = self.in_regions(&list);
+        let mut chosen = self.in_regions(&list)?;
         if let Some(path) = &self.extract {
             let text = std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read {}", path.display()))?;
@@ -95,7 +105,18 @@ impl SelectionArgs {
     }
 
     /// Returns the indices of the variants in any region, or of all variants if none was given.
-    fn in_regions(&self, list: &VariantList) -> Vec<u32> {
+    /// It fails if a region has no variant, since that is more often a mistake than not.
+    fn in_regions(&self, list: &VariantList) -> Result<Vec<u32>> {
+        for Region { text, chromosomes, positions } in &self.region {
+            let has_variant = |(name, variants): &(String, std::ops::Range<u32>)| {
+                chromosomes.contains(&chromosome_key(name))
+                    && variants.clone().any(|index| positions.contains(&list.position(index)))
+            };
+            ensure!(
+                list.chromosomes().iter().any(has_variant),
+                "the region {text} has none of the freeze's variants; correct it or leave it out"
+            );
+        }
         let mut chosen = Vec::new();
         for (chromosome, variants) in list.chromosomes() {
             let is_here =
@@ -106,6 +127,6 @@ impl SelectionArgs {
             };
             chosen.extend(variants.filter(|index| self.region.is_empty() || is_inside(index)));
         }
-        chosen
+        Ok(chosen)
     }
 }

@@ -8,12 +8,13 @@ mod bgen;
 mod paths;
 mod pgen;
 mod plink_text;
+mod sample_ids;
 mod vcf;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-pub use paths::{GenotypeFormat, find_genotype_files, with_sidecar_files};
+pub use paths::{GenotypeFormat, expand_pattern, find_genotype_files, with_sidecar_files};
+use sample_ids::SampleIds;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 
 use crate::error::ParseError;
@@ -33,6 +34,24 @@ pub(crate) struct Locator {
     pub alternates: u16,
 }
 
+/// The reason why a well-formed record has no dosages. It is left out, and the import goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OddRecord {
+    /// A sample has more than two copies of the chromosome.
+    Polyploid,
+    /// FORMAT has none of DS, HDS, GP and GT.
+    NoGenotypes,
+}
+
+/// A sign that males' dosages on a sex chromosome run from 0 to 1, though no call says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PloidyDoubt {
+    /// There is no GT, and many samples never have a DS above 1.
+    NoCalls,
+    /// Many calls of `1/1` have a DS of at most 1.
+    CallsDisagree,
+}
+
 type VariantVisitor<'a> = &'a mut dyn FnMut(Variant, Locator);
 
 /// The operations that each file format implements.
@@ -48,13 +67,23 @@ trait VariantSource: Send + Sync {
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
         Ok(())
     }
+
+    /// Learns the samples' ploidy from the `surveyed` records, in a format that does not always
+    /// state it. It then applies to the records with the numbers `affected`, in ascending order.
+    fn infer_ploidy(
+        &mut self,
+        _surveyed: &[Locator],
+        _affected: Vec<u32>,
+    ) -> Result<Option<PloidyDoubt>, InputError> {
+        Ok(None)
+    }
 }
 
 /// Reads dosages from a file, with buffers that belong to one thread.
 pub(crate) trait DosageReader {
     /// Reads one variant as `Dense` or `Float` dosages between 0 and 2, in the file's order of
-    /// samples.
-    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError>;
+    /// samples. If the record is odd, it returns the reason, and `into` means nothing.
+    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError>;
 }
 
 /// An open genotype file, with the sidecar files that list its variants and samples.
@@ -63,7 +92,9 @@ pub(crate) trait DosageReader {
 /// 0 or 2.
 pub struct GenotypeFile {
     pub(crate) paths: Vec<PathBuf>,
+    pub(crate) format: GenotypeFormat,
     sample_ids: Vec<String>,
+    family_ids: Vec<String>,
     source: Box<dyn VariantSource>,
 }
 
@@ -123,7 +154,7 @@ impl GenotypeFile {
                 format!("needs its {} file; put that beside it", suffixes[0]),
             )
         };
-        let (sample_ids, source) = match format {
+        let (SampleIds { ids: sample_ids, family_ids, .. }, source) = match format {
             GenotypeFormat::Pgen | GenotypeFormat::Bed => {
                 let variants = variants.ok_or_else(|| lacking(format.variant_suffixes()))?;
                 let sample_file = sample_file.ok_or_else(|| lacking(format.sample_suffixes()))?;
@@ -135,7 +166,7 @@ impl GenotypeFile {
         if sample_ids.is_empty() {
             return Err(InputError::new(&paths[0], "holds no samples; export it with genotypes"));
         }
-        Ok(Self { paths, sample_ids, source })
+        Ok(Self { paths, format, sample_ids, family_ids, source })
     }
 
     /// Returns the samples' IIDs, in the order of the dosages.
@@ -143,7 +174,13 @@ impl GenotypeFile {
         &self.sample_ids
     }
 
-    /// Visits every variant with its dosages, in the file's order.
+    /// Returns the samples' FIDs, which are empty where the file gives none.
+    pub fn family_ids(&self) -> &[String] {
+        &self.family_ids
+    }
+
+    /// Visits every variant with its dosages, in the file's order. It skips records that are
+    /// polyploid or hold no genotypes, and unlike an import takes no ploidy from other records.
     ///
     /// # Errors
     ///
@@ -152,7 +189,11 @@ impl GenotypeFile {
         let (mut reader, mut dosages, mut outcome) = (self.reader(), Dosages::default(), Ok(()));
         let listed = self.list(&mut |variant, at| {
             if outcome.is_ok() {
-                outcome = reader.read(at, &mut dosages).map(|()| visit(variant, &dosages));
+                outcome = reader.read(at, &mut dosages).map(|odd| {
+                    if odd.is_none() {
+                        visit(variant, &dosages);
+                    }
+                });
             }
         });
         outcome.and(listed)
@@ -166,28 +207,38 @@ impl GenotypeFile {
         self.source.reader()
     }
 
+    pub(crate) fn infer_ploidy(
+        &mut self,
+        surveyed: &[Locator],
+        affected: Vec<u32>,
+    ) -> Result<Option<PloidyDoubt>, InputError> {
+        self.source.infer_ploidy(surveyed, affected)
+    }
+
     pub(crate) fn prepare_to_seek(&mut self, scratch: &Path) -> Result<(), InputError> {
         self.source.prepare_to_seek(scratch)
     }
 }
 
 impl VariantList {
-    /// Lists the variants of one site's genotype files.
+    /// Lists the variants of one site's genotype files, split and trimmed.
     ///
     /// # Errors
     ///
     /// Fails if a file cannot be read or is malformed.
     pub fn of_files(files: &[PathBuf]) -> Result<Self, InputError> {
-        let mut builder = VariantListBuilder::default();
+        let mut lists = Vec::new();
         for path in files {
-            GenotypeFile::open(path)?.list(&mut |variant, _| builder.push(variant))?;
+            let mut builder = VariantListBuilder::default();
+            GenotypeFile::open(path)?.list(&mut |variant, _| builder.push_record(variant))?;
+            lists.push(builder.finish());
         }
-        Ok(builder.finish())
+        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::union(&lists) })
     }
 }
 
 /// A file's sample IDs, and access to its variants.
-type OpenedFile = (Vec<String>, Box<dyn VariantSource>);
+type OpenedFile = (SampleIds, Box<dyn VariantSource>);
 
 /// Visits a record once for each ALT allele in the comma-separated list `variant.alternate`.
 fn visit_alleles(
@@ -204,41 +255,20 @@ fn visit_alleles(
     Ok(())
 }
 
-/// Collects a file's IIDs, and rejects duplicates.
-///
-/// Its errors give positions in the file instead of the IIDs, because they may be read outside the
-/// site.
-#[derive(Default)]
-struct SampleIds {
-    ids: Vec<String>,
-    places: HashMap<String, u64>,
-}
-
-impl SampleIds {
-    /// Limits the memory that a malformed file can take. It is far above the size of any cohort.
-    const MAX_SAMPLES: usize = 1 << 26;
-
-    /// Adds an IID. `unit` and `place` say where the file has it, such as "line" and 7.
-    fn push(&mut self, id: &str, unit: &str, place: u64) -> Result<(), ParseError> {
-        if let Some(first) = self.places.insert(id.into(), place) {
-            return Err(ParseError(format!(
-                "duplicate sample id at {unit} {first} and {unit} {place}; give each sample its own IID"
-            )));
-        } else if self.ids.len() == Self::MAX_SAMPLES {
-            return Err(ParseError::damaged("there are too many samples"));
-        }
-        self.ids.push(id.into());
-        Ok(())
-    }
-}
-
 fn text(bytes: &[u8]) -> Result<&str, ParseError> {
     str::from_utf8(bytes).map_err(|_| ParseError::damaged("some text is not UTF-8"))
 }
 
+/// Removes the byte-order mark that some editors put before a file's first line.
+fn without_byte_order_mark(line: &[u8]) -> &[u8] {
+    line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line)
+}
+
+/// Parses POS. A negative one, by which PLINK marks a variant to ignore, becomes 0 for "unplaced".
 fn parse_position(field: &str) -> Result<u32, ParseError> {
     field
         .parse()
+        .or_else(|_| field.parse::<i32>().map(|_| 0))
         .map_err(|_| ParseError(format!("POS is `{field:.20}`; make it a whole number from 0 up")))
 }
 

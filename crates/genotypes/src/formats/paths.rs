@@ -91,6 +91,16 @@ pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
     std::iter::once(path.to_owned()).chain(sidecars).collect()
 }
 
+/// Returns the genotype files that a shell pattern such as `chr*.pgen` matches, with chromosome 2
+/// before 10. A path that exists or matches no genotype file is returned as it is.
+pub fn expand_pattern(path: &Path) -> Vec<PathBuf> {
+    let pattern = path.to_str().filter(|_| !path.exists());
+    let matches = pattern.and_then(|pattern| glob::glob(pattern).ok()).into_iter().flatten();
+    let mut found: Vec<_> = matches.flatten().filter(|path| split_name(path).is_some()).collect();
+    found.sort_by_key(|path| path.as_os_str().len());
+    if found.is_empty() { vec![path.into()] } else { found }
+}
+
 /// Finds the genotype files in `dir` whose names start with `genotypes`.
 ///
 /// That is one file, such as `genotypes.pgen`, or several, such as `genotypes.chr1.pgen` and

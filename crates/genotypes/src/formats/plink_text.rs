@@ -1,6 +1,9 @@
 //! Reads the sidecar files that list the variants and samples of a `.pgen`, `.bed` or `.bgen`.
 
-use super::{SampleIds, VariantVisitor, next_number, parse_position, text, visit_alleles};
+use super::{
+    SampleIds, VariantVisitor, next_number, parse_position, text, visit_alleles,
+    without_byte_order_mark,
+};
 use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{InputError, Variant};
@@ -16,8 +19,14 @@ fn for_each_line(
         let here = |problem: ParseError| problem.at(&input.path, "line", number);
         if !stream.line(&mut line).map_err(here)? {
             break;
+        }
+        let line = without_byte_order_mark(&line);
+        if line.trim_ascii_end().contains(&b'\r') {
+            let problem =
+                "its lines end in a carriage return alone; convert it with `tr '\\r' '\\n'`";
+            return Err(here(ParseError(problem.into())));
         } else if !line.starts_with(b"##") && !line.trim_ascii().is_empty() {
-            text(&line).and_then(|line| visit(line, number)).map_err(here)?;
+            text(line).and_then(|line| visit(line, number)).map_err(here)?;
         }
     }
     Ok(())
@@ -32,23 +41,28 @@ fn field(line: &str, column: usize) -> Result<&str, ParseError> {
     line.split_ascii_whitespace().nth(column).ok_or_else(|| ParseError::damaged("too few columns"))
 }
 
-/// Reads the IIDs of a `.psam` or `.fam`.
-pub(super) fn read_psam(input: &InputFile) -> Result<Vec<String>, InputError> {
+/// Returns a line's FID and IID. The FID is in the first column, unless the IID is.
+fn ids(line: &str, iid_column: usize) -> Result<[&str; 2], ParseError> {
+    Ok([if iid_column == 0 { "" } else { field(line, 0)? }, field(line, iid_column)?])
+}
+
+/// Reads the ids of a `.psam` or `.fam`.
+pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column) = (SampleIds::default(), 1);
     for_each_line(input, |line, number| {
         if !samples.ids.is_empty() || !line.starts_with('#') {
-            samples.push(field(line, column)?, "line", number)?;
+            samples.push(ids(line, column)?, "line", number)?;
         } else if line.starts_with("#FID") || line.starts_with("#IID") {
             column = column_named(line, "IID")?;
         }
         Ok(())
     })?;
-    Ok(samples.ids)
+    Ok(samples)
 }
 
 /// Reads the IIDs of an Oxford `.sample`, from the column ID_2 if there is one, and otherwise from
 /// the first.
-pub(super) fn read_sample(input: &InputFile) -> Result<Vec<String>, InputError> {
+pub(super) fn read_sample(input: &InputFile) -> Result<SampleIds, InputError> {
     let (mut samples, mut column, mut lines) = (SampleIds::default(), 0, 0u64);
     for_each_line(input, |line, number| {
         lines += 1;
@@ -64,11 +78,11 @@ pub(super) fn read_sample(input: &InputFile) -> Result<Vec<String>, InputError> 
                     "the line of column types (`0 0 0`) is missing; add it".into(),
                 ));
             }
-            _ => samples.push(field(line, column)?, "line", number)?,
+            _ => samples.push(ids(line, column)?, "line", number)?,
         }
         Ok(())
     })?;
-    Ok(samples.ids)
+    Ok(samples)
 }
 
 /// Visits the variants of a `.pvar` or `.bim`, and returns the number of its records.

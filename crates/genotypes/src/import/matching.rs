@@ -1,68 +1,163 @@
-//! Matches the variants of a site's files to those of the list, by position and alleles.
+//! Matches the records of one genotype file to the variants of the list.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::ImportReport;
+use super::report::{LeftOut, Reason};
+use crate::alleles::{ListMatcher, is_unknown};
 use crate::formats::Locator;
-use crate::{GenotypeFile, InputError, VariantList, chromosome_key};
+use crate::{
+    AlleleKind, AlleleMatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile, GenotypeFormat,
+    InputError, Mismatch, Orientation, OrientationVotes, Variant, VariantList, chromosome_key,
+};
 
-/// The record of a site's files that supplies one variant of the list.
+/// A record of a site's files that supplies dosages for one variant of the list.
 #[derive(Clone, Copy)]
 pub(super) struct SourceRecord {
-    pub at: Locator,
+    /// The variant's index in the list.
+    pub variant: u32,
     /// The index of the file.
     pub file: u32,
+    pub at: Locator,
     /// Whether the record has REF and ALT the other way round from the list.
     pub swapped: bool,
 }
 
-/// Returns the source record, if any, of each variant of the list, and fills in the report's
-/// counts.
-///
-/// A record supplies at most one variant, and prefers the one with the same REF and ALT to the
-/// swapped one. If two records match one variant, one that is not swapped wins, and otherwise the
-/// earlier.
-pub(super) fn match_variants(
-    files: &[GenotypeFile],
+/// The outcome of matching one file.
+#[derive(Default)]
+pub(super) struct FileMatches {
+    /// The records that supply a variant, in the list's order.
+    pub sources: Vec<SourceRecord>,
+    pub votes: OrientationVotes,
+    pub left_out: LeftOut,
+    /// The number of the file's records on each chromosome, with each ALT allele counted.
+    pub records: BTreeMap<ChromosomeKey, u64>,
+}
+
+/// The records that know only one of their alleles, by chromosome, position and that allele. Each
+/// comes with whether the allele is its ALT.
+type Monomorphic = BTreeMap<(u32, u32, u32, String), Vec<(Locator, bool)>>;
+
+/// Reads the variants of file number `file`, finds its orientation, and matches them.
+pub(super) fn match_file(
+    (genotypes, file): (&GenotypeFile, u32),
     list: &VariantList,
-    report: &mut ImportReport,
-) -> Result<Vec<Option<SourceRecord>>, InputError> {
-    let chromosomes = list.chromosomes().into_iter();
-    let chromosomes: BTreeMap<_, _> =
-        chromosomes.map(|(name, range)| (chromosome_key(&name), range)).collect();
-    let mut sources: Vec<Option<SourceRecord>> = vec![None; list.len() as usize];
-    let mut current = (None::<String>, 0..0);
-    for (file, genotypes) in (0..).zip(files) {
-        genotypes.list(&mut |variant, at| {
-            if current.0.as_deref() != Some(variant.chromosome) {
-                let range = chromosomes.get(&chromosome_key(variant.chromosome)).cloned();
-                current = (Some(variant.chromosome.into()), range.unwrap_or_default());
+    matcher: &ListMatcher,
+) -> Result<FileMatches, InputError> {
+    let (mut matches, mut candidates) = (FileMatches::default(), Vec::new());
+    let mut monomorphic = Monomorphic::new();
+    let mut current = (None::<String>, ChromosomeKey::X, 0..0);
+    genotypes.list(&mut |variant, at| {
+        if current.0.as_deref() != Some(variant.chromosome) {
+            let key = chromosome_key(variant.chromosome);
+            current = (Some(variant.chromosome.into()), key.clone(), matcher.chromosome(&key));
+        }
+        let (_, key, chromosome) = &current;
+        *matches.records.entry(key.clone()).or_default() += 1;
+        if !variant.is_placed() {
+            return matches.left_out.add(Reason::Unplaced, variant);
+        } else if variant.lacks_an_allele() && at.alternates == 1 {
+            if matcher.at(chromosome, variant.position).next().is_none() {
+                return matches.left_out.add(Reason::Monomorphic, variant);
             }
-            let locus = list.at_position(&current.1, variant.position);
-            let found = [(variant, false), (variant.swapped(), true)].into_iter().find_map(
-                |(wanted, swapped)| {
-                    Some((
-                        locus.clone().find(|&index| list.get(index).same_alleles(&wanted))?,
-                        swapped,
-                    ))
-                },
-            );
-            let Some((index, swapped)) = found else { return report.note_unmatched(variant) };
-            let source = &mut sources[index as usize];
-            if source.is_some() {
-                report.note_duplicate(variant);
+            let is_alternate = is_unknown(variant.reference);
+            let known = if is_alternate { variant.alternate } else { variant.reference };
+            let place = (chromosome.start, chromosome.end, variant.position, known.into());
+            return monomorphic.entry(place).or_default().push((at, is_alternate));
+        }
+        let listed = || matcher.at(chromosome, variant.trimmed().position);
+        let found = AlleleMatch::find(variant, listed());
+        matches.votes.add(&found);
+        match listed().next() {
+            Some((neighbour, _)) if !found.is_empty() => candidates.push((found, at, neighbour)),
+            _ => matches.left_out.add(Reason::NotListed, variant),
+        }
+    })?;
+
+    let orientation = matches.votes.orientation();
+    for (found, at, neighbour) in candidates {
+        let reason = match found.resolve(orientation) {
+            // A BGEN that has REF last has some ALT first, and so pairs its alleles wrongly.
+            Ok(Counterpart { swapped: true, .. })
+                if at.alternates > 1 && genotypes.format == GenotypeFormat::Bgen =>
+            {
+                Reason::ReversedMultiallelic
             }
-            if source.is_none_or(|earlier| earlier.swapped && !swapped) {
-                *source = Some(SourceRecord { at, file, swapped });
+            Ok(Counterpart { index: variant, swapped }) => {
+                matches.sources.push(SourceRecord { variant, file, at, swapped });
+                continue;
             }
-        })?;
+            Err(Mismatch::NotListed) => Reason::NotListed,
+            Err(Mismatch::MirrorListed) => Reason::MirrorListed,
+            Err(Mismatch::MirroredPair) => Reason::MirroredPair,
+            Err(Mismatch::OtherStrand) => Reason::OtherStrand,
+        };
+        matches.left_out.add(reason, list.get(neighbour));
     }
-    for (index, source) in (0..).zip(&sources) {
-        match source {
-            Some(SourceRecord { swapped: false, .. }) => report.matched += 1,
-            Some(SourceRecord { swapped: true, .. }) => report.swapped += 1,
-            None => report.note_absent(|| list.get(index)),
+    matches.sources.sort_by_key(|source| source.variant);
+    matches.keep_one_order(list, orientation);
+    matches.add_monomorphic(monomorphic, file, list, matcher);
+    Ok(matches)
+}
+
+impl FileMatches {
+    /// Where the file has a variant's alleles in both orders, keeps the records that follow the
+    /// file's orientation. For an indel those are a mirrored pair that nothing tells apart.
+    fn keep_one_order(&mut self, list: &VariantList, orientation: Orientation) {
+        let expected = orientation.order == AlleleOrder::Reversed;
+        let all = std::mem::take(&mut self.sources);
+        for records in all.chunk_by(|a, b| a.variant == b.variant) {
+            let has_both_orders = records.iter().any(|record| record.swapped != records[0].swapped);
+            for &record in records {
+                let variant = || list.get(record.variant);
+                if has_both_orders && variant().trimmed().kind() == AlleleKind::Indel {
+                    self.left_out.add(Reason::MirroredPair, variant());
+                } else if has_both_orders && record.swapped != expected {
+                    self.left_out.add(Reason::Duplicate, variant());
+                } else {
+                    self.sources.push(record);
+                }
+            }
         }
     }
-    Ok(sources)
+
+    /// Matches records that know one allele to the variants at their position that have it and
+    /// that the file does not otherwise supply. With several of those, it must not matter which
+    /// record is which.
+    fn add_monomorphic(
+        &mut self,
+        monomorphic: Monomorphic,
+        file: u32,
+        list: &VariantList,
+        matcher: &ListMatcher,
+    ) {
+        let is_on_other_strand = self.votes.orientation().is_on_other_strand;
+        let mut added = Vec::new();
+        for ((start, end, position, known), records) in monomorphic {
+            let chromosome: Range<u32> = start..end;
+            let is_free = |index| self.sources.binary_search_by_key(&index, |s| s.variant).is_err();
+            let is_listed_alternate = |(index, listed): (u32, Variant)| {
+                let alleles = [listed.reference, listed.alternate];
+                let place = alleles.iter().position(|&allele| allele == known);
+                let place =
+                    place.or(alleles.iter().position(|a| a.eq_ignore_ascii_case(&known)))?;
+                (is_free(index) && !is_on_other_strand).then_some((index, place == 1))
+            };
+            let wanted: Vec<_> =
+                matcher.at(&chromosome, position).filter_map(is_listed_alternate).collect();
+            let is_clear =
+                wanted.len() <= records.len() && wanted.iter().all(|one| one.1 == wanted[0].1);
+            let mut wanted = wanted.into_iter().filter(|_| is_clear);
+            for (at, is_alternate) in records {
+                if let Some((variant, is_listed_alternate)) = wanted.next() {
+                    let swapped = is_alternate != is_listed_alternate;
+                    added.push(SourceRecord { variant, file, at, swapped });
+                } else if let Some((neighbour, _)) = matcher.at(&chromosome, position).next() {
+                    self.left_out.add(Reason::Monomorphic, list.get(neighbour));
+                }
+            }
+        }
+        self.sources.extend(added);
+        self.sources.sort_by_key(|source| source.variant);
+    }
 }

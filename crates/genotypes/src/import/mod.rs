@@ -3,24 +3,31 @@
 //! The files are read once to match their variants to the list. The chunks are then read and
 //! encoded in parallel.
 
+mod encoder;
+mod exclusions;
 mod matching;
 mod report;
 mod samples;
+mod site_files;
+mod warnings;
 
 use std::path::{Path, PathBuf};
 
-use cofit_core::{CHUNK_VARIANTS, Digest};
+use cofit_core::CHUNK_VARIANTS;
 use rayon::prelude::*;
 
-use matching::{SourceRecord, match_variants};
+use encoder::ChunkEncoder;
+pub use exclusions::Exclusions;
 pub use report::ImportReport;
-use samples::SampleUnion;
+use report::Reason;
+use site_files::{SiteFiles, fingerprint};
+use warnings::ImportWarnings;
 
-use crate::store::{EncodedChunk, StoreRepair};
-use crate::{
-    Dosages, GenotypeFile, ImportError, InputError, Shard, Store, StoreError, StoreWriter,
-    VariantList,
-};
+use crate::store::StoreRepair;
+use crate::{ImportError, InputError, Shard, Store, StoreError, StoreWriter, VariantList};
+
+/// The number of each chromosome's chunks that [`Import::differing_chromosomes`] reads.
+const MAX_COMPARED_CHUNKS: usize = 16;
 
 /// The inputs and the destination of an import.
 #[derive(Clone, Copy)]
@@ -31,14 +38,21 @@ pub struct Import<'a> {
     pub list: &'a VariantList,
     /// The store's folder.
     pub store: &'a Path,
+    /// The variants that the site leaves out by choice.
+    pub exclusions: &'a Exclusions,
     /// The chunks to import.
     pub shard: Shard,
     /// The number of threads, or 0 for one on each core.
     pub threads: usize,
 }
 
-impl Import<'_> {
-    /// Writes the store, and atomically replaces any that is there.
+impl<'a> Import<'a> {
+    /// Describes an import of every chunk, with no exclusions, on all cores.
+    pub fn new(files: &'a [PathBuf], list: &'a VariantList, store: &'a Path) -> Self {
+        Self { files, list, store, exclusions: Exclusions::NONE, shard: Shard::WHOLE, threads: 0 }
+    }
+
+    /// Writes the store with its warnings, and atomically replaces any that is there.
     ///
     /// If a first import was interrupted, this one resumes from its last checkpoint.
     ///
@@ -64,23 +78,37 @@ impl Import<'_> {
                     site.fingerprint,
                 )?,
             };
+            let writer = writer.with_family_ids(site.samples.family_ids.clone());
+            site.warnings.iter().for_each(|warning| writer.warn(warning.clone()));
+            let encoder = ChunkEncoder::new(&site, self.list);
             // `par_bridge` hands out the chunks in order, so the files are read from front to back.
             let chunks = writer.missing_chunks().into_iter().par_bridge();
             chunks.try_for_each_init(
-                || site.buffer(),
+                || encoder.buffer(),
                 |buffer, chunk| {
-                    Ok::<_, ImportError>(writer.put_encoded(chunk, site.encode(chunk, buffer)?)?)
+                    Ok::<_, ImportError>(writer.put_encoded(chunk, encoder.encode(chunk, buffer)?)?)
                 },
             )?;
-            if fingerprint(&site.files)? != site.fingerprint {
+            if fingerprint(self, &site.files)? != site.fingerprint {
                 return Err(InputError::new(
                     &self.files[0],
                     "changed while it was read; import it again",
                 )
                 .into());
             }
+            let (left_out, variants_read) = encoder.finish();
+            let empty = left_out.get(Reason::NoGenotypes).map(|empty| empty.count);
+            if empty == Some(variants_read) {
+                let problem = "FORMAT has none of DS, HDS, GP and GT; export the file with one";
+                return Err(InputError::new(&self.files[0], problem).into());
+            }
+            let mut late = ImportWarnings::new(self.list);
+            late.check_left_out(&left_out, variants_read);
+            late.warnings.into_iter().for_each(|warning| writer.warn(warning));
             writer.finish()?;
-            Ok(site.report)
+            let mut report = site.report;
+            report.note_left_out(&left_out);
+            Ok(report)
         })
     }
 
@@ -105,9 +133,10 @@ impl Import<'_> {
         }
         self.on_threads(|| {
             let site = SiteFiles::open(self)?;
+            let encoder = ChunkEncoder::new(&site, self.list);
             let repair_chunk = |chunk| {
                 if repair.is_damaged(chunk)?
-                    && !repair.restore(chunk, site.encode(chunk, &mut site.buffer())?)?
+                    && !repair.restore(chunk, encoder.encode(chunk, &mut encoder.buffer())?)?
                 {
                     return Err(ImportError::FilesChanged { store: self.store.into(), chunk });
                 }
@@ -122,94 +151,40 @@ impl Import<'_> {
         })
     }
 
+    /// Reads the files again without changing the store. Returns the chromosomes on which a sample
+    /// of its chunks now comes out differently, and the warnings that an import would give.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store does not open, or if an import of these files would stop.
+    pub fn differing_chromosomes(
+        &self,
+    ) -> Result<(Vec<String>, Vec<cofit_core::SiteWarning>), ImportError> {
+        let store = Store::open(self.store)?;
+        self.on_threads(|| {
+            let site = SiteFiles::open(self)?;
+            let encoder = ChunkEncoder::new(&site, self.list);
+            let (mut differing, mut buffer) = (Vec::new(), encoder.buffer());
+            for (name, variants) in self.list.chromosomes() {
+                let spanned =
+                    variants.start / CHUNK_VARIANTS..variants.end.div_ceil(CHUNK_VARIANTS);
+                let stored = store.inventory().chunks.iter().filter(|c| spanned.contains(&c.0));
+                let step = stored.clone().count().div_ceil(MAX_COMPARED_CHUNKS).max(1);
+                for &(chunk, digest) in stored.step_by(step) {
+                    if encoder.encode(chunk, &mut buffer)?.digest(chunk) != digest {
+                        differing.push(name);
+                        break;
+                    }
+                }
+            }
+            Ok((differing, site.warnings))
+        })
+    }
+
     fn on_threads<T: Send>(
         &self,
         work: impl FnOnce() -> Result<T, ImportError> + Send,
     ) -> Result<T, ImportError> {
         rayon::ThreadPoolBuilder::new().num_threads(self.threads).build()?.install(work)
     }
-}
-
-/// A site's open genotype files, with their variants matched to the list.
-struct SiteFiles {
-    files: Vec<GenotypeFile>,
-    fingerprint: Digest,
-    samples: SampleUnion,
-    sources: Vec<Option<SourceRecord>>,
-    report: ImportReport,
-}
-
-impl SiteFiles {
-    fn open(import: &Import) -> Result<Self, InputError> {
-        let none = || {
-            InputError::new(
-                import.store,
-                "there is nothing to import; name the site's genotype files",
-            )
-        };
-        let first = import.files.first().ok_or_else(none)?;
-        let files = import.files.iter().map(|path| GenotypeFile::open(path));
-        let mut files = files.collect::<Result<Vec<_>, _>>()?;
-        let (fingerprint, samples) = (fingerprint(&files)?, SampleUnion::of(&files)?);
-        files.par_iter_mut().try_for_each(|file| file.prepare_to_seek(import.store))?;
-        let (sample_count, samples_in_some_files) =
-            (samples.ids.len() as u32, samples.in_some_files);
-        let mut report =
-            ImportReport { sample_count, samples_in_some_files, ..ImportReport::default() };
-        let sources = match_variants(&files, import.list, &mut report)?;
-        if report.matched + report.swapped == 0 {
-            let problem = format!(
-                "has no variant of the list ({report}); check the genome build and the alleles"
-            );
-            return Err(InputError::new(first, problem));
-        }
-        Ok(Self { files, fingerprint, samples, sources, report })
-    }
-
-    fn buffer(&self) -> EncodedChunk {
-        EncodedChunk::new(self.samples.ids.len())
-    }
-
-    fn encode<'a>(
-        &self,
-        chunk: u32,
-        encoded: &'a mut EncodedChunk,
-    ) -> Result<&'a EncodedChunk, InputError> {
-        encoded.clear();
-        let sources =
-            self.sources.chunks(CHUNK_VARIANTS as usize).nth(chunk as usize).unwrap_or_default();
-        let mut readers: Vec<_> = self.files.iter().map(|_| None).collect();
-        let mut raw = Dosages::default();
-        for source in sources {
-            let Some(SourceRecord { at, file, swapped }) = *source else {
-                encoded.push_absent();
-                continue;
-            };
-            let genotypes = &self.files[file as usize];
-            readers[file as usize].get_or_insert_with(|| genotypes.reader()).read(at, &mut raw)?;
-            // Dosages are quantised before the alleles are swapped, because 2 - d is exact for
-            // codes.
-            let mut quantised =
-                if let Dosages::Float(values) = &raw { Dosages::quantise(values) } else { None };
-            let dosages = quantised.as_mut().unwrap_or(&mut raw);
-            if swapped {
-                dosages.swap_alleles();
-            }
-            self.samples.arrange(file as usize, dosages);
-            let invalid =
-                |why| InputError::new(&genotypes.paths[0], format!("record {}: {why}", at.number));
-            encoded.push(dosages).map_err(invalid)?;
-        }
-        Ok(encoded)
-    }
-}
-
-/// Returns a digest of the files' paths, sizes and modification times.
-fn fingerprint(files: &[GenotypeFile]) -> Result<Digest, InputError> {
-    let fingerprint_of = |path: &PathBuf| {
-        let metadata = path.metadata().map_err(|error| InputError::unreadable(path, error))?;
-        Ok(format!("{path:?} {} {:?}", metadata.len(), metadata.modified().ok()))
-    };
-    let fingerprints = files.iter().flat_map(|file| &file.paths).map(fingerprint_of);
-    Ok(Digest::of("cofit genotype files", &fingerprints.collect::<Result<Vec<_>, InputError>>()?))
 }

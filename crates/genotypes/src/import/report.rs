@@ -1,31 +1,109 @@
 //! The summary of an import that is shown to the site's administrator.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::Variant;
+use crate::{ChromosomeKey, Variant, chromosome_key};
 
 /// The number of example variants that the report keeps of each kind.
 const MAX_EXAMPLES: usize = 5;
 
+/// The reason why a record of the site's files supplies no variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Reason {
+    NotListed,
+    Duplicate,
+    Unplaced,
+    Monomorphic,
+    MirrorListed,
+    MirroredPair,
+    OtherStrand,
+    ReversedMultiallelic,
+    Excluded,
+    Conflicting,
+    Polyploid,
+    NoGenotypes,
+}
+
+impl Reason {
+    /// Returns the words that follow a count of such records.
+    pub(super) fn description(self) -> &'static str {
+        match self {
+            Self::NotListed => "not on the list",
+            Self::Duplicate => "left out as duplicates",
+            Self::Unplaced => "left out for lack of a position",
+            Self::Monomorphic => "left out for lack of a second allele",
+            Self::MirrorListed => "not on the list, which has their mirror images",
+            Self::MirroredPair => "left out as mirrored indels that cannot be told apart",
+            Self::OtherStrand => "left out as they are on the other strand",
+            Self::ReversedMultiallelic => "left out as multiallelic records without REF first",
+            Self::Excluded => "excluded by the settings",
+            Self::Conflicting => "left out as their records contradict each other",
+            Self::Polyploid => "left out as polyploid",
+            Self::NoGenotypes => "left out for lack of genotypes",
+        }
+    }
+}
+
+/// A count of variants, with the first few as `CHROM:POS:REF:ALT`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(super) struct VariantCount {
+    pub count: u64,
+    pub examples: Vec<String>,
+    #[serde(skip)]
+    pub chromosomes: BTreeSet<ChromosomeKey>,
+}
+
+/// The records that were left out, counted by reason.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(super) struct LeftOut(BTreeMap<Reason, VariantCount>);
+
+impl LeftOut {
+    pub(super) fn add(&mut self, reason: Reason, variant: Variant) {
+        let counted = self.0.entry(reason).or_default();
+        counted.count += 1;
+        keep_example(&mut counted.examples, || variant);
+        if reason != Reason::NotListed {
+            counted.chromosomes.insert(chromosome_key(variant.chromosome));
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        for (&reason, theirs) in &other.0 {
+            let ours = self.0.entry(reason).or_default();
+            ours.count += theirs.count;
+            ours.examples.extend_from_slice(&theirs.examples);
+            ours.examples.truncate(MAX_EXAMPLES);
+            ours.chromosomes.extend(theirs.chromosomes.iter().cloned());
+        }
+    }
+
+    pub(super) fn get(&self, reason: Reason) -> Option<&VariantCount> {
+        self.0.get(&reason)
+    }
+}
+
 /// Says how a site's files compare with the whole variant list, whichever shard was imported.
 ///
-/// Its serialised field names are those of `cofit import`'s JSON output, and must not change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Only the counts of odd and contradictory records are limited to the chunks that were read. Its
+/// serialised field names are those of `cofit import`'s JSON output, and must not change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ImportReport {
     /// The number of samples in any of the files.
     #[serde(rename = "people")]
     pub sample_count: u32,
     /// The number of samples that some file lacks. Their dosages are missing at that file's
-    /// variants.
+    /// variants, unless another file has those.
     #[serde(rename = "people_in_some_files")]
     pub samples_in_some_files: u32,
     /// The number of the list's variants that the files have with the same REF and ALT.
     pub matched: u64,
     /// The number of the list's variants that the files have with REF and ALT swapped.
     pub swapped: u64,
-    /// The number of the list's variants that the files lack.
+    /// The number of the list's variants that no record supplies.
     pub absent: u64,
     /// The number of the files' variants that are not on the list.
     #[serde(rename = "unplaced")]
@@ -40,22 +118,22 @@ pub struct ImportReport {
     pub unmatched_examples: Vec<String>,
     /// The first few duplicated variants.
     pub duplicate_examples: Vec<String>,
+    pub(super) left_out: LeftOut,
 }
 
 impl ImportReport {
-    pub(super) fn note_unmatched(&mut self, variant: Variant) {
-        self.unmatched += 1;
-        keep_example(&mut self.unmatched_examples, || variant);
-    }
-
-    pub(super) fn note_duplicate(&mut self, variant: Variant) {
-        self.duplicates += 1;
-        keep_example(&mut self.duplicate_examples, || variant);
-    }
-
     pub(super) fn note_absent<'a>(&mut self, variant: impl FnOnce() -> Variant<'a>) {
         self.absent += 1;
         keep_example(&mut self.absent_examples, variant);
+    }
+
+    /// Adds to the records that were left out.
+    pub(super) fn note_left_out(&mut self, more: &LeftOut) {
+        self.left_out.merge(more);
+        let of = |reason| self.left_out.get(reason).cloned().unwrap_or_default();
+        let (unmatched, duplicates) = (of(Reason::NotListed), of(Reason::Duplicate));
+        (self.unmatched, self.unmatched_examples) = (unmatched.count, unmatched.examples);
+        (self.duplicates, self.duplicate_examples) = (duplicates.count, duplicates.examples);
     }
 }
 
@@ -67,16 +145,13 @@ fn keep_example<'a>(examples: &mut Vec<String>, variant: impl FnOnce() -> Varian
 
 impl fmt::Display for ImportReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { sample_count, matched, swapped, .. } = self;
+        let Self { sample_count, matched, swapped, absent, .. } = self;
         write!(f, "{sample_count} samples; {matched} variants matched, {swapped} swapped")?;
-        for (count, what, examples) in [
-            (self.absent, "absent from the files", &self.absent_examples),
-            (self.unmatched, "not on the list", &self.unmatched_examples),
-            (self.duplicates, "left out as duplicates", &self.duplicate_examples),
-        ] {
-            if let Some(example) = examples.first() {
-                write!(f, ", {count} {what} (such as {example})")?;
-            }
+        if let Some(example) = self.absent_examples.first() {
+            write!(f, ", {absent} absent from the files (such as {example})")?;
+        }
+        for (reason, VariantCount { count, examples, .. }) in &self.left_out.0 {
+            write!(f, ", {count} {} (such as {})", reason.description(), examples[0])?;
         }
         if self.samples_in_some_files > 0 {
             write!(f, "; {} samples are in only some of the files", self.samples_in_some_files)?;

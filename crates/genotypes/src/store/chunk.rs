@@ -163,7 +163,7 @@ impl EncodedChunk {
         (self.table.len() + self.records.len()) as u64
     }
 
-    pub(super) fn digest(&self, chunk: u32) -> Digest {
+    pub(crate) fn digest(&self, chunk: u32) -> Digest {
         table_digest(chunk, self.sample_count, &self.table)
     }
 

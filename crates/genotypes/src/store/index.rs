@@ -65,7 +65,7 @@ pub struct Inventory {
     /// Each stored chunk's number and digest, in ascending order of number.
     pub chunks: Vec<(u32, Digest)>,
     /// The samples' FIDs, in the same order. An FID is empty where the files give none, and the
-    /// whole vector may be empty if they give none at all.
+    /// whole vector is empty if they give none at all.
     pub family_ids: Vec<String>,
     /// The revision of the importer that wrote the store: see [`IMPORTER_VERSION`].
     pub importer_version: u32,

@@ -31,6 +31,14 @@ impl VariantListBuilder {
         self.names.push(&variant);
     }
 
+    /// Adds a record of a site's files in its trimmed form, unless it names no variant because it
+    /// lacks a position or an allele.
+    pub(crate) fn push_record(&mut self, record: Variant) {
+        if record.is_placed() && !record.lacks_an_allele() {
+            self.push(record.trimmed());
+        }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.names.ends.len()
     }
@@ -49,7 +57,7 @@ impl VariantListBuilder {
                 let mut seen = BTreeSet::new();
                 for &(position, place) in locus {
                     let variant = self.names.variant(place as usize, &name, position);
-                    if locus.len() == 1 || seen.insert(alleles_key(&variant)) {
+                    if locus.len() == 1 || seen.insert(variant.alleles_key()) {
                         list.positions.push(position);
                         list.names.push(&variant);
                     }
@@ -59,9 +67,4 @@ impl VariantListBuilder {
         }
         list
     }
-}
-
-/// Returns REF and ALT in upper case, since alleles are compared without regard to case.
-pub(super) fn alleles_key(variant: &Variant) -> (String, String) {
-    (variant.reference.to_ascii_uppercase(), variant.alternate.to_ascii_uppercase())
 }

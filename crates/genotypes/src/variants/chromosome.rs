@@ -30,3 +30,16 @@ pub fn chromosome_key(name: &str) -> ChromosomeKey {
             .map_or_else(|_| ChromosomeKey::Contig(bare.into()), ChromosomeKey::Autosome),
     }
 }
+
+/// Formats the key for messages, such as "chromosome 7".
+impl std::fmt::Display for ChromosomeKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Autosome(number) => write!(f, "chromosome {number}"),
+            Self::X => f.write_str("chromosome X"),
+            Self::Y => f.write_str("chromosome Y"),
+            Self::Mitochondrion => f.write_str("chromosome MT"),
+            Self::Contig(name) => write!(f, "contig {name}"),
+        }
+    }
+}

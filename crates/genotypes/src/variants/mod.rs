@@ -2,10 +2,12 @@
 
 mod builder;
 mod chromosome;
+mod comparison;
 mod tsv;
 mod union;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -27,17 +29,6 @@ pub struct Variant<'a> {
     pub reference: &'a str,
     /// The ALT allele, which dosages count and effects refer to.
     pub alternate: &'a str,
-}
-
-impl Variant<'_> {
-    pub(crate) fn same_alleles(&self, other: &Variant) -> bool {
-        self.reference.eq_ignore_ascii_case(other.reference)
-            && self.alternate.eq_ignore_ascii_case(other.alternate)
-    }
-
-    pub(crate) fn swapped(self) -> Self {
-        Self { reference: self.alternate, alternate: self.reference, ..self }
-    }
 }
 
 impl std::fmt::Display for Variant<'_> {
@@ -109,6 +100,11 @@ impl VariantList {
     /// Returns each chromosome's name and the range of its variants, in genome order.
     pub fn chromosomes(&self) -> Vec<(String, Range<u32>)> {
         self.chromosomes.clone()
+    }
+
+    /// Returns the range of each chromosome's variants, under a key that ignores its spelling.
+    pub(crate) fn chromosomes_by_key(&self) -> BTreeMap<ChromosomeKey, Range<u32>> {
+        self.chromosomes.iter().map(|(name, range)| (chromosome_key(name), range.clone())).collect()
     }
 
     /// Finds by binary search the first variant in `chromosome` whose position fails `is_before`,

@@ -13,7 +13,7 @@ const REFERENCE_LINE: &str = "##reference";
 
 impl VariantList {
     /// Reads a list from a text file. If the file has a header line, its columns may be in any
-    /// order.
+    /// order. A line with several ALT alleles gives one trimmed variant for each.
     ///
     /// # Errors
     ///
@@ -45,7 +45,13 @@ impl VariantList {
             };
             let position =
                 position.parse().map_err(|_| bad("POS is not a whole number; fix it"))?;
-            builder.push(Variant { chromosome, position, id, reference, alternate });
+            let variant = Variant { chromosome, position, id, reference, alternate };
+            if alternate.contains(',') {
+                let split = alternate.split(',').map(|alternate| Variant { alternate, ..variant });
+                split.for_each(|variant| builder.push(variant.trimmed()));
+            } else {
+                builder.push(variant);
+            }
         }
         Ok(Self { is_reference_aligned, ..builder.finish() })
     }

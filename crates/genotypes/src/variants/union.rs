@@ -1,16 +1,30 @@
 //! Merges the sites' variant lists into the consortium's.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::builder::alleles_key;
 use super::chromosome::{ChromosomeKey, chromosome_key};
-use super::{Variant, VariantList};
+use super::comparison::{allele_orders, on_another_build};
+use super::{Variant, VariantList, VariantListBuilder};
+use crate::{AlleleKind, AlleleOrder};
+
+/// One list's variant at the position that is being merged.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    site: usize,
+    /// The variant, turned round if its list is reversed.
+    variant: Variant<'a>,
+    /// Whether its list shows which allele is REF.
+    is_oriented: bool,
+}
 
 /// The part of one chromosome of one site's list that has not been merged yet.
 struct MergeCursor<'a> {
     list: &'a VariantList,
     rest: Range<u32>,
+    order: AlleleOrder,
 }
 
 impl MergeCursor<'_> {
@@ -20,29 +34,43 @@ impl MergeCursor<'_> {
 }
 
 impl VariantList {
-    /// Returns a list of every variant that occurs in any of `lists`.
+    /// Returns a list of every variant that occurs in any of `lists`, trimmed.
     ///
     /// Where the lists disagree on which allele is REF, on the ID, or on a chromosome's spelling,
-    /// the majority decides, and in a tie the earliest list. Swapped alleles, such as A/AT and
-    /// AT/A, count as one variant unless some list holds both.
+    /// the majority decides, and in a tie the earliest list. Reversed lists are turned round first.
+    /// Mirrored indels, such as A/AT and AT/A, are two variants if one list holds both, or if the
+    /// lists that hold them agree on the order of their SNPs' alleles.
+    ///
+    /// What a minority of the lists has on another strand or genome build is left out. The imports
+    /// of those sites then stop or warn, where they would otherwise match their own mistakes.
     pub fn union(lists: &[VariantList]) -> VariantList {
+        let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
+        let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
         let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(&str, MergeCursor)>> = BTreeMap::new();
-        for list in lists {
+        for (list, order) in lists.iter().zip(allele_orders(&lists)) {
             for (name, range) in &list.chromosomes {
-                let cursor = MergeCursor { list, rest: range.clone() };
+                let cursor = MergeCursor { list, rest: range.clone(), order };
                 chromosomes.entry(chromosome_key(name)).or_default().push((name, cursor));
             }
         }
         let mut union = VariantList::default();
         let mut locus = Vec::new();
         for mut sites in chromosomes.into_values() {
+            let parts: Vec<_> = sites.iter().map(|(_, c)| (c.list, c.rest.clone())).collect();
+            let mut is_apart = on_another_build(&parts).into_iter();
+            sites.retain(|_| is_apart.next() == Some(false));
             let name = most_common(sites.iter().map(|(name, _)| *name)).unwrap_or_default();
             let start = union.len();
             while let Some(position) = sites.iter().filter_map(|(_, c)| c.position()).min() {
                 locus.clear();
                 for (site, (_, cursor)) in sites.iter_mut().enumerate() {
                     while cursor.position() == Some(position) {
-                        locus.push((site, cursor.list.get(cursor.rest.start)));
+                        let mut variant = cursor.list.get(cursor.rest.start);
+                        if cursor.order == AlleleOrder::Reversed {
+                            variant = variant.swapped();
+                        }
+                        let is_oriented = cursor.order != AlleleOrder::Mixed;
+                        locus.push(Entry { site, variant, is_oriented });
                         cursor.rest.start += 1;
                     }
                 }
@@ -55,40 +83,62 @@ impl VariantList {
         }
         union
     }
+
+    /// Returns the list as [`of_files`](Self::of_files) would have made it.
+    fn normalised(&self) -> Cow<'_, Self> {
+        if self.iter().all(|v| v.is_placed() && !v.lacks_an_allele() && v.trimmed() == v) {
+            return Cow::Borrowed(self);
+        }
+        let mut builder = VariantListBuilder::default();
+        self.iter().for_each(|variant| builder.push_record(variant));
+        Cow::Owned(builder.finish())
+    }
 }
 
 /// Merges all sites' variants at one position, in order of first appearance.
-fn merge_locus<'a>(locus: &[(usize, Variant<'a>)]) -> Vec<Variant<'a>> {
-    let first = locus[0].1;
-    if locus.iter().all(|(_, variant)| variant.same_alleles(&first)) {
+fn merge_locus<'a>(locus: &[Entry<'a>]) -> Vec<Variant<'a>> {
+    if locus.iter().all(|entry| entry.variant.same_alleles(&locus[0].variant)) {
         return vec![with_majority_id(locus)];
     }
     let mut places = BTreeMap::new();
-    let mut pairs: Vec<Vec<(usize, Variant)>> = Vec::new();
-    for &(site, variant) in locus {
-        let key = alleles_key(&variant).min(alleles_key(&variant.swapped()));
+    let mut pairs: Vec<Vec<Entry>> = Vec::new();
+    for &entry in locus {
+        let key = entry.variant.alleles_key().min(entry.variant.swapped().alleles_key());
         let place = *places.entry(key).or_insert(pairs.len());
         pairs.resize_with(pairs.len().max(place + 1), Vec::new);
-        pairs[place].push((site, variant));
+        pairs[place].push(entry);
     }
     let mut merged = Vec::new();
-    for pair in pairs {
-        let (forward, reverse): (Vec<_>, Vec<_>) =
-            pair.iter().partition(|(_, variant)| variant.same_alleles(&pair[0].1));
-        if pair.windows(2).any(|two| two[0].0 == two[1].0) {
+    for (place, pair) in pairs.iter().enumerate() {
+        let first = pair[0].variant;
+        let outvotes = |(other_place, other): (usize, &Vec<Entry>)| {
+            let theirs = other[0].variant;
+            (first.complements(&theirs) || first.swapped().complements(&theirs))
+                && (other.len(), Reverse(other_place)) > (pair.len(), Reverse(place))
+        };
+        // No position has two variants with complementary alleles, as they would share no REF.
+        if first.kind() != AlleleKind::Other && pairs.iter().enumerate().any(outvotes) {
+            continue;
+        }
+        let (forward, reverse): (Vec<Entry>, Vec<Entry>) =
+            pair.iter().partition(|entry| entry.variant.same_alleles(&first));
+        let [ours, theirs] = [&forward, &reverse]
+            .map(|entries| (entries.iter().filter(|e| e.is_oriented).count(), entries.len()));
+        let is_mirrored = first.kind() == AlleleKind::Indel && ours.0 > 0 && theirs.0 > 0;
+        if is_mirrored || pair.windows(2).any(|two| two[0].site == two[1].site) {
             merged.extend([with_majority_id(&forward), with_majority_id(&reverse)]);
         } else {
-            let alleles = if reverse.len() > forward.len() { reverse[0].1 } else { forward[0].1 };
-            merged.push(Variant { id: with_majority_id(&pair).id, ..alleles });
+            let alleles = if theirs > ours { reverse[0].variant } else { first };
+            merged.push(Variant { id: with_majority_id(pair).id, ..alleles });
         }
     }
     merged
 }
 
 /// Returns the first of the variants, with their most common ID.
-fn with_majority_id<'a>(variants: &[(usize, Variant<'a>)]) -> Variant<'a> {
-    let ids = variants.iter().map(|(_, variant)| variant.id).filter(|&id| id != ".");
-    Variant { id: most_common(ids).unwrap_or("."), ..variants[0].1 }
+fn with_majority_id<'a>(entries: &[Entry<'a>]) -> Variant<'a> {
+    let ids = entries.iter().map(|entry| entry.variant.id).filter(|&id| id != ".");
+    Variant { id: most_common(ids).unwrap_or("."), ..entries[0].variant }
 }
 
 /// Returns the most common name, or in a tie the one that came first.

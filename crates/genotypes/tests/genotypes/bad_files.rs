@@ -114,9 +114,9 @@ fn errors_name_the_place_and_the_remedy() {
     assert_says(vcf("a b", "1 1 A C GT 0/0"), &["line 11", "has 1 samples"]);
     assert_says(vcf("a", "1 1 A C GT 0/0 0/0"), &["line 11", "more samples"]);
     assert_says(vcf("a", "1 x A C GT 0/0"), &["line 11", "POS is `x`"]);
-    assert_says(vcf("a", "1 1 A C DP 7"), &["line 11", "neither DS nor GT"]);
+    assert_says(vcf("a", "1 1 A C GP 0,30,60"), &["line 11", "add up to 1"]);
     assert_says(vcf("a", "1 1 A C GT 0/2"), &["sample 1", "allele that ALT lacks"]);
-    assert_says(vcf("a", "1 1 A C GT 0/0/1"), &["more than two alleles"]);
+    assert_says(vcf("a", "1 1 A C HDS 0,1.5"), &["HDS is not between"]);
     assert_says(vcf("a", "1 1 A C DS high"), &["not a number"]);
     assert_says(vcf("a", "1 1 A C,G DS 0.5"), &["one value per ALT"]);
 

@@ -12,11 +12,10 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     let first = [
         "2 5 T G DS 0.1 1.877 .",
         "2 9 A C DS 1 1 1",
-        "2 5 T G DS 2 2 2",
+        "2 5 T G DS 0 2 2",
         "2 1 A C DS 0.123456789 0 2",
     ];
-    let second =
-        ["chr1 3 AT A GT 0/0 0/1 1/1", "chr1 7 c a GT 0/0 0/0 0/0", "chr1 7 a c GT 0/1 ./1 1|1"];
+    let second = ["chr1 3 AT A GT 0/0 0/1 1/1", "chr1 7 a c GT 0/1 ./1 1|1"];
     folder.write("genotypes.chr2.vcf", small_vcf("a b c", &first));
     folder.write("genotypes.chr10.vcf", small_vcf("c a d", &second));
     folder.write("genotypes.log", "");
@@ -35,19 +34,22 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     assert_eq!(
         report.to_string(),
         "4 samples; 2 variants matched, 2 swapped, 2 absent from the files (such as 1:3:A:AT), \
-         1 not on the list (such as 2:9:A:C), 2 left out as duplicates (such as 2:5:T:G); \
+         1 not on the list (such as 2:9:A:C), 1 left out as duplicates (such as 2:5:G:T); \
          2 samples are in only some of the files"
     );
 }
 
 #[test]
 fn files_that_do_not_belong_together_are_refused() {
-    let (folder, list) = (Folder::new(), list_of(&["1 1 x A C"]));
+    let (folder, list) = (Folder::new(), list_of(&["1 1 x A C", "2 1 y A C"]));
     assert_says(find_genotype_files(&folder.path("")).unwrap_err(), &["has no genotypes"]);
     let one = folder.write("genotypes.vcf", small_vcf("a", &["1 1 A C GT 0/0"]));
     let other = folder.write("other.vcf", small_vcf("b", &["1 2 A C GT 0/0"]));
     let run = |files: &[_]| import(files, &list, &folder.path("store")).run().unwrap_err();
-    assert_says(run(&[one, other.clone()]), &["other.vcf", "none of the samples"]);
+    let apart = folder.write("apart.vcf", small_vcf("b", &["2 1 A C GT 0/0"]));
+    assert_says(run(&[one, apart]), &["apart.vcf", "none of the samples"]);
+    let depths = folder.write("depths.vcf", small_vcf("a", &["1 1 A C DP 7"]));
+    assert_says(run(&[depths]), &["none of DS, HDS, GP and GT"]);
     assert_says(run(&[other]), &["no variant of the list", "genome build"]);
     folder.write("genotypes.bcf", "");
     assert_says(find_genotype_files(&folder.path("")).unwrap_err(), &["keep only one"]);

@@ -1,5 +1,6 @@
 //! Tests of sorting, merging and serialising variant lists.
 
+use cofit_core::format::split;
 use cofit_genotypes::{Variant, VariantList};
 use proptest::prelude::*;
 
@@ -57,6 +58,34 @@ fn a_union_goes_by_the_majority_and_then_by_the_first() {
 }
 
 #[test]
+fn a_union_turns_reversed_lists_round_and_keeps_mirrored_indels_apart() {
+    let with_snps = |alleles: &str, others: &[&str]| {
+        let snps: Vec<_> = (1..=5).map(|position| format!("2 {position} snp {alleles}")).collect();
+        list_of(&snps.iter().map(String::as_str).chain(others.iter().copied()).collect::<Vec<_>>())
+    };
+    let union = VariantList::union(&[
+        with_snps("C A", &["1 3 insertion AT A"]),
+        with_snps("A C", &["1 3 deletion AT A", "1 4 u GAT GGT"]),
+        with_snps("A C", &["1 5 u A G", "1 6 monomorphic A 0", "0 0 v A C"]),
+    ]);
+    let expected = with_snps("A C", &["1 3 insertion A AT", "1 3 deletion AT A", "1 5 u A G"]);
+    assert_eq!(lines(&union), lines(&expected));
+}
+
+#[test]
+fn only_a_declaration_makes_a_list_reference_aligned() {
+    let folder = Folder::new();
+    for (header, expected) in [("", false), ("##reference=GRCh38\n", true)] {
+        let path = folder.write("variants.tsv", format!("{header}1 7 a AT GT,A\n"));
+        VariantList::read_tsv(&path).unwrap().write_tsv(&path).unwrap();
+        let list =
+            VariantList::from_bytes(&VariantList::read_tsv(&path).unwrap().to_bytes()).unwrap();
+        assert_eq!(list.is_reference_aligned(), expected);
+        assert_eq!(lines(&list), ["1 7 a A G", "1 7 a AT A"]);
+    }
+}
+
+#[test]
 fn lists_survive_the_disk_and_the_wire() {
     let (folder, list) =
         (Folder::new(), list_of(&["1 7 a A C", "1 4294967295 b AT A", "X 0 c G <DEL>"]));
@@ -76,7 +105,8 @@ fn a_list_may_compress_well_but_a_bomb_is_refused() {
     let list = list_of(&[&format!("1 1 {id} A C")]);
     let bytes = list.to_bytes();
     assert_eq!(VariantList::from_bytes(&bytes).unwrap(), list);
-    let without_padding = zstd::encode_all(&zstd::decode_all(&bytes[..]).unwrap()[..], 3).unwrap();
+    let without_padding =
+        zstd::encode_all(&zstd::decode_all(split(&bytes).1).unwrap()[..], 3).unwrap();
     assert!(VariantList::from_bytes(&without_padding).is_err());
 }
 
@@ -84,7 +114,7 @@ proptest! {
     #[test]
     fn a_damaged_list_never_panics(index: prop::sample::Index, byte: u8) {
         let list = list_of(&["1 7 a A C", "1 9 b AT A", "X 0 c G T"]);
-        let mut plain = zstd::decode_all(&list.to_bytes()[..]).unwrap();
+        let mut plain = zstd::decode_all(split(&list.to_bytes()).1).unwrap();
         *index.get_mut(&mut plain) = byte;
         if let Ok(list) = VariantList::from_bytes(&zstd::encode_all(&plain[..], 1).unwrap()) {
             lines(&VariantList::union(&[list.clone(), list]));

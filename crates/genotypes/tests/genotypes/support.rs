@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use cofit_genotypes::{Dosages, GenotypeFile, Import, Shard, Store, Variant, VariantList};
+use cofit_genotypes::{Dosages, GenotypeFile, Import, Store, Variant, VariantList};
 use tempfile::TempDir;
 
 /// One variant's dosages, `None` where missing.
@@ -54,7 +54,7 @@ pub(crate) fn import<'a>(
     list: &'a VariantList,
     store: &'a Path,
 ) -> Import<'a> {
-    Import { files, list, store, shard: Shard::WHOLE, threads: 2 }
+    Import { threads: 2, ..Import::new(files, list, store) }
 }
 
 pub(crate) struct Folder(TempDir);

@@ -141,7 +141,7 @@ fn vcf_and_bcf_however_compressed() {
     folder.write("in.vcf", &cohort.vcf);
     folder.run("gzip <in.vcf >gzip.vcf.gz; bgzip <in.vcf >bgzip.vcf.gz; bcftools view -Oz -o out.vcf.gz in.vcf");
     folder.run("bcftools view -Ob -o out.bcf in.vcf; bcftools view -Ou in.vcf >plain.bcf");
-    folder.run("bcftools annotate -x FORMAT/DS -Ob -o calls.bcf in.vcf; bcftools annotate -x FORMAT/GT -Ob -o ds.bcf in.vcf");
+    folder.run("bcftools annotate -x FORMAT/DS,FORMAT/HDS -Ob -o calls.bcf in.vcf; bcftools annotate -x FORMAT/GT -Ob -o ds.bcf in.vcf");
     let (list, singles) =
         (folder.list("in.vcf"), map_rows(&cohort.dosages, |d| f64::from(d as f32)));
     for (names, expected) in [
@@ -190,7 +190,10 @@ fn real_genotypes_give_one_inventory_in_every_format() {
     let inventories =
         ["real.vcf.gz", "real.pgen", "real.bed", "real.bgen", "real.bcf"].map(|name| {
             assert_same(&folder.imported(name, &list), &expected, name);
-            Store::open(&folder.path("store")).unwrap().inventory().clone()
+            let inventory = Store::open(&folder.path("store")).unwrap().inventory().clone();
+            assert_eq!(inventory.warnings, []);
+            // Only some formats have FIDs.
+            (inventory.list, inventory.sample_ids, inventory.chunks)
         });
     assert!(inventories.iter().all(|inventory| *inventory == inventories[0]));
 }

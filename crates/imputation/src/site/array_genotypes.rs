@@ -8,10 +8,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cofit_genotypes::{ChromosomeKey, HaplotypeFile, PhasedVariant, chromosome_key};
+use cofit_genotypes::{
+    AlleleKind, ChromosomeKey, Counterpart, HaplotypeFile, Mismatch, Orientation, PhasedVariant,
+    chromosome_key,
+};
 
 use super::finder::VariantFinder;
-use super::matching::{MarkerMatching, Orientation, is_palindromic};
+use super::matching::MarkerMatching;
 use crate::Error;
 use crate::haplotype_set::HaplotypeSet;
 use crate::hmm::{LANES, ObservedAlleles};
@@ -84,30 +87,35 @@ impl ArrayGenotypes {
         let called = sets[0].count() + sets[1].count();
         let common = 20 * sets[0].count().min(sets[1].count()) > called;
         self.matching.common += u64::from(common);
-        let Some((index, orientation)) = finder.find(variant) else { return Ok(()) };
-        self.matching.common_found += u64::from(common);
-        if orientation == Orientation::Swapped {
+        let found = finder.find(variant);
+        self.matching.common_found += u64::from(common && !found.is_empty());
+        let (index, swapped) = match found.resolve(Orientation::default()) {
+            Ok(Counterpart { index, swapped }) => (index as usize, swapped),
+            Err(Mismatch::OtherStrand) => {
+                self.matching.other_strand += 1;
+                self.matching.first_flip.get_or_insert_with(|| variant.to_string());
+                return Ok(());
+            }
+            Err(_) => return Ok(()),
+        };
+        if swapped {
             sets.swap(0, 1);
         }
         let mirrored =
-            called >= MIN_HAPLOTYPES_FOR_FREQUENCY && is_palindromic(&finder.loci[index]) && {
+            called >= MIN_HAPLOTYPES_FOR_FREQUENCY && found.kind == AlleleKind::PalindromicSnp && {
                 let (ours, panel) =
                     (sets[1].count() as f32 / called as f32, finder.frequency(index)?);
                 (ours - panel).abs() > 0.5 && (1.0 - ours - panel).abs() < 0.1
             };
-        if mirrored || orientation == Orientation::OtherStrand {
-            *(if mirrored {
-                &mut self.matching.mirrored
-            } else {
-                &mut self.matching.other_strand
-            }) += 1;
+        if mirrored {
+            self.matching.mirrored += 1;
             self.matching.first_flip.get_or_insert_with(|| variant.to_string());
             return Ok(());
         }
         let (number, row) = (finder.first + index as u32, self.rows.len() as u32);
         if *self.rows.entry(number).or_insert(row) == row {
             self.matching.matched += 1;
-            self.matching.swapped += u64::from(orientation == Orientation::Swapped);
+            self.matching.swapped += u64::from(swapped);
             self.chromosomes.insert(chromosome_key(variant.chromosome));
             let groups = sets[0].lane_groups().zip(sets[1].lane_groups()).take(self.groups());
             let row: Vec<[u16; 2]> = groups.map(<[u16; 2]>::from).collect();

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
+use cofit_genotypes::{AlleleMatch, ChromosomeKey, Variant, chromosome_key};
 
-use super::matching::{Orientation, orient};
 use crate::Error;
 use crate::model::{Block, Model, ModelLocus};
 
@@ -56,13 +55,16 @@ impl<'a> VariantFinder<'a> {
         Ok(true)
     }
 
-    /// Returns the variant's index in the current chunk, and the orientation of its alleles.
-    pub(super) fn find(&self, variant: &Variant) -> Option<(usize, Orientation)> {
-        let start = self.loci.partition_point(|locus| locus.position < variant.position);
-        let end = self.loci.partition_point(|locus| locus.position <= variant.position);
-        let (index, orientation) =
-            orient(&self.loci[start..end], variant.reference, variant.alternate)?;
-        Some((start + index, orientation))
+    /// Compares the variant with those of the current chunk, which are given their indices in it.
+    pub(super) fn find(&self, variant: &Variant) -> AlleleMatch {
+        let (first, last) = (variant.position, variant.trimmed().position);
+        let start = self.loci.partition_point(|locus| locus.position < first);
+        let end = self.loci.partition_point(|locus| locus.position <= last);
+        let listed = (start..end).map(|index| {
+            let ModelLocus { position, id, reference, alternate } = &self.loci[index];
+            (index as u32, Variant { position: *position, id, reference, alternate, ..*variant })
+        });
+        AlleleMatch::find(*variant, listed)
     }
 
     /// Estimates the panel's frequency of ALT from the pooled counts of a variant in the current

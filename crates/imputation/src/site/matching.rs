@@ -1,8 +1,6 @@
-//! Matches an array's alleles to the model's, and diagnoses a wrong genome build or strand.
+//! Counts how an array's markers match the model's variants, and diagnoses a wrong genome build or strand.
 
 use serde::Serialize;
-
-use crate::model::ModelLocus;
 
 /// An array with fewer matched markers is rejected, unless the model itself is tiny. The value is a
 /// rule of thumb.
@@ -10,43 +8,6 @@ const MIN_MATCHED_MARKERS: u64 = 10;
 /// An array is rejected if the model has more variants than this for each matched marker. The value
 /// is a rule of thumb.
 const MAX_VARIANTS_PER_MARKER: u64 = 500;
-
-/// How a marker's alleles relate to those of the model's variant.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Orientation {
-    Same,
-    Swapped,
-    OtherStrand,
-}
-
-/// Finds which of the `loci` at a marker's position has its alleles, and in which orientation.
-pub(super) fn orient(
-    loci: &[ModelLocus],
-    reference: &str,
-    alternate: &str,
-) -> Option<(usize, Orientation)> {
-    let find = |reference: &str, alternate: &str| {
-        loci.iter().position(|locus| locus.has_alleles(reference, alternate))
-    };
-    let other_strand = || {
-        let (reference, alternate) = (complement(reference)?, complement(alternate)?);
-        find(reference, alternate).or(find(alternate, reference))
-    };
-    let same = find(reference, alternate).map(|index| (index, Orientation::Same));
-    same.or_else(|| Some((find(alternate, reference)?, Orientation::Swapped)))
-        .or_else(|| Some((other_strand()?, Orientation::OtherStrand)))
-}
-
-/// Returns whether the alleles are A/T or C/G. Those read the same on both strands, so only their
-/// frequency can reveal a flip.
-pub(super) fn is_palindromic(locus: &ModelLocus) -> bool {
-    complement(&locus.reference).is_some_and(|base| base.eq_ignore_ascii_case(&locus.alternate))
-}
-
-fn complement(allele: &str) -> Option<&'static str> {
-    let pairs = [("A", "T"), ("T", "A"), ("C", "G"), ("G", "C")];
-    pairs.into_iter().find(|(base, _)| base.eq_ignore_ascii_case(allele)).map(|(_, other)| other)
-}
 
 /// Counts of how an array's markers matched a model's variants.
 #[derive(Clone, Debug, Default, Serialize)]

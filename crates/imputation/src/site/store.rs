@@ -1,12 +1,11 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
 use cofit_core::CHUNK_VARIANTS;
-use cofit_genotypes::{Dosages, VariantList};
+use cofit_genotypes::{AlleleMatch, Counterpart, Dosages, OrientationVotes, VariantList};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
 use super::finder::VariantFinder;
-use super::matching::Orientation;
 use super::window::{ImputationWindow, ImputedWindow, dosages, windows};
 use crate::Error;
 use crate::model::Model;
@@ -52,24 +51,20 @@ impl Imputer {
         let cores: Vec<_> =
             windows.iter().map(|window| model.variants_of(window.core.clone())).collect();
         let mut finder = VariantFinder::new(&model);
-        let mut positions = Vec::with_capacity(list.len() as usize);
+        let (mut matches, mut votes) = (Vec::new(), OrientationVotes::default());
         for variant in list.iter() {
             let within = array.covers(variant.chromosome) && finder.seek(&variant)?;
-            let found = within.then(|| finder.find(&variant)).flatten();
-            positions.push(
-                found.filter(|&(_, orientation)| orientation != Orientation::OtherStrand).map(
-                    |(index, orientation)| {
-                        let number = finder.first + index as u32;
-                        let window = cores.partition_point(|core| core.end <= number);
-                        WindowPosition {
-                            window: window as u32,
-                            variant: number - cores[window].start,
-                            swapped: orientation == Orientation::Swapped,
-                        }
-                    },
-                ),
-            );
+            let found = within.then(|| finder.find(&variant)).inspect(|found| votes.add(found));
+            matches.push(found.map(|found| (finder.first, found)));
         }
+        let orientation = votes.orientation();
+        let position = |(first, found): (u32, AlleleMatch)| {
+            let Counterpart { index, swapped } = found.resolve(orientation).ok()?;
+            let window = cores.partition_point(|core| core.end <= first + index);
+            let variant = first + index - cores[window].start;
+            Some(WindowPosition { window: window as u32, variant, swapped })
+        };
+        let positions = matches.into_iter().map(|found| found.and_then(position)).collect();
         Ok(Self { model, array, windows, positions, current: None })
     }
 

@@ -8,7 +8,8 @@ mod probabilities;
 use std::io::Read;
 
 use super::{
-    DosageReader, Locator, OpenedFile, SampleIds, VariantSource, VariantVisitor, plink_text, text,
+    DosageReader, Locator, OddRecord, OpenedFile, SampleIds, VariantSource, VariantVisitor,
+    plink_text, text,
 };
 use crate::error::ParseError;
 use crate::input::{ByteCursor, Compression, InputFile, InputStream};
@@ -31,30 +32,42 @@ struct Bgen {
 }
 
 /// Opens a BGEN file. The sample IDs come from the `.sample` file if there is one, and otherwise
-/// from the BGEN itself.
+/// from the BGEN itself. It fails if the two have the same samples in different orders.
 pub(super) fn open(
     input: InputFile,
     sample_file: Option<&InputFile>,
 ) -> Result<OpenedFile, InputError> {
     let path = input.path.clone();
     let (file, ids_offset) = Bgen::read_header(input).map_err(|error| error.in_file(&path))?;
-    let ids = match (sample_file, ids_offset) {
-        (Some(sample_file), _) => plink_text::read_sample(sample_file)?,
+    let samples = match (sample_file, ids_offset) {
+        (Some(sample_file), _) => {
+            let samples = plink_text::read_sample(sample_file)?;
+            // Anonymised files may repeat one placeholder, so ids that cannot be read are ignored.
+            let own = ids_offset.and_then(|offset| file.read_ids(offset).ok());
+            if own.is_some_and(|own| samples.are_reordered_in(&own.ids)) {
+                let problem = format!(
+                    "has its samples in another order than {}; use the .sample file that was written with it, or remove that file",
+                    sample_file.path.display()
+                );
+                return Err(InputError::new(&path, problem));
+            }
+            samples
+        }
         (None, Some(offset)) => file.read_ids(offset).map_err(|error| error.in_file(&path))?,
         (None, None) => {
             return Err(InputError::new(&path, "names no samples; put its .sample file beside it"));
         }
     };
-    if ids.len() != file.sample_count {
+    if samples.ids.len() != file.sample_count {
         let problem = format!(
             "holds {} samples, but {} lists {}; use the files that were written together",
             file.sample_count,
             sample_file.map_or(&path, |sample_file| &sample_file.path).display(),
-            ids.len()
+            samples.ids.len()
         );
         return Err(InputError::new(&path, problem));
     }
-    Ok((ids, Box::new(file)))
+    Ok((samples, Box::new(file)))
 }
 
 impl Bgen {
@@ -85,14 +98,14 @@ impl Bgen {
         Ok((Self { input, first_variant, variants, sample_count, compression }, ids_offset))
     }
 
-    fn read_ids(&self, offset: u64) -> Result<Vec<String>, ParseError> {
+    fn read_ids(&self, offset: u64) -> Result<SampleIds, ParseError> {
         let mut stream = InputStream::sequential(&self.input, Compression::Plain);
         stream.seek(offset)?;
         let mut samples = SampleIds::default();
         for place in 1..=stream.u32()? {
-            samples.push(&short_text(&mut stream)?, "sample", place.into())?;
+            samples.push(["", &short_text(&mut stream)?], "sample", place.into())?;
         }
-        Ok(samples.ids)
+        Ok(samples)
     }
 }
 
@@ -120,7 +133,7 @@ fn list_record(
     let (own_id, rsid, chromosome) =
         (short_text(stream)?, short_text(stream)?, short_text(stream)?);
     let id = if matches!(&*rsid, "" | ".") { &own_id } else { &rsid };
-    let position = stream.u32()?;
+    let position = stream.u32()?.cast_signed().max(0).cast_unsigned();
     let alternates =
         stream.u16()?.checked_sub(1).ok_or_else(|| ParseError::damaged("it has no alleles"))?;
     let reference = &allele(stream)?;
@@ -166,7 +179,7 @@ struct BgenReader<'a> {
 }
 
 impl DosageReader for BgenReader<'_> {
-    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError> {
+    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError> {
         let file = self.file;
         self.load(at)
             .and_then(|block| probabilities::to_dosages(block, file.sample_count, at, into))

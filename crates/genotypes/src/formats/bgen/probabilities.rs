@@ -4,7 +4,7 @@
 //! the set sums to 1.
 
 use crate::error::ParseError;
-use crate::formats::Locator;
+use crate::formats::{Locator, OddRecord};
 use crate::input::{ByteCursor, bit_field};
 use crate::{Dosages, MISSING};
 
@@ -23,8 +23,10 @@ pub(super) fn to_dosages(
     sample_count: usize,
     at: Locator,
     into: &mut Dosages,
-) -> Result<(), ParseError> {
-    let block = ProbabilityBlock::parse(block, sample_count, at)?;
+) -> Result<Option<OddRecord>, ParseError> {
+    let Some(block) = ProbabilityBlock::parse(block, sample_count, at)? else {
+        return Ok(Some(OddRecord::Polyploid));
+    };
     match u16::try_from(block.denominator) {
         Ok(denominator) if denominator <= Dosages::MAX_DENOMINATOR => {
             let mut codes = into.take_codes();
@@ -39,7 +41,7 @@ pub(super) fn to_dosages(
             *into = Dosages::Float(values);
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 struct ProbabilityBlock<'a> {
@@ -55,7 +57,12 @@ struct ProbabilityBlock<'a> {
 }
 
 impl<'a> ProbabilityBlock<'a> {
-    fn parse(bytes: &'a [u8], sample_count: usize, at: Locator) -> Result<Self, ParseError> {
+    /// Returns `None` if a sample has more than two copies of the chromosome.
+    fn parse(
+        bytes: &'a [u8],
+        sample_count: usize,
+        at: Locator,
+    ) -> Result<Option<Self>, ParseError> {
         let mut cursor = ByteCursor(bytes);
         let (stored_count, alleles, _ploidy_range) = (cursor.u32()?, cursor.u16()?, cursor.u16()?);
         let ploidies = cursor.bytes(sample_count)?;
@@ -69,9 +76,7 @@ impl<'a> ProbabilityBlock<'a> {
             return Err(ParseError::damaged("its probabilities have a wrong header"));
         }
         if ploidies.iter().fold(0, |most, &ploidy| most.max(ploidy & 0x7f)) > 2 {
-            return Err(ParseError(
-                "a sample has more than two copies of the chromosome; leave the variant out".into(),
-            ));
+            return Ok(None);
         }
         let block = Self {
             ploidies,
@@ -87,7 +92,7 @@ impl<'a> ProbabilityBlock<'a> {
         if (count * bits).div_ceil(8) != block.values.len() {
             return Err(ParseError::damaged("its probabilities have the wrong size"));
         }
-        Ok(block)
+        Ok(Some(block))
     }
 
     /// Returns the number of probabilities that are stored for a sample of this ploidy.

@@ -10,7 +10,9 @@ mod tracks;
 
 use header::{PgenHeader, RecordType};
 
-use super::{DosageReader, Locator, OpenedFile, VariantSource, VariantVisitor, plink_text};
+use super::{
+    DosageReader, Locator, OddRecord, OpenedFile, VariantSource, VariantVisitor, plink_text,
+};
 use crate::error::ParseError;
 use crate::input::{ByteCursor, InputFile};
 use crate::{Dosages, InputError};
@@ -29,13 +31,46 @@ pub(super) fn open(
     variants: InputFile,
     sample_file: &InputFile,
 ) -> Result<OpenedFile, InputError> {
-    let ids = plink_text::read_psam(sample_file)?;
-    if ids.is_empty() {
+    let samples = plink_text::read_psam(sample_file)?;
+    if samples.ids.is_empty() {
         return Err(ParseError::damaged("it names no samples").in_file(&sample_file.path));
     }
-    let header = PgenHeader::read(&genotypes, ids.len(), &sample_file.path)
+    let header = PgenHeader::read(&genotypes, samples.ids.len(), &sample_file.path)
         .map_err(|error| error.in_file(&genotypes.path))?;
-    Ok((ids, Box::new(Pgen { genotypes, variants, header })))
+    let file = Pgen { genotypes, variants, header };
+    let failed = |error: std::io::Error| ParseError::from(error).in_file(&file.genotypes.path);
+    if file.has_calls_in_padding().map_err(failed)? {
+        let problem = format!(
+            "holds more samples than {} lists, so a line was deleted there and people would get each other's genotypes; put the line back, and remove people with `plink2 --remove` or the withdrawal list",
+            sample_file.path.display()
+        );
+        return Err(InputError::new(&file.genotypes.path, problem));
+    }
+    Ok((samples, Box::new(file)))
+}
+
+impl Pgen {
+    /// Returns whether the unused bits at the end of a `.bed`'s records differ between records.
+    ///
+    /// A `.bed` does not state its number of samples, so this is the only sign that its `.fam` has
+    /// lost a line. Writers pad with a constant, which is not always zero.
+    fn has_calls_in_padding(&self) -> std::io::Result<bool> {
+        /// The number of records that are checked, enough to find a call in rare variants too.
+        const MAX_CHECKED_RECORDS: u32 = 2000;
+        let PgenHeader { variants, sample_count, is_bed, .. } = self.header;
+        let (mut byte, mut first) = (Vec::new(), None);
+        if is_bed && !sample_count.is_multiple_of(4) {
+            let step = variants.div_ceil(MAX_CHECKED_RECORDS).max(1);
+            for index in (0..variants).step_by(step as usize) {
+                self.genotypes.read_at(self.header.span(index).end - 1, 1, &mut byte)?;
+                let padding = byte[0] >> (2 * (sample_count % 4));
+                if *first.get_or_insert(padding) != padding {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl VariantSource for Pgen {
@@ -77,12 +112,12 @@ struct PgenReader<'a> {
 }
 
 impl DosageReader for PgenReader<'_> {
-    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError> {
+    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError> {
         let mut codes = into.take_codes();
         self.read_codes(at, &mut codes)
             .map_err(|error| error.at(&self.file.genotypes.path, "variant", at.number))?;
         *into = Dosages::Dense { codes, denominator: ONE_COPY };
-        Ok(())
+        Ok(None)
     }
 }
 

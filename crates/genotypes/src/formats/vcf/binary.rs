@@ -4,9 +4,10 @@
 use std::io::Read;
 
 use super::calls::{HaplotypeCalls, no_calls};
+use super::fields::{DsField, ExpectedCopies, GtField, SampleFields};
 use super::header::VcfHeader;
+use super::of_sample;
 use super::typed::{self, BcfType, Element};
-use super::{DsField, GtField, no_genotypes, of_sample};
 use crate::Variant;
 use crate::error::ParseError;
 use crate::formats::{Locator, VariantVisitor};
@@ -48,7 +49,8 @@ impl<'a> BcfRecord<'a> {
         let mut blocks = ByteCursor(bytes);
         let length = blocks.u32()?;
         let mut shared = ByteCursor(blocks.bytes(length as usize)?);
-        let (contig, position) = (shared.u32()?, shared.u32()?.wrapping_add(1));
+        let (contig, position) = (shared.u32()?, shared.u32()?.cast_signed());
+        let position = u32::try_from(i64::from(position) + 1).unwrap_or(0);
         shared.bytes(10)?; // The length on the reference, QUAL, and the number of INFO fields.
         let (alleles, sample_count, keys) = (shared.u16()?, shared.unsigned(3)?, shared.u8()?);
         if sample_count != header.sample_count as u64 || alleles == 0 {
@@ -126,32 +128,46 @@ impl FormatBlock<'_> {
         }
         ds_field.dosage(at)
     }
+
+    /// Replaces `numbers` with the sample's floats, and returns them.
+    fn floats<'a>(&self, sample: usize, numbers: &'a mut Vec<Option<f64>>) -> &'a [Option<f64>] {
+        numbers.clear();
+        for &element in self.of(sample).as_chunks().0 {
+            match typed::float(element) {
+                Element::Value(value) => numbers.push(Some(value.into())),
+                Element::Missing => numbers.push(None),
+                Element::Padding => break,
+            }
+        }
+        numbers
+    }
 }
 
-/// Finds the record's GT and DS blocks, in that order.
+/// Finds the record's GT, DS, HDS and GP blocks, in that order.
 fn find_blocks<'a>(
     bytes: &'a [u8],
     header: &VcfHeader,
-) -> Result<[Option<FormatBlock<'a>>; 2], ParseError> {
+) -> Result<[Option<FormatBlock<'a>>; 4], ParseError> {
     let BcfRecord { keys, mut blocks, .. } = BcfRecord::parse(bytes, header)?;
-    let (mut gt, mut ds) = (None, None);
+    let mut found = [None; 4];
+    let wanted = ["GT", "DS", "HDS", "GP"].map(|name| header.keys.get(name));
     for _ in 0..keys {
         let key = typed::natural(&mut blocks)?;
         let (kind, length) = typed::descriptor(&mut blocks)?;
         let stride = length * kind.bytes();
         let block =
             Some(FormatBlock { kind, stride, bytes: blocks.bytes(stride * header.sample_count)? });
-        let is = |name: &str| header.keys.get(name) == Some(&key);
-        match kind {
-            BcfType::Integer(_) if is("GT") => gt = block,
-            BcfType::Float if is("DS") => ds = block,
-            _ if stride > 0 && (is("GT") || is("DS")) => {
+        match (wanted.iter().position(|&wanted| wanted == Some(&key)), kind) {
+            (Some(place @ 0), BcfType::Integer(_)) | (Some(place @ 1..), BcfType::Float) => {
+                found[place] = block;
+            }
+            (Some(0 | 1), _) if stride > 0 => {
                 return Err(ParseError("GT or DS has the wrong type; declare DS as Type=Float and convert the file again".into()));
             }
             _ => {}
         }
     }
-    Ok([gt, ds])
+    Ok(found)
 }
 
 pub(super) fn read_calls(
@@ -166,20 +182,35 @@ pub(super) fn read_calls(
     })
 }
 
-pub(super) fn read_dosages(
+/// Visits each sample's fields. Returns `false` if the record has none that gives a dosage.
+pub(super) fn read_fields(
     bytes: &[u8],
     header: &VcfHeader,
     at: Locator,
-    values: &mut [f64],
-) -> Result<(), ParseError> {
-    let [gt, ds] = find_blocks(bytes, header)?;
-    gt.or(ds).ok_or_else(no_genotypes)?;
-    for (sample, value) in values.iter_mut().enumerate() {
-        let dosage = || {
-            let call = gt.map_or(Ok(GtField::default()), |block| block.call(sample, at))?;
-            call.dosage(ds.map_or(Ok(None), |block| block.ds_dosage(sample, at))?)
-        };
-        *value = dosage().map_err(of_sample(sample))?;
+    mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+) -> Result<bool, ParseError> {
+    let [gt, ds, hds, gp] = find_blocks(bytes, header)?;
+    let hds = hds.filter(|_| ds.is_none() || at.alternates == 1);
+    if gt.or(ds).or(hds).or(gp).is_none() {
+        return Ok(false);
     }
-    Ok(())
+    let mut numbers = Vec::new();
+    let mut read = |sample| {
+        let mut fields = SampleFields {
+            gt: gt.map_or(Ok(GtField::default()), |block| block.call(sample, at))?,
+            ds: ds.map_or(Ok(None), |block| block.ds_dosage(sample, at))?,
+            expected: None,
+        };
+        if !fields.is_settled() {
+            if let Some(block) = hds {
+                fields.expected = ExpectedCopies::of_hds(block.floats(sample, &mut numbers), at)?;
+            }
+            if let Some(block) = gp.filter(|_| fields.expected.is_none()) {
+                fields.expected = ExpectedCopies::of_gp(block.floats(sample, &mut numbers), at)?;
+            }
+        }
+        visit(sample, &fields)
+    };
+    (0..header.sample_count).try_for_each(|sample| read(sample).map_err(of_sample(sample)))?;
+    Ok(true)
 }

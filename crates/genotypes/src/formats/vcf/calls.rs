@@ -1,6 +1,6 @@
 //! Converts GT fields to pairs of haplotype alleles.
 
-use super::GtField;
+use super::fields::GtField;
 use crate::error::ParseError;
 
 /// The allele of both haplotypes of a sample whose GT is wholly or partly missing.
@@ -17,9 +17,14 @@ impl HaplotypeCalls<'_> {
     #[inline]
     pub(super) fn set(&mut self, sample: usize, call: &GtField) -> Result<(), ParseError> {
         let last = u8::from(call.ends_in_copy);
-        self.alleles[sample] = match call.dosage(None)? {
-            dosage if dosage.is_nan() => [NO_CALL; 2],
-            1.0 => {
+        self.alleles[sample] = match (call.ploidy, call.copies) {
+            (3.., _) => {
+                return Err(ParseError(
+                    "GT has more than two alleles; leave the record out".into(),
+                ));
+            }
+            _ if !call.is_called() => [NO_CALL; 2],
+            (2, 1) => {
                 if !call.is_phased {
                     self.unphased.get_or_insert(sample);
                 }

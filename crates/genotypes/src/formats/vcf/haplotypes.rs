@@ -33,7 +33,8 @@ impl HaplotypeFile {
     ///
     /// Fails if the file cannot be read, its header is malformed, or it has no samples.
     pub fn open(path: &Path) -> Result<Self, InputError> {
-        let (vcf, sample_ids) = Vcf::open(InputFile::open(path)?)?;
+        let (vcf, samples) = Vcf::open(InputFile::open(path)?)?;
+        let sample_ids = samples.ids;
         if sample_ids.is_empty() {
             return Err(InputError::new(path, "holds no samples; export it with genotypes"));
         }
@@ -54,7 +55,7 @@ impl HaplotypeFile {
         &self,
         mut visit: impl FnMut(&PhasedVariant) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Vcf { input, compression, header } = &self.vcf;
+        let Vcf { input, compression, header, .. } = &self.vcf;
         let mut stream = InputStream::sequential(input, *compression);
         read_header(&mut stream).map_err(|error| error.in_file(&input.path))?;
         let mut number = if header.is_binary { 0 } else { header.lines };
@@ -101,7 +102,7 @@ impl HaplotypeFile {
         };
         match self.vcf.header.is_binary {
             true => binary::list_record(stream, &self.vcf.header, *number, record, &mut keep)?,
-            false => lines::list_record(stream, *number, record, &mut keep)?,
+            false => lines::list_record(stream, self.vcf.compression, *number, record, &mut keep)?,
         }
         Ok(Some(variants))
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::error::ParseError;
-use crate::formats::{SampleIds, next_number, text};
+use crate::formats::{SampleIds, next_number, text, without_byte_order_mark};
 use crate::input::InputStream;
 
 /// Limits the memory that a malformed length can take.
@@ -24,7 +24,7 @@ pub(super) struct VcfHeader {
 
 impl VcfHeader {
     /// Reads a VCF's header, and also returns the sample IDs.
-    pub(super) fn read_text(stream: &mut InputStream) -> Result<(Self, Vec<String>), ParseError> {
+    pub(super) fn read_text(stream: &mut InputStream) -> Result<(Self, SampleIds), ParseError> {
         let (mut header, mut line) = (Self::default(), Vec::new());
         while stream.line(&mut line)? {
             if let Some(ids) = header.take_line(&line)? {
@@ -35,7 +35,7 @@ impl VcfHeader {
     }
 
     /// Reads a BCF's header, and also returns the sample IDs.
-    pub(super) fn read_binary(stream: &mut InputStream) -> Result<(Self, Vec<String>), ParseError> {
+    pub(super) fn read_binary(stream: &mut InputStream) -> Result<(Self, SampleIds), ParseError> {
         let mut bytes = Vec::new();
         let is_bcf = stream.bytes(5, &mut bytes)?.starts_with(b"BCF\x02");
         let length = stream.u32()?;
@@ -55,18 +55,18 @@ impl VcfHeader {
     }
 
     /// Parses one line. Returns the sample IDs if it is the `#CHROM` line, which ends the header.
-    fn take_line(&mut self, line: &[u8]) -> Result<Option<Vec<String>>, ParseError> {
+    fn take_line(&mut self, line: &[u8]) -> Result<Option<SampleIds>, ParseError> {
         next_number(&mut self.lines)?;
-        let line = line.trim_ascii_end();
+        let line = without_byte_order_mark(line).trim_ascii_end();
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {
                 samples
-                    .push(id, "column", column)
+                    .push(["", id], "column", column)
                     .map_err(|p| ParseError(format!("line {}: {}", self.lines, p.0)))?;
             }
             self.sample_count = samples.ids.len();
-            return Ok(Some(samples.ids));
+            return Ok(Some(samples));
         } else if line.first().is_some_and(|&first| first != b'#') {
             return Err(ParseError::damaged(format!(
                 "line {} comes before any #CHROM line",

@@ -1,14 +1,16 @@
 //! Parses the records of a text VCF.
 
 use super::calls::{HaplotypeCalls, no_calls};
-use super::{DsField, GtField, no_genotypes, of_sample};
+use super::fields::{DsField, ExpectedCopies, GtField, SampleFields};
+use super::of_sample;
 use crate::Variant;
 use crate::error::ParseError;
 use crate::formats::{Locator, VariantVisitor, parse_position, text, visit_alleles};
-use crate::input::InputStream;
+use crate::input::{Compression, InputStream};
 
 pub(super) fn list_record(
     stream: &mut InputStream,
+    compression: Compression,
     number: u32,
     line: &mut Vec<u8>,
     visit: VariantVisitor,
@@ -17,8 +19,11 @@ pub(super) fn list_record(
     stream.line(line)?;
     if line.trim_ascii().is_empty() {
         return Ok(());
-    } else if !line.ends_with(b"\n") {
-        return Err(ParseError::damaged("the last line has no line break"));
+    } else if !line.ends_with(b"\n") && compression == Compression::Plain {
+        // A compressed file has an end mark, which shows that it is whole.
+        return Err(ParseError(
+            "the last line has no line break, so its last value may be cut short; if the file is whole, add one".into(),
+        ));
     }
     let [chromosome, position, id, reference, alternate, ..] = columns(line)?;
     let variant = Variant {
@@ -37,17 +42,24 @@ fn columns(line: &[u8]) -> Result<[&[u8]; 10], ParseError> {
     columns.try_into().map_err(|_| ParseError::damaged("too few tab-separated columns"))
 }
 
-pub(super) fn read_dosages(line: &[u8], at: Locator, values: &mut [f64]) -> Result<(), ParseError> {
+/// Visits each sample's fields. Returns `false` if FORMAT has none that gives a dosage.
+pub(super) fn read_fields(
+    line: &[u8],
+    sample_count: usize,
+    at: Locator,
+    mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+) -> Result<bool, ParseError> {
     let [.., format, sample_columns] = columns(line)?;
-    let position_of =
-        |key: &[u8]| format.split(|&byte| byte == b':').position(|other| other == key);
-    let (gt, ds) = (position_of(b"GT"), position_of(b"DS"));
-    let positions = FieldPositions { gt, ds, last: gt.max(ds).ok_or_else(no_genotypes)? };
-    for_each_sample(sample_columns, values.len(), |sample, scanner| {
-        let (call, ds) = scanner.sample(&positions, at)?;
-        values[sample] = call.dosage(ds)?;
-        Ok(())
-    })
+    let [gt, ds, hds, gp] = ["GT", "DS", "HDS", "GP"]
+        .map(|key| format.split(|&byte| byte == b':').position(|other| other == key.as_bytes()));
+    // Next to DS, the other two only show the ploidy, which HDS cannot for several ALT alleles.
+    let hds = hds.filter(|_| ds.is_none() || at.alternates == 1);
+    let Some(last) = gt.max(ds).max(hds).max(gp) else { return Ok(false) };
+    let positions = FieldPositions { gt, ds, hds, gp, last };
+    for_each_sample(sample_columns, sample_count, |sample, scanner| {
+        visit(sample, &scanner.sample(&positions, at)?)
+    })?;
+    Ok(true)
 }
 
 pub(super) fn read_calls(
@@ -61,9 +73,9 @@ pub(super) fn read_calls(
     }
     let gt =
         format.split(|&byte| byte == b':').position(|key| key == b"GT").ok_or_else(no_calls)?;
-    let positions = FieldPositions { gt: Some(gt), ds: None, last: gt };
+    let positions = FieldPositions { gt: Some(gt), ds: None, hds: None, gp: None, last: gt };
     for_each_sample(sample_columns, calls.alleles.len(), |sample, scanner| {
-        calls.set(sample, &scanner.sample(&positions, at)?.0)
+        calls.set(sample, &scanner.sample(&positions, at)?.gt)
     })
 }
 
@@ -93,7 +105,7 @@ fn for_each_sample(
     sample_count: usize,
     mut read: impl FnMut(usize, &mut SampleScanner) -> Result<(), ParseError>,
 ) -> Result<(), ParseError> {
-    let mut scanner = SampleScanner { bytes: sample_columns, next: 0 };
+    let mut scanner = SampleScanner { bytes: sample_columns, next: 0, numbers: Vec::new() };
     for sample in 0..sample_count {
         if scanner.next > sample_columns.len() {
             return Err(ParseError::damaged(format!(
@@ -110,10 +122,12 @@ fn for_each_sample(
     Ok(())
 }
 
-/// The positions of GT and DS among a sample's colon-separated fields.
+/// The positions of GT, DS, HDS and GP among a sample's colon-separated fields.
 struct FieldPositions {
     gt: Option<usize>,
     ds: Option<usize>,
+    hds: Option<usize>,
+    gp: Option<usize>,
     /// The position of the last field that is needed.
     last: usize,
 }
@@ -122,6 +136,8 @@ struct FieldPositions {
 struct SampleScanner<'a> {
     bytes: &'a [u8],
     next: usize,
+    /// The values of the last HDS or GP field.
+    numbers: Vec<Option<f64>>,
 }
 
 impl SampleScanner<'_> {
@@ -162,14 +178,20 @@ impl SampleScanner<'_> {
         &mut self,
         positions: &FieldPositions,
         at: Locator,
-    ) -> Result<(GtField, Option<f64>), ParseError> {
-        let (mut call, mut ds) = (GtField::default(), None);
-        for position in 0..=positions.last {
-            if Some(position) == positions.gt {
-                call = self.call(at)?;
-            } else if Some(position) == positions.ds {
-                ds = self.ds_dosage(at)?;
+    ) -> Result<SampleFields, ParseError> {
+        let mut fields = SampleFields::default();
+        let (mut hds_start, mut gp_start) = (None, None);
+        for position in (0..=positions.last).map(Some) {
+            if position == positions.gt {
+                fields.gt = self.call(at)?;
+            } else if position == positions.ds {
+                fields.ds = self.ds_dosage(at)?;
             } else {
+                if position == positions.hds {
+                    hds_start = Some(self.next);
+                } else if position == positions.gp {
+                    gp_start = Some(self.next);
+                }
                 self.skip_to(|byte| byte == b':');
             }
             if !self.accept(b':') {
@@ -177,8 +199,30 @@ impl SampleScanner<'_> {
             }
         }
         self.skip_to(|_| false);
-        self.next += 1;
-        Ok((call, ds))
+        let end = self.next + 1;
+        if !fields.is_settled() {
+            if let Some(start) = hds_start {
+                fields.expected = ExpectedCopies::of_hds(self.numbers_at(start)?, at)?;
+            }
+            if let Some(start) = gp_start.filter(|_| fields.expected.is_none()) {
+                fields.expected = ExpectedCopies::of_gp(self.numbers_at(start)?, at)?;
+            }
+        }
+        self.next = end;
+        Ok(fields)
+    }
+
+    /// Parses the comma-separated numbers of the field that begins at `start`.
+    fn numbers_at(&mut self, start: usize) -> Result<&[Option<f64>], ParseError> {
+        self.next = start;
+        self.numbers.clear();
+        loop {
+            let number = self.number()?;
+            self.numbers.push(number);
+            if !self.accept(b',') {
+                return Ok(&self.numbers);
+            }
+        }
     }
 
     fn call(&mut self, at: Locator) -> Result<GtField, ParseError> {
@@ -225,8 +269,9 @@ impl SampleScanner<'_> {
         }
         self.skip_to(|byte| byte == b':' || byte == b',');
         let value = text(&self.bytes[start..self.next])?.parse::<f64>();
-        let value =
-            value.map_err(|_| ParseError("DS is not a number; fix it, or write `.`".into()))?;
+        let value = value.map_err(|_| {
+            ParseError("a dosage or probability is not a number; fix it, or write `.`".into())
+        })?;
         Ok(Some(value).filter(|value| !value.is_nan()))
     }
 }

@@ -1,23 +1,30 @@
 //! Reads VCF and its binary form BCF, following the VCF 4.3 specification.
 //!
-//! A sample's dosage comes from its DS field if that has a value, and otherwise from GT. A haploid
-//! sample's dosage is doubled.
+//! A sample's dosage comes from its DS field if that has a value, else from HDS, else from GP,
+//! else from GT. A haploid sample's dosage is doubled.
 
 mod binary;
 mod calls;
+mod fields;
 mod haplotypes;
 mod header;
 mod lines;
+mod ploidy;
 mod typed;
 
 use std::io::BufRead;
 use std::path::Path;
 
 pub use calls::NO_CALL;
+use fields::SampleFields;
 pub use haplotypes::{HaplotypeFile, PhasedVariant};
 use header::VcfHeader;
+use ploidy::{PloidySurvey, RecordPloidy};
 
-use super::{DosageReader, Locator, OpenedFile, VariantSource, VariantVisitor, next_number};
+use super::{
+    DosageReader, Locator, OddRecord, OpenedFile, PloidyDoubt, SampleIds, VariantSource,
+    VariantVisitor, next_number,
+};
 use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{Dosages, InputError};
@@ -26,6 +33,10 @@ struct Vcf {
     input: InputFile,
     compression: Compression,
     header: VcfHeader,
+    /// Whether each sample is haploid on the sex chromosomes, once that has been inferred.
+    is_haploid: Vec<bool>,
+    /// The numbers of the records to which `is_haploid` applies, in ascending order.
+    sex_chromosome_records: Vec<u32>,
 }
 
 pub(super) fn open(input: InputFile) -> Result<OpenedFile, InputError> {
@@ -33,7 +44,7 @@ pub(super) fn open(input: InputFile) -> Result<OpenedFile, InputError> {
     Ok((ids, Box::new(vcf)))
 }
 
-fn read_header(stream: &mut InputStream) -> Result<(VcfHeader, Vec<String>), ParseError> {
+fn read_header(stream: &mut InputStream) -> Result<(VcfHeader, SampleIds), ParseError> {
     if stream.fill_buf()?.starts_with(b"B") {
         VcfHeader::read_binary(stream)
     } else {
@@ -42,11 +53,12 @@ fn read_header(stream: &mut InputStream) -> Result<(VcfHeader, Vec<String>), Par
 }
 
 impl Vcf {
-    fn open(input: InputFile) -> Result<(Self, Vec<String>), InputError> {
+    fn open(input: InputFile) -> Result<(Self, SampleIds), InputError> {
         let compression = Compression::of(&input)?;
         let (header, ids) = read_header(&mut InputStream::random(&input, compression))
             .map_err(|error| error.in_file(&input.path))?;
-        Ok((Self { input, compression, header }, ids))
+        let (is_haploid, sex_chromosome_records) = Default::default();
+        Ok((Self { input, compression, header, is_haploid, sex_chromosome_records }, ids))
     }
 
     /// Adds the file and the line or record number to an error.
@@ -68,7 +80,7 @@ impl Vcf {
             } else if self.header.is_binary {
                 binary::list_record(stream, &self.header, *number, &mut bytes, visit)?;
             } else {
-                lines::list_record(stream, *number, &mut bytes, visit)?;
+                lines::list_record(stream, self.compression, *number, &mut bytes, visit)?;
             }
         }
     }
@@ -84,12 +96,26 @@ impl VariantSource for Vcf {
     }
 
     fn reader(&self) -> Box<dyn DosageReader + '_> {
-        Box::new(VcfReader {
-            file: self,
-            stream: InputStream::random(&self.input, self.compression),
-            record: Vec::new(),
-            offset: None,
-        })
+        Box::new(VcfReader::new(self))
+    }
+
+    fn infer_ploidy(
+        &mut self,
+        surveyed: &[Locator],
+        affected: Vec<u32>,
+    ) -> Result<Option<PloidyDoubt>, InputError> {
+        let mut survey = PloidySurvey::new(self.header.sample_count);
+        let mut reader = VcfReader::new(self);
+        for &at in surveyed {
+            reader.for_each_sample(at, |sample, fields| {
+                survey.add(sample, fields);
+                Ok(())
+            })?;
+        }
+        drop(reader);
+        let (is_haploid, doubt) = survey.finish();
+        (self.is_haploid, self.sex_chromosome_records) = (is_haploid, affected);
+        Ok(doubt)
     }
 
     fn prepare_to_seek(&mut self, scratch: &Path) -> Result<(), InputError> {
@@ -110,110 +136,63 @@ struct VcfReader<'a> {
 }
 
 impl DosageReader for VcfReader<'_> {
-    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<(), InputError> {
+    fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError> {
+        let Vcf { header, is_haploid, sex_chromosome_records, .. } = self.file;
         let mut values = into.take_values();
-        values.resize(self.file.header.sample_count, 0.0);
-        self.read_values(at, &mut values)
-            .map_err(|problem| self.file.locate(problem, at.number))?;
+        values.resize(header.sample_count, 0.0);
+        let is_sex_chromosome = sex_chromosome_records.binary_search(&at.number).is_ok();
+        let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
+        let has_genotypes = self.for_each_sample(at, |sample, fields| {
+            if fields.ploidy() > Some(2) {
+                is_polyploid = true;
+                return Ok(());
+            } else if is_sex_chromosome && is_haploid[sample] {
+                ploidy.add(sample, fields);
+            }
+            values[sample] = fields.dosage()?;
+            Ok(())
+        })?;
+        ploidy.rescale(&mut values);
         *into = Dosages::Float(values);
-        Ok(())
+        Ok(match has_genotypes {
+            true => is_polyploid.then_some(OddRecord::Polyploid),
+            false => Some(OddRecord::NoGenotypes),
+        })
     }
 }
 
-impl VcfReader<'_> {
-    fn read_values(&mut self, at: Locator, values: &mut [f64]) -> Result<(), ParseError> {
-        let header = &self.file.header;
+impl<'a> VcfReader<'a> {
+    fn new(file: &'a Vcf) -> Self {
+        let stream = InputStream::random(&file.input, file.compression);
+        Self { file, stream, record: Vec::new(), offset: None }
+    }
+
+    /// Visits each sample's fields in a record. Returns `false` if the record has no genotypes.
+    fn for_each_sample(
+        &mut self,
+        at: Locator,
+        visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
+    ) -> Result<bool, InputError> {
+        let Vcf { header, .. } = self.file;
+        let visited = self.load(at).and_then(|()| match header.is_binary {
+            true => binary::read_fields(&self.record, header, at, visit),
+            false => lines::read_fields(&self.record, header.sample_count, at, visit),
+        });
+        visited.map_err(|problem| self.file.locate(problem, at.number))
+    }
+
+    fn load(&mut self, at: Locator) -> Result<(), ParseError> {
         if self.offset.take() != Some(at.offset) {
             self.stream.seek(at.offset)?;
-            if header.is_binary {
+            if self.file.header.is_binary {
                 binary::read_record(&mut self.stream, &mut self.record)?;
             } else {
                 self.stream.line(&mut self.record)?;
             }
         }
         self.offset = Some(at.offset);
-        if header.is_binary {
-            binary::read_dosages(&self.record, header, at, values)
-        } else {
-            lines::read_dosages(&self.record, at, values)
-        }
-    }
-}
-
-/// A summary of one sample's GT field with respect to one ALT allele.
-#[derive(Default)]
-struct GtField {
-    ploidy: u32,
-    /// The number of the call's alleles that are that ALT allele.
-    copies: u32,
-    has_missing_allele: bool,
-    is_phased: bool,
-    /// Whether the call's last allele is that ALT allele.
-    ends_in_copy: bool,
-}
-
-impl GtField {
-    fn push(&mut self, allele: Option<u32>, at: Locator) -> Result<(), ParseError> {
-        if allele > Some(at.alternates.into()) {
-            return Err(ParseError("GT names an allele that ALT lacks; fix the record".into()));
-        }
-        self.ploidy += 1;
-        self.ends_in_copy = allele == Some(at.allele.into());
-        self.copies += u32::from(self.ends_in_copy);
-        self.has_missing_allele |= allele.is_none();
         Ok(())
     }
-
-    /// Returns the sample's dosage, given its DS value if it has one.
-    #[inline]
-    fn dosage(&self, ds: Option<f64>) -> Result<f64, ParseError> {
-        let scale = if self.ploidy == 1 && !self.has_missing_allele { 2.0 } else { 1.0 };
-        match ds {
-            _ if self.ploidy > 2 => {
-                Err(ParseError("GT has more than two alleles; leave the record out".into()))
-            }
-            // Adding zero turns -0 into 0.
-            Some(value) if (0.0..=2.0).contains(&(scale * value)) => Ok(scale * value + 0.0),
-            Some(_) => {
-                Err(ParseError("DS is not between 0 and 2 (or 1, if GT is haploid); fix it".into()))
-            }
-            None if self.ploidy == 0 || self.has_missing_allele => Ok(f64::NAN),
-            None => Ok(scale * f64::from(self.copies)),
-        }
-    }
-}
-
-/// Collects one sample's DS field, which has a value for each ALT allele.
-#[derive(Default)]
-struct DsField {
-    wanted: Option<f64>,
-    count: usize,
-    has_value: bool,
-}
-
-impl DsField {
-    #[inline]
-    fn push(&mut self, value: Option<f64>, at: Locator) {
-        self.count += 1;
-        self.has_value |= value.is_some();
-        if self.count == usize::from(at.allele) {
-            self.wanted = value;
-        }
-    }
-
-    #[inline]
-    fn dosage(self, at: Locator) -> Result<Option<f64>, ParseError> {
-        if self.has_value && self.count != usize::from(at.alternates) {
-            return Err(ParseError(
-                "DS does not have one value per ALT allele; fix or split the record".into(),
-            ));
-        }
-        Ok(self.wanted)
-    }
-}
-
-fn no_genotypes() -> ParseError {
-    ParseError("FORMAT has neither DS nor GT; export the file with one of them".into())
 }
 
 /// Returns a function that adds a sample's number, counted from 1, to an error.

@@ -1,0 +1,213 @@
+//! Decides which variant of a list a record is. Imports, the union of the sites' lists and
+//! imputation all use it.
+//!
+//! A record is first compared with the variants at its position, which gives an [`AlleleMatch`].
+//! That alone cannot say whether `AT>A` is the list's `A>AT` with its alleles exchanged, or the
+//! deletion that mirrors that insertion. The file's SNPs therefore vote on its [`Orientation`], and
+//! each match is then [resolved](AlleleMatch::resolve) in the light of the vote.
+
+mod list_matcher;
+mod orientation;
+
+pub(crate) use list_matcher::ListMatcher;
+pub(crate) use orientation::MIN_VOTES;
+pub use orientation::{AlleleOrder, Orientation, OrientationVotes};
+
+use crate::{ChromosomeKey, Variant, chromosome_key};
+
+/// The kinds of variant that are matched differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AlleleKind {
+    /// A SNP whose alleles show which strand they are on.
+    Snp,
+    /// An A/T or C/G SNP, which has the same alleles on both strands.
+    PalindromicSnp,
+    /// An insertion or deletion. With its alleles exchanged it is another variant, its *mirror*,
+    /// and both can occur in one genome.
+    Indel,
+    /// Any other pair of alleles.
+    Other,
+}
+
+impl Variant<'_> {
+    /// Removes the bases that both alleles end with, and then those that both start with, and
+    /// leaves each at least one. `AT>GT`, from a multiallelic record, so becomes `A>G` (Tan,
+    /// Abecasis and Kang, "Unified representation of genetic variants", 2015).
+    pub fn trimmed(mut self) -> Self {
+        let spare = self.reference.len().min(self.alternate.len()).saturating_sub(1);
+        if spare == 0 || !self.is_sequence() {
+            return self;
+        }
+        let (one, other) = (self.reference.bytes(), self.alternate.bytes());
+        let is_shared = |(a, b): &(u8, u8)| a.eq_ignore_ascii_case(b);
+        let end = one.clone().rev().zip(other.clone().rev()).take(spare);
+        let end = end.take_while(is_shared).count();
+        let start = one.zip(other).take(spare - end).take_while(is_shared).count();
+        self.reference = &self.reference[start..self.reference.len() - end];
+        self.alternate = &self.alternate[start..self.alternate.len() - end];
+        self.position = self.position.saturating_add(start as u32);
+        self
+    }
+
+    /// Returns the kind of a [trimmed](Self::trimmed) variant.
+    pub fn kind(&self) -> AlleleKind {
+        match (self.reference.as_bytes(), self.alternate.as_bytes()) {
+            _ if !self.is_sequence() => AlleleKind::Other,
+            (&[a], &[b]) if complement(a) == b.to_ascii_uppercase() => AlleleKind::PalindromicSnp,
+            ([_], [_]) => AlleleKind::Snp,
+            (&[a], [b, ..]) | ([b, ..], &[a]) if a.eq_ignore_ascii_case(b) => AlleleKind::Indel,
+            _ => AlleleKind::Other,
+        }
+    }
+
+    /// Returns whether the variant has a place in the genome. Tools write chromosome or position 0
+    /// for all that have none, so those cannot be told apart.
+    pub(crate) fn is_placed(&self) -> bool {
+        self.position > 0
+            && !(self.chromosome.ends_with('0')
+                && chromosome_key(self.chromosome) == ChromosomeKey::Autosome(0))
+    }
+
+    /// Returns whether an allele is unknown, which PLINK 1 writes as `0` and VCF as `.` when nobody
+    /// in the file has it.
+    pub(crate) fn lacks_an_allele(&self) -> bool {
+        is_unknown(self.reference) || is_unknown(self.alternate)
+    }
+
+    /// Returns whether the alleles are two different runs of bases, in which case means nothing.
+    /// In codes such as `D` and `d` it tells the alleles apart.
+    fn is_sequence(&self) -> bool {
+        let is_base = |byte: u8| b"ACGTN".contains(&byte.to_ascii_uppercase());
+        self.reference.bytes().chain(self.alternate.bytes()).all(is_base)
+            && !self.reference.eq_ignore_ascii_case(self.alternate)
+    }
+
+    /// Returns REF and ALT in the form in which they are compared.
+    pub(crate) fn alleles_key(&self) -> [String; 2] {
+        let form = if self.is_sequence() { str::to_ascii_uppercase } else { str::to_owned };
+        [self.reference, self.alternate].map(form)
+    }
+
+    pub(crate) fn same_alleles(&self, other: &Variant) -> bool {
+        (self.reference == other.reference && self.alternate == other.alternate)
+            || self.has_bases_of(other, |base| base.to_ascii_uppercase())
+    }
+
+    /// Returns whether `other` has the same alleles, in the same order, on the other strand.
+    pub(crate) fn complements(&self, other: &Variant) -> bool {
+        self.has_bases_of(other, complement)
+    }
+
+    fn has_bases_of(&self, other: &Variant, map: impl Fn(u8) -> u8) -> bool {
+        let same = |ours: &str, theirs: &str| {
+            ours.bytes().map(&map).eq(theirs.bytes().map(|base| base.to_ascii_uppercase()))
+        };
+        same(self.reference, other.reference)
+            && same(self.alternate, other.alternate)
+            && self.is_sequence()
+    }
+
+    pub(crate) fn swapped(self) -> Self {
+        Self { reference: self.alternate, alternate: self.reference, ..self }
+    }
+}
+
+pub(crate) fn is_unknown(allele: &str) -> bool {
+    matches!(allele, "0" | "." | "")
+}
+
+fn complement(base: u8) -> u8 {
+    match base.to_ascii_uppercase() {
+        b'A' => b'T',
+        b'C' => b'G',
+        b'G' => b'C',
+        b'T' => b'A',
+        other => other,
+    }
+}
+
+/// The listed variant that a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counterpart {
+    /// The variant's index, as it was given to [`AlleleMatch::find`].
+    pub index: u32,
+    /// Whether the record's ALT is that variant's REF, so that a dosage d becomes 2 - d.
+    pub swapped: bool,
+}
+
+/// The reason why a record is none of the listed variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mismatch {
+    /// No listed variant has its position and alleles.
+    NotListed,
+    /// It is an indel, and only its mirror is listed.
+    MirrorListed,
+    /// It is an indel that is listed with its mirror, and the file does not show which it is.
+    MirroredPair,
+    /// It matches only on the strand that the rest of its file is not on.
+    OtherStrand,
+}
+
+/// The listed variants that have a record's position and alleles, in any order and on any strand.
+#[derive(Clone, Copy, Debug)]
+pub struct AlleleMatch {
+    /// The record's kind.
+    pub kind: AlleleKind,
+    /// The variant with the record's alleles in the same order, and the one with them swapped.
+    forward: [Option<u32>; 2],
+    /// The same two for the complements of the record's alleles.
+    complemented: [Option<u32>; 2],
+}
+
+impl AlleleMatch {
+    /// Compares a record with `listed` variants of its chromosome, each given with its index. Both
+    /// sides are trimmed here. Of two listed variants that are then equal, the first is taken.
+    pub fn find<'a>(record: Variant, listed: impl Iterator<Item = (u32, Variant<'a>)>) -> Self {
+        let record = record.trimmed();
+        let mut found = Self { kind: record.kind(), forward: [None; 2], complemented: [None; 2] };
+        for (index, variant) in listed.map(|(index, variant)| (index, variant.trimmed())) {
+            if variant.position != record.position {
+                continue;
+            }
+            for (order, record) in [record, record.swapped()].iter().enumerate() {
+                if record.same_alleles(&variant) {
+                    found.forward[order].get_or_insert(index);
+                }
+                if record.complements(&variant) {
+                    found.complemented[order].get_or_insert(index);
+                }
+            }
+        }
+        found
+    }
+
+    /// Returns whether no listed variant matches, whatever the file's orientation.
+    pub fn is_empty(&self) -> bool {
+        self.forward == [None; 2] && self.complemented == [None; 2]
+    }
+
+    /// Chooses the record's counterpart, given the orientation of its file.
+    ///
+    /// # Errors
+    ///
+    /// Says why the record has none.
+    pub fn resolve(&self, file: Orientation) -> Result<Counterpart, Mismatch> {
+        // Tools that flip a file's strand often leave all but its SNPs alone.
+        let is_snp = matches!(self.kind, AlleleKind::Snp | AlleleKind::PalindromicSnp);
+        let is_flipped = file.is_on_other_strand && (is_snp || self.forward == [None; 2]);
+        let [same, swapped] = if is_flipped { self.complemented } else { self.forward };
+        let same = same.map(|index| Counterpart { index, swapped: false });
+        let swapped = swapped.map(|index| Counterpart { index, swapped: true });
+        let (expected, other) =
+            if file.order == AlleleOrder::Reversed { (swapped, same) } else { (same, swapped) };
+        let (is_indel, is_mixed) =
+            (self.kind == AlleleKind::Indel, file.order == AlleleOrder::Mixed);
+        match (expected, other) {
+            (Some(_), Some(_)) if is_indel && is_mixed => Err(Mismatch::MirroredPair),
+            (None, Some(_)) if is_indel && !is_mixed => Err(Mismatch::MirrorListed),
+            (Some(counterpart), _) | (None, Some(counterpart)) => Ok(counterpart),
+            (None, None) if self.is_empty() => Err(Mismatch::NotListed),
+            (None, None) => Err(Mismatch::OtherStrand),
+        }
+    }
+}

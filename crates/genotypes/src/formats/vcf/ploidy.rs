@@ -1,0 +1,109 @@
+//! Finds the scale of a DS on a sex chromosome when the sample's GT does not show it.
+//!
+//! Most tools write a male's DS on X from 0 to 1, and cofit doubles it. plink2 leaves GT as `.`
+//! where the dosage is uncertain, so the sample's ploidy is then taken from its other calls. Where
+//! those do not tell either, the file is only checked for signs that males are on that scale.
+
+use super::fields::SampleFields;
+use crate::formats::PloidyDoubt;
+
+/// The share of samples or calls, in percent, above which a sign counts. Males are a far larger
+/// share of nearly any cohort, and clean files show almost none. The value was not tuned.
+const MAX_ODD_PERCENT: usize = 5;
+
+/// What a sample of records shows about one person.
+#[derive(Clone, Default)]
+struct PersonEvidence {
+    has_haploid_call: bool,
+    has_diploid_gt: bool,
+    has_lone_dot: bool,
+    has_ds_without_ploidy: bool,
+    has_ds_above_1: bool,
+}
+
+/// Collects evidence on each sample's ploidy from records of one sex chromosome.
+pub(super) struct PloidySurvey {
+    people: Vec<PersonEvidence>,
+    /// Whether the file writes `./.`, so that a lone `.` means a haploid sample.
+    has_double_dot: bool,
+    /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
+    homozygous_calls: [usize; 2],
+}
+
+impl PloidySurvey {
+    pub(super) fn new(sample_count: usize) -> Self {
+        let people = vec![PersonEvidence::default(); sample_count];
+        Self { people, has_double_dot: false, homozygous_calls: [0; 2] }
+    }
+
+    pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
+        let (person, gt) = (&mut self.people[sample], &fields.gt);
+        person.has_haploid_call |= fields.ploidy() == Some(1);
+        person.has_diploid_gt |= gt.ploidy == 2 && (gt.has_missing_allele || gt.copies != 1);
+        person.has_lone_dot |= gt.ploidy == 1 && gt.has_missing_allele;
+        self.has_double_dot |= gt.ploidy == 2 && gt.has_missing_allele;
+        if let Some(ds) = fields.ds {
+            person.has_ds_without_ploidy |= fields.ploidy().is_none();
+            person.has_ds_above_1 |= ds > 1.0;
+            if gt.ploidy == 2 && gt.copies == 2 {
+                self.homozygous_calls[0] += 1;
+                self.homozygous_calls[1] += usize::from(ds <= 1.0);
+            }
+        }
+    }
+
+    /// Returns whether each sample is haploid, and any sign that dosages will still be halved.
+    pub(super) fn finish(self) -> (Vec<bool>, Option<PloidyDoubt>) {
+        let is_haploid = |person: &PersonEvidence| {
+            person.has_haploid_call
+                || (self.has_double_dot && person.has_lone_dot && !person.has_diploid_gt)
+        };
+        let looks_halved = |person: &&PersonEvidence| {
+            person.has_ds_without_ploidy
+                && !(person.has_ds_above_1 || person.has_diploid_gt || is_haploid(person))
+        };
+        let halved = self.people.iter().filter(looks_halved).count();
+        let [homozygous, low] = self.homozygous_calls;
+        let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
+            Some(PloidyDoubt::CallsDisagree)
+        } else {
+            (100 * halved > MAX_ODD_PERCENT * self.people.len()).then_some(PloidyDoubt::NoCalls)
+        };
+        (self.people.iter().map(is_haploid).collect(), doubt)
+    }
+}
+
+/// Decides whether the samples that are haploid elsewhere are haploid in one record. They are not
+/// in the pseudoautosomal regions.
+#[derive(Default)]
+pub(super) struct RecordPloidy {
+    /// Their haploid calls, less their diploid ones.
+    haploid_calls: i64,
+    /// Their GTs of `.`, less those of `./.`.
+    lone_dots: i64,
+    /// Those of them that have a DS of unknown scale.
+    unscaled: Vec<usize>,
+}
+
+impl RecordPloidy {
+    /// Counts a sample that is haploid elsewhere.
+    pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
+        match fields.ploidy() {
+            Some(1) => self.haploid_calls += 1,
+            // plink2 writes `0/1` for a haploid dosage near one half, so that shows nothing.
+            Some(_) => self.haploid_calls -= i64::from(fields.gt.copies != 1),
+            None => {
+                self.lone_dots += if fields.gt.ploidy == 2 { -1 } else { 1 };
+                self.unscaled.extend(fields.ds.map(|_| sample));
+            }
+        }
+    }
+
+    /// Doubles the dosages of unknown scale, if the record is haploid.
+    pub(super) fn rescale(&self, values: &mut [f64]) {
+        let is_haploid = (self.haploid_calls, self.lone_dots) > (0, 0);
+        if is_haploid && self.unscaled.iter().all(|&sample| values[sample] <= 1.0) {
+            self.unscaled.iter().for_each(|&sample| values[sample] *= 2.0);
+        }
+    }
+}

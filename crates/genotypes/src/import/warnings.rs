@@ -1,0 +1,203 @@
+//! Decides which of an import's findings are warnings, and words them.
+//!
+//! The thresholds are judgements. `journal/allele-matching.md` says what they were tried on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cofit_core::SiteWarning;
+
+use super::matching::{FileMatches, SourceRecord};
+use super::report::{LeftOut, Reason};
+use crate::formats::PloidyDoubt;
+use crate::{ChromosomeKey, GenotypeFile, VariantList};
+
+/// A site is warned if it has at most this share, in percent, of a chromosome's listed variants.
+/// It is above one half, which each site has of a union of lists that are on two builds.
+const MIN_COVERAGE_PERCENT: u64 = 60;
+/// The number of listed variants below which coverage is not judged.
+const MIN_VARIANTS_FOR_COVERAGE: u64 = 20;
+/// The share of the site's samples, in percent, that a chromosome's files may lack.
+const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
+
+/// For each reason that can be a warning: the check, the share of the records that may be left out
+/// without one, in thousandths, and the verdict.
+const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 7] = [
+    (
+        Reason::OtherStrand,
+        "strand",
+        5,
+        "some of its SNPs are on the other strand. Those were left out, but its A/T and C/G SNPs \
+         cannot be checked and may have the wrong sign; the site should put its files on the \
+         forward strand, or set `exclude_palindromic`, and import them again",
+    ),
+    (
+        Reason::MirroredPair,
+        "mirrored indels",
+        0,
+        "mirrored indels, such as A>AT and AT>A at one position, were left out, because its files \
+         do not show which allele is REF; the site should export them with the reference genome's \
+         allele first, and import them again",
+    ),
+    (
+        Reason::ReversedMultiallelic,
+        "multiallelic records",
+        0,
+        "multiallelic records of a BGEN file were left out, because they do not have the list's \
+         REF first; the site should split them or export them with `ref-first`, and import again",
+    ),
+    (
+        Reason::Unplaced,
+        "unplaced variants",
+        10,
+        "unplaced variants, with chromosome or position 0, were left out, because they cannot be \
+         told apart; the site should give them positions or remove them, and import again",
+    ),
+    (
+        Reason::Conflicting,
+        "duplicate records",
+        1,
+        "variants were left out because several records have their position and alleles but \
+         different dosages for the same people; the site should remove the wrong duplicates, or \
+         check that its files mean the same people by the same ids, and import again",
+    ),
+    (
+        Reason::Polyploid,
+        "polyploid records",
+        10,
+        "many records were left out because they are polyploid; the site should export diploid \
+         genotypes, and import them again",
+    ),
+    (
+        Reason::NoGenotypes,
+        "empty records",
+        10,
+        "many records were left out because they have no DS, HDS, GP or GT; the site should \
+         export one of those, and import again",
+    ),
+];
+
+/// Collects the warnings of one import.
+pub(super) struct ImportWarnings {
+    chromosomes: BTreeMap<ChromosomeKey, Range<u32>>,
+    pub warnings: Vec<SiteWarning>,
+}
+
+impl ImportWarnings {
+    pub(super) fn new(list: &VariantList) -> Self {
+        Self { chromosomes: list.chromosomes_by_key(), warnings: Vec::new() }
+    }
+
+    /// Adds a warning about some chromosomes. It concerns every scan if the list has none of them.
+    fn add<'a>(&mut self, warning: SiteWarning, on: impl IntoIterator<Item = &'a ChromosomeKey>) {
+        let ranges = on.into_iter().filter_map(|key| self.chromosomes.get(key).cloned());
+        warning.on_chromosomes(ranges).add_to(&mut self.warnings);
+    }
+
+    /// Warns where more than a small share of `records` records were left out for one reason.
+    pub(super) fn check_left_out(&mut self, left_out: &LeftOut, records: u64) {
+        for (reason, check, thousandths, verdict) in LEFT_OUT_CHECKS {
+            if let Some(found) = left_out.get(reason)
+                && 1000 * found.count > thousandths * records
+            {
+                let detail = format!("{} of {records}, such as {}", found.count, found.examples[0]);
+                self.add(SiteWarning::new(check, verdict, detail), &found.chromosomes);
+            }
+        }
+    }
+
+    /// Warns about one file's strand and order of alleles, and about its records that were left out.
+    pub(super) fn check_file(&mut self, file: &GenotypeFile, matches: &FileMatches) {
+        let FileMatches { votes, left_out, records, .. } = matches;
+        let detail = format!("in {}", file.paths[0].display());
+        if votes.orientation().is_on_other_strand {
+            let verdict = "a genotype file is wholly on the other strand, and its alleles were \
+                           complemented, A/T and C/G SNPs included; the site should check that, put \
+                           the file on the forward strand, and import it again";
+            self.add(SiteWarning::new("flipped file", verdict, &detail), records.keys());
+        }
+        // If SNPs go against the file's order, so may indels, which then look like their mirrors.
+        if let Some(found) = left_out.get(Reason::MirrorListed)
+            && 500 * votes.dissent() > votes.total()
+        {
+            let verdict = "indels were taken for the mirror images of listed ones and left out, \
+                           although its files do not always have REF in the same place; the site \
+                           should export them with the reference genome's allele first, and import \
+                           them again";
+            self.add(SiteWarning::new("allele order", verdict, &detail), &found.chromosomes);
+        }
+        self.check_left_out(left_out, matches.sources.len() as u64);
+    }
+
+    /// Warns if the site lacks much of a chromosome, or of the whole list. Where its files have as
+    /// many other variants there, the likely cause is the genome build.
+    pub(super) fn check_coverage(&mut self, sources: &[SourceRecord], files: &[FileMatches]) {
+        let mut parts: Vec<_> = (self.chromosomes.iter())
+            .map(|(key, range)| {
+                let held = within(sources, range).chunk_by(|a, b| a.variant == b.variant).count();
+                let records = files.iter().filter_map(|file| file.records.get(key)).max();
+                (Some(key.clone()), [range.len() as u64, held as u64, *records.unwrap_or(&0)])
+            })
+            .collect();
+        // Chromosomes that are too small to be judged alone are judged together.
+        let small = parts.iter().filter(|(_, [listed, ..])| *listed < MIN_VARIANTS_FOR_COVERAGE);
+        parts.push((None, [0, 1, 2].map(|k| small.clone().map(|(_, counts)| counts[k]).sum())));
+        for (chromosome, [listed, held, records]) in parts {
+            if listed < MIN_VARIANTS_FOR_COVERAGE || 100 * held > MIN_COVERAGE_PERCENT * listed {
+                continue;
+            }
+            let (check, verdict) = if 2 * records.saturating_sub(held) >= records.max(1) {
+                let verdict = "its files seem to be on another genome build, wholly or in part: \
+                               they lack much of the variant list, and have other variants instead, \
+                               so the site adds nothing there; it should lift its files over to the \
+                               list's build, and import them again";
+                ("genome build", verdict)
+            } else {
+                let verdict = "its files lack much of the variant list on one or more chromosomes, \
+                               so the site adds nothing there; it should check that it has named \
+                               all its files, and that they match the other sites' positions";
+                ("coverage", verdict)
+            };
+            let place = chromosome.as_ref().map_or(String::new(), |key| format!(" on {key}"));
+            let detail = format!("it has {held} of the {listed} variants{place}");
+            self.add(SiteWarning::new(check, verdict, detail), &chromosome);
+        }
+    }
+
+    /// Warns if the files of a chromosome lack many samples. `held` says which they have.
+    pub(super) fn check_samples(&mut self, chromosome: &ChromosomeKey, held: &[bool]) {
+        let absent = held.iter().filter(|&&is_held| !is_held).count();
+        if 100 * absent > MAX_ABSENT_SAMPLES_PERCENT * held.len() {
+            let verdict = "many of its people are in none of the files of one or more chromosomes, \
+                           and have no dosages there; the site should add the missing files, or \
+                           give people the same ids in all of them, and import again";
+            let detail = format!("{absent} of {} on {chromosome}", held.len());
+            self.add(SiteWarning::new("people", verdict, detail), [chromosome]);
+        }
+    }
+
+    /// Warns that males' dosages on a chromosome of a file may be half what they should be.
+    pub(super) fn add_ploidy(&mut self, file: &GenotypeFile, on: &ChromosomeKey, why: PloidyDoubt) {
+        let verdict = match why {
+            PloidyDoubt::NoCalls => {
+                "males' dosages on chromosome X may be halved: many people's DS never exceeds 1, \
+                 and no GT shows their ploidy; the site should export GT or HDS as well, or code \
+                 males from 0 to 2, and import again"
+            }
+            PloidyDoubt::CallsDisagree => {
+                "males' dosages on chromosome X seem to be halved: GT is diploid but DS has the \
+                 haploid scale, as after `bcftools +fixploidy`; the site should import the file \
+                 with its original ploidy"
+            }
+        };
+        let detail = format!("in {}", file.paths[0].display());
+        self.add(SiteWarning::new("ploidy", verdict, detail), [on]);
+    }
+}
+
+/// Returns the part of `sources`, which are in the list's order, that supplies these variants.
+pub(super) fn within<'a>(sources: &'a [SourceRecord], variants: &Range<u32>) -> &'a [SourceRecord] {
+    let [start, end] = [variants.start, variants.end]
+        .map(|bound| sources.partition_point(|source| source.variant < bound));
+    &sources[start..end]
+}

@@ -1,0 +1,412 @@
+"""Genotype files that are well formed but easy to misread: each is read rightly, stopped or reported.
+
+Each case writes one site, with its fault or without, and returns the dosages that a scan must use.
+"""
+
+import gzip
+import json
+import shutil
+
+import numpy as np
+import pytest
+from oracle import Data, Scan, compare
+
+from .awkward_cohort import RECORDS, VARIANTS, People, is_mirrored, write_list, write_records
+from .cluster import NO_ADMISSION, Cluster, Failed
+from .cohorts import plink2, tool
+
+SCAN = Scan("level", ["male"])
+COMPLEMENT = str.maketrans("ACGT", "TGCA")
+CASES = {}
+
+
+def case(warning=None, chromosomes="1X"):
+    """`warning` is part of the notice that the fault must give scans of these chromosomes."""
+
+    def register(write):
+        CASES[write.__name__] = (write, warning, chromosomes)
+        return write
+
+    return register
+
+
+def write(site, people, records, name="genotypes.vcf"):
+    return write_records(site / name, people.ids, records)
+
+
+def without(dosages, is_lost):
+    return {variant: row for variant, row in dosages.items() if not is_lost(variant)}
+
+
+def through_plink2(site, people, dosages, *output):
+    source = write(site, people, people.records_of(dosages), "source.vcf")
+    sexes = [f"{id_} {2 - male}\n" for id_, male in zip(people.ids, people.is_male)]
+    (site / "source.psam").write_text("#IID SEX\n" + "".join(sexes))
+    reading = ["--vcf", source, "dosage=DS", "--psam", site / "source.psam"]
+    plink2(*reading, *output, "--out", site / "genotypes")
+
+
+@case()
+def ref_last(site, people, fault):
+    through_plink2(
+        site, people, people.dosages(), "--export", "bgen-1.2", *["ref-first"] * (not fault)
+    )
+    return people.dosages()
+
+
+@case("mirrored indels")
+def minor_allele_first(site, people, fault):
+    dosages = people.dosages()
+    turned = {v: fault and row.mean() > 1 and not is_mirrored(v) for v, row in dosages.items()}
+    held = {
+        (*v[:2], v[3], v[2]) if turned[v] else v: 2 - d if turned[v] else d
+        for v, d in dosages.items()
+    }
+    write(site, people, people.records_of(held))
+    return without(dosages, lambda variant: fault and is_mirrored(variant))
+
+
+@case()
+def only_the_mirror(site, people, fault):
+    """The site has the insertion C>CAG where the list has the deletion CAG>C."""
+    records = people.records_of(people.dosages())
+    mirrored = [r.where(alleles=("C", "CAG")) if r.alleles[0] == "CAG" else r for r in records]
+    write(site, people, mirrored if fault else records)
+    return without(people.dosages(), lambda variant: fault and variant[2] == "CAG")
+
+
+@case()
+def unsplit(site, people, fault):
+    write(site, people, people.calls() if fault else people.records_of(people.dosages()))
+    return people.dosages()
+
+
+@case()
+def allele_zero(site, people, fault):
+    dosages = people.dosages()
+    dosages[VARIANTS[0]][:], dosages[VARIANTS[1]][:] = 0, 2
+    through_plink2(site, people, dosages, "--make-bed")
+    if fault:
+        stem = site / "genotypes"
+        rows = [line.split() for line in stem.with_suffix(".bim").read_text().splitlines()]
+        rows[0][4] = rows[1][5] = "0"
+        stem.with_suffix(".bim").write_text("".join("\t".join(row) + "\n" for row in rows))
+    return dosages
+
+
+@case("unplaced variants")
+def unplaced(site, people, fault):
+    records = people.records_of(people.dosages())
+    lost = [r.where(chromosome="0", position=0, alleles=("A", "G")) for r in records[:9]]
+    write(site, people, lost * fault + records)
+    return people.dosages()
+
+
+@case("several records", chromosomes="1")
+def duplicates(site, people, fault):
+    records = people.records_of(people.dosages())
+    second = records[0].where(id="other", cells=records[40 if fault else 0].cells)
+    write(site, people, [second, *records])
+    return without(people.dosages(), lambda variant: fault and variant == VARIANTS[0])
+
+
+@case()
+def uncalled_males(site, people, fault):
+    dosages = people.uncertain_dosages() if fault else people.dosages()
+    through_plink2(site, people, dosages, "--export", "vcf-4.2", "vcf-dosage=DS")
+    assert ("\t.:0.8" in (site / "genotypes.vcf").read_text()) == fault
+    return dosages
+
+
+def halved(people, dosages):
+    return {variant: row * people.ploidies(variant[0]) / 2 for variant, row in dosages.items()}
+
+
+@case("no GT shows their ploidy", chromosomes="X")
+def no_gt(site, people, fault):
+    dosages = halved(people, people.dosages()) if fault else people.dosages()
+    people.write_expected(site, dosages)
+    return dosages
+
+
+@case("DS has the haploid scale", chromosomes="X")
+def fixploidy(site, people, fault):
+    source = write(site, people, people.records_of(people.dosages()), "source.vcf")
+    command, options = ("+fixploidy", ["--", "-f", 2]) if fault else ("view", [])
+    tool("bcftools", command, source, "-Ob", "-o", site / "genotypes.bcf", *options)
+    return halved(people, people.dosages()) if fault else people.dosages()
+
+
+@case()
+def file_per_sex(site, people, fault):
+    records = people.calls()
+    write(site, people, [r for r in records if r.chromosome == "1" or not fault])
+    for name, is_here in [("males", people.is_male), ("females", ~people.is_male)] * fault:
+        own = [r.where(cells=np.array(r.cells)[is_here]) for r in records if r.chromosome == "X"]
+        write_records(site / f"genotypes.{name}.vcf", np.array(people.ids)[is_here], own)
+    return people.dosages()
+
+
+@case("many of its people", chromosomes="X")
+def batches(site, people, fault):
+    """With the fault, the second batch has no chromosome X."""
+    for name, batch in [("a", slice(0, 60)), ("b", slice(60, None))]:
+        kept = [r for r in people.calls() if r.chromosome == "1" or name == "a" or not fault]
+        own = [r.where(cells=r.cells[batch]) for r in kept]
+        write_records(site / f"genotypes.{name}.vcf", people.ids[batch], own)
+    dosages = people.dosages()
+    for variant, row in dosages.items():
+        row[60:] = np.nan if fault and variant[0] == "X" else row[60:]
+    return dosages
+
+
+def flipped(record):
+    is_snp = len("".join(record.alleles)) == 2
+    return (
+        record.where(alleles=[a.translate(COMPLEMENT) for a in record.alleles])
+        if is_snp
+        else record
+    )
+
+
+@case("wholly on the other strand")
+def other_strand(site, people, fault):
+    write(site, people, [flipped(r) if fault else r for r in people.records_of(people.dosages())])
+    return people.dosages()
+
+
+@case("cannot be checked", chromosomes="1")
+def partly_other_strand(site, people, fault):
+    lost = [v for v in VARIANTS[:30] if fault and v[2:] in [("A", "C"), ("C", "T")]]
+    records = zip(VARIANTS, people.records_of(people.dosages()))
+    write(site, people, [flipped(r) if variant in lost else r for variant, r in records])
+    return without(people.dosages(), lambda variant: variant in lost)
+
+
+@case("another genome build", chromosomes="X")
+def other_build(site, people, fault):
+    shifts = {"1": 0, "X": 17 * fault}
+    write(
+        site, people, [r.where(position=r.position + shifts[r.chromosome]) for r in people.calls()]
+    )
+    return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
+@case("lack much of the variant list on", chromosomes="X")
+def forgotten_file(site, people, fault):
+    write(site, people, [r for r in people.calls() if r.chromosome == "1" or not fault])
+    return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
+@case()
+def odd_records(site, people, fault):
+    """The file also has a byte-order mark, and no line break at its end."""
+    records = people.records_of(people.dosages())
+    if fault:
+        records[0].cells[3] = "0/0/1:1"
+        records[1] = records[1].where(format="DP", cells=["7"] * len(people.ids))
+        records[2].position = -records[2].position
+    text = write(site, people, records, "source.vcf").read_text()
+    text = "\ufeff" + text.rstrip() if fault else text
+    (site / "genotypes.vcf.gz").write_bytes(gzip.compress(text.encode()))
+    return without(people.dosages(), lambda variant: fault and variant in VARIANTS[:3])
+
+
+@case()
+def excluded(site, people, fault):
+    write(site, people, people.calls())
+    if fault:
+        (site / "exclude.txt").write_text("chr%s:%s:%s:%s\n" % VARIANTS[5])
+    return without(people.dosages(), lambda variant: fault and variant == VARIANTS[5])
+
+
+def write_sites(folder, fault, names=CASES):
+    data, expected = folder / "data", folder / "expected"
+    write_list(expected)
+    write_list(data)
+    for seed, name in enumerate(names):
+        people, site = People(name, seed), data / "sites" / name
+        people.write_phenotypes(site)
+        shutil.copytree(site, expected / "sites" / name)
+        people.write_expected(expected / "sites" / name, CASES[name][0](site, people, fault))
+    return data, expected
+
+
+def warnings_of(cluster, *options):
+    """The notices of a scan that name a site, by site."""
+    scan_id = cluster.submit(*SCAN.arguments(), *options)
+    cluster.wait(scan_id)
+    notices = [n for n in cluster.scan_status(scan_id)["notices"] if n.startswith("site ")]
+    return sorted(tuple(notice.removeprefix("site ").split(": ", 1)) for notice in notices)
+
+
+def assert_warns(warnings, chromosomes):
+    wanted = {
+        n: words for n, (_, words, on) in CASES.items() if words and set(on) & set(chromosomes)
+    }
+    assert [site for site, _ in warnings] == sorted(wanted)
+    assert all(wanted[site] in text and "should" in text for site, text in warnings), warnings
+
+
+@pytest.fixture(scope="module")
+def faulty(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("faulty")
+    data, expected = write_sites(folder, fault=True)
+    # The list has the records with several ALT alleles on one line each.
+    write_list(data, [(c, at, ref, ",".join(alts)) for c, at, (ref, *alts) in RECORDS])
+    cluster = Cluster(data, folder / "state", NO_ADMISSION)
+    try:
+        cluster.said = cluster.up().stderr
+        rows = (cluster.state / "variants.tsv").read_text()
+        assert [tuple(line.split()[3:]) for line in rows.splitlines()[1:]] == [
+            v[2:] for v in VARIANTS
+        ]
+        (expected / "variants.tsv").write_text(rows)
+        yield cluster, expected
+    finally:
+        cluster.close()
+
+
+def test_every_fault_is_read_as_expected(faulty):
+    cluster, expected = faulty
+    compare(Data(expected), SCAN, cluster.scan(*SCAN.arguments()), jobs=1).require()
+
+
+@pytest.mark.parametrize("chromosome", "1X")
+def test_a_scan_gets_the_verdicts_on_its_chromosomes_and_no_detail(faulty, chromosome):
+    warnings = warnings_of(faulty[0], "--chr", chromosome)
+    assert_warns(warnings, chromosome)
+    assert not any("genotypes." in text or "500" in text for _, text in warnings)
+
+
+def test_warnings_reach_the_operator(faulty):
+    cluster, words = faulty[0], CASES["fixploidy"][1]
+    settings = cluster.config("fixploidy-gateway")
+    assert "warning: site fixploidy: males' dosages" in cluster.said
+    assert words in cluster.log("fixploidy-gateway")
+    assert words in cluster.run("doctor", settings, check=False).stdout
+    imported = cluster.run("import", "--gateway", settings, "--json")
+    assert (
+        words in imported.stderr and "genotypes.bcf" in json.loads(imported.stdout)["warnings"][0]
+    )
+
+
+def test_what_is_left_out_is_counted_by_reason(faulty):
+    (line,) = [line for line in faulty[0].said.splitlines() if line.startswith("odd_records: ")]
+    for reason in ["as polyploid", "for lack of genotypes", "for lack of a position"]:
+        assert f" 1 left out {reason}" in line
+
+
+def test_a_region_that_matches_nothing_is_an_error(faulty):
+    cluster = faulty[0]
+    everything = cluster.submit(*SCAN.arguments(), "--chr", "1-23,25")
+    assert cluster.scan_status(everything)["variants"] == len(VARIANTS)
+    with pytest.raises(Failed, match="region 7 has none"):
+        cluster.submit(*SCAN.arguments(), "--chr", "7,X")
+
+
+def edited_settings(cluster, site, name, **changes):
+    """A copy of a gateway's settings, with its own store and these lines in [genotypes]."""
+    path = cluster.state / "config" / f"{name}.toml"
+    lines = cluster.config(f"{site}-gateway").read_text().splitlines()
+    lines = [line for line in lines if line.split(" ")[0] not in changes]
+    place = lines.index("[genotypes]") + 1
+    lines[place:place] = [f"{key} = {json.dumps(value)}" for key, value in changes.items()]
+    path.write_text("\n".join([f'store = "{name}-store"', *lines]))
+    return path
+
+
+def test_patterns_exclusions_and_a_mistyped_path(faulty):
+    cluster = faulty[0]
+
+    def imported(pattern, **more):
+        files = [str(cluster.data / "sites/file_per_sex" / pattern)]
+        settings = edited_settings(cluster, "file_per_sex", "edited", files=files, **more)
+        return json.loads(cluster.run("import", "--gateway", settings, "--json").stdout)
+
+    assert imported("geno*.vcf")["matched"] == len(VARIANTS)
+    palindromic = sum(variant[2:] in [("A", "T"), ("C", "G")] for variant in VARIANTS)
+    report = imported("geno*.vcf", exclude_palindromic=True)
+    assert (report["matched"], report["warnings"]) == (len(VARIANTS) - palindromic, [])
+    with pytest.raises(Failed, match="genotpyes.vcf: does not exist"):
+        imported("genotpyes.vcf")
+
+
+def test_without_the_faults_there_is_no_warning(tmp_path):
+    data, expected = write_sites(tmp_path, fault=False)
+    cluster = Cluster(data, tmp_path / "state", NO_ADMISSION)
+    try:
+        assert "warning" not in cluster.up().stderr
+        assert warnings_of(cluster) == []
+        compare(Data(expected), SCAN, cluster.scan(*SCAN.arguments()), jobs=1).require()
+    finally:
+        cluster.close()
+
+
+def test_the_union_of_the_lists_hides_no_fault(tmp_path):
+    data, _ = write_sites(tmp_path, fault=True)
+    (data / "variants.tsv").unlink()
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        warnings = warnings_of(cluster)
+    assert_warns(warnings, "1X")
+
+
+@pytest.fixture
+def three_sites(tmp_path):
+    return write_sites(tmp_path, fault=False, names=["ref_last", "allele_zero", "unsplit"])[0]
+
+
+def refusal(data):
+    with pytest.raises(Failed) as failure, Cluster(data, data.parent / "state", NO_ADMISSION):
+        pass
+    return failure.value.stderr
+
+
+def edit_lines(path, edit):
+    path.write_text("".join(edit(path.read_text().splitlines(keepends=True))))
+
+
+def test_a_sample_file_in_another_order_is_refused(three_sites):
+    edit_lines(three_sites / "sites/ref_last/genotypes.sample", lambda ls: ls[:2] + sorted(ls[2:]))
+    assert "site ref_last" in (message := refusal(three_sites)) and "another order" in message
+
+
+def test_a_fam_that_has_lost_a_line_is_refused(three_sites):
+    edit_lines(
+        three_sites / "sites/allele_zero/genotypes.fam", lambda lines: lines[:9] + lines[10:]
+    )
+    assert "site allele_zero" in (message := refusal(three_sites)) and "line was deleted" in message
+
+
+def test_a_site_on_another_build_is_refused_although_it_is_in_the_union(three_sites):
+    people = People("unsplit", 2)
+    write(
+        three_sites / "sites/unsplit",
+        people,
+        [r.where(position=r.position + 17) for r in people.calls()],
+    )
+    (three_sites / "variants.tsv").unlink()
+    assert "site unsplit" in (message := refusal(three_sites)) and "genome build" in message
+
+
+def test_alleles_that_differ_only_in_case_are_told_apart(tmp_path):
+    """`plink --simulate` names the alleles D and d."""
+    data, expected = write_sites(tmp_path, fault=False, names=["unsplit", "excluded", "duplicates"])
+    write_list(data, [(*VARIANTS[0][:2], "D", "d"), *VARIANTS[1:]])
+    for seed, name in enumerate(["unsplit", "excluded", "duplicates"]):
+        people = People(name, seed)
+        dosages = people.dosages()
+        first = dosages.pop(VARIANTS[0])
+        alleles, held = (("d", "D"), 2 - first) if seed == 1 else (("D", "d"), first)
+        write(
+            data / "sites" / name,
+            people,
+            people.records_of({(*VARIANTS[0][:2], *alleles): held, **dosages}),
+        )
+        people.write_expected(
+            expected / "sites" / name, {(*VARIANTS[0][:2], "D", "d"): first, **dosages}
+        )
+    shutil.copy(data / "variants.tsv", expected)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        compare(Data(expected), SCAN, cluster.scan(*SCAN.arguments()), jobs=1).require()
+        assert warnings_of(cluster) == []
