@@ -17,6 +17,9 @@ use crate::model::{has_values, indicator, values};
 use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError, offsets};
 
+/// The share of a site's people with the trait who may lack one covariate without a notice.
+const MAX_INCOMPLETE_SHARE: f64 = 0.2;
+
 /// One site's report. It contains no count, and nothing about any one participant.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ColumnReport {
@@ -71,7 +74,15 @@ impl ColumnReport {
             levels.push(counts.iter().filter(is_named).map(|(label, _)| label.clone()).collect());
             private.levels.push(counts.into_keys().collect());
         }
-        let mut notices = Vec::new();
+        let mut notices = notices_of_codes(table, analysis)?;
+        for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
+            let is_missing = values(table, samples, name)?.into_iter().map(f64::is_nan);
+            notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
+        }
+        for name in analysis.categorical.iter().chain(&analysis.site_categorical) {
+            let is_missing = table.labels(name, samples)?.into_iter().map(|label| label.is_none());
+            notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
+        }
         for (text, expression) in analysis.expressions() {
             if is_undefined_for_somebody(&expression, table, samples)? {
                 notices.push(format!(
@@ -83,6 +94,41 @@ impl ColumnReport {
         let (lacking, coding) = (lacking(table, analysis), TraitCoding::of(&outcome));
         Ok((Self { lacking, coding, levels, notices }, private))
     }
+}
+
+/// Returns a notice for each numeric column that seems to hold codes for missing values.
+fn notices_of_codes(table: &PhenotypeTable, analysis: &Analysis) -> Result<Vec<String>, TableError> {
+    let mut notices = Vec::new();
+    for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
+        let codes = table.missing_codes(name)?;
+        if codes.has_plink_code {
+            notices.push(format!(
+                "has -9 in column {name}, which was read as PLINK's code for a missing value. The \
+                 line `{name} -9=NA` in its recode.txt confirms that, and `{name} -9=-9` denies it"
+            ));
+        }
+        if codes.has_other_code {
+            notices.push(format!(
+                "has a number in column {name} that looks like a code for a missing value, such as \
+                 -999, but was read as a value. The site should write NA, or add a line like \
+                 `{name} -999=NA` to its recode.txt"
+            ));
+        }
+    }
+    Ok(notices)
+}
+
+/// Returns a notice if the site has the covariate `name`, but not for many who have the outcome.
+fn notice_of_gaps(name: &str, is_missing: Vec<bool>, outcome: &[f64]) -> Option<String> {
+    let with_outcome = || is_missing.iter().zip(outcome).filter(|(_, y)| !y.is_nan());
+    let missing = with_outcome().filter(|(is_missing, _)| **is_missing).count();
+    let is_many = missing as f64 > MAX_INCOMPLETE_SHARE * with_outcome().count() as f64;
+    (is_many && is_missing.contains(&false)).then(|| {
+        format!(
+            "lacks the covariate {name} for many of its people who have the trait, and leaves them \
+             out. To include them, drop that covariate or ask the site to fill it in"
+        )
+    })
 }
 
 /// Returns how many of `samples` have each label.

@@ -79,7 +79,7 @@ fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool]) -> Vec<f64> {
 ///
 /// It starts from formula 26.2.22 of Abramowitz and Stegun, whose error is under 0.003, and takes two
 /// steps of Halley's method, each of which triples the correct digits.
-fn normal_quantile(p: f64) -> f64 {
+pub(crate) fn normal_quantile(p: f64) -> f64 {
     if p >= 0.5 {
         return if p == 0.5 { 0.0 } else { -normal_quantile(1.0 - p) };
     }

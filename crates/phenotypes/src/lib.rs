@@ -1,6 +1,7 @@
 //! Turns a site's phenotype file into the outcome and covariate columns of a scan.
 //!
-//! [`PhenotypeTable`] reads the file. [`resolve_model`] runs at all sites together, and decides
+//! [`PhenotypeFiles`] reads the files into a [`PhenotypeTable`], and [`WithdrawalList`] says who has
+//! withdrawn. [`resolve_model`] runs at all sites together, and decides
 //! what one site cannot know alone, such as whether the trait is binary. [`columns`] then builds
 //! this site's columns.
 //!
@@ -35,14 +36,19 @@ mod coding;
 mod column_report;
 mod error;
 mod evaluate;
+mod files;
 mod limits;
 mod model;
 mod offsets;
 mod own_components;
 mod resolve;
 mod table;
+mod text;
+mod traits;
 
 pub use error::ModelError;
-pub use model::{ResolvedModel, columns, values};
+pub use files::{Cohort, PhenotypeFiles, WithdrawalList, Withdrawn, find_table};
+pub use model::{ResolvedModel, columns, count_left_out, values};
 pub use resolve::resolve_model;
-pub use table::{PhenotypeCache, PhenotypeTable, TableError};
+pub use table::{PhenotypeTable, TableError};
+pub use traits::{TraitKind, TraitSummary, list_traits};

@@ -82,6 +82,30 @@ pub fn columns(
     model: &ResolvedModel,
     withdrawn: &[bool],
 ) -> Result<Columns, TableError> {
+    Ok(build(table, samples, model, withdrawn)?.0)
+}
+
+/// Returns how many samples [`columns`] leaves out for each reason, for the site's own log. A sample
+/// counts under the first reason that applies.
+///
+/// # Errors
+///
+/// Fails as [`columns`] does.
+pub fn count_left_out(
+    table: &PhenotypeTable,
+    samples: &[String],
+    model: &ResolvedModel,
+    withdrawn: &[bool],
+) -> Result<Vec<(&'static str, usize)>, TableError> {
+    Ok(build(table, samples, model, withdrawn)?.1)
+}
+
+fn build(
+    table: &PhenotypeTable,
+    samples: &[String],
+    model: &ResolvedModel,
+    withdrawn: &[bool],
+) -> Result<(Columns, Vec<(&'static str, usize)>), TableError> {
     let ResolvedModel { analysis, family, levels, .. } = model;
     table.parse_numbers(&analysis.numeric_columns())?;
     let numbers = |text: &String| evaluate(&parse(table, text)?, table, samples, &[]);
@@ -99,13 +123,24 @@ pub fn columns(
     let male = analysis.males.as_ref().map(|males| indicator(table, samples, males)).transpose()?;
 
     let mut analysed = vec![true; samples.len()];
+    let (mut left_out, mut remaining) = (Vec::new(), samples.len());
+    let mut count = |reason, analysed: &[bool]| {
+        let before = std::mem::replace(&mut remaining, analysed.iter().filter(|&&is| is).count());
+        left_out.push((reason, before - remaining));
+    };
     keep(&mut analysed, withdrawn.iter().map(|&has_withdrawn| !has_withdrawn));
+    count("withdrawn", &analysed);
+    let files = &table.matches(samples).by_file;
+    let has_line = |sample: usize| files.iter().any(|file| file.lines[sample].is_some());
+    keep(&mut analysed, (0..samples.len()).map(has_line));
+    count("without a line", &analysed);
     if let Some(stratum) = &analysis.stratum {
         keep(&mut analysed, indicator(table, samples, stratum)?.into_iter().map(|is| is == 1.0));
     }
     for filter in &analysis.filters {
         keep(&mut analysed, meets(filter, table, samples)?);
     }
+    count("filtered out", &analysed);
     for values in shared.iter().chain(&male).chain(own.iter().filter(|own| has_values(own))) {
         keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
     }
@@ -113,9 +148,11 @@ pub fn columns(
         keep(&mut analysed, labels.iter().map(Option::is_some));
     }
     let eligible = analysed.clone();
+    count("without a covariate", &analysed);
     for values in offsets.values().chain([&outcome]) {
         keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
     }
+    count("without the trait or an offset", &analysed);
 
     // Ranks can only be taken now that it is known who is analysed.
     let finish = |text: &String, unranked: Vec<f64>| match parse(table, text)? {
@@ -161,7 +198,8 @@ pub fn columns(
         male,
     };
     columns.restore_invariants();
-    Ok(columns)
+    count("at a site without both cases and controls", &columns.analysed);
+    Ok((columns, left_out))
 }
 
 /// Returns one for each sample that has the label, zero for another label, and NaN for none.

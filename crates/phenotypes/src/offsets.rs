@@ -114,6 +114,8 @@ fn match_samples(header: &str, samples: &[String]) -> Result<Vec<Option<usize>>,
         return Err(TableErrorKind::NotPredictions);
     }
     let known: HashMap<&str, usize> = samples.iter().map(String::as_str).zip(0..).collect();
+    let with_family = samples.iter().zip(0..).filter(|(id, _)| id.contains('\t'));
+    let joined: HashMap<_, usize> = with_family.map(|(id, at)| (id.replace('\t', "_"), at)).collect();
     let mut taken = vec![false; samples.len()];
     let place = |(name, column): (&str, usize)| {
         let splits = || name.match_indices('_').map(|(at, _)| (&name[..at], &name[at + 1..]));
@@ -121,11 +123,11 @@ fn match_samples(header: &str, samples: &[String]) -> Result<Vec<Option<usize>>,
             Some((_, id)) => known.get(id),
             None => splits().find_map(|(_, id)| known.get(id)),
         };
-        match place {
+        match joined.get(name).or(place).or_else(|| known.get(name)) {
             Some(&place) if std::mem::replace(&mut taken[place], true) => {
                 Err(TableErrorKind::DuplicateSample(column))
             }
-            _ => Ok(place.copied()),
+            place => Ok(place.copied()),
         }
     };
     names.zip(2..).map(place).collect()

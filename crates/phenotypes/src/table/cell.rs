@@ -1,15 +1,10 @@
-//! Splits a line of a phenotype file into cells, and parses a cell as a number or a label.
+//! Parses a cell of a phenotype file as a number or a label.
 
 /// The largest absolute value of a number. Larger ones could overflow the range of a secure sum,
 /// and are not real measurements.
 pub(crate) const MAX_ABS_VALUE: f64 = 1e60;
 
-/// Splits a line at its tabs.
-pub(super) fn cells(line: &[u8]) -> impl Iterator<Item = &[u8]> {
-    line.split(|&byte| byte == b'\t').map(unquoted)
-}
-
-/// Returns the cell without padding, a carriage return, or the quotes that R and spreadsheets add.
+/// Returns the cell without padding, or the quotes that R and spreadsheets add.
 pub(super) fn unquoted(cell: &[u8]) -> &[u8] {
     match cell.trim_ascii() {
         [b'"', inner @ .., b'"'] => inner,
@@ -18,7 +13,7 @@ pub(super) fn unquoted(cell: &[u8]) -> &[u8] {
 }
 
 fn is_missing(cell: &[u8]) -> bool {
-    matches!(cell, b"NA" | b"" | b"." | b"NaN" | b"nan" | b"na" | b"N/A")
+    matches!(cell, b"NA" | b"" | b"." | b"NaN" | b"nan" | b"na" | b"N/A" | b"#N/A")
 }
 
 /// Returns the cell as a label, or `None` if it is missing. Numbers get one spelling, so that one

@@ -1,4 +1,4 @@
-//! Errors in a site's phenotype and offset files.
+//! Errors in a site's input files.
 
 use std::path::Path;
 
@@ -16,13 +16,13 @@ pub struct TableError {
 /// What is wrong with the file. Each message continues a sentence that starts with the file's name.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum TableErrorKind {
-    #[error("cannot be read: {0}. Check the path in the gateway's configuration")]
+    #[error("cannot be read: {0}. Put it back, or check the path in the gateway's settings")]
     Unreadable(String),
-    #[error("line 1 has no IID column. It must name the columns, with tabs between them")]
+    #[error("line 1 has no IID column. It must name the columns, with tabs, spaces or commas between them")]
     NoIdColumn,
     #[error(
         "line {line} has {found} columns but the header has {expected}. Check that the file is \
-         whole and tab-separated, and write NA for a missing value"
+         whole, and write NA for a missing value"
     )]
     Ragged { line: usize, found: usize, expected: usize },
     #[error("line {line} has an empty IID. Fill it in or remove the line")]
@@ -41,6 +41,24 @@ pub(crate) enum TableErrorKind {
         "column {0} has too many different values to pick people by. Add a column of broad classes"
     )]
     Identifying(String),
+    #[error("has other values for column {0} than the phenotype file. Keep it in one file")]
+    Conflict(String),
+    #[error("line {line} is not a column's name and replacements, such as `asthma 1=0 2=1 0=NA`")]
+    NotARecoding { line: usize },
+    #[error(
+        "{0}. Put the whole file back. If it is right as it is, the site's operator runs `cofit \
+         phenotypes confirm --gateway FILE`"
+    )]
+    Lost(String),
+    #[error(
+        "the withdrawal list cannot be read: {0}. Put it back as plain text; an empty file adds \
+         no withdrawals"
+    )]
+    NoWithdrawals(String),
+    #[error("cannot be read: {0}. Restore it from the backup of `history_dir`")]
+    RecordUnreadable(String),
+    #[error("cannot be written: {0}. Free some space on that disk, or check its permissions")]
+    RecordUnwritable(String),
     #[error("{0}")]
     Expression(String),
     #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
@@ -56,6 +74,10 @@ pub(crate) enum TableErrorKind {
 }
 
 impl TableError {
+    pub(crate) fn io(file: &Path, error: &std::io::Error) -> Self {
+        Self::new(file, TableErrorKind::Unreadable(error.to_string()))
+    }
+
     pub(crate) fn new(file: &Path, kind: TableErrorKind) -> Self {
         Self { file: file.display().to_string(), kind }
     }

@@ -1,221 +1,162 @@
-//! Reads a tab-separated phenotype file, and parses only the columns that a scan asks for.
+//! Holds a site's phenotype and covariate files as one table, and parses only the columns that a
+//! scan asks for.
 
 mod cell;
 mod error;
+mod file;
+pub(crate) mod matching;
+mod missing_codes;
+mod recode;
 
-use std::collections::{BTreeSet, HashMap};
-use std::io::Read;
-use std::ops::Range;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use memchr::memchr_iter;
-
+use self::cell::unquoted;
 pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
-use self::cell::{cells, unquoted};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
+use self::file::TableFile;
+use self::matching::Matches;
+use self::missing_codes::{PLINK_MISSING, has_other_code, has_plink_code};
+use self::recode::Replacements;
+use crate::text;
 
-/// A site's phenotype file, held in memory and indexed by IID.
+/// A file's path and its bytes.
+pub(crate) type FileContents = (PathBuf, Vec<u8>);
+
+/// A site's phenotypes and covariates, held in memory.
 ///
 /// It holds participant records, so it must not leave the site.
 pub struct PhenotypeTable {
-    file: String,
-    bytes: Vec<u8>,
+    /// The phenotype file, and then the covariate file if there is one.
+    files: Vec<TableFile>,
     names: Vec<String>,
-    lines: Vec<TableLine>,
-    /// The index in `lines` of each IID.
-    places: HashMap<Box<[u8]>, usize>,
-    /// Each column's numbers in the order of `lines`, once they have been asked for.
-    parsed: Vec<OnceLock<Vec<f64>>>,
-    last_sample_lines: Mutex<Option<Arc<SampleLines>>>,
+    replacements: BTreeMap<String, Replacements>,
+    /// The FID of each genotyped sample, or nothing if they are not known.
+    families: Vec<String>,
+    ids_are_sound: Result<(), TableError>,
+    /// Each file's columns as numbers, once they have been asked for.
+    parsed: Vec<Vec<OnceLock<NumericColumn>>>,
+    last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
 
-/// A list of samples, and the index of each in a table's lines.
-struct SampleLines {
+/// A column's numbers, in the order of its file's lines.
+struct NumericColumn {
+    values: Vec<f64>,
+    codes: MissingCodes,
+}
+
+/// The undeclared codes for a missing value that a column seems to hold.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MissingCodes {
+    /// Whether -9 was read as missing.
+    pub has_plink_code: bool,
+    /// Whether a number such as -999 stands out. It was read as a value.
+    pub has_other_code: bool,
+}
+
+/// A list of samples, and their lines in each of the table's files.
+pub(crate) struct SampleMatches {
     samples: Vec<String>,
-    places: Vec<Option<usize>>,
-}
-
-/// Keeps the last table that was read, because every scan reads the same file several times.
-#[derive(Default)]
-pub struct PhenotypeCache(Mutex<Option<Arc<PhenotypeTable>>>);
-
-impl PhenotypeCache {
-    /// The largest file that is kept. This limits the memory that a gateway holds between scans.
-    const MAX_CACHED_BYTES: usize = 128 << 20;
-
-    /// Returns the table in the file. It always reads the file, and reuses the cached table only if
-    /// every byte is unchanged.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`PhenotypeTable::read`] does.
-    pub fn read(&self, path: &Path) -> Result<Arc<PhenotypeTable>, TableError> {
-        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let table = match last.take().filter(|table| table.matches_file(path).unwrap_or(false)) {
-            Some(table) => table,
-            None => Arc::new(PhenotypeTable::read(path)?),
-        };
-        *last = Some(table.clone()).filter(|table| table.bytes.len() <= Self::MAX_CACHED_BYTES);
-        Ok(table)
-    }
-}
-
-/// A line's number in the file, counted from 1, and the range of its bytes.
-struct TableLine {
-    number: usize,
-    bytes: Range<usize>,
+    pub by_file: Vec<Matches>,
 }
 
 impl PhenotypeTable {
-    /// Reads and indexes the file at `path`.
+    /// Parses the contents of one phenotype file. `name` stands for its path, in errors and when
+    /// offsets are looked up. [`PhenotypeFiles`](crate::PhenotypeFiles) reads a site's real files.
     ///
     /// # Errors
     ///
-    /// Returns a [`TableError`] if the file cannot be read, or if [`Self::parse`] would reject it.
-    pub fn read(path: &Path) -> Result<Self, TableError> {
-        let file = path.display().to_string();
-        match std::fs::read(path) {
-            Ok(bytes) => Self::index(file, bytes),
-            Err(error) => {
-                Err(TableError { file, kind: TableErrorKind::Unreadable(error.to_string()) })
-            }
-        }
-    }
-
-    /// Indexes a file's contents. `name` stands for its path, in errors and when offsets are looked
-    /// up.
-    ///
-    /// # Errors
-    ///
-    /// Returns a [`TableError`] if there is no IID column, if a line has the wrong number of cells,
-    /// or if an IID is empty or repeated.
+    /// Returns a [`TableError`] if the bytes are not text, if there is no IID column, or if a line
+    /// has the wrong number of cells.
     pub fn parse(name: &str, bytes: &[u8]) -> Result<Self, TableError> {
-        Self::index(name.to_owned(), bytes.to_vec())
+        Self::new(vec![(name.into(), bytes.into())], None, Vec::new())
     }
 
-    fn index(file: String, bytes: Vec<u8>) -> Result<Self, TableError> {
-        let fail = |kind| Err(TableError { file: file.clone(), kind });
-        let mut lines = lines_of(&bytes);
-        let header = if lines.is_empty() { &[] } else { &bytes[lines.remove(0).bytes] };
-        let header = header.strip_prefix(b"#").unwrap_or(header);
-        let names: Vec<String> = cells(header).map(|n| String::from_utf8_lossy(n).into()).collect();
-        let Some(id_column) = names.iter().position(|name| name == "IID") else {
-            return fail(TableErrorKind::NoIdColumn);
+    pub(crate) fn new(
+        files: Vec<FileContents>,
+        recode: Option<FileContents>,
+        families: Vec<String>,
+    ) -> Result<Self, TableError> {
+        let decode = |path: &Path, bytes| text::decode(bytes).map_err(|e| TableError::io(path, &e));
+        let parse = |(path, bytes): FileContents| TableFile::parse(&path, decode(&path, bytes)?);
+        let files = files.into_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let replacements = match recode {
+            Some((path, bytes)) => recode::parse(&path, &decode(&path, bytes)?)?,
+            None => BTreeMap::new(),
         };
-        let mut places = HashMap::with_capacity(lines.len());
-        for (place, &TableLine { number: line, bytes: ref span }) in lines.iter().enumerate() {
-            let text = &bytes[span.clone()];
-            let (found, expected) = (memchr_iter(b'\t', text).count() + 1, names.len());
-            if found != expected {
-                return fail(TableErrorKind::Ragged { line, found, expected });
-            }
-            let Some(id) = cells(text).nth(id_column).filter(|id| !id.is_empty()) else {
-                return fail(TableErrorKind::EmptyId { line });
-            };
-            if let Some(first) = places.insert(id.into(), place) {
-                return fail(TableErrorKind::DuplicateId { line, first: lines[first].number });
-            }
-        }
-        let parsed = vec![OnceLock::new(); names.len()];
-        Ok(Self { file, bytes, names, lines, places, parsed, last_sample_lines: Mutex::default() })
+        let mut seen = BTreeSet::from(["FID", "IID"]);
+        let names = files.iter().flat_map(|file| &file.names).filter(|name| seen.insert(name));
+        let unparsed = |file: &TableFile| file.names.iter().map(|_| OnceLock::new()).collect();
+        Ok(Self {
+            names: names.cloned().collect(),
+            replacements,
+            families,
+            ids_are_sound: files.iter().try_for_each(TableFile::check_ids),
+            parsed: files.iter().map(unparsed).collect(),
+            last_matches: Mutex::default(),
+            files,
+        })
     }
 
-    /// Returns whether this table was read from `path`, and the file still has the same bytes.
-    fn matches_file(&self, path: &Path) -> std::io::Result<bool> {
-        let (mut file, mut rest) = (std::fs::File::open(path)?, &self.bytes[..]);
-        let mut piece = vec![0; 1 << 17];
-        loop {
-            let read = file.read(&mut piece)?;
-            match rest.strip_prefix(&piece[..read]) {
-                Some(after) if read > 0 => rest = after,
-                _ => return Ok(read == 0 && rest.is_empty() && Path::new(&self.file) == path),
-            }
-        }
+    /// Checks that each line names a person, and that nobody has two lines.
+    ///
+    /// # Errors
+    ///
+    /// Returns the first line at fault. Reading any column then fails with the same error.
+    pub fn check_ids(&self) -> Result<(), TableError> {
+        self.ids_are_sound.clone()
     }
 
-    /// Returns the column names in the header.
+    /// Returns the names of the columns, without FID and IID.
     pub fn names(&self) -> &[String] {
         &self.names
     }
 
-    /// Returns whether the header has a column with this name.
+    /// Returns whether there is a column with this name.
     pub fn has(&self, name: &str) -> bool {
         self.names.iter().any(|known| known == name)
     }
 
-    /// Returns the number of samples that the file has a line for.
+    /// Returns the number of people that the phenotype file has a line for.
     pub fn sample_count(&self) -> usize {
-        self.lines.len()
+        self.files[0].lines.len()
     }
 
-    /// Returns whether the file has a line with this IID.
-    pub fn has_sample(&self, id: &str) -> bool {
-        self.places.contains_key(id.as_bytes())
+    /// Returns how many of `samples` have a line in the phenotype file.
+    pub fn matched_count(&self, samples: &[String]) -> usize {
+        self.matches(samples).by_file[0].lines.iter().flatten().count()
+    }
+
+    /// Finds each sample's lines. The result is cached, because every scan asks for the same
+    /// samples, and comparing the lists is much cheaper than matching them.
+    pub(crate) fn matches(&self, samples: &[String]) -> Arc<SampleMatches> {
+        let mut last = self.last_matches.lock().unwrap_or_else(PoisonError::into_inner);
+        let matches = last.take().filter(|last| last.samples == samples).unwrap_or_else(|| {
+            let matches = |file: &TableFile| Matches::new(&file.ids(), samples, &self.families);
+            let by_file = self.files.iter().map(matches).collect();
+            Arc::new(SampleMatches { samples: samples.to_vec(), by_file })
+        });
+        last.insert(matches).clone()
     }
 
     /// Returns one vector per name, in the order of `samples`. An entry is NaN if the value is
-    /// missing, or if the file lacks the sample or the column.
+    /// missing, or if the table lacks the sample or the column.
     pub(crate) fn numbers(
         &self,
         names: &[&str],
         samples: &[String],
     ) -> Result<Vec<Vec<f64>>, TableError> {
-        let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>, _>>()?;
-        self.parse_columns(columns.iter().flatten().copied().collect())?;
-        let places = &self.sample_lines(samples).places;
-        let reorder = |column: Option<usize>| {
-            let values = column.and_then(|column| self.parsed[column].get());
-            let value = |place: &Option<usize>| Some(values?[(*place)?]);
-            places.iter().map(|place| value(place).unwrap_or(f64::NAN)).collect()
+        self.parse_numbers(names)?;
+        let value = |file: usize, column: usize, line: usize| {
+            Some(self.parsed[file][column].get()?.values[line]).filter(|value| !value.is_nan())
         };
-        Ok(columns.into_iter().map(reorder).collect())
-    }
-
-    /// Parses these columns in one pass, so that asking for them one by one is fast.
-    pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
-        let columns = names.iter().map(|name| self.column(name)).collect::<Result<Vec<_>, _>>()?;
-        self.parse_columns(columns.into_iter().flatten().collect())
-    }
-
-    /// Finds each sample's line. The result is cached, because every scan asks for the same
-    /// samples, and comparing the lists is much cheaper than looking them up.
-    fn sample_lines(&self, samples: &[String]) -> Arc<SampleLines> {
-        let mut last = self.last_sample_lines.lock().unwrap_or_else(PoisonError::into_inner);
-        let sample_lines = last
-            .take()
-            .filter(|sample_lines| sample_lines.samples == samples)
-            .unwrap_or_else(|| {
-                let places =
-                    samples.iter().map(|id| self.places.get(id.as_bytes()).copied()).collect();
-                Arc::new(SampleLines { samples: samples.to_vec(), places })
-            });
-        last.insert(sample_lines).clone()
-    }
-
-    /// Parses those of the `columns` that no scan has asked for yet, in one pass.
-    fn parse_columns(&self, mut columns: BTreeSet<usize>) -> Result<(), TableError> {
-        columns.retain(|&column| self.parsed[column].get().is_none());
-        let mut by_line = vec![Vec::with_capacity(self.lines.len()); columns.len()];
-        let columns: Vec<usize> = columns.into_iter().collect();
-        for line in self.lines.iter().filter(|_| !columns.is_empty()) {
-            let mut cells = self.bytes[line.bytes.clone()].split(|&byte| byte == b'\t');
-            let mut next = 0;
-            for (&column, values) in columns.iter().zip(&mut by_line) {
-                let value =
-                    cells.nth(column - next).map(unquoted).and_then(number).ok_or_else(|| {
-                        let (line, column) = (line.number, self.names[column].clone());
-                        self.error(TableErrorKind::NotANumber { line, column })
-                    })?;
-                values.push(value);
-                next = column + 1;
-            }
-        }
-        for (column, values) in columns.into_iter().zip(by_line) {
-            self.parsed[column].get_or_init(|| values);
-        }
-        Ok(())
+        let numbers = |name: &&str| {
+            let values = self.gather(name, samples, value)?.into_iter();
+            Ok(values.map(|value| value.unwrap_or(f64::NAN)).collect())
+        };
+        names.iter().map(numbers).collect()
     }
 
     /// Returns a column as labels, in the order of `samples`.
@@ -224,43 +165,155 @@ impl PhenotypeTable {
         name: &str,
         samples: &[String],
     ) -> Result<Vec<Option<String>>, TableError> {
-        let column = self.column(name)?;
-        let label = |place: &Option<usize>| {
-            let line = &self.lines[(*place)?];
-            label_of(cells(&self.bytes[line.bytes.clone()]).nth(column?)?)
+        let replacements = self.replacements.get(name);
+        let mut labels = self.gather(name, samples, |file, column, line| {
+            let file = &self.files[file];
+            let label = label_of(file.cell(&file.lines[line], column).as_bytes())?;
+            replacements.and_then(|all| all.get(&label).cloned()).unwrap_or(Some(label))
+        })?;
+        let code = Some(PLINK_MISSING.to_string());
+        if labels.contains(&code) && !self.declares(name, PLINK_MISSING) {
+            // Among labels that are not numbers, -9 cannot be a value.
+            if self.missing_codes(name).map_or(true, |codes| codes.has_plink_code) {
+                labels.iter_mut().filter(|label| **label == code).for_each(|label| *label = None);
+            }
+        }
+        Ok(labels)
+    }
+
+    /// Returns the undeclared codes for a missing value in a numeric column.
+    pub(crate) fn missing_codes(&self, name: &str) -> Result<MissingCodes, TableError> {
+        self.parse_numbers(&[name])?;
+        let first = self.locations(name)?.into_iter().next();
+        let parsed = first.and_then(|(file, column)| self.parsed[file][column].get());
+        Ok(parsed.map(|parsed| parsed.codes).unwrap_or_default())
+    }
+
+    /// Returns each sample's `value(file, column, line)` for the named column. Where both files have
+    /// the column, either may give the value, and they must not disagree.
+    fn gather<T: Clone + PartialEq>(
+        &self,
+        name: &str,
+        samples: &[String],
+        value: impl Fn(usize, usize, usize) -> Option<T>,
+    ) -> Result<Vec<Option<T>>, TableError> {
+        let (mut values, matches) = (vec![None; samples.len()], self.matches(samples));
+        for (file, column) in self.locations(name)? {
+            for (known, line) in values.iter_mut().zip(&matches.by_file[file].lines) {
+                let Some(value) = line.and_then(|line| value(file, column, line)) else { continue };
+                if known.as_ref().is_some_and(|known| *known != value) {
+                    return Err(self.files[file].error(TableErrorKind::Conflict(name.into())));
+                }
+                *known = Some(value);
+            }
+        }
+        Ok(values)
+    }
+
+    /// Returns the index of each file that has the named column, and the column's index in it.
+    fn locations(&self, name: &str) -> Result<Vec<(usize, usize)>, TableError> {
+        self.check_ids()?;
+        let mut locations = Vec::new();
+        for (index, file) in self.files.iter().enumerate() {
+            locations.extend(file.column(name)?.map(|column| (index, column)));
+        }
+        Ok(locations)
+    }
+
+    /// Parses those of the columns that are not parsed yet, in one pass over each file.
+    pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
+        let mut wanted = vec![BTreeSet::new(); self.files.len()];
+        for name in names {
+            for (file, column) in self.locations(name)? {
+                if self.parsed[file][column].get().is_none() {
+                    wanted[file].insert(column);
+                }
+            }
+        }
+        for ((file, parsed), columns) in self.files.iter().zip(&self.parsed).zip(wanted) {
+            let columns = Vec::from_iter(columns);
+            for (&column, result) in columns.iter().zip(self.parse_columns(file, &columns)) {
+                let values = result?;
+                parsed[column].get_or_init(|| values);
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` with each column's name and its numbers in the order of `samples`, or with `None`
+    /// if it does not hold numbers. Nothing is cached, because a file can have thousands of columns.
+    pub(crate) fn for_each_column(
+        &self,
+        samples: &[String],
+        mut visit: impl FnMut(&str, Option<&[f64]>),
+    ) {
+        /// The number of columns that are parsed in one pass over a file, which bounds the memory.
+        const PASS_COLUMNS: usize = 64;
+        let mut unvisited: BTreeSet<_> = self.names.iter().collect();
+        for (file, matches) in self.files.iter().zip(&self.matches(samples).by_file) {
+            let columns = (0..file.names.len()).filter(|&at| unvisited.remove(&file.names[at]));
+            for columns in columns.collect::<Vec<_>>().chunks(PASS_COLUMNS) {
+                for (&column, parsed) in columns.iter().zip(self.parse_columns(file, columns)) {
+                    let in_order = |parsed: NumericColumn| -> Vec<f64> {
+                        let value = |line: &Option<usize>| line.map(|line| parsed.values[line]);
+                        matches.lines.iter().map(|line| value(line).unwrap_or(f64::NAN)).collect()
+                    };
+                    visit(&file.names[column], parsed.ok().map(in_order).as_deref());
+                }
+            }
+        }
+    }
+
+    /// Parses `columns`, which are in ascending order, and applies the codes for missing values.
+    fn parse_columns(
+        &self,
+        file: &TableFile,
+        columns: &[usize],
+    ) -> Vec<Result<NumericColumn, TableError>> {
+        let replacements: Vec<_> =
+            columns.iter().map(|&column| self.replacements.get(&file.names[column])).collect();
+        let mut parsed = vec![Ok(Vec::new()); columns.len()];
+        for line in file.lines.iter().filter(|_| !columns.is_empty()) {
+            let (mut cells, mut next) = (file.raw_cells(line), 0);
+            for ((&column, values), replacements) in columns.iter().zip(&mut parsed).zip(&replacements) {
+                let cell = unquoted(cells.nth(column - next).unwrap_or_default());
+                next = column + 1;
+                let value = match replacements.and_then(|all| all.get(&label_of(cell)?)) {
+                    Some(replacement) => number(replacement.as_deref().unwrap_or("NA").as_bytes()),
+                    None => number(cell),
+                };
+                match (&mut *values, value) {
+                    (Ok(values), Some(value)) => values.push(value),
+                    (Ok(_), None) => *values = Err(line.number),
+                    (Err(_), _) => {}
+                }
+            }
+        }
+        let finish = |(&column, values): (&usize, Result<Vec<f64>, usize>)| {
+            let name = &file.names[column];
+            let not_a_number = |line| TableErrorKind::NotANumber { line, column: name.clone() };
+            let mut values = values.map_err(|line| file.error(not_a_number(line)))?;
+            let has_plink_code = !self.declares(name, PLINK_MISSING) && has_plink_code(&values);
+            let coded = values.iter_mut().filter(|value| has_plink_code && **value == PLINK_MISSING);
+            coded.for_each(|value| *value = f64::NAN);
+            let has_other_code = has_other_code(&values, |code| self.declares(name, code));
+            Ok(NumericColumn { values, codes: MissingCodes { has_plink_code, has_other_code } })
         };
-        Ok(self.sample_lines(samples).places.iter().map(label).collect())
+        columns.iter().zip(parsed).map(finish).collect()
+    }
+
+    /// Returns whether the site has declared what `code` means in the named column.
+    fn declares(&self, name: &str, code: f64) -> bool {
+        self.replacements.get(name).is_some_and(|all| all.contains_key(&code.to_string()))
     }
 
     pub(crate) fn folder(&self) -> &Path {
-        Path::new(&self.file).parent().unwrap_or(Path::new(""))
+        self.files[0].path.parent().unwrap_or(Path::new(""))
     }
 
     pub(crate) fn error(&self, kind: TableErrorKind) -> TableError {
-        TableError { file: self.file.clone(), kind }
+        self.files[0].error(kind)
     }
-
-    fn column(&self, name: &str) -> Result<Option<usize>, TableError> {
-        let mut matches = (0..self.names.len()).filter(|&column| self.names[column] == name);
-        match (matches.next(), matches.next()) {
-            (only, None) => Ok(only),
-            _ => Err(self.error(TableErrorKind::DuplicateColumn(name.to_owned()))),
-        }
-    }
-}
-
-/// Returns the lines that are not blank, without a byte-order mark or line feeds.
-fn lines_of(bytes: &[u8]) -> Vec<TableLine> {
-    let mut start = if bytes.starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
-    let mut lines = Vec::new();
-    for (before, end) in memchr_iter(b'\n', bytes).chain([bytes.len()]).enumerate() {
-        let text = &bytes[start..end];
-        if !text.trim_ascii().is_empty() {
-            lines.push(TableLine { number: before + 1, bytes: start..end });
-        }
-        start = end + 1;
-    }
-    lines
 }
 
 #[cfg(test)]
@@ -280,6 +333,9 @@ mod tests {
             "IID\tage\na\t1.5\nextra\t7\nb\tNA",
             "\u{feff}#IID\tage\r\na\t15e-1\r\n\r\nb\t\r\n",
             "#FID\tIID\tnote\tage\nb\ta\twords\t1.5\na\tb\t\tnan\n",
+            "FID IID  age\r 0 a\t1.5 \r0 b -9\r",
+            "##made by R\n\"iid\",note,age\na,\"one, two\",1.5\nb,,\n",
+            "IID;age\na;1.5\n",
             "\"age\"\t\"IID\"\n 1.5\t\"a\"\n",
         ] {
             assert_eq!(ages(text).as_deref(), Ok("[NaN, NaN, 1.5]"), "{text:?}");
@@ -287,14 +343,15 @@ mod tests {
     }
 
     #[test]
-    fn a_table_is_kept_only_while_its_file_is_unchanged() {
-        let (folder, last) = (tempfile::tempdir().unwrap(), PhenotypeCache::default());
-        let path = folder.path().join("p.tsv");
-        for (age, wanted) in [("12", 12.0), ("12", 12.0), ("13", 13.0), ("1", 1.0), ("14", 14.0)] {
-            std::fs::write(&path, format!("IID\tage\na\t{age}")).unwrap();
-            let numbers = last.read(&path).unwrap().numbers(&["age"], &["a".into()]);
-            assert_eq!(numbers.unwrap(), [[wanted]]);
-        }
+    fn a_covariate_file_adds_columns_and_may_not_contradict() {
+        let text = |name: &str, text: &str| (PathBuf::from(name), text.as_bytes().to_vec());
+        let files = vec![text("p", "IID y sex x\na 2 1 1\nb 1 2 2"), text("c", "IID,sex,x,z\nb,2,3,-9")];
+        let recode = text("recode.txt", "# PLINK's coding\ny 1=0 2=1\nz -9=-9");
+        let table = PhenotypeTable::new(files, Some(recode), Vec::new()).unwrap();
+        let numbers = |names| table.numbers(names, &["a".into(), "b".into()]);
+        let found = format!("{:?}", numbers(&["y", "sex", "z"]).unwrap());
+        assert_eq!(found, "[[1.0, 0.0], [1.0, 2.0], [NaN, -9.0]]");
+        assert!(numbers(&["x"]).unwrap_err().to_string().contains("other values for column x"));
     }
 
     #[test]
@@ -310,7 +367,7 @@ mod tests {
     fn errors_give_the_place_and_never_the_content() {
         for (text, place) in [
             ("", "line 1 has no IID"),
-            ("IID age\nsecret 1\n", "line 1 has no IID"),
+            ("ID age\nsecret 1\n", "line 1 has no IID"),
             ("IID\tage\na\t1\nsecret", "line 3 has 1 columns"),
             ("IID\tage\nsecret\t1\n\nsecret\t2\n", "line 4 has a duplicate IID, that of line 2"),
             ("IID\tage\n\t1\n", "line 2 has an empty IID"),

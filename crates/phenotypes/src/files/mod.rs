@@ -1,0 +1,149 @@
+//! Reads the files that a site's staff edit while its gateway runs, and fails closed.
+//!
+//! Beside the phenotype file there may be a covariate file, `recode.txt` and `withdrawn.txt`. Any of
+//! them can be away, half copied or saved wrongly at the moment when a scan needs it. The site
+//! therefore remembers what it has seen, and an error from this module means "wait until it is fixed".
+
+mod remembered;
+mod whole;
+mod withdrawals;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use cofit_core::{Digest, SiteWarning};
+
+pub use self::withdrawals::{WithdrawalList, Withdrawn};
+use crate::table::FileContents;
+use crate::{PhenotypeTable, TableError, text};
+
+/// The largest files whose table is kept. This limits the memory that a gateway holds between scans.
+const MAX_CACHED_BYTES: usize = 128 << 20;
+/// What warnings call each of a table's files.
+const ROLES: [&str; 2] = ["phenotype file", "covariate file"];
+
+/// A site's genotyped samples.
+#[derive(Clone, Copy)]
+pub struct Cohort<'a> {
+    /// A digest that changes whenever the other fields do.
+    pub digest: Digest,
+    /// Each sample's IID, or its FID, a tab and its IID where that IID repeats.
+    pub samples: &'a [String],
+    /// Each sample's FID, or nothing if the genotype files give none.
+    pub families: &'a [String],
+}
+
+/// Returns the table in `folder` that is called `stem`, with any of the usual endings, if there is
+/// one.
+pub fn find_table(folder: &Path, stem: &str) -> Option<PathBuf> {
+    let endings = ["tsv", "txt", "csv", "tsv.gz", "txt.gz", "csv.gz"];
+    endings.iter().map(|ending| folder.join(format!("{stem}.{ending}"))).find(|path| is_there(path))
+}
+
+/// Returns whether `path` exists. A broken link or an error counts as existing, so that the file is
+/// waited for instead of being ignored.
+fn is_there(path: &Path) -> bool {
+    !path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+/// A site's phenotype file and the optional files beside it.
+pub struct PhenotypeFiles {
+    path: PathBuf,
+    memory_dir: PathBuf,
+    /// The last table, and the digests of the files and the cohort that it was made for.
+    cache: Mutex<Option<([Digest; 2], Arc<PhenotypeTable>)>>,
+}
+
+/// The bytes of the files, as they were at one moment.
+struct Snapshot {
+    tables: Vec<FileContents>,
+    recode: Option<FileContents>,
+    digest: Digest,
+}
+
+impl PhenotypeFiles {
+    /// Describes the phenotype file at `path`. What the site has seen of it is remembered under
+    /// `history_dir`.
+    pub fn new(path: &Path, history_dir: &Path) -> Self {
+        Self { path: path.into(), memory_dir: remembered::folder(history_dir), cache: Mutex::default() }
+    }
+
+    /// Returns the table in the files, without comparing them with what was seen before. `families`
+    /// is as in [`Cohort`].
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read or split into columns, or if its ids are at fault.
+    pub fn parse(path: &Path, families: &[String]) -> Result<PhenotypeTable, TableError> {
+        let Snapshot { tables, recode, .. } = Snapshot::take(path)?;
+        let table = PhenotypeTable::new(tables, recode, families.into())?;
+        table.check_ids().map(|()| table)
+    }
+
+    /// Returns the table that the files hold now, and remembers whom they list. It always reads the
+    /// files, and parses them again only if a byte has changed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read or split into columns. It also fails if a file has gone, or has
+    /// lost the line of somebody who has not `withdrawn`, unless the operator has confirmed that.
+    pub fn read(
+        &self,
+        cohort: Cohort,
+        withdrawn: &[bool],
+    ) -> Result<Arc<PhenotypeTable>, TableError> {
+        let Snapshot { tables, recode, digest } = Snapshot::take(&self.path)?;
+        let (key, has_recode) = ([digest, cohort.digest], recode.is_some());
+        let is_small = tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
+        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let table = match cache.take().filter(|(cached, _)| *cached == key) {
+            Some((_, table)) => table,
+            None => Arc::new(PhenotypeTable::new(tables, recode, cohort.families.into())?),
+        };
+        *cache = is_small.then(|| (key, table.clone()));
+        let seen = whole::Seen::new(&table, cohort.samples, has_recode);
+        whole::check(&self.path, &self.memory_dir, digest, seen, withdrawn)?;
+        Ok(table)
+    }
+
+    /// Records the operator's word that the files are whole as they are now, and returns their table.
+    /// A running gateway notices this by itself.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::parse`] does, or if the confirmation cannot be saved.
+    pub fn confirm(&self) -> Result<PhenotypeTable, TableError> {
+        let Snapshot { tables, recode, digest } = Snapshot::take(&self.path)?;
+        let table = PhenotypeTable::new(tables, recode, Vec::new())?;
+        table.check_ids()?;
+        whole::confirm(&self.memory_dir, digest).map(|()| table)
+    }
+}
+
+impl Snapshot {
+    fn take(path: &Path) -> Result<Self, TableError> {
+        let read = |path: PathBuf| match text::read_bytes(&path) {
+            Ok(bytes) => Ok((path, bytes)),
+            Err(error) => Err(TableError::io(&path, &error)),
+        };
+        let covariates = find_table(cofit_core::durable::folder_of(path), "covariates");
+        let paths = [path.to_owned()].into_iter().chain(covariates.filter(|other| other != path));
+        let tables = paths.map(read).collect::<Result<Vec<_>, _>>()?;
+        let recode = Some(path.with_file_name("recode.txt")).filter(|path| is_there(path));
+        let recode = recode.map(read).transpose()?;
+        let digest = |(_, bytes): &FileContents| Digest::of_bytes("cofit input file", bytes);
+        let digests = (tables.iter().map(digest).collect::<Vec<_>>(), recode.as_ref().map(digest));
+        Ok(Self { tables, recode, digest: Digest::of("cofit input files", &digests) })
+    }
+}
+
+impl PhenotypeTable {
+    /// Returns the warnings about how the table's lines match `samples`. `withdrawn` has a flag for
+    /// each sample, and those who have withdrawn need no line.
+    pub fn warnings(&self, samples: &[String], withdrawn: &[bool]) -> Vec<SiteWarning> {
+        let matches = self.matches(samples);
+        let files = matches.by_file.iter().zip(ROLES);
+        files.flat_map(|(matches, role)| matches.warnings(role, withdrawn)).collect()
+    }
+}

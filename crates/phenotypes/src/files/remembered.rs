@@ -1,0 +1,39 @@
+//! Saves and loads what a site remembers about its input files, with a checksum.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use cofit_core::format::{FormatError, Stored};
+use cofit_core::{Digest, durable};
+
+use crate::TableError;
+use crate::table::TableErrorKind;
+
+const CHECKSUM_DOMAIN: &str = "cofit remembered inputs";
+
+/// Returns the folder for these records within one of a gateway's directories.
+pub(super) fn folder(directory: &Path) -> PathBuf {
+    directory.join("inputs")
+}
+
+/// Returns the value saved at `path`, or `None` if nothing was ever saved there.
+pub(super) fn load<T: Stored>(path: &Path) -> Result<Option<T>, TableError> {
+    let fail = |problem| TableError::new(path, TableErrorKind::RecordUnreadable(problem));
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.map_err(|error| fail(error.to_string()))?,
+    };
+    let value = match bytes.split_last_chunk() {
+        Some((body, &sum)) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => T::from_stored(body),
+        _ => Err(FormatError::Damaged(T::NAME)),
+    };
+    value.map(Some).map_err(|error| fail(error.to_string()))
+}
+
+/// Replaces the value at `path`, and returns once it is on the disk.
+pub(super) fn save<T: Stored>(path: &Path, value: &T) -> Result<(), TableError> {
+    let mut bytes = value.to_stored();
+    bytes.extend(Digest::of_bytes(CHECKSUM_DOMAIN, &bytes).0);
+    let unwritable = |error: io::Error| TableErrorKind::RecordUnwritable(error.to_string());
+    durable::write(path, &bytes).map_err(|error| TableError::new(path, unwritable(error)))
+}

@@ -1,0 +1,149 @@
+//! Splits one phenotype or covariate file into lines and cells, whatever separates its columns.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use memchr::memchr_iter;
+
+use super::{TableError, TableErrorKind};
+
+/// One file's text, with tabs between its cells.
+pub(super) struct TableFile {
+    pub path: PathBuf,
+    pub names: Vec<String>,
+    pub lines: Vec<Line>,
+    text: String,
+    id_column: usize,
+    family_column: Option<usize>,
+}
+
+/// A line's number in the file, counted from 1, and the range of its bytes.
+pub(super) struct Line {
+    pub number: usize,
+    bytes: Range<usize>,
+}
+
+impl TableFile {
+    /// Tries tabs, commas, semicolons and white space in turn, and takes the first separator that
+    /// gives an IID column and the same number of cells on every line.
+    pub(super) fn parse(path: &Path, text: String) -> Result<Self, TableError> {
+        let (text, mut problem) = match Self::index(path, text) {
+            Ok(file) => return Ok(file),
+            Err(unread) => unread,
+        };
+        let header = lines_of(&text).first().map_or("", |line| &text[line.bytes.clone()]);
+        for separator in [',', ';', ' '].into_iter().filter(|&s| s == ' ' || header.contains(s)) {
+            match Self::index(path, with_tabs(&text, separator)) {
+                Ok(file) => return Ok(file),
+                Err((_, kind)) if problem == TableErrorKind::NoIdColumn => problem = kind,
+                Err(_) => {}
+            }
+        }
+        Err(TableError::new(path, problem))
+    }
+
+    /// Indexes tab-separated text, or gives it back with what is wrong.
+    fn index(path: &Path, text: String) -> Result<Self, (String, TableErrorKind)> {
+        let mut lines = lines_of(&text);
+        let header = if lines.is_empty() { "" } else { &text[lines.remove(0).bytes] };
+        let names: Vec<String> = header.split('\t').map(|name| unquoted(name).into()).collect();
+        let position = |wanted| {
+            names.iter().position(|name| name.trim_start_matches('#').eq_ignore_ascii_case(wanted))
+        };
+        let (Some(id_column), family_column) = (position("IID"), position("FID")) else {
+            return Err((text, TableErrorKind::NoIdColumn));
+        };
+        for Line { number, bytes } in &lines {
+            let found = memchr_iter(b'\t', text[bytes.clone()].as_bytes()).count() + 1;
+            if found != names.len() {
+                let ragged = TableErrorKind::Ragged { line: *number, found, expected: names.len() };
+                return Err((text, ragged));
+            }
+        }
+        let mut file = Self { path: path.into(), names, lines, text, id_column, family_column };
+        file.names[0] = file.names[0].trim_start_matches('#').into();
+        file.names[id_column] = "IID".into();
+        family_column.into_iter().for_each(|column| file.names[column] = "FID".into());
+        Ok(file)
+    }
+
+    /// Returns a line's cells, still with any padding and quotes.
+    pub(super) fn raw_cells(&self, line: &Line) -> impl Iterator<Item = &[u8]> {
+        self.text.as_bytes()[line.bytes.clone()].split(|&byte| byte == b'\t')
+    }
+
+    /// Returns one cell of a line, without padding or quotes.
+    pub(super) fn cell(&self, line: &Line, column: usize) -> &str {
+        unquoted(self.text[line.bytes.clone()].split('\t').nth(column).unwrap_or_default())
+    }
+
+    /// Returns each line's FID, which is empty if the file has none, and its IID.
+    pub(super) fn ids(&self) -> Vec<(&str, &str)> {
+        let family = |line| self.family_column.map_or("", |column| self.cell(line, column));
+        self.lines.iter().map(|line| (family(line), self.cell(line, self.id_column))).collect()
+    }
+
+    /// Checks that each line names a person, and that no two name the same one.
+    pub(super) fn check_ids(&self) -> Result<(), TableError> {
+        let mut seen = HashMap::with_capacity(self.lines.len());
+        for (id, &Line { number: line, .. }) in self.ids().into_iter().zip(&self.lines) {
+            if id.1.is_empty() {
+                return Err(self.error(TableErrorKind::EmptyId { line }));
+            } else if let Some(first) = seen.insert(id, line) {
+                return Err(self.error(TableErrorKind::DuplicateId { line, first }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the column with this name, if the file has one.
+    pub(super) fn column(&self, name: &str) -> Result<Option<usize>, TableError> {
+        let mut matches = (0..self.names.len()).filter(|&column| self.names[column] == name);
+        match (matches.next(), matches.next()) {
+            (only, None) => Ok(only),
+            _ => Err(self.error(TableErrorKind::DuplicateColumn(name.to_owned()))),
+        }
+    }
+
+    pub(super) fn error(&self, kind: TableErrorKind) -> TableError {
+        TableError::new(&self.path, kind)
+    }
+}
+
+fn unquoted(cell: &str) -> &str {
+    let cell = cell.trim_ascii();
+    cell.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')).unwrap_or(cell)
+}
+
+/// Returns the lines that are neither blank nor `##` comments.
+fn lines_of(text: &str) -> Vec<Line> {
+    let (mut lines, mut start) = (Vec::new(), 0);
+    for (before, end) in memchr_iter(b'\n', text.as_bytes()).chain([text.len()]).enumerate() {
+        let line = text[start..end].trim_ascii();
+        if !line.is_empty() && !line.starts_with("##") {
+            lines.push(Line { number: before + 1, bytes: start..end });
+        }
+        start = end + 1;
+    }
+    lines
+}
+
+/// Replaces each `separator` outside double quotes by a tab. A space stands for any run of white
+/// space.
+fn with_tabs(text: &str, separator: char) -> String {
+    let mut tabbed = String::with_capacity(text.len());
+    for line in text.lines() {
+        let mut is_quoted = false;
+        let is_separator = |c: char| {
+            is_quoted ^= c == '"';
+            !is_quoted && (c == separator || (separator == ' ' && c == '\t'))
+        };
+        let cells = line.split(is_separator).filter(|cell| separator != ' ' || !cell.is_empty());
+        for (column, cell) in cells.enumerate() {
+            tabbed.extend([if column > 0 { "\t" } else { "" }, cell]);
+        }
+        tabbed.push('\n');
+    }
+    tabbed
+}

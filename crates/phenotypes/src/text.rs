@@ -1,0 +1,90 @@
+//! Reads the text files that people edit, in whatever encoding their tools saved them.
+
+use std::io::{self, Read};
+use std::path::Path;
+
+use flate2::read::MultiGzDecoder;
+
+/// The most that gzip may shrink a file. Tables shrink far less, and this bounds the memory that a
+/// small file can take.
+const MAX_COMPRESSION_RATIO: u64 = 300;
+
+/// Returns a file's bytes. Anything but a regular file is an error, because reading a pipe could
+/// block for ever.
+pub(crate) fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
+    if !std::fs::metadata(path)?.is_file() {
+        return Err(io::Error::other("it is not a regular file"));
+    }
+    std::fs::read(path)
+}
+
+/// Returns the text in `bytes`, with line feeds for line ends and without byte-order marks.
+///
+/// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Latin-1. It is an error if they are
+/// cut short in a way that shows, or are not text.
+pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
+    if bytes.starts_with(&[0x1f, 0x8b]) {
+        let limit = (1 << 20) + MAX_COMPRESSION_RATIO * bytes.len() as u64;
+        let mut plain = Vec::new();
+        if MultiGzDecoder::new(&bytes[..]).take(limit).read_to_end(&mut plain)? as u64 == limit {
+            return Err(io::Error::other("it is too large once it is decompressed"));
+        }
+        bytes = plain;
+    }
+    let mut text = match bytes[..] {
+        [0xff, 0xfe, ..] | [1..=0x7f, 0, ..] => utf16(&bytes, u16::from_le_bytes)?,
+        [0xfe, 0xff, ..] | [0, 1..=0x7f, ..] => utf16(&bytes, u16::from_be_bytes)?,
+        _ => String::from_utf8(bytes).unwrap_or_else(|error| utf8_or_latin1(error.as_bytes())),
+    };
+    if memchr::memchr(0, text.as_bytes()).is_some() {
+        return Err(io::Error::other("it is not plain text in one encoding"));
+    }
+    if !text.is_ascii() {
+        text = text.replace('\u{feff}', "");
+    }
+    if text.contains('\r') {
+        text = text.replace("\r\n", "\n").replace('\r', "\n");
+    }
+    Ok(text)
+}
+
+fn utf16(bytes: &[u8], unit: fn([u8; 2]) -> u16) -> io::Result<String> {
+    let (pairs, rest) = bytes.as_chunks();
+    let text = char::decode_utf16(pairs.iter().copied().map(unit)).collect::<Result<String, _>>();
+    let whole = text.ok().filter(|_| rest.is_empty());
+    whole.ok_or_else(|| io::Error::other("it is in UTF-16, but is cut short or damaged"))
+}
+
+/// Reads each byte that is not valid UTF-8 as Latin-1, since one file can mix the two.
+fn utf8_or_latin1(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().iter().copied().map(char::from));
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_and_line_ends_read_alike() {
+        let wide = |text: &str, bytes: fn(u16) -> [u8; 2]| {
+            text.encode_utf16().flat_map(bytes).collect::<Vec<_>>()
+        };
+        for bytes in [
+            "\u{feff}a\r\nü\r\n".into(),
+            b"a\r\xfc\r".to_vec(),
+            wide("\u{feff}a\r\nü\r\n", u16::to_le_bytes),
+            wide("\u{feff}a\nü\n", u16::to_be_bytes),
+            wide("a\nü\n", u16::to_le_bytes),
+        ] {
+            assert_eq!(decode(bytes).unwrap(), "a\nü\n");
+        }
+        for bytes in [&b"\xff\xfea\0b"[..], b"PK\x03\x04\0\0", b"\x1f\x8b\x08"] {
+            assert!(decode(bytes.into()).is_err());
+        }
+    }
+}
