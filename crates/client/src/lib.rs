@@ -157,6 +157,24 @@ impl Analyst {
         self.current_freeze().await
     }
 
+    /// Asks the sites which columns they can scan, and checks their signatures on the answer.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no privacy group is whole, or if a site cannot read its phenotypes.
+    pub async fn traits(&mut self) -> Result<cofit_protocol::TraitList, Error> {
+        let request = cofit_protocol::TraitsRequest { nonce: fresh_nonce() };
+        let request = Signed::new(request, &self.identity);
+        let digest = request.digest();
+        let list = ask!(self, Request::Traits(request), Traits).verify(&self.charter)?;
+        if list.request != digest {
+            return Err(Error::Rejected(
+                "the coordinator answered with an old list of traits".into(),
+            ));
+        }
+        Ok(list)
+    }
+
     /// Signs and submits a scan, and returns its id once the request is durable in the ledger.
     ///
     /// Submitting the same request again has no further effect.

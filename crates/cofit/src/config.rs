@@ -75,7 +75,7 @@ pub struct GatewayConfig {
     pub listen: String,
     /// The public keys with which workers may connect.
     pub worker_keys: Vec<PublicKey>,
-    /// The site's tab-separated phenotype file.
+    /// The site's phenotype file. A `covariates.tsv` or `recode.txt` beside it is read too.
     pub phenotypes: PathBuf,
     /// The only phenotype columns that scans may use. By default, all may be used.
     pub allowed_columns: Option<Vec<String>>,
@@ -83,7 +83,8 @@ pub struct GatewayConfig {
     /// it, so it must be backed up with the input files and kept outside `state_dir`.
     #[serde(alias = "archive")]
     pub history_dir: PathBuf,
-    /// A file with the IIDs of participants who have withdrawn their consent, one on each line.
+    /// The list of participants who have withdrawn their consent, with an IID or an FID and an IID on
+    /// each line. The default is `withdrawn.txt` beside the phenotype file, if there is one.
     pub withdrawn: Option<PathBuf>,
     /// The directory of the genotype store. The default is `state_dir/store`.
     pub store: Option<PathBuf>,

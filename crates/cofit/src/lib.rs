@@ -25,6 +25,7 @@ mod ledger;
 mod local;
 pub mod node;
 mod output;
+mod phenotypes;
 pub mod scan;
 mod verify;
 mod web;
@@ -69,6 +70,8 @@ enum Command {
     /// Submit scans, follow them and export their results
     #[command(subcommand)]
     Scan(scan::ScanCommand),
+    /// List the traits and covariates that the sites can scan, with counts rounded to tens
+    Traits,
     /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
     Web(web::WebArgs),
     /// Check exported rows against the sites' signatures
@@ -91,6 +94,9 @@ enum Command {
     Variants(genotypes::VariantsCommand),
     /// Import a site's genotype files into its store
     Import(genotypes::ImportArgs),
+    /// Confirm a site's phenotype files after rows were removed on purpose
+    #[command(subcommand)]
+    Phenotypes(phenotypes::PhenotypesCommand),
     /// Build a model of a reference panel that sites can impute from, or audit one
     #[command(subcommand)]
     Panel(cofit_imputation::cli::PanelCommand),
@@ -142,6 +148,8 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
     match command {
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
+        Command::Traits => block_on(phenotypes::traits(profile, output)),
+        Command::Phenotypes(command) => phenotypes::run(command, output),
         Command::Web(args) => block_on(web::run(args, profile, output)),
         Command::Verify(args) => block_on(verify::run(args, profile, output)),
         Command::Local(command) => block_on(local::run(command, output)),

@@ -12,8 +12,10 @@ use cofit_protocol::analyst::{
     FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanControl, ScanState,
     ScanStatus, Snapshot,
 };
-use cofit_protocol::site::Job;
-use cofit_protocol::{Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, keys};
+use cofit_protocol::site::{Job, ToSite};
+use cofit_protocol::{
+    Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, TraitsRequest, keys,
+};
 
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan, SiteDeclined};
@@ -89,6 +91,7 @@ impl RequestHandler<'_> {
                 Reply::Done
             }
             Request::Freeze(request) => self.freeze(request).await?,
+            Request::Traits(request) => self.traits(request).await?,
             Request::Submit(request) => self.submit(request).await?,
             Request::ScanControl(id, control) => self.control(id, control).await?,
             Request::Status(id) => {
@@ -182,6 +185,24 @@ impl RequestHandler<'_> {
         .await
     }
 
+    /// Lists the traits of those privacy groups whose sites are all ready.
+    async fn traits(&self, request: Signed<TraitsRequest>) -> Response {
+        self.check_signature(&request)?;
+        let (charter, uploaded) = (&self.coordinator.charter, UploadedBytes::default());
+        let not_ready = self.not_ready(&charter.site_set());
+        let sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
+        let unavailable = || {
+            let reason = "listing the traits needs every site of a privacy group";
+            RequestError::Unavailable(format!("{reason}; not ready: {not_ready}"))
+        };
+        if sites.is_empty() {
+            return Err(unavailable());
+        }
+        let mut attempts = JobAttempts::new(&sites, Job::Traits(request.into()), None, &uploaded);
+        let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
+        Ok(Reply::Traits(finished.ok_or_else(unavailable)?.certified))
+    }
+
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
         let Coordinator { view, charter, .. } = self.coordinator;
@@ -228,7 +249,15 @@ impl RequestHandler<'_> {
             {
                 Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
             }
-            _ => self.record_entries(vec![LedgerEvent::Controlled(id, control).entry(None)]).await,
+            _ => {
+                let event = LedgerEvent::Controlled(id, control).entry(None);
+                let reply = self.record_entries(vec![event]).await?;
+                if matches!(control, ScanControl::Cancel) {
+                    let ended = ToSite::ScanEnded(scan.request.digest());
+                    self.coordinator.site_connections.broadcast(&ended);
+                }
+                Ok(reply)
+            }
         }
     }
 

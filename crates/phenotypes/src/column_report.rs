@@ -97,7 +97,10 @@ impl ColumnReport {
 }
 
 /// Returns a notice for each numeric column that seems to hold codes for missing values.
-fn notices_of_codes(table: &PhenotypeTable, analysis: &Analysis) -> Result<Vec<String>, TableError> {
+fn notices_of_codes(
+    table: &PhenotypeTable,
+    analysis: &Analysis,
+) -> Result<Vec<String>, TableError> {
     let mut notices = Vec::new();
     for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
         let codes = table.missing_codes(name)?;
@@ -122,7 +125,8 @@ fn notices_of_codes(table: &PhenotypeTable, analysis: &Analysis) -> Result<Vec<S
 fn notice_of_gaps(name: &str, is_missing: Vec<bool>, outcome: &[f64]) -> Option<String> {
     let with_outcome = || is_missing.iter().zip(outcome).filter(|(_, y)| !y.is_nan());
     let missing = with_outcome().filter(|(is_missing, _)| **is_missing).count();
-    let is_many = missing as f64 > MAX_INCOMPLETE_SHARE * with_outcome().count() as f64;
+    let is_many = missing >= MIN_SAMPLES
+        && missing as f64 > MAX_INCOMPLETE_SHARE * with_outcome().count() as f64;
     (is_many && is_missing.contains(&false)).then(|| {
         format!(
             "lacks the covariate {name} for many of its people who have the trait, and leaves them \

@@ -85,6 +85,9 @@ pub fn columns(
     Ok(build(table, samples, model, withdrawn)?.0)
 }
 
+/// A reason for leaving samples out, and their number.
+type LeftOut = (&'static str, usize);
+
 /// Returns how many samples [`columns`] leaves out for each reason, for the site's own log. A sample
 /// counts under the first reason that applies.
 ///
@@ -96,7 +99,7 @@ pub fn count_left_out(
     samples: &[String],
     model: &ResolvedModel,
     withdrawn: &[bool],
-) -> Result<Vec<(&'static str, usize)>, TableError> {
+) -> Result<Vec<LeftOut>, TableError> {
     Ok(build(table, samples, model, withdrawn)?.1)
 }
 
@@ -105,7 +108,7 @@ fn build(
     samples: &[String],
     model: &ResolvedModel,
     withdrawn: &[bool],
-) -> Result<(Columns, Vec<(&'static str, usize)>), TableError> {
+) -> Result<(Columns, Vec<LeftOut>), TableError> {
     let ResolvedModel { analysis, family, levels, .. } = model;
     table.parse_numbers(&analysis.numeric_columns())?;
     let numbers = |text: &String| evaluate(&parse(table, text)?, table, samples, &[]);

@@ -115,7 +115,8 @@ fn match_samples(header: &str, samples: &[String]) -> Result<Vec<Option<usize>>,
     }
     let known: HashMap<&str, usize> = samples.iter().map(String::as_str).zip(0..).collect();
     let with_family = samples.iter().zip(0..).filter(|(id, _)| id.contains('\t'));
-    let joined: HashMap<_, usize> = with_family.map(|(id, at)| (id.replace('\t', "_"), at)).collect();
+    let joined: HashMap<_, usize> =
+        with_family.map(|(id, at)| (id.replace('\t', "_"), at)).collect();
     let mut taken = vec![false; samples.len()];
     let place = |(name, column): (&str, usize)| {
         let splits = || name.match_indices('_').map(|(at, _)| (&name[..at], &name[at + 1..]));

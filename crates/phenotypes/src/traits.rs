@@ -65,7 +65,9 @@ pub async fn list_traits(
     let mut own = BTreeMap::new();
     table.for_each_column(samples, |name, values| {
         let summary = is_allowed(name).then(|| summarise(table, samples, name, values)).flatten();
-        own.extend(summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)));
+        own.extend(
+            summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)),
+        );
     });
     let kinds: Vec<_> = own.iter().map(|(name, (kind, _))| (name, kind)).collect();
     let mine = postcard::to_stdvec(&(site, kinds)).expect("our own types serialise");
@@ -87,7 +89,13 @@ pub async fn list_traits(
     let totals = sum.sum_i64(counts.collect()).await;
     let summary = |((name, (kind, sites)), counts): (_, &[i64; 2])| {
         let [people, cases] = counts.map(|count| to_tens(count).unsigned_abs());
-        TraitSummary { name, kind, sites, people, cases: (kind == TraitKind::Binary).then_some(cases) }
+        TraitSummary {
+            name,
+            kind,
+            sites,
+            people,
+            cases: (kind == TraitKind::Binary).then_some(cases),
+        }
     };
     Ok(all.into_iter().zip(totals.as_chunks().0).map(summary).collect())
 }

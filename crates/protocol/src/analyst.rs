@@ -42,6 +42,8 @@ pub enum Request {
     Document(String),
     /// Asks for a single-use link that signs a browser in to this coordinator's web page.
     WebLogin,
+    /// Asks the sites which columns they can scan.
+    Traits(Signed<crate::TraitsRequest>),
 }
 
 /// A change to a scan that was already submitted.
@@ -77,6 +79,8 @@ pub enum Reply {
     Document(ByteBuf),
     /// The link, or `None` if this coordinator serves no web page.
     WebLogin(Option<String>),
+    /// The result of [`Request::Traits`], as the sites signed it.
+    Traits(crate::Certified<crate::TraitList>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.

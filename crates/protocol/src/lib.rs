@@ -40,6 +40,7 @@ mod records;
 mod request;
 mod signed;
 pub mod site;
+mod traits;
 
 pub use chain::{CharterChain, Edition, Endorsement};
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
@@ -48,6 +49,7 @@ pub use outline::{Cohort, FreezeOutline, PlanOutline};
 pub use records::{Admissions, Admitted, Batch, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
+pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
 
 /// The number of consecutive variants in a batch, which is four chunks of a genotype store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

@@ -46,6 +46,8 @@ pub enum ToSite {
     },
     /// Tells the site to forget a job context, an epoch or a job.
     End(AnyId),
+    /// Tells the site that the scan with this digest is over, so that it can delete its columns.
+    ScanEnded(Digest),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -88,6 +90,8 @@ pub enum Job {
         /// Whether variants that converge slowly are deferred or fitted to the end.
         budget: IterationBudget,
     },
+    /// Produces a [`TraitList`](crate::TraitList) for this request.
+    Traits(Box<Signed<crate::TraitsRequest>>),
 }
 
 /// A message from a gateway to a coordinator.

@@ -7,7 +7,7 @@ use cofit_core::{
     Analysis, CallStats, ColumnValue, Columns, Estimate, Method, Outcome, Row, Segment,
 };
 use cofit_genotypes::{GenotypeFile, GenotypeFormat, HaplotypeFile, InputError, VariantList};
-use cofit_phenotypes::{PhenotypeTable, TableError};
+use cofit_phenotypes::{PhenotypeFiles, PhenotypeTable, TableError};
 use cofit_report::{Provenance, Results};
 use futures::executor::block_on;
 use tempfile::NamedTempFile;
@@ -127,7 +127,7 @@ pub(crate) fn offsets(input: &[u8]) {
         segments: vec![Segment { variants: 0..1, chromosome: 23, hemizygous: true }],
         ..Analysis::default()
     };
-    make_columns(PhenotypeTable::read(&folder.path().join("phenotypes.tsv")), &analysis);
+    make_columns(PhenotypeFiles::parse(&folder.path().join("phenotypes.tsv"), &[]), &analysis);
 }
 
 fn make_columns(table: Result<PhenotypeTable, TableError>, analysis: &Analysis) -> Option<Columns> {

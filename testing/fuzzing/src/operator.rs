@@ -20,7 +20,11 @@ use crate::nodes::recorded_analyst;
 pub(crate) fn settings(input: &[u8]) {
     let file = file_of(input, ".toml");
     let path = file.path();
-    let _ = (Identity::load(path), cofit_site::gateway::read_withdrawn(path));
+    let samples = &crate::fixture::sample_ids();
+    let cohort = cofit_phenotypes::Cohort { digest: Default::default(), samples, families: &[] };
+    let folder = cofit_core::durable::folder_of(path);
+    let withdrawals = cofit_phenotypes::WithdrawalList::new(Some(path), path, folder, folder);
+    let _ = (Identity::load(path), withdrawals.inspect(cohort));
     if let Ok(Ok(charter)) =
         std::fs::read_to_string(path).map(|text| CharterChain::from_toml(&text))
     {

@@ -7,6 +7,7 @@ mod earlier_import;
 mod files;
 mod findings;
 mod links;
+mod phenotypes;
 mod site;
 
 use std::path::{Path, PathBuf};

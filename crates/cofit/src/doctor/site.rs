@@ -1,14 +1,12 @@
-//! The doctor's checks of a site's genotype files, store and phenotypes, and of whether their
-//! sample ids match.
+//! The doctor's checks of a site's genotype files and store.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
-use cofit_phenotypes::PhenotypeTable;
 use cofit_site::StoreImporter;
 
-use super::{Findings, files, links};
+use super::{Findings, files, links, phenotypes};
 use crate::config::{GatewayConfig, GenotypesConfig, ImputationConfig, Loaded, WorkerConfig};
 
 /// An estimate of a store's size. Fractional dosages were measured at 0.35 bytes each, and hard
@@ -88,10 +86,17 @@ pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -
             None
         }
     };
-    let sample_ids = cohort.as_ref().map(|(sample_ids, _)| sample_ids);
-    phenotypes(config, sample_ids, findings);
-    if let Some(path) = &settings.withdrawn {
-        withdrawn(&config.path(path), sample_ids, findings);
+    // A store's own order and FIDs are those that the gateway uses.
+    let store = Store::open(&config.store()).ok();
+    let ids: Option<Vec<_>> = cohort.as_ref().map(|(ids, _)| ids.iter().cloned().collect());
+    let inventory = store.as_ref().map(Store::inventory).filter(|store| {
+        cohort.as_ref().is_some_and(|(ids, _)| *ids == store.sample_ids.iter().cloned().collect())
+    });
+    match inventory {
+        Some(store) => {
+            phenotypes::check(config, Some(&store.sample_ids), &store.family_ids, findings)
+        }
+        None => phenotypes::check(config, ids.as_deref(), &[], findings),
     }
     cohort.map(|(_, variants)| variants)
 }
@@ -185,58 +190,5 @@ fn check_some_chunks(store: &Store, findings: &mut Findings) {
     if findings.require("store", checked, remedy).is_some() {
         let (all, read) = (chunks.len(), sampled.count());
         findings.ok("store", format!("read {read} of its {all} chunks, and found no damage"));
-    }
-}
-
-/// Checks that the phenotype file parses, has the allowed columns, and lists the genotyped samples.
-fn phenotypes(
-    config: &Loaded<GatewayConfig>,
-    sample_ids: Option<&BTreeSet<String>>,
-    findings: &mut Findings,
-) {
-    let table = PhenotypeTable::read(&config.path(&config.settings.phenotypes));
-    let remedy = "it must be tab-separated, with an IID column and one line for each person";
-    let Some(table) = findings.require("phenotypes", table, remedy) else { return };
-    findings.ok(
-        "phenotypes",
-        format!("{} people, {} columns", table.sample_count(), table.names().len()),
-    );
-    let allowed = config.settings.allowed_columns.iter().flatten();
-    let lacking: Vec<_> = allowed.filter(|name| !table.has(name)).map(String::as_str).collect();
-    if !lacking.is_empty() {
-        let finding = format!("the phenotype file has no {}", lacking.join(", "));
-        findings.warn(
-            "allowed_columns",
-            finding,
-            "check the spelling, unless the site lacks these",
-        );
-    }
-    let Some(sample_ids) = sample_ids else { return };
-    let matched = sample_ids.iter().filter(|id| table.has_sample(id)).count();
-    let finding =
-        format!("{matched} of {} genotyped people have a phenotype line", sample_ids.len());
-    let remedy = "IIDs must match exactly: look for prefixes, lost leading zeros, or FID_IID";
-    match matched {
-        0 => findings.fail("people", finding, remedy),
-        _ if 10 * matched < 9 * sample_ids.len().min(table.sample_count()) => {
-            findings.warn("people", finding, remedy)
-        }
-        _ => findings.ok("people", finding),
-    }
-}
-
-/// Checks that every line of the withdrawal list names a genotyped sample.
-fn withdrawn(path: &Path, sample_ids: Option<&BTreeSet<String>>, findings: &mut Findings) {
-    let ids = cofit_site::gateway::read_withdrawn(path);
-    let ids = ids.map_err(|error| format!("cannot read {}: {error}", path.display()));
-    let remedy = "make the file; an empty one means no withdrawals";
-    let Some(ids) = findings.require("withdrawn", ids, remedy) else { return };
-    match sample_ids.map_or(0, |sample_ids| ids.difference(sample_ids).count()) {
-        0 => findings.ok("withdrawn", format!("people to leave out: {}", ids.len())),
-        unknown => findings.warn(
-            "withdrawn",
-            format!("{unknown} of its {} lines name nobody who is genotyped here", ids.len()),
-            "write one IID a line and nothing else: a mistyped person is still being analysed",
-        ),
     }
 }

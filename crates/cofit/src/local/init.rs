@@ -10,7 +10,7 @@ use cofit_core::{DisclosureThresholds, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
-use cofit_phenotypes::PhenotypeTable;
+use cofit_phenotypes::{Cohort, PhenotypeFiles, WithdrawalList, find_table};
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
@@ -114,8 +114,8 @@ fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
     ensure!(!folders.is_empty(), remedy());
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let phenotypes = folder.join("phenotypes.tsv");
-        PhenotypeTable::read(&phenotypes)?;
+        let phenotypes = find_table(&folder, "phenotypes").unwrap_or(folder.join("phenotypes.tsv"));
+        PhenotypeFiles::parse(&phenotypes, &[])?;
         let (genotypes, array) =
             match (find_genotype_files(&folder), find_haplotypes(&folder, "array")) {
                 (Err(_), Some(array)) => (Vec::new(), Some(array)),
@@ -192,7 +192,24 @@ impl LocalCluster {
         for warning in importer.warnings()? {
             eprintln!("warning: site {}: {warning}", site.name);
         }
-        Ok(Store::open(&self.store(site))?.inventory().sample_ids.len() as u64)
+        let store = Store::open(&self.store(site))?;
+        let (samples, families) = (&store.inventory().sample_ids, &store.inventory().family_ids);
+        self.check_people(site, Cohort { digest: Default::default(), samples, families })?;
+        Ok(samples.len() as u64)
+    }
+
+    /// Prints the warnings about how a site's phenotypes and withdrawals match its genotypes.
+    fn check_people(&self, site: &SiteFiles, cohort: Cohort) -> Result<()> {
+        let state_dir = self.state_dir(&site.gateway());
+        let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
+        let withdrawn = list.inspect(cohort)?;
+        let table = PhenotypeFiles::parse(&site.phenotypes, cohort.families)?;
+        for warning in
+            table.warnings(cohort.samples, &withdrawn.flags).iter().chain(&withdrawn.warning)
+        {
+            eprintln!("warning: site {}: {warning}", site.name);
+        }
+        Ok(())
     }
 
     /// Writes a coordinator's key and settings, and returns its entry for the charter.

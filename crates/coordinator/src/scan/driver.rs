@@ -9,7 +9,7 @@ use std::time::Duration;
 use cofit_core::SiteSet;
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::site::JobContext;
+use cofit_protocol::site::{JobContext, ToSite};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
 
 use super::failure_detector::FailureDetector;
@@ -70,6 +70,7 @@ async fn drive_from_ledger(
     let Some(scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
         return Ok(());
     };
+    let digest = scan.request.digest();
     let terminal_status =
         match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {
             Err(_) if scan.request.is_from_earlier_release() => {
@@ -100,8 +101,12 @@ async fn drive_from_ledger(
     // The rows are witnessed first, so that a client that sees the scan end can fetch them all.
     view.wait_until_witnessed(view.ledger.head().await?.sequence).await?;
     tracing::info!(scan = %id, state = %terminal_status.state, reason = terminal_status.reason, "ended");
+    let is_final = matches!(terminal_status.state, ScanState::Complete | ScanState::Failed);
     view.append(Some(lease), vec![LedgerEvent::Ended(id.clone(), terminal_status).entry(None)])
         .await?;
+    if is_final {
+        coordinator.site_connections.broadcast(&ToSite::ScanEnded(digest));
+    }
     view.catch_up().await
 }
 

@@ -66,7 +66,11 @@ impl PhenotypeFiles {
     /// Describes the phenotype file at `path`. What the site has seen of it is remembered under
     /// `history_dir`.
     pub fn new(path: &Path, history_dir: &Path) -> Self {
-        Self { path: path.into(), memory_dir: remembered::folder(history_dir), cache: Mutex::default() }
+        Self {
+            path: path.into(),
+            memory_dir: remembered::folder(history_dir),
+            cache: Mutex::default(),
+        }
     }
 
     /// Returns the table in the files, without comparing them with what was seen before. `families`
@@ -93,9 +97,28 @@ impl PhenotypeFiles {
         cohort: Cohort,
         withdrawn: &[bool],
     ) -> Result<Arc<PhenotypeTable>, TableError> {
+        self.read_checked(cohort, withdrawn, true)
+    }
+
+    /// Checks the files as [`Self::read`] does, but remembers nothing.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::read`] does.
+    pub fn inspect(&self, cohort: Cohort, withdrawn: &[bool]) -> Result<(), TableError> {
+        self.read_checked(cohort, withdrawn, false).map(drop)
+    }
+
+    fn read_checked(
+        &self,
+        cohort: Cohort,
+        withdrawn: &[bool],
+        remembers: bool,
+    ) -> Result<Arc<PhenotypeTable>, TableError> {
         let Snapshot { tables, recode, digest } = Snapshot::take(&self.path)?;
         let (key, has_recode) = ([digest, cohort.digest], recode.is_some());
-        let is_small = tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
+        let is_small =
+            tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
         let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
         let table = match cache.take().filter(|(cached, _)| *cached == key) {
             Some((_, table)) => table,
@@ -103,7 +126,9 @@ impl PhenotypeFiles {
         };
         *cache = is_small.then(|| (key, table.clone()));
         let seen = whole::Seen::new(&table, cohort.samples, has_recode);
-        whole::check(&self.path, &self.memory_dir, digest, seen, withdrawn)?;
+        if whole::check(&self.path, &self.memory_dir, digest, &seen, withdrawn)? && remembers {
+            whole::remember(&self.memory_dir, &seen)?;
+        }
         Ok(table)
     }
 

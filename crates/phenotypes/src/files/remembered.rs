@@ -24,7 +24,9 @@ pub(super) fn load<T: Stored>(path: &Path) -> Result<Option<T>, TableError> {
         bytes => bytes.map_err(|error| fail(error.to_string()))?,
     };
     let value = match bytes.split_last_chunk() {
-        Some((body, &sum)) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => T::from_stored(body),
+        Some((body, &sum)) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => {
+            T::from_stored(body)
+        }
         _ => Err(FormatError::Damaged(T::NAME)),
     };
     value.map(Some).map_err(|error| fail(error.to_string()))

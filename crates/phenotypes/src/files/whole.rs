@@ -39,7 +39,8 @@ impl Stored for Confirmation {
 impl Seen {
     pub(super) fn new(table: &PhenotypeTable, samples: &[String], has_recode: bool) -> Self {
         let matches = table.matches(samples);
-        let listed = matches.by_file.iter().map(|file| file.lines.iter().map(Option::is_some).collect());
+        let listed =
+            matches.by_file.iter().map(|file| file.lines.iter().map(Option::is_some).collect());
         Self { samples: Digest::of("cofit samples", samples), listed: listed.collect(), has_recode }
     }
 
@@ -61,29 +62,32 @@ impl Seen {
 }
 
 /// Fails if the files, which have this `digest` and hold `now`, have lost something and are not
-/// confirmed. Otherwise it remembers `now`.
+/// confirmed. Otherwise it returns whether there is anything new to [`remember`].
 pub(super) fn check(
     phenotypes: &Path,
     memory_dir: &Path,
     digest: Digest,
-    now: Seen,
+    now: &Seen,
     withdrawn: &[bool],
-) -> Result<(), TableError> {
-    let (record, confirmation) = (memory_dir.join(SEEN_FILE), memory_dir.join(CONFIRMATION_FILE));
-    if remembered::load(&confirmation) == Ok(Some(Confirmation(digest))) {
-        remembered::save(&record, &now)?;
-        // A confirmation that stays can only confirm the same bytes again.
-        let _ = std::fs::remove_file(confirmation);
-        return Ok(());
+) -> Result<bool, TableError> {
+    if remembered::load(&memory_dir.join(CONFIRMATION_FILE)) == Ok(Some(Confirmation(digest))) {
+        return Ok(true);
     }
     let lost = |loss| TableError::new(phenotypes, TableErrorKind::Lost(loss));
-    let before = remembered::load::<Seen>(&record)
+    let before = remembered::load::<Seen>(&memory_dir.join(SEEN_FILE))
         .map_err(|_| lost("the site cannot read its record of the rows that it had".into()))?;
-    match before.as_ref().and_then(|before| before.loss(&now, withdrawn)) {
+    match before.as_ref().and_then(|before| before.loss(now, withdrawn)) {
         Some(loss) => Err(lost(loss)),
-        None if before.as_ref() == Some(&now) => Ok(()),
-        None => remembered::save(&record, &now),
+        None => Ok(before.as_ref() != Some(now)),
     }
+}
+
+/// Makes `seen` the state that later ones are compared with, which uses up any confirmation.
+pub(super) fn remember(memory_dir: &Path, seen: &Seen) -> Result<(), TableError> {
+    remembered::save(&memory_dir.join(SEEN_FILE), seen)?;
+    // A confirmation that cannot be removed can only confirm the same bytes again.
+    let _ = std::fs::remove_file(memory_dir.join(CONFIRMATION_FILE));
+    Ok(())
 }
 
 /// Records that the files with this `digest` are whole.

@@ -59,7 +59,12 @@ pub struct Withdrawn {
 impl WithdrawalList {
     /// Describes the list at `path`, or else an optional `withdrawn.txt` beside the `phenotypes`.
     /// Its entries are remembered under both `history_dir` and `state_dir`.
-    pub fn new(path: Option<&Path>, phenotypes: &Path, history_dir: &Path, state_dir: &Path) -> Self {
+    pub fn new(
+        path: Option<&Path>,
+        phenotypes: &Path,
+        history_dir: &Path,
+        state_dir: &Path,
+    ) -> Self {
         Self {
             path: path.map_or_else(|| phenotypes.with_file_name("withdrawn.txt"), Path::to_owned),
             is_required: path.is_some(),
@@ -87,7 +92,8 @@ impl WithdrawalList {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state, true)?;
         let cached = state.resolved.take().filter(|(digest, _)| *digest == cohort.digest);
-        let resolved = cached.unwrap_or_else(|| (cohort.digest, Withdrawn::new(state, cohort).into()));
+        let resolved =
+            cached.unwrap_or_else(|| (cohort.digest, Withdrawn::new(state, cohort).into()));
         Ok(state.resolved.insert(resolved).1.clone())
     }
 
@@ -119,7 +125,8 @@ impl WithdrawalList {
         }
         let entries = entries(&text::decode(bytes.clone()).map_err(unreadable)?);
         let entries = entries.ok_or_else(|| unreadable(std::io::Error::other("it is not text")))?;
-        let record = state.record.insert(record.take().or(state.record.clone()).unwrap_or_default());
+        let record =
+            state.record.insert(record.take().or(state.record.clone()).unwrap_or_default());
         let edit = record.entries.values().max().map_or(1, |last| last + 1);
         for (_, entry) in &entries {
             record.entries.entry(entry.clone()).or_insert(edit);
@@ -152,9 +159,11 @@ impl WithdrawalList {
 /// Returns the lines that are not blank, comments or a header, with their numbers. Returns `None` if
 /// there are control characters, as in a damaged file.
 fn entries(text: &str) -> Option<Vec<(usize, String)>> {
-    let is_header = |line: &str| matches!(&fields(&line.to_uppercase())[..], ["IID"] | ["FID", "IID", ..]);
+    let is_header =
+        |line: &str| matches!(&fields(&line.to_uppercase())[..], ["IID"] | ["FID", "IID", ..]);
     let lines = (1..).zip(text.lines().map(str::trim));
-    let lines = lines.filter(|(_, line)| !(line.is_empty() || line.starts_with('#') || is_header(line)));
+    let lines =
+        lines.filter(|(_, line)| !(line.is_empty() || line.starts_with('#') || is_header(line)));
     let is_text = !text.contains(|c: char| c.is_ascii_control() && !c.is_ascii_whitespace());
     is_text.then(|| lines.map(|(number, line)| (number, line.to_owned())).collect())
 }
@@ -167,7 +176,8 @@ fn fields(entry: &str) -> Vec<&str> {
 impl Withdrawn {
     fn new(state: &State, cohort: Cohort) -> Self {
         let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
-        let (mut unmatched, entries) = (Vec::<usize>::new(), state.record.as_ref().map(|all| &all.entries));
+        let (mut unmatched, entries) =
+            (Vec::<usize>::new(), state.record.as_ref().map(|all| &all.entries));
         if let Some(entries) = entries.filter(|entries| !entries.is_empty()) {
             let index = SampleIndex::new(cohort);
             for (entry, &edit) in entries {
@@ -175,7 +185,8 @@ impl Withdrawn {
                     edits[sample] = Some(edits[sample].map_or(edit, |other| other.min(edit)));
                 }
             }
-            let lines = state.last_read.1.iter().filter(|(_, entry)| index.named_by(entry).is_empty());
+            let lines =
+                state.last_read.1.iter().filter(|(_, entry)| index.named_by(entry).is_empty());
             unmatched.extend(lines.map(|(number, _)| number));
         }
         let warning = unmatched.first().map(|first| {
@@ -190,7 +201,8 @@ impl Withdrawn {
 
     /// Returns the flags as they were before each edit that withdrew somebody, the latest first.
     pub fn earlier_flags(&self) -> impl Iterator<Item = Vec<bool>> {
-        let before = |edit: u32| self.edits.iter().map(|own| own.is_some_and(|own| own < edit)).collect();
+        let before =
+            |edit: u32| self.edits.iter().map(|own| own.is_some_and(|own| own < edit)).collect();
         self.edits.iter().flatten().copied().collect::<BTreeSet<_>>().into_iter().rev().map(before)
     }
 }
@@ -221,7 +233,9 @@ impl<'a> SampleIndex<'a> {
             let alias = |id| self.by_alias.get(id).cloned();
             exact(id).or_else(|| alias(id)).or_else(|| alias(as_number(id)?))
         };
-        let is_note = |field: &str| field.contains(|c: char| !c.is_ascii_alphanumeric() && !"_-.".contains(c));
+        let is_note = |field: &str| {
+            field.contains(|c: char| !c.is_ascii_alphanumeric() && !"_-.".contains(c))
+        };
         let found = exact(entry).or_else(|| match fields(entry)[..] {
             [] => None,
             [id] => loose(id),
@@ -235,7 +249,8 @@ impl<'a> SampleIndex<'a> {
     /// Returns those of the `namesakes` that are in `family`, or all of them if none is.
     fn of_family(&self, namesakes: Vec<usize>, family: &str) -> Vec<usize> {
         let Cohort { samples, families, .. } = self.cohort;
-        let is_member = |&sample: &usize| split_id(&samples[sample], families.get(sample)).0 == family;
+        let is_member =
+            |&sample: &usize| split_id(&samples[sample], families.get(sample)).0 == family;
         let members: Vec<_> = namesakes.iter().copied().filter(is_member).collect();
         if members.is_empty() { namesakes } else { members }
     }

@@ -18,7 +18,9 @@ pub struct TableError {
 pub(crate) enum TableErrorKind {
     #[error("cannot be read: {0}. Put it back, or check the path in the gateway's settings")]
     Unreadable(String),
-    #[error("line 1 has no IID column. It must name the columns, with tabs, spaces or commas between them")]
+    #[error(
+        "line 1 has no IID column. It must name the columns, with tabs, spaces or commas between them"
+    )]
     NoIdColumn,
     #[error(
         "line {line} has {found} columns but the header has {expected}. Check that the file is \

@@ -36,7 +36,8 @@ pub(super) fn has_other_code(values: &[f64], is_declared: impl Fn(f64) -> bool) 
         OTHER_CODES.into_iter().filter(|&code| is_frequent(code) && !is_declared(code)).collect();
     !codes.is_empty() && {
         let others = Others::of(values, &codes);
-        let is_spike = |code: f64| code.abs() >= 88.0 && others.have_spike(code, count(values, code));
+        let is_spike =
+            |code: f64| code.abs() >= 88.0 && others.have_spike(code, count(values, code));
         codes.iter().any(|&code| others.are_far_from(code) || is_spike(code))
     }
 }
@@ -59,7 +60,8 @@ impl Others {
     fn are_far_from(&self, code: f64) -> bool {
         let (Some(least), Some(greatest)) = (self.0.first(), self.0.last()) else { return false };
         let mean = self.0.iter().sum::<f64>() / self.0.len() as f64;
-        let variance = self.0.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / self.0.len() as f64;
+        let variance =
+            self.0.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / self.0.len() as f64;
         (least - code).max(code - greatest) >= MIN_GAP.max(MIN_GAP_DEVIATIONS * variance.sqrt())
     }
 
@@ -81,7 +83,8 @@ mod tests {
 
     /// Returns 2,000 bell-shaped values in multiples of `step`, and `count` copies of `code`.
     fn column(mean: f64, deviation: f64, step: f64, code: f64, count: usize) -> Vec<f64> {
-        let scores = (0..2000).map(|i| crate::evaluate::normal_quantile((f64::from(i) + 0.5) / 2e3));
+        let scores =
+            (0..2000).map(|i| crate::evaluate::normal_quantile((f64::from(i) + 0.5) / 2e3));
         let values = scores.map(|z| ((mean + deviation * z) / step).round() * step);
         values.chain(vec![code; count]).chain([f64::NAN]).collect()
     }

@@ -275,7 +275,9 @@ impl PhenotypeTable {
         let mut parsed = vec![Ok(Vec::new()); columns.len()];
         for line in file.lines.iter().filter(|_| !columns.is_empty()) {
             let (mut cells, mut next) = (file.raw_cells(line), 0);
-            for ((&column, values), replacements) in columns.iter().zip(&mut parsed).zip(&replacements) {
+            for ((&column, values), replacements) in
+                columns.iter().zip(&mut parsed).zip(&replacements)
+            {
                 let cell = unquoted(cells.nth(column - next).unwrap_or_default());
                 next = column + 1;
                 let value = match replacements.and_then(|all| all.get(&label_of(cell)?)) {
@@ -294,7 +296,8 @@ impl PhenotypeTable {
             let not_a_number = |line| TableErrorKind::NotANumber { line, column: name.clone() };
             let mut values = values.map_err(|line| file.error(not_a_number(line)))?;
             let has_plink_code = !self.declares(name, PLINK_MISSING) && has_plink_code(&values);
-            let coded = values.iter_mut().filter(|value| has_plink_code && **value == PLINK_MISSING);
+            let coded =
+                values.iter_mut().filter(|value| has_plink_code && **value == PLINK_MISSING);
             coded.for_each(|value| *value = f64::NAN);
             let has_other_code = has_other_code(&values, |code| self.declares(name, code));
             Ok(NumericColumn { values, codes: MissingCodes { has_plink_code, has_other_code } })
@@ -345,7 +348,8 @@ mod tests {
     #[test]
     fn a_covariate_file_adds_columns_and_may_not_contradict() {
         let text = |name: &str, text: &str| (PathBuf::from(name), text.as_bytes().to_vec());
-        let files = vec![text("p", "IID y sex x\na 2 1 1\nb 1 2 2"), text("c", "IID,sex,x,z\nb,2,3,-9")];
+        let files =
+            vec![text("p", "IID y sex x\na 2 1 1\nb 1 2 2"), text("c", "IID,sex,x,z\nb,2,3,-9")];
         let recode = text("recode.txt", "# PLINK's coding\ny 1=0 2=1\nz -9=-9");
         let table = PhenotypeTable::new(files, Some(recode), Vec::new()).unwrap();
         let numbers = |names| table.numbers(names, &["a".into(), "b".into()]);

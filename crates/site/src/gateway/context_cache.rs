@@ -4,8 +4,8 @@
 //! The gateway checks the signatures and the charter's rules when the context arrives. A job can
 //! only obtain the `Verified` types of this module, and so never sees an unchecked record.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, Weak};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::Watch;
@@ -91,8 +91,6 @@ pub(super) struct VerifiedPlan {
     /// The checks on variants with many missing calls, for all samples and for the males alone.
     /// Each is opened by the first batch that needs it.
     pub watches: [OnceCell<Watch>; 2],
-    /// The withdrawn participants who are already known not to be in this plan's analysis.
-    pub checked_withdrawals: Mutex<BTreeSet<String>>,
     _reservation: Reservation,
 }
 
@@ -200,7 +198,6 @@ impl ContextCache {
                     admitted: *admitted,
                     models: ModelCache::default(),
                     watches: Default::default(),
-                    checked_withdrawals: Mutex::default(),
                     _reservation: reservation,
                 };
                 self.plans.intern(digest, verified).map(VerifiedContext::Plan)

@@ -6,6 +6,8 @@
 //! - `session`, which handles the messages on one link and agrees the keys of each epoch;
 //! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
 //! - `jobs`, which takes a freeze, plans a scan or fits a batch, with the secure sums of `rounds`;
+//! - `inputs` and `kept_columns`, which read the phenotypes and withdrawals, and keep each running
+//!   scan's columns;
 //! - `worker_pool`, which has the site's workers read the genotypes;
 //! - `audit`, which logs every message before it is sent;
 //! - `witness`, which remembers the ledger's position, so that a rollback is detected.
@@ -13,28 +15,29 @@
 mod audit;
 mod context_cache;
 mod decline;
+mod inputs;
 mod jobs;
+mod kept_columns;
 mod models;
 mod rounds;
 mod session;
 mod witness;
 mod worker_pool;
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
-use cofit_phenotypes::{PhenotypeCache, PhenotypeTable, TableError};
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use self::audit::AuditLog;
+use self::inputs::InputFiles;
 use self::witness::LedgerWitness;
 use self::worker_pool::WorkerPool;
 use crate::backoff::Backoff;
@@ -57,7 +60,8 @@ pub struct Gateway {
     /// The directory for the history of admitted scans. It holds participant records that cannot
     /// always be rebuilt, so it must be protected and backed up.
     pub history_dir: PathBuf,
-    /// A file with the IIDs of participants who have withdrawn their consent, one on each line.
+    /// The list of participants who have withdrawn their consent. By default it is `withdrawn.txt`
+    /// beside the phenotype file, if there is one.
     pub withdrawn: Option<PathBuf>,
     /// Imports and repairs a store that the workers share. It is `None` if each worker maintains
     /// its own.
@@ -94,7 +98,7 @@ struct GatewayState {
     /// The history of scans. The lock admits scans one at a time, so that each is checked against
     /// all earlier ones.
     history: Mutex<History>,
-    phenotype_cache: PhenotypeCache,
+    input_files: InputFiles,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
     /// Reads the history for the check on missing calls, without taking its lock.
@@ -133,7 +137,7 @@ impl Gateway {
             witness: LedgerWitness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
-            phenotype_cache: PhenotypeCache::default(),
+            input_files: InputFiles::new(&self),
             lookout: Lookout::new(self.history_dir.clone(), secret),
             model_build_lock: Mutex::default(),
             settings: self,
@@ -141,6 +145,8 @@ impl Gateway {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(scheduler);
+        tasks.spawn(inputs::read_at_start(site.clone()));
+        tasks.spawn(inputs::watch_withdrawals(site.clone()));
         for coordinator in site.charter().coordinators.clone() {
             let (site, dialer) = (site.clone(), dialer.clone());
             tasks.spawn(async move {
@@ -161,26 +167,9 @@ impl Gateway {
     }
 }
 
-/// Reads a file of withdrawn participants, with one IID on each line. Blank lines, surrounding
-/// white space and a byte order mark are ignored.
-///
-/// # Errors
-///
-/// Fails if the file cannot be read, or is not UTF-8.
-pub fn read_withdrawn(path: &Path) -> std::io::Result<BTreeSet<String>> {
-    let text = std::fs::read_to_string(path)?;
-    let ids = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    Ok(ids.filter(|id| !id.is_empty()).map(String::from).collect())
-}
-
 impl GatewayState {
     fn charter(&self) -> &CharterChain {
         &self.settings.charter
-    }
-
-    /// Returns the phenotype table as the file has it now.
-    fn phenotypes(&self) -> Result<Arc<PhenotypeTable>, TableError> {
-        self.phenotype_cache.read(&self.settings.phenotypes)
     }
 
     fn identity(&self) -> &Identity {

@@ -18,6 +18,7 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::ContextCache;
 use super::jobs::ResolvedJob;
+use super::kept_columns;
 use super::rounds::{PendingTotal, RemoteSum};
 use crate::BoxError;
 use crate::backoff::link_gauge;
@@ -156,6 +157,7 @@ impl CoordinatorSession {
                     .get(&id)
                     .map_or((), |job| job.pending_total.deliver(round, total));
             }
+            ToSite::ScanEnded(scan) => return kept_columns::discard(&self.sender.site, scan),
             ToSite::End(id) => {
                 self.contexts.remove(id.into());
                 self.epochs.remove(&id.into());

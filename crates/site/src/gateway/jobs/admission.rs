@@ -11,7 +11,7 @@ use cofit_phenotypes::ResolvedModel;
 use cofit_protocol::Admissions;
 
 use super::{DeclineReason, GatewayState, VerifiedScan};
-use crate::gateway::read_withdrawn;
+use crate::gateway::inputs::Inputs;
 
 const ARCHIVE_FAILED: &str = "it cannot read or write its history of scans, and its log names the \
                               file; free space on that disk, or restore `history_dir`";
@@ -26,7 +26,10 @@ pub(super) async fn of_scan(
     columns: &mut Columns,
     sum: &mut impl SecureSum,
 ) -> Result<Result<(Withdrawals, Admissions), Refusal>, DeclineReason> {
-    let (consortium, withdrawn) = (&site.consortium(sites), &withdrawn(site)?);
+    let manifest = site.pool.manifest().await;
+    let inputs = site.inputs(&manifest)?;
+    let (consortium, withdrawn) =
+        (&site.consortium(sites), &withdrawn(people, &inputs.withdrawn.flags));
     let secret = site.settings.disclosure_secret();
     let mut lock = site.history.lock().await;
     let history = &mut *lock;
@@ -46,7 +49,7 @@ pub(super) async fn of_scan(
             people,
             columns: &columns.as_weights(),
             recipe: &recipe_of(false),
-            rebuild: &|recipe| rebuild(site, people, recipe),
+            rebuild: &|recipe| rebuild(site, &inputs, people, recipe),
             census: &scan.freeze.record.eligibility,
             dry_run: scan.request.dry_run,
             has_lost_sites: *sites != scan.request.sites,
@@ -107,11 +110,12 @@ pub(super) async fn of_freeze(
     genotypes: &[GenotypeFingerprint],
     sum: &mut impl SecureSum,
 ) -> Result<(), DeclineReason> {
+    let inputs = site.inputs(&*site.pool.manifest().await).ok();
     let (consortium, seals) =
         (&site.consortium(sites), &GenotypeFingerprints::new(sites, genotypes));
     let verdict = async {
         let history = &mut *site.history.lock().await;
-        let rebuild = |recipe: &[u8]| rebuild(site, people, recipe);
+        let rebuild = |recipe: &[u8]| rebuild(site, inputs.as_ref()?, people, recipe);
         cofit_disclosure::admit_freeze(consortium, history, people, &rebuild, sum).await?;
         cofit_disclosure::check_seals(consortium, history, seals, sum).await?;
         cofit_disclosure::check_group_sizes(consortium, people.len() as u32, sum).await
@@ -121,21 +125,21 @@ pub(super) async fn of_freeze(
 }
 
 /// The people who have withdrawn their consent.
-pub(super) fn withdrawn(site: &GatewayState) -> Result<BTreeSet<String>, DeclineReason> {
-    let Some(path) = &site.settings.withdrawn else { return Ok(BTreeSet::new()) };
-    read_withdrawn(path).map_err(|error| {
-        let path = path.display();
-        format!("it cannot read {path}: {error}; an empty file means no withdrawals").into()
-    })
+pub(super) fn withdrawn(people: &[String], flags: &[bool]) -> BTreeSet<String> {
+    people.iter().zip(flags).filter(|(_, has)| **has).map(|(id, _)| id.clone()).collect()
 }
 
 /// An earlier scan's columns, as today's files give them.
-pub(super) fn rebuild(site: &GatewayState, people: &[String], recipe: &[u8]) -> Option<Columns> {
+pub(super) fn rebuild(
+    site: &GatewayState,
+    inputs: &Inputs,
+    people: &[String],
+    recipe: &[u8],
+) -> Option<Columns> {
     let (recipe, withdrawals, males): (ResolvedModel, Withdrawals, bool) =
         postcard::from_bytes(recipe).ok()?;
-    let table = site.phenotypes().ok()?;
-    let mut columns = cofit_phenotypes::columns(&table, people, &recipe, &[]).ok()?;
-    let mut withdrawn = withdrawn(site).ok()?;
+    let mut columns = cofit_phenotypes::columns(&inputs.table, people, &recipe, &[]).ok()?;
+    let mut withdrawn = withdrawn(people, &inputs.withdrawn.flags);
     if withdrawals == Withdrawals::default() {
         withdrawn.clear();
     }

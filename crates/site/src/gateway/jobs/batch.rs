@@ -4,14 +4,12 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
-use cofit_disclosure::leave_out;
 use cofit_protocol::{BATCH_VARIANTS, Batch};
 use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 
-use super::plan::{columns_digest, disallowed_column};
+use super::plan::disallowed_column;
 use super::{
-    DeclineReason, GatewayState, VerifiedPlan, admission, conditioning, frozen_genotypes, gaps,
-    separation,
+    DeclineReason, GatewayState, VerifiedPlan, admission, admitted_columns, frozen_genotypes, gaps,
 };
 use crate::blocking::block_in_place_future;
 use crate::gateway::models::ReservedModel;
@@ -67,48 +65,32 @@ pub(super) async fn fit(
             .models
             .get(segment, block_in_place_future(build_model(site, plan, segment)))
             .await?;
-        check_consent(site, plan, &shared)?;
+        check_consent(site, &shared).await?;
         let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
         let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
         rows.extend(narrow.into_iter().map(withheld));
         let (rules, mut workers) = (&site.charter().rules, session.workers(&shared));
         let fitted = fit_batch(&shared.model, rules, &part, budget, sum, &mut workers).await;
         rows.extend(fitted.map_err(|error| error.to_string())?);
+        // No row is signed after a withdrawal, even if its rounds began before.
+        check_consent(site, &shared).await?;
     }
     session.finish();
     rows.sort_by_key(|row| row.variant);
     Ok(Batch { plan: plan.digest, sites, rows })
 }
 
-/// Declines if a participant in the analysis has withdrawn since the scan was admitted. All of a
-/// scan's rows describe the same samples, so it cannot continue without that participant.
-fn check_consent(
-    site: &GatewayState,
-    plan: &VerifiedPlan,
-    shared: &SharedModel,
-) -> Result<(), DeclineReason> {
-    // An editor may be replacing the file at this moment. The next batch reads it again.
-    let Ok(withdrawn) = admission::withdrawn(site) else { return Ok(()) };
-    let mut checked_withdrawals = plan.checked_withdrawals.lock().expect("no holder panicked");
-    if withdrawn.is_subset(&checked_withdrawals) || !Defence::Withdrawals.is_enabled() {
-        return Ok(());
-    }
-    let mut samples = shared.manifest.samples.iter().zip(&shared.model.design().analysed);
-    if samples.any(|(sample, &is_analysed)| is_analysed && withdrawn.contains(sample)) {
-        return Err("somebody has withdrawn since the scan was admitted; submit it again".into());
-    }
-    *checked_withdrawals = withdrawn;
-    Ok(())
+/// Declines if the withdrawal list is unreadable, or names somebody whom `model` analyses.
+async fn check_consent(site: &GatewayState, model: &SharedModel) -> Result<(), DeclineReason> {
+    let check = async { site.check_consent(&model.manifest, &model.model.design().analysed) };
+    block_in_place_future(check).await
 }
 
 fn withheld(variant: VariantIndex) -> Row {
     Row { variant, outcome: Outcome::Withheld }
 }
 
-/// Builds the site's model for `segment` from the signed plan and the site's own files, and checks
-/// that the columns are still those that were admitted.
-///
-/// It needs no state from the planning job, so a restarted gateway can continue a scan.
+/// Builds the site's model for `segment` from the signed plan and the admitted columns.
 async fn build_model(
     site: &GatewayState,
     plan: &VerifiedPlan,
@@ -116,28 +98,7 @@ async fn build_model(
 ) -> Result<ReservedModel, DeclineReason> {
     let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
     let _one_at_a_time = site.model_build_lock.lock().await;
-    let mut columns = site
-        .phenotypes()
-        .and_then(|table| {
-            cofit_phenotypes::columns(&table, &manifest.samples, &plan.admitted.model, &[])
-        })
-        .map_err(|e| e.to_string())?;
-    let withdrawn = admission::withdrawn(site)?;
-    let (withdrawals, secret) = (plan.admitted.withdrawals, site.settings.disclosure_secret());
-    leave_out(&mut columns, &manifest.samples, &withdrawn, withdrawals, secret);
-    let (analysis, means) = (&plan.scan.request.analysis, &plan.admitted.conditioning_means);
-    separation::leave_out(site, &manifest, analysis, &plan.admitted.separations, &mut columns)
-        .await;
-    conditioning::add_covariates(site, &manifest, analysis, means, &mut columns).await;
-    let pinned = plan
-        .sites
-        .index_of(&site.name)
-        .and_then(|site_index| plan.admitted.columns.get(site_index));
-    if pinned != Some(&columns_digest(site, &plan.scan, &columns)) {
-        return Err("its phenotypes, offsets or withdrawals changed since the scan was admitted; \
-                    put the old phenotypes back, or submit the scan again"
-            .into());
-    }
+    let columns = admitted_columns::get(site, plan, &manifest).await?;
     let null_model = match segment {
         None => &plan.admitted.null_model,
         Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,

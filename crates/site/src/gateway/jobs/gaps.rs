@@ -32,7 +32,9 @@ pub(super) async fn too_narrow(
         if suspects.is_empty() {
             continue;
         }
-        let rebuild = |recipe: &[u8]| admission::rebuild(site, people, recipe);
+        let rebuild = |recipe: &[u8]| {
+            admission::rebuild(site, &site.inputs(&shared.manifest).ok()?, people, recipe)
+        };
         let open = || {
             block_in_place_future(async {
                 site.lookout.watch(&site.name, admission, people, &analysed, &rebuild)

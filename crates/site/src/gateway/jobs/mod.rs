@@ -4,6 +4,7 @@
 //! arrive at the same record, which each of them signs.
 
 mod admission;
+mod admitted_columns;
 mod batch;
 mod conditioning;
 mod freeze;
@@ -11,6 +12,7 @@ mod gaps;
 mod notices;
 mod plan;
 mod separation;
+mod traits;
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::GenotypeFingerprint;
 use cofit_protocol::site::{Job, Reply, record_sender};
-use cofit_protocol::{FreezeRequest, JobRecord, Plan, Signable, Signed};
+use cofit_protocol::{FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
 use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -38,12 +40,15 @@ pub(super) enum ResolvedJob {
     Plan(Arc<VerifiedScan>),
     /// Fits these variants under an admitted plan.
     Batch(Arc<VerifiedPlan>, Vec<VariantIndex>, IterationBudget),
+    /// Lists the columns that the sites can scan.
+    Traits(Box<Signed<TraitsRequest>>),
 }
 
 impl ResolvedJob {
     /// Looks up the context that `job` names. Fails if it is missing or was rejected.
     pub(super) fn new(contexts: &ContextCache, job: Job) -> Result<Self, String> {
         Ok(match job {
+            Job::Traits(request) => Self::Traits(request),
             Job::Freeze(request) => Self::Freeze(request),
             Job::Plan { scan } => Self::Plan(contexts.scan(scan)?),
             Job::Batch { plan, variants, budget } => {
@@ -57,6 +62,7 @@ impl ResolvedJob {
     /// The masks depend on it, so they cancel only if every site was told to run the same job.
     pub(super) fn subject(&self) -> Digest {
         match self {
+            Self::Traits(request) => request.digest(),
             Self::Freeze(request) => request.body.digest(),
             Self::Plan(scan) => scan.digest,
             Self::Batch(plan, variants, budget) => {
@@ -74,6 +80,11 @@ impl ResolvedJob {
     pub(super) async fn run(self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         match self {
+            Self::Traits(request) => {
+                let list = traits::list(&site, &request, sites, &mut sum);
+                let record = block_in_place_future(list).await;
+                finish(&sum, record);
+            }
             Self::Freeze(request) => {
                 let link = sum.sender.link.clone();
                 let record =
@@ -99,6 +110,7 @@ impl ResolvedJob {
 impl fmt::Display for ResolvedJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Traits(_) => write!(f, "the list of traits"),
             Self::Freeze(_) => write!(f, "a freeze"),
             Self::Plan(scan) => write!(f, "the admission and null fit of scan {:.12}", scan.digest),
             Self::Batch(plan, variants, _) => {

@@ -14,6 +14,7 @@ use super::{
     DeclineReason, GatewayState, VerifiedScan, admission, conditioning, frozen_genotypes, gather,
     notices,
 };
+use crate::gateway::kept_columns;
 use crate::gateway::worker_pool::SiteManifest;
 
 /// The copies of a scan's columns for which planning reserves memory: the columns themselves,
@@ -55,18 +56,20 @@ async fn evaluate_request(
         return Ok(Verdict::Refused(String::from_utf8_lossy(refusal).into()));
     }
 
-    let table = site.phenotypes().map_err(|e| e.to_string())?;
+    let inputs = site.inputs(manifest)?;
+    let (table, withdrawn) = (&*inputs.table, &inputs.withdrawn.flags);
     let resolved =
-        cofit_phenotypes::resolve_model(&table, &site.name, &manifest.samples, analysis, sum);
+        cofit_phenotypes::resolve_model(table, &site.name, &manifest.samples, analysis, sum);
     let mut model = match resolved.await {
         Ok(model) => model,
         Err(error) => return Ok(Verdict::Failed(error.to_string())),
     };
-    let columns = cofit_phenotypes::columns(&table, &manifest.samples, &model, &[]);
+    let columns = cofit_phenotypes::columns(table, &manifest.samples, &model, withdrawn);
     let mut columns = columns.map_err(|e| e.to_string())?;
     let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
 
-    model.add_notices(notices::gather(site, scan, manifest, Vec::new(), sum).await);
+    model.add_notices(notices::gather(site, scan, manifest, inputs.warnings(manifest), sum).await);
+    inputs.log_left_out(&scan.request.id(), manifest, &model);
     let (mut separations, covariates) = (Vec::new(), columns.covariates.len());
     leave_out_separated(&mut columns);
     // A null fit that leaves more people out is followed by new checks and a new fit.
@@ -91,6 +94,7 @@ async fn evaluate_request(
         }
     };
     let mine = (columns_digest(site, scan, &columns), columns.analysed_count() > 0);
+    kept_columns::keep(site, scan.digest, mine.0, &columns)?;
     let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
     let contributing = sites.iter().zip(analyses_anybody);
     Ok(Verdict::Admitted(Box::new(Admitted {

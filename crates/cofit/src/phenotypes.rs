@@ -1,0 +1,54 @@
+//! The commands about phenotypes: `cofit traits` for analysts, and `cofit phenotypes` for a site's
+//! operator.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cofit_phenotypes::{PhenotypeFiles, TraitSummary};
+use serde_json::json;
+
+use crate::config::{AnalystProfile, GatewayConfig, Loaded};
+use crate::output::{Printer, table};
+
+/// The subcommands of `cofit phenotypes`.
+#[derive(clap::Subcommand)]
+pub(crate) enum PhenotypesCommand {
+    /// Declare that the phenotype files are whole although they have lost rows, so that scans stop
+    /// waiting for them
+    Confirm {
+        /// The gateway's settings
+        #[arg(long, value_name = "FILE")]
+        gateway: PathBuf,
+    },
+}
+
+/// Runs a subcommand of `cofit phenotypes`.
+pub(crate) fn run(command: PhenotypesCommand, output: &Printer) -> Result<()> {
+    let PhenotypesCommand::Confirm { gateway } = command;
+    let config = Loaded::<GatewayConfig>::read(&gateway)?;
+    let path = config.path(&config.settings.phenotypes);
+    let files = PhenotypeFiles::new(&path, &config.path(&config.settings.history_dir));
+    let people = files.confirm()?.sample_count();
+    let text = format!("{} is confirmed, with {people} people", path.display());
+    output.print(&text, &json!({ "people": people }))
+}
+
+/// Prints the columns that the sites can scan.
+pub(crate) async fn traits(profile: &AnalystProfile, output: &Printer) -> Result<()> {
+    let mut analyst = profile.analyst()?;
+    let list = analyst.traits().await?;
+    let everyone = analyst.charter.site_set();
+    let absent: Vec<_> = everyone.iter().filter(|site| !list.sites.contains(site)).collect();
+    for site in &absent {
+        eprintln!("warning: site {site} is not counted, because it or its privacy group is away");
+    }
+    let row = |TraitSummary { name, kind, sites, people, cases }: &TraitSummary| {
+        let names: Vec<_> = sites.iter().map(ToString::to_string).collect();
+        let sites = if sites.len() == everyone.len() { "all".into() } else { names.join(",") };
+        let cases = cases.map(|cases| cases.to_string()).unwrap_or_default();
+        [name.clone(), format!("{kind:?}").to_lowercase(), people.to_string(), cases, sites]
+    };
+    let header = ["NAME", "KIND", "PEOPLE", "CASES", "SITES"].map(String::from);
+    let rows = [header].into_iter().chain(list.traits.iter().map(row));
+    output.print(&table(rows), &json!({ "traits": list.traits, "absent_sites": absent }))
+}

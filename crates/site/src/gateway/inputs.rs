@@ -1,0 +1,144 @@
+//! Gives jobs the site's phenotypes and withdrawals as the files have them now, or a reason to wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_core::SiteWarning;
+use cofit_core::defence::Defence;
+use cofit_phenotypes::{
+    Cohort, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalList, Withdrawn,
+};
+use cofit_protocol::ScanId;
+
+use super::decline::DeclineReason;
+use super::worker_pool::SiteManifest;
+use super::{Gateway, GatewayState};
+use crate::blocking::run_blocking;
+
+/// How often an idle gateway reads the withdrawal list, so that it remembers an entry even if no
+/// scan runs while the entry is there. Jobs read the list themselves.
+const WITHDRAWAL_POLL_PERIOD: Duration = Duration::from_secs(1);
+
+/// The files that the site's staff edit while the gateway runs.
+pub(super) struct InputFiles {
+    phenotypes: PhenotypeFiles,
+    withdrawals: WithdrawalList,
+}
+
+/// What those files held at one moment.
+pub(super) struct Inputs {
+    pub table: Arc<PhenotypeTable>,
+    pub withdrawn: Arc<Withdrawn>,
+}
+
+impl InputFiles {
+    pub(super) fn new(settings: &Gateway) -> Self {
+        let Gateway { phenotypes, withdrawn, history_dir, state_dir, .. } = settings;
+        Self {
+            phenotypes: PhenotypeFiles::new(phenotypes, history_dir),
+            withdrawals: WithdrawalList::new(
+                withdrawn.as_deref(),
+                phenotypes,
+                history_dir,
+                state_dir,
+            ),
+        }
+    }
+}
+
+impl GatewayState {
+    /// Reads the phenotypes and the withdrawals, which blocks the thread. It declines, until its
+    /// operator has acted, if a file is unreadable or is not whole.
+    pub(super) fn inputs(&self, manifest: &SiteManifest) -> Result<Inputs, DeclineReason> {
+        let withdrawn = self.withdrawn(manifest)?;
+        let table = self.input_files.phenotypes.read(cohort(manifest), &withdrawn.flags);
+        let table = table.map_err(|error| format!("its phenotypes cannot be used yet: {error}"))?;
+        Ok(Inputs { table, withdrawn })
+    }
+
+    /// Reads the withdrawal list, and returns who is on it or ever was. It declines while the list is
+    /// unreadable.
+    pub(super) fn withdrawn(
+        &self,
+        manifest: &SiteManifest,
+    ) -> Result<Arc<Withdrawn>, DeclineReason> {
+        self.input_files.withdrawals.read(cohort(manifest)).map_err(unknown_withdrawals)
+    }
+
+    /// Stops a scan for good if one of its `analysed` samples has withdrawn. All of a scan's rows
+    /// describe the same people, so it cannot continue without that one.
+    pub(super) fn check_consent(
+        &self,
+        manifest: &SiteManifest,
+        analysed: &[bool],
+    ) -> Result<(), DeclineReason> {
+        let withdrawn = self.withdrawn(manifest)?;
+        let is_affected = analysed.iter().zip(&withdrawn.flags).any(|(&is, &has)| is && has);
+        if is_affected && Defence::Withdrawals.is_enabled() {
+            return Err(DeclineReason::Permanent(
+                "somebody has withdrawn since the scan was admitted. Its published rows remain; \
+                 submit it again, after `cofit history rebuild` if it is then held"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Inputs {
+    /// Returns the site's warnings about these files.
+    pub(super) fn warnings(&self, manifest: &SiteManifest) -> Vec<SiteWarning> {
+        let mut warnings = self.table.warnings(&manifest.samples, &self.withdrawn.flags);
+        warnings.extend(self.withdrawn.warning.clone());
+        warnings
+    }
+
+    /// Writes to the gateway's log how many samples a scan leaves out, for each reason.
+    pub(super) fn log_left_out(
+        &self,
+        scan: &ScanId,
+        manifest: &SiteManifest,
+        model: &ResolvedModel,
+    ) {
+        let (samples, withdrawn) = (&manifest.samples, &self.withdrawn.flags);
+        let counts = cofit_phenotypes::count_left_out(&self.table, samples, model, withdrawn);
+        let counts = counts.into_iter().flatten().filter(|&(_, count)| count > 0);
+        let counts: Vec<_> = counts.map(|(reason, count)| format!("{count} {reason}")).collect();
+        if !counts.is_empty() {
+            tracing::info!(%scan, "left out of {} people: {}", samples.len(), counts.join(", "));
+        }
+    }
+}
+
+fn cohort(manifest: &SiteManifest) -> Cohort<'_> {
+    Cohort { digest: manifest.digest, samples: &manifest.samples, families: &manifest.family_ids }
+}
+
+fn unknown_withdrawals(error: TableError) -> DeclineReason {
+    format!("it cannot tell who has withdrawn: {error}").into()
+}
+
+/// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before
+/// anybody can cut the file short.
+pub(super) async fn read_at_start(site: Arc<GatewayState>) {
+    let manifest = site.pool.manifest().await;
+    let read = move || site.inputs(&manifest).map(|inputs| inputs.warnings(&manifest));
+    match run_blocking(read).await {
+        Ok(warnings) => warnings.iter().for_each(|warning| tracing::warn!("{warning}")),
+        Err(reason) => tracing::warn!("scans will wait for this site, because {reason}"),
+    }
+}
+
+/// Reads the withdrawal list again and again, for ever.
+pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
+    let mut last_error = None;
+    loop {
+        let site = site.clone();
+        let error = run_blocking(move || site.input_files.withdrawals.refresh()).await.err();
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            tracing::warn!("scans will wait for this site: {error}");
+        }
+        last_error = error;
+        tokio::time::sleep(WITHDRAWAL_POLL_PERIOD).await;
+    }
+}
