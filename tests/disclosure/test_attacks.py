@@ -208,7 +208,9 @@ def test_scans_with_and_without_site_intercepts(defended, data):
 
     # No other rule stops it, and `local up` leaves this one off.
     assert np.allclose(attack(defended), [WORLD.copies_at(site) for site in SITES], atol=0.01)
-    with Cluster(data, data.parent / "strict", {"require_site_intercepts": "true", "min_group_size": 3}) as cluster:
+    with Cluster(
+        data, data.parent / "strict", {"require_site_intercepts": "true", "min_group_size": 3}
+    ) as cluster:
         with pytest.raises(Refused, match="require_site_intercepts"):
             attack(Reader(WORLD, cluster))
 

@@ -39,7 +39,9 @@ def test_missing_calls_cost_nothing_where_a_repeat_kept_the_variant_closed(tmp_p
     world, variant = World(), "lacked by e"
     world.lacking[variant] = "ef"
     world.genotypes.loc[world.among("d", range(390)), variant] = np.nan
-    with Cluster(world.write(tmp_path / "data"), tmp_path / "state", {"min_group_size": 3}) as cluster:
+    with Cluster(
+        world.write(tmp_path / "data"), tmp_path / "state", {"min_group_size": 3}
+    ) as cluster:
         status = lambda *words, **more: reader.scan(*words, **more).rows.STATUS[variant]
         reader = Reader(world, cluster)
         assert status("level0") == "OK"

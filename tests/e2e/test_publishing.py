@@ -63,18 +63,19 @@ def test_a_killed_coordinator_resumes(cluster, finished):
     after = {row["ID"]: row for row in read_results(results)}
     assert all(after[row["ID"]] == row for row in before)
     compare(Data(cluster.data), SCAN, results, sample=2000, jobs=4).require()
-    undisturbed = pd.read_csv(cluster.results(finished), sep="\t").drop(columns=["Z", "LOG10P"])
+    undisturbed = pd.read_csv(cluster.results(finished), sep="\t")
+    undisturbed = undisturbed.drop(columns=["Z", "CHISQ", "P", "LOG10P"])
     resumed = pd.read_csv(results, sep="\t")[undisturbed.columns]
     pd.testing.assert_frame_equal(resumed, undisturbed, rtol=0, atol=1e-6)
     cluster.run("verify", results)
 
 
 def nudge(cells):
-    cells[8] = repr(float(cells[8]) * (1 + 1e-15))
+    cells[9] = repr(float(cells[9]) * (1 + 1e-15))
 
 
 def drop_a_site(cells):
-    cells[14] = cells[14].rpartition(",")[0]
+    cells[17] = cells[17].rpartition(",")[0]
 
 
 def swap_alleles(cells):
@@ -82,7 +83,7 @@ def swap_alleles(cells):
 
 
 def withhold(cells):
-    cells[6:14] = ["NA"] * 7 + ["WITHHELD"]
+    cells[7:17] = ["NA"] * 9 + ["WITHHELD"]
 
 
 @pytest.mark.parametrize("alter", [nudge, drop_a_site, swap_alleles, withhold])
@@ -90,7 +91,7 @@ def test_verify_catches_an_altered_row(cluster, finished, tmp_path, alter):
     results = cluster.results(finished, tmp_path / "results.tsv")
     cluster.run("verify", results)
     lines = [line.split("\t") for line in results.read_text().splitlines()]
-    cells = next(cells for cells in lines[20_000:] if cells[13] == "OK")
+    cells = next(cells for cells in lines[20_000:] if cells[16] == "OK")
     alter(cells)
     results.write_text("".join("\t".join(cells) + "\n" for cells in lines))
     done = cluster.run("verify", results, check=False)

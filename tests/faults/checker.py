@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 from itertools import islice
 
 from oracle import Data, Variant, compare
-from oracle.comparison import COLUMNS
+from oracle.comparison import FITTED_COLUMNS
 
 from .history import History, variant_of
 from .record import Record
@@ -94,7 +94,7 @@ def rows_match_the_pooled_fit(history, data):
 def _shut_out(history, data, row):
     """Once `--sites` has left a group out, a variant that one of that group's sites lacks may be
     withheld (docs/disclosure.md), and the oracle knows no history. A fault excuses nothing."""
-    if row["STATUS"] != "WITHHELD" or any(row[name] != "NA" for name in COLUMNS[6:13]):
+    if row["STATUS"] != "WITHHELD" or any(row[name] != "NA" for name in FITTED_COLUMNS):
         return False
     variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
     places = (data.sites[site].places for site in history.uninvited)

@@ -5,7 +5,7 @@ import shutil
 from dataclasses import replace
 
 import pytest
-from oracle.comparison import COLUMNS
+from oracle.comparison import FITTED_COLUMNS
 
 from . import checker
 from .checker import CHECKS, Verdict
@@ -77,7 +77,7 @@ class TamperedRecord:
         def change(rows):
             fitted = (r for r in rows if r["STATUS"] == "OK")
             lacked = (r for r in fitted if int(r["N"]) - int(r["N_CALLED"]) > 99)
-            next(lacked).update(dict.fromkeys(COLUMNS[6:13], "NA"), STATUS="WITHHELD")
+            next(lacked).update(dict.fromkeys(FITTED_COLUMNS, "NA"), STATUS="WITHHELD")
 
         self.rows(change)
 
@@ -94,7 +94,7 @@ def plus(amount):
 
 
 EVERYONE = "site01,site02,site03,site04,site05,site06"
-WITHHELD = dict.fromkeys(COLUMNS[6:13], lambda _: "NA") | {"STATUS": lambda _: "WITHHELD"}
+WITHHELD = dict.fromkeys(FITTED_COLUMNS, lambda _: "NA") | {"STATUS": lambda _: "WITHHELD"}
 
 # For each check, the errors that it must catch.
 PLANTS = {

@@ -59,7 +59,9 @@ def check_rollback_is_refused(rig):
 
     put_back(rig, "earlier", save_as="latest")
     assert_not_served(rig, scan)
-    until(lambda: any("was rolled back" in rig.log(n) for n in rig.named("coordinator")), "word of it")
+    until(
+        lambda: any("was rolled back" in rig.log(n) for n in rig.named("coordinator")), "word of it"
+    )
 
     put_back(rig, "latest")
     for node in rig.cluster.nodes(pid=None):

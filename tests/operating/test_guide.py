@@ -21,9 +21,7 @@ def test_the_guide_from_keys_to_upgrades(tmp_path):
         printed = [(command, machines.run(machine, command)) for machine, command in steps()]
         ada, ben = machines.home("ada"), machines.home("ben")
 
-        scan = Scan(
-            "disease", ["age", "sex", "PC1", "PC2"], site_intercepts=True, min_carriers=20
-        )
+        scan = Scan("disease", ["age", "sex", "PC1", "PC2"], site_intercepts=True, min_carriers=20)
         compare(Data(data), scan, ada / "disease.tsv").require()
         # The withdrawal took effect, and the rotated site and the sharded one both took part.
         rows = [line.split("\t") for line in (ben / "height.tsv").read_text().splitlines()]

@@ -1,6 +1,7 @@
 """Compares every column of a results file with the pooled fit."""
 
 import csv
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -12,7 +13,9 @@ from .rows import expected_rows
 TOLERANCE = 1e-6
 # As a share of 1 + LOG10P.
 LOG10P_TOLERANCE = 1e-4
-COLUMNS = "CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES".split()
+# The columns that are NA in a withheld row.
+FITTED_COLUMNS = "N_CALLED ALT_FREQ BETA SE Z CHISQ P LOG10P METHOD".split()
+COLUMNS = [*"CHROM POS ID REF ALT N N_CASES".split(), *FITTED_COLUMNS, "STATUS", "SITES"]
 
 
 @dataclass
@@ -63,7 +66,7 @@ def compare(
             by_sites[row["SITES"]].append(row)
             continue
         report.kinds["REFUSED"] += 1
-        if not partial or any(row[name] != "NA" for name in COLUMNS[6:13]):
+        if not partial or any(row[name] != "NA" for name in FITTED_COLUMNS):
             report.problems.append(f"{_name(row)}: REFUSED in a complete scan, or with numbers")
 
     full = scan.sites or list(data.sites)
@@ -133,8 +136,9 @@ def _sample(rows, count):
 
 
 def _check_row(row, expected, design, report):
-    wanted = dict.fromkeys(COLUMNS[6:13], "NA")
+    wanted = dict.fromkeys(FITTED_COLUMNS, "NA")
     wanted.update(N=str(len(design.y)), STATUS=expected.status)
+    wanted.update(N_CASES=str(round(design.y.sum())) if design.logistic else "NA")
     if expected.called is not None:
         wanted.update(N_CALLED=str(expected.called))
         wanted.update(ALT_FREQ=expected.frequency if expected.called else "NA")
@@ -144,6 +148,8 @@ def _check_row(row, expected, design, report):
         # Z magnifies the errors that BETA and SE are allowed, so it must follow from those.
         beta, se = _number(row["BETA"]), _number(row["SE"])
         wanted.update(Z=beta / se, LOG10P=_wanted_log10p(row, fit, design, report))
+        del wanted["CHISQ"]  # LOG10P must follow from it.
+        wanted.update(P=_wanted_p(row))
         report.worst = max(report.worst, abs(beta - fit.beta), abs(se - fit.se))
 
     report.kinds[fit.method if fit else expected.status] += 1
@@ -160,7 +166,15 @@ def _wanted_log10p(row, fit, design, report):
     report.worst_log10p = max(report.worst_log10p, error)
     if not error <= LOG10P_TOLERANCE:
         return pooled
-    return design.log10p(_number(row["CHISQ"])) if "CHISQ" in row else published
+    return design.log10p(_number(row["CHISQ"]))
+
+
+def _wanted_p(row):
+    """The row's own P if it follows from LOG10P. It may be far below the smallest float."""
+    mantissa, _, exponent = row["P"].partition("e")
+    log10p = -math.log10(_number(mantissa) or math.nan) - int(exponent or 0)
+    agrees = math.isclose(log10p, _number(row["LOG10P"]), rel_tol=1e-9, abs_tol=1e-9)
+    return row["P"] if agrees else f"10^-{row['LOG10P']}"
 
 
 def _number(text):

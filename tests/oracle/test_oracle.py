@@ -52,12 +52,13 @@ def right_rows(data):
     for v, expected in zip(variants, expected_rows(data, design, variants, 21, "reference", 1)):
         row = dict.fromkeys(COLUMNS, "NA")
         row.update(CHROM=1, POS=v.position, ID=f"v{v.position}", REF=v.ref, ALT=v.alt, N=860)
-        row.update(STATUS=expected.status, SITES="a,b,c,d")
+        row.update(STATUS=expected.status, SITES="a,b,c,d", N_CASES=round(design.y.sum()))
         if expected.called:
             row.update(N_CALLED=expected.called, ALT_FREQ=expected.frequency)
         if fit := expected.fit:
             row.update(BETA=fit.beta, SE=fit.se, METHOD=fit.method, Z=fit.beta / fit.se)
             row.update(CHISQ=design.chisq(fit), LOG10P=design.log10p(design.chisq(fit)))
+            row.update(P=10 ** -row["LOG10P"])
         rows.append({name: str(value) for name, value in row.items()})
     return rows
 
@@ -118,7 +119,7 @@ def test_a_p_value_that_is_slightly_off_or_from_the_other_test_fails(data, right
     # CHISQ is changed to match, so that only the pooled fit can tell.
     slightly_off = special.ndtri_exp(-wrong * np.log(10) - np.log(2))
     for z in (slightly_off, float(row["Z"])):
-        row.update(CHISQ=str(z * z), LOG10P=str(tails.normal(z)))
+        row.update(CHISQ=str(z * z), LOG10P=str(tails.normal(z)), P=str(10 ** -tails.normal(z)))
         (problem,) = compare(data, SCAN, rows, jobs=1).problems
         assert "LOG10P is" in problem
 
@@ -127,6 +128,9 @@ def test_a_p_value_that_is_slightly_off_or_from_the_other_test_fails(data, right
     "change",
     [
         {"N": "859"},
+        {"N_CASES": "1"},
+        {"P": "0.0"},
+        {"CHISQ": "0.125"},
         {"N_CALLED": "859"},
         {"METHOD": "FIRTH"},
         {"STATUS": "NO_CONVERGENCE"},

@@ -49,6 +49,12 @@ def run_scans(cluster, expected):
     first_group, second_group = cluster.status()["groups"]
     model = "--covar age --site-intercepts"
     run("logistic", "complete", "--pheno disease --covar age,sex --site-intercepts --info")
+    for kind in ("ssf", "parquet"):
+        out = expected.parent / f"logistic.{kind}"
+        cluster.run("scan", "results", scans["logistic"]["id"], "--format", kind, "--out", out)
+        out.rename(expected / out.name)
+        for sidecar in expected.parent.glob("logistic.*"):
+            sidecar.unlink()
     males = "--x-males 0/1 --males sex=1 --build b38"
     run("categorical", "complete", f"--pheno level --covar age --cat-covar diet {males}")
     region = "--region 1:5000000-5060000 --condition v1_15"

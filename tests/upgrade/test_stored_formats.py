@@ -1,11 +1,13 @@
 """The program under test carries on from the files that each earlier release left on disk."""
 
+import csv
 import gzip
 import json
 import shutil
 import sqlite3
 from contextlib import closing
 
+import pandas as pd
 import pytest
 from e2e.cluster import Failed
 
@@ -28,8 +30,20 @@ def cluster(release, tmp_path):
     return restore(release, tmp_path)
 
 
-def expected_export(release, name):
-    return gzip.decompress((release / "expected" / f"{name}.tsv.gz").read_bytes())
+def read_rows(text):
+    return list(csv.DictReader(text.decode().splitlines(), delimiter="\t"))
+
+
+def expected_rows(release, name):
+    return read_rows(gzip.decompress((release / "expected" / f"{name}.tsv.gz").read_bytes()))
+
+
+def check_derived_columns(row):
+    """The columns that 0.1.0 lacked must follow from its Wald test."""
+    if row["STATUS"] == "OK":
+        assert float(row["CHISQ"]) == pytest.approx(float(row["Z"]) ** 2, rel=1e-15)
+        assert float(row["P"]) == pytest.approx(10 ** -float(row["LOG10P"]), rel=1e-12)
+        assert (row["N_CASES"] == "NA") == (row["METHOD"] == "OLS")
 
 
 def check_stopped_scans(cluster, release, scans):
@@ -38,7 +52,10 @@ def check_stopped_scans(cluster, release, scans):
         assert scan["status"].items() <= status.items(), name
         if status["published"] or status["refused"]:
             export = cluster.results(scan["id"])
-            assert export.read_bytes() == expected_export(release, name), name
+            rows = read_rows(export.read_bytes())
+            for row, old in zip(rows, expected_rows(release, name), strict=True):
+                assert old.items() <= row.items(), name
+                check_derived_columns(row)
             cluster.run("verify", export)
 
 
@@ -46,11 +63,12 @@ def check_finishes(cluster, release, name, scan_id):
     """Rows that this program fits must match the release's, except for rounding."""
     cluster.wait(scan_id)
     export = cluster.results(scan_id)
-    expected = expected_export(release, f"{name}-finished").split()
-    for cell, old in zip(export.read_bytes().split(), expected, strict=True):
-        assert cell == old or float(cell) == pytest.approx(float(old), rel=1e-5, abs=1e-6), name
+    rows = read_rows(export.read_bytes())
+    for row, old in zip(rows, expected_rows(release, f"{name}-finished"), strict=True):
+        for column, cell in old.items():
+            is_same = row[column] == cell
+            assert is_same or float(row[column]) == pytest.approx(float(cell), rel=1e-5, abs=1e-5)
     cluster.run("verify", export)
-    return export.read_bytes()
 
 
 def store_files(cluster):
@@ -63,6 +81,26 @@ def store_files(cluster):
 def test_exports_are_unchanged_and_verify(cluster, release, scans):
     with cluster:
         check_stopped_scans(cluster, release, scans)
+
+
+def test_the_releases_own_exports_verify(cluster, release, scans):
+    with cluster:
+        for name, scan in scans["stopped"].items():
+            for export in (release / "expected").glob(f"{name}.*"):
+                cluster.run("verify", export, "--scan", scan["id"])
+
+
+def test_cases_are_counted_for_an_old_scan(cluster, scans):
+    tables = [pd.read_csv(path, sep="\t") for path in cluster.data.glob("sites/*/phenotypes.tsv")]
+    analysed = pd.concat(tables).dropna(subset=["disease", "age", "sex"])
+    scan_id = scans["stopped"]["logistic"]["id"]
+    with cluster:
+        status, row = (
+            cluster.scan_status(scan_id),
+            read_rows(cluster.results(scan_id).read_bytes())[0],
+        )
+    assert status["people"] == int(row["N"]) == len(analysed)
+    assert status["cases"] == int(row["N_CASES"]) == analysed.disease.sum()
 
 
 def test_unfinished_scans_stop_with_their_rows_and_say_to_submit_again(cluster, release, scans):

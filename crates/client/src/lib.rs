@@ -152,7 +152,12 @@ impl Analyst {
             self.ask_for_done(Request::PutListPart(part.to_vec().into())).await?;
             parts.push(keys::list_part_digest(part));
         }
-        let request = FreezeRequest { nonce: fresh_nonce(), list: list.digest(), parts };
+        let request = FreezeRequest {
+            nonce: fresh_nonce(),
+            list: list.digest(),
+            identities: list.identities(),
+            parts,
+        };
         self.ask_for_done(Request::Freeze(Signed::new(request, &self.identity))).await?;
         self.current_freeze().await
     }

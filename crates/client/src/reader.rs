@@ -140,6 +140,7 @@ impl ScanReader {
         let model = frozen.model.clone().map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);
         results.has_had_refusals = snapshot.has_had_refusals;
+        results.has_earlier_exports = snapshot.request.is_from_earlier_release();
         results.limit_to(request.variants.iter());
         if request.analysis.info {
             results.keep_info();
@@ -200,7 +201,7 @@ impl ScanReader {
         let charter = source.charter();
         let check = |(_, bytes): &(u64, _)| {
             let batch = Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?
-                .verify_published(charter)?;
+                .verify_outline(charter)?;
             let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
             let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
@@ -259,8 +260,8 @@ impl ScanReader {
                     let family = format!("{:?}", cohort.family()).to_lowercase();
                     fields.push(("model".into(), family));
                 }
-                fields.extend(plan.notices.into_iter().map(|notice| ("notice".into(), notice)));
-                let cohort = results.add_site_set(cohort.contributing, cohort.people);
+                results.notices.extend(plan.notices);
+                let cohort = results.add_site_set(cohort.contributing, cohort.people, cohort.cases);
                 self.plans.insert(certified.digest(), (plan.sites, cohort));
             }
             self.planned += 1;

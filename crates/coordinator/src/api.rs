@@ -289,6 +289,7 @@ impl RequestHandler<'_> {
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {
         let (view, request) = (&self.coordinator.view, &scan.request.body);
         let progress = view.ledger.progress(&scan.id.0, upto).await?;
+        let cohort = self.coordinator.cohort(&scan).await?;
         let variants = if request.dry_run { 0 } else { request.variants.count() };
         let state = match scan.state() {
             ScanState::Complete if progress.published < variants => ScanState::Running,
@@ -304,6 +305,9 @@ impl RequestHandler<'_> {
             && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
         let variants_per_second = note.variants_per_second.filter(|_| is_progressing);
         let left = variants.saturating_sub(progress.published) as f64;
+        let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
+        let mut notices = scan.notices;
+        notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
         let storage_error = || {
             self.storage_error(&request.sites).or(declined.as_ref().map(SiteDeclined::to_string))
         };
@@ -316,7 +320,12 @@ impl RequestHandler<'_> {
             state,
             reason,
             variants,
+            people: cohort.as_ref().map(|cohort| cohort.people),
+            cases: cohort.as_ref().and_then(|cohort| cohort.cases),
+            controls: cohort.and_then(|cohort| cohort.controls()),
             published: progress.published,
+            estimates: counts.map(|counts| counts.estimates),
+            withheld: counts.map(|counts| counts.withheld),
             refused: if state == ScanState::Incomplete {
                 variants.saturating_sub(progress.published)
             } else {
@@ -328,7 +337,7 @@ impl RequestHandler<'_> {
             id: scan.id,
             analyst: scan.analyst,
             priority: scan.priority,
-            notices: scan.notices,
+            notices,
             variants_per_second,
             seconds_left: variants_per_second
                 .map(|variants_per_second| (left / variants_per_second).ceil() as u64),

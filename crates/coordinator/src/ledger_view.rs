@@ -11,7 +11,7 @@ use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
-use cofit_protocol::{Charter, CharterChain, ScanId, ScanRequest, Signed};
+use cofit_protocol::{Charter, CharterChain, Cohort, ScanId, ScanRequest, Signed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -30,7 +30,7 @@ pub(crate) enum LedgerEvent {
     /// An analyst submitted a scan.
     Submitted(Box<Signed<ScanRequest>>),
     /// A site set signed its plan for a scan.
-    Planned { scan: ScanId, sites: SiteSet, notices: Vec<String> },
+    Planned { scan: ScanId, sites: SiteSet, notices: Vec<String>, cohort: Option<Cohort> },
     /// A scan's driver finished.
     Ended(ScanId, TerminalStatus),
     /// An analyst cancelled, resumed or reprioritised a scan.
@@ -84,6 +84,8 @@ pub(crate) struct RegisteredScan {
     pub priority: i32,
     /// The site sets that have a plan for the scan, oldest first.
     pub site_sets: Vec<SiteSet>,
+    /// The people analysed on the requested sites or, if those have no plan, on the first that do.
+    pub cohort: Option<Cohort>,
     pub notices: Vec<String>,
     pub terminal_status: Option<TerminalStatus>,
     pub declined: Option<SiteDeclined>,
@@ -298,6 +300,7 @@ impl ScanRegistry {
                     submitted: sequence,
                     priority: 0,
                     site_sets: Vec::new(),
+                    cohort: None,
                     notices: Vec::new(),
                     terminal_status: None,
                     declined: None,
@@ -305,12 +308,17 @@ impl ScanRegistry {
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
-            LedgerEvent::Planned { scan, sites, mut notices } => self.update(&scan, |scan| {
-                scan.site_sets.push(sites);
-                scan.declined = None;
-                notices.retain(|notice| !scan.notices.contains(notice));
-                scan.notices.extend(notices);
-            }),
+            LedgerEvent::Planned { scan, sites, mut notices, cohort } => {
+                self.update(&scan, |scan| {
+                    if sites == scan.request.body.sites || scan.cohort.is_none() {
+                        scan.cohort = cohort;
+                    }
+                    scan.site_sets.push(sites);
+                    scan.declined = None;
+                    notices.retain(|notice| !scan.notices.contains(notice));
+                    scan.notices.extend(notices);
+                })
+            }
             LedgerEvent::Ended(scan, terminal_status) => {
                 self.update(&scan, |scan| scan.terminate(terminal_status))
             }

@@ -1,10 +1,13 @@
-//! Reads the ledger's events in every format that a release has written.
+//! Reads the ledger's events in every format that a release has written, and finds elsewhere what
+//! the earlier formats lack.
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_protocol::ScanId;
+use cofit_ledger::LedgerError;
 use cofit_protocol::format1::{Event, site_set};
+use cofit_protocol::{Certified, Cohort, Plan, ScanId, keys};
 
-use crate::ledger_view::{LedgerEvent, SiteDeclined, TerminalStatus};
+use crate::Coordinator;
+use crate::ledger_view::{LedgerEvent, RegisteredScan, SiteDeclined, TerminalStatus};
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
@@ -15,7 +18,7 @@ impl Stored for LedgerEvent {
             Event::Frozen { .. } => Self::FrozenByEarlierRelease,
             Event::Submitted(request) => Self::Submitted(Box::new(request.upgrade()?)),
             Event::Planned { scan, sites, notices } => {
-                Self::Planned { scan: ScanId(scan), sites: site_set(&sites), notices }
+                Self::Planned { scan: ScanId(scan), sites: site_set(&sites), notices, cohort: None }
             }
             Event::Ended { scan, state, reason } => {
                 Self::Ended(ScanId(scan), TerminalStatus { state: state.into(), reason })
@@ -26,5 +29,24 @@ impl Stored for LedgerEvent {
                 Self::Declined(ScanId(scan), SiteDeclined { site, reason, published })
             }
         })
+    }
+}
+
+impl Coordinator {
+    /// Returns the people whom a scan analyses. Release 0.1.0 recorded them only in the plan.
+    pub(crate) async fn cohort(
+        &self,
+        scan: &RegisteredScan,
+    ) -> Result<Option<Cohort>, LedgerError> {
+        let sites = scan.site_sets.iter().max_by_key(|sites| sites.len());
+        let Some(sites) = sites.filter(|_| scan.request.is_from_earlier_release()) else {
+            return Ok(scan.cohort.clone());
+        };
+        let bytes = self.document(&keys::plan(&scan.id, sites)).await?;
+        let plan = Certified::<Plan>::from_bytes(&bytes);
+        Ok(plan
+            .and_then(|plan| plan.verify_outline(&self.charter))
+            .ok()
+            .and_then(|plan| plan.cohort))
     }
 }

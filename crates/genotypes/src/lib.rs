@@ -55,4 +55,6 @@ pub use store::{
     Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, Shard, Store, StoreRepair, StoreWriter,
     VariantSummary,
 };
-pub use variants::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};
+pub use variants::{
+    ChromosomeKey, IdentityProof, Variant, VariantList, VariantListBuilder, chromosome_key,
+};

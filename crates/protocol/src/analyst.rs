@@ -182,10 +182,20 @@ pub struct ScanStatus {
     pub state: ScanState,
     /// An explanation of the state, such as why the scan was refused or failed.
     pub reason: Option<String>,
+    /// The number of people in the fit, once the sites have admitted the scan.
+    pub people: Option<u32>,
+    /// The number of cases among them, if the model is logistic.
+    pub cases: Option<u32>,
+    /// The number of controls among them, if the model is logistic.
+    pub controls: Option<u32>,
     /// The number of variants that the scan covers.
     pub variants: u64,
     /// The number of variants whose rows are in the ledger.
     pub published: u64,
+    /// How many of those rows have an estimate. Release 0.1.0 did not count them.
+    pub estimates: Option<u64>,
+    /// How many of those rows were withheld. Release 0.1.0 did not count them.
+    pub withheld: Option<u64>,
     /// The number of variants that were left without a row when the scan stopped.
     pub refused: u64,
     /// The number of bytes that each site has uploaded for the scan.

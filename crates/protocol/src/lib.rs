@@ -8,7 +8,6 @@
 //! An analyst signs a request, and any node that has the charter can check who signed it.
 //!
 //! ```
-//! use cofit_core::Digest;
 //! use cofit_masking::Identity;
 //! use cofit_protocol::{Charter, FreezeRequest, Member, Signed};
 //!
@@ -21,7 +20,7 @@
 //! #   custodian: None, registered: vec![], approvers: vec![],
 //! };
 //!
-//! let request = FreezeRequest { nonce: [7; 16], list: Digest::default(), parts: vec![] };
+//! let request = FreezeRequest { nonce: [7; 16], ..FreezeRequest::default() };
 //! let mut signed = Signed::new(request, &ada);
 //! assert_eq!(signed.analyst(&charter).unwrap(), "ada");
 //!
@@ -30,6 +29,7 @@
 //! ```
 
 pub mod analyst;
+mod batch;
 mod chain;
 mod charter;
 mod charter_policy;
@@ -38,15 +38,17 @@ mod health;
 mod outline;
 mod records;
 mod request;
+mod rounding;
 mod signed;
 pub mod site;
 mod traits;
 
+pub use batch::{Batch, BatchHeader, BatchOutline};
 pub use chain::{CharterChain, Edition, Endorsement};
 pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_toml};
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
-pub use records::{Admissions, Admitted, Batch, Freeze, Plan, SeparatedFit, Verdict, keys};
+pub use records::{Admissions, Admitted, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};

@@ -47,6 +47,11 @@ pub struct Cohort {
 }
 
 impl Cohort {
+    /// Returns the number of controls, or `None` in a linear model.
+    pub fn controls(&self) -> Option<u32> {
+        Some(self.people.saturating_sub(self.cases?))
+    }
+
     /// Returns the kind of regression that is fitted to these people.
     pub fn family(&self) -> Family {
         if self.cases.is_some() { Family::Logistic } else { Family::Linear }

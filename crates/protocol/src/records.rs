@@ -1,10 +1,10 @@
-//! Defines the records that sites sign: a freeze, a plan for each scan and site set, and each batch
-//! of rows.
+//! Defines the records that sites sign: a freeze, and a plan for each scan and site set. Batches
+//! of rows have a module of their own.
 
 use std::fmt;
 
-use cofit_core::format::{FormatError, Stored};
-use cofit_core::{Analysis, Digest, LedgerPosition, Row, SiteSet, VariantIndex};
+use cofit_core::format::Stored;
+use cofit_core::{Analysis, Digest, LedgerPosition, SiteSet, VariantIndex};
 use cofit_disclosure::{
     Admission, GenotypeFingerprint, GenotypeFingerprints, VariantEligibility, Withdrawals,
 };
@@ -12,7 +12,7 @@ use cofit_phenotypes::ResolvedModel;
 use cofit_regression::{NullModel, Separation};
 use serde::{Deserialize, Serialize};
 
-use crate::{FreezeRequest, JobRecord, Signable, format1};
+use crate::{FreezeRequest, JobRecord, Signable};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
@@ -156,17 +156,6 @@ impl Admitted {
     }
 }
 
-/// The record that holds the results of one batch of variants.
-#[derive(Serialize, Deserialize)]
-pub struct Batch {
-    /// The digest of the plan, which in turn identifies the scan.
-    pub plan: Digest,
-    /// The sites whose data the rows are based on.
-    pub sites: SiteSet,
-    /// The rows, in genome order. A deferred variant is missing here, and comes in a later batch.
-    pub rows: Vec<Row>,
-}
-
 macro_rules! record {
     ($record:ty, $domain:literal) => {
         impl Signable for $record {
@@ -183,7 +172,6 @@ macro_rules! record {
 
 record!(Freeze, "cofit freeze");
 record!(Plan, "cofit plan");
-record!(Batch, "cofit batch");
 
 impl Stored for Freeze {
     const NAME: &'static str = "a freeze";
@@ -193,15 +181,6 @@ impl Stored for Freeze {
 impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     const FORMAT: u8 = 2;
-}
-
-impl Stored for Batch {
-    const NAME: &'static str = "a batch of rows";
-    const FORMAT: u8 = 2;
-
-    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        format1::batch(body)
-    }
 }
 
 impl Signable for LedgerPosition {

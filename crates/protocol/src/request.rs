@@ -14,12 +14,15 @@ use serde::{Deserialize, Serialize};
 use crate::{Signable, Signed, format1};
 
 /// Asks the sites to fix a variant list and their current genotypes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FreezeRequest {
     /// Random bytes that distinguish this request from any other for the same list.
     pub nonce: [u8; 16],
     /// The digest of the consortium's variant list.
     pub list: Digest,
+    /// The root of a Merkle tree over the list's variants. Each batch repeats it, so that an export
+    /// can prove which variants its rows are of.
+    pub identities: Digest,
     /// The digests of the list's parts, in order. The ledger stores each part as a document.
     pub parts: Vec<Digest>,
 }

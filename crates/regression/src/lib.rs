@@ -52,6 +52,7 @@ pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,
 };
+pub use p_value::{normal_log10p, student_log10p};
 pub use task::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
     Partials, ProfilePoint, SampleGroup, Task, Work, Workers,

@@ -27,7 +27,7 @@ pub(crate) fn is_accurate_enough(estimate: &Estimate, chisq_error: f64) -> bool 
 }
 
 /// Returns -log10 of the two-sided p-value of a standard normal statistic.
-pub(crate) fn normal_log10p(z: f64) -> f64 {
+pub fn normal_log10p(z: f64) -> f64 {
     let x = z.abs() / SQRT_2;
     let log_p = if x < 0.5 {
         log1p(-erf(x))
@@ -44,7 +44,7 @@ pub(crate) fn normal_log10p(z: f64) -> f64 {
 /// Returns -log10 of the two-sided p-value of Student's t with `freedom` degrees of freedom.
 ///
 /// p is the incomplete beta function I_x(freedom / 2, 1 / 2), at x = freedom / (freedom + t²).
-pub(crate) fn student_log10p(t: f64, freedom: f64) -> f64 {
+pub fn student_log10p(t: f64, freedom: f64) -> f64 {
     let (a, ratio) = (0.5 * freedom, t * t / freedom);
     if ratio == 0.0 {
         return 0.0;

@@ -18,7 +18,7 @@
 //! let list = Arc::new([variant].into_iter().collect());
 //! let mut results = Results::new(list, Provenance::default());
 //! let sites: SiteSet = ["north", "south"].map(Into::into).into_iter().collect();
-//! let site_set = results.add_site_set(sites, 5000);
+//! let site_set = results.add_site_set(sites, 5000, None);
 //! results.insert(site_set, Row { variant: 0, outcome: Outcome::Withheld })?;
 //!
 //! let folder = tempfile::tempdir()?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{CallStats, Estimate, Method, Outcome, Row, SiteSet, VariantIndex};
+use cofit_core::{CallStats, Estimate, Method, Outcome, Row, RowCounts, SiteSet, VariantIndex};
 use cofit_genotypes::VariantList;
 
 use crate::provenance::{PROGRAM, Provenance};
@@ -13,27 +13,35 @@ pub struct Results {
     pub list: Arc<VariantList>,
     /// The description of the scan.
     pub provenance: Provenance,
+    /// The warnings from the scan's plans. Reports show them, but exports do not, because an export
+    /// may leave the consortium.
+    pub notices: Vec<String>,
     /// Whether the scan has ever refused a variant, so that an export can contain `REFUSED` rows.
     ///
     /// The sites do not sign those rows. Without this flag, anyone could replace an unwelcome
     /// result with one and still pass verification.
     pub has_had_refusals: bool,
+    /// Whether release 0.1.0 ran the scan, so that files in that release's layouts may exist.
+    pub has_earlier_exports: bool,
     site_sets: Vec<SiteSetInfo>,
     rows: Vec<StoredRow>,
     /// Each variant's imputation quality, or NaN if it has none. `None` unless the scan asked for
     /// it.
     infos: Option<Vec<f64>>,
-    published: u64,
+    counts: RowCounts,
     refused: u64,
 }
 
-/// A site set on which rows were computed. It supplies their `SITES` and `N` columns.
+/// A site set on which rows were computed. It supplies their `SITES`, `N` and `N_CASES`
+/// columns.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SiteSetInfo {
     /// The sites that contributed.
     pub sites: SiteSet,
     /// The number of participants analysed at those sites.
     pub people: u32,
+    /// The number of cases among them, or `None` in a linear model.
+    pub cases: Option<u32>,
     /// The sites' names, separated by commas.
     pub label: String,
     /// The number of rows published on this site set.
@@ -93,11 +101,13 @@ impl Results {
         Self {
             list,
             provenance,
+            notices: Vec::new(),
             has_had_refusals: false,
+            has_earlier_exports: false,
             site_sets: Vec::new(),
             rows,
             infos: None,
-            published: 0,
+            counts: RowCounts::default(),
             refused: 0,
         }
     }
@@ -130,10 +140,19 @@ impl Results {
     /// # Panics
     ///
     /// Panics if there are more than 65,536 different site sets.
-    pub fn add_site_set(&mut self, sites: SiteSet, people: u32) -> SiteSetId {
-        let known = self.site_sets.iter().position(|c| c.sites == sites && c.people == people);
+    pub fn add_site_set(&mut self, sites: SiteSet, people: u32, cases: Option<u32>) -> SiteSetId {
+        let known = self
+            .site_sets
+            .iter()
+            .position(|c| c.sites == sites && (c.people, c.cases) == (people, cases));
         let index = known.unwrap_or_else(|| {
-            self.site_sets.push(SiteSetInfo { label: sites.to_string(), sites, people, rows: 0 });
+            self.site_sets.push(SiteSetInfo {
+                label: sites.to_string(),
+                sites,
+                people,
+                cases,
+                rows: 0,
+            });
             self.site_sets.len() - 1
         });
         SiteSetId(index.try_into().expect("a scan is admitted on few site sets"))
@@ -171,8 +190,13 @@ impl Results {
             }
         }
         (stored.state, stored.site_set) = (state, site_set);
-        self.site_sets[usize::from(site_set.0)].rows += 1;
-        self.published += 1;
+        let site_set = &mut self.site_sets[usize::from(site_set.0)];
+        site_set.rows += 1;
+        match state {
+            RowState::Fitted(_) => self.counts.add_estimate(stored.chisq, site_set.people),
+            RowState::Withheld => self.counts.withheld += 1,
+            _ => self.counts.unfitted += 1,
+        }
         Ok(())
     }
 
@@ -242,12 +266,24 @@ impl Results {
 
     /// Returns the number of published rows.
     pub fn published(&self) -> u64 {
-        self.published
+        self.counts.total()
+    }
+
+    /// Returns the number of published rows with each kind of outcome.
+    pub fn counts(&self) -> RowCounts {
+        self.counts
     }
 
     /// Returns the number of variants that are currently refused.
     pub fn refused(&self) -> u64 {
         self.refused
+    }
+}
+
+impl SiteSetInfo {
+    /// Returns the number of controls, or `None` in a linear model.
+    pub fn controls(&self) -> Option<u32> {
+        Some(self.people.saturating_sub(self.cases?))
     }
 }
 
@@ -297,7 +333,7 @@ impl Results {
     /// Returns the provenance as JSON, together with the row counts and the site sets.
     pub(crate) fn provenance_json(&self) -> String {
         let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
-            serde_json::json!({"sites": site_set.sites, "people": site_set.people, "rows": site_set.rows})
+            serde_json::json!({"sites": site_set.sites, "people": site_set.people, "cases": site_set.cases, "rows": site_set.rows})
         });
         let json = serde_json::json!({
             "program": PROGRAM,
@@ -306,6 +342,8 @@ impl Results {
             "variant_list": self.list.digest().to_string(),
             "variants": self.list.len(),
             "published": self.published(),
+            "estimates": self.counts.estimates,
+            "withheld": self.counts.withheld,
             "refused": self.refused(),
             "site_sets": site_sets.collect::<Vec<_>>(),
         });

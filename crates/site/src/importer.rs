@@ -225,7 +225,8 @@ impl StoreImporter {
         }
     }
 
-    fn list(&self) -> Result<VariantList, ImporterError> {
+    /// Reads the site's copy of the consortium's variant list.
+    pub(crate) fn list(&self) -> Result<VariantList, ImporterError> {
         VariantList::read_tsv(&self.variant_list).map_err(failed)
     }
 

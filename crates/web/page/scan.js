@@ -68,6 +68,8 @@ function describe(status, { model, covariates, site_intercepts }) {
 
 function figures(status, results) {
   const { published, variants, refused, seconds_left, variants_per_second } = status;
+  const { people, cases, controls, estimates } = status;
+  const withheld = status.withheld ?? results?.tally.withheld;
   if (!variants) return [["Dry run", status.state === "complete" ? "The sites would admit it" : status.state]];
   return [
     ["Variants published", count(published) + (published < variants ? ` of ${count(variants)}` : "")],
@@ -75,8 +77,11 @@ function figures(status, results) {
     variants_per_second && ["Variants a second", count(variants_per_second)],
     isOpen(status) && bottleneck(status),
     refused && ["Refused", count(refused)],
-    results?.people && ["People", count(results.people)],
-    results?.tally.pending === 0 && results.tally.withheld && ["Withheld", count(results.tally.withheld)],
+    people && ["People", count(people)],
+    cases != null && ["Cases", count(cases)],
+    controls != null && ["Controls", count(controls)],
+    published && estimates != null && ["Estimates", count(estimates)],
+    withheld && ["Withheld", element("span", { title: results?.withheld_reason ?? "" }, count(withheld))],
     results?.inflation && ["Inflation λ", results.inflation.toFixed(3)],
   ];
 }

@@ -197,7 +197,7 @@ mod tests {
         let list = Arc::new((0..VARIANTS).map(variant).collect());
         let mut results = Results::new(list, Provenance { scan: "s".into(), fields: Vec::new() });
         let (genome, site_set) =
-            (lay_out(&results.list), results.add_site_set(SiteSet::default(), 9));
+            (lay_out(&results.list), results.add_site_set(SiteSet::default(), 9, None));
         let mut plot_index = PlotIndex::new(&genome, &results);
         for half in [0..VARIANTS / 2, VARIANTS / 2..VARIANTS] {
             assert_eq!(plot_index.bands().len(), 1, "what is left is one pending stretch");

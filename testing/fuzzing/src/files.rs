@@ -97,7 +97,7 @@ pub(crate) fn tables(input: &[u8]) {
 
 pub(crate) fn plain_results() -> Results {
     let mut results = Results::new(Arc::new(fixture::variant_list()), Provenance::default());
-    let cohort = results.add_site_set(fixture::site_set(), 10);
+    let cohort = results.add_site_set(fixture::site_set(), 10, None);
     let calls = CallStats { samples: 10, alt_frequency: 0.5, info: None };
     let estimate = Estimate { beta: 1.0, se: 0.5, chisq: 4.0, log10p: 2.0, method: Method::Firth };
     for (variant, outcome) in (0..).zip([Outcome::Fitted(calls, estimate), Outcome::Withheld]) {

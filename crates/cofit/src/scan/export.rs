@@ -1,12 +1,14 @@
 //! `cofit scan results` and `cofit scan report`, which write a scan's results as files for other
 //! programs and as a report for people.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use cofit_client::Analyst;
+use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::ScanState;
+use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{Report, Results, write_parquet, write_ssf, write_tsv};
 use serde_json::json;
 
@@ -55,15 +57,29 @@ fn extension(path: &Path) -> &str {
     path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
 }
 
-/// Fetches a scan's results. It prints a notice if the scan is not complete, because missing rows
-/// are easy to overlook in a file of millions.
-async fn fetch(analyst: &mut Analyst, id: &ScanId) -> Result<Results> {
-    let results = analyst.results(id).await?;
+/// Fails if the scan has no rows and is not about to get any, because an empty file or report could
+/// be taken for a scan that found nothing.
+async fn require_rows(analyst: &mut Analyst, id: &ScanId) -> Result<()> {
+    let ScanStatus { state, published, refused, variants, reason, .. } = analyst.status(id).await?;
+    ensure!(variants > 0, "scan {id} is a dry run, so it has no results");
+    ensure!(
+        published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running),
+        "scan {id} is {state} and never ran, so it has no results{}",
+        reason.map_or_else(String::new, |reason| format!(": {reason}"))
+    );
+    Ok(())
+}
+
+/// Prints the scan's notices, and one more if it is not complete, because missing rows are easy to
+/// overlook in a file of millions.
+fn print_notices(results: &Results, id: &ScanId) {
     let state = results.provenance.field("state").unwrap_or_default();
     if state != ScanState::Complete.to_string() {
         eprintln!("notice: the scan is {state}, so it lacks rows; see `cofit scan status {id}`");
     }
-    Ok(results)
+    let notices: BTreeSet<_> =
+        results.notices.iter().cloned().chain(results.counts().notices()).collect();
+    notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
 }
 
 /// Exports the rows that have been published so far.
@@ -74,7 +90,9 @@ pub(crate) async fn results(
 ) -> Result<()> {
     let ResultsArgs { scan, out, format, assembly } = args;
     let id = full_id(analyst, &scan.id).await?;
-    let mut results = fetch(analyst, &id).await?;
+    require_rows(analyst, &id).await?;
+    let mut results = analyst.results(&id).await?;
+    print_notices(&results, &id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
     let by_name =
@@ -85,7 +103,12 @@ pub(crate) async fn results(
         ExportFormat::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
         ExportFormat::Ssf => write_ssf(&results, &out)?,
     };
-    let mut text = format!("{published} published and {refused} refused rows in {}", out.display());
+    let RowCounts { estimates, withheld, .. } = results.counts();
+    let mut text = format!(
+        "{published} published rows ({estimates} with estimates, {withheld} withheld) and {refused} \
+         refused rows in {}",
+        out.display()
+    );
     if format == ExportFormat::Ssf {
         text = format!("{rows} of {published} published rows in {}", out.display());
         if rows < published {
@@ -95,7 +118,8 @@ pub(crate) async fn results(
             eprintln!("notice: for the GWAS Catalog, pass --assembly and name the file .tsv.gz");
         }
     }
-    let object = json!({ "out": out, "rows": rows, "published": published, "refused": refused });
+    let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
+        "withheld": withheld, "refused": refused });
     output.print(&text, &object)
 }
 
@@ -113,7 +137,9 @@ pub(crate) async fn report(
     if let Some(odd) = out.iter().find(|path| !["html", "png", "svg"].contains(&extension(path))) {
         bail!("cannot tell what {} should be; end its name in .html, .png or .svg", odd.display());
     }
-    let results = fetch(analyst, &id).await?;
+    require_rows(analyst, &id).await?;
+    let results = analyst.results(&id).await?;
+    print_notices(&results, &id);
     let report = Report::new(&results);
     let mut written = Vec::new();
     for path in out {

@@ -1,6 +1,7 @@
 //! Formats the status of scans for the terminal.
 
 use anyhow::{Result, bail};
+use cofit_core::RowCounts;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::json;
 
@@ -21,10 +22,14 @@ pub(crate) fn time_left(status: &ScanStatus) -> Option<String> {
 pub(crate) fn describe(status: &ScanStatus) -> String {
     let ScanStatus { id, phenotype, analyst, state, published, variants, priority, .. } = status;
     let rate = |(left, rate): (String, f64)| format!("{left}, at {rate:.0} variants a second");
+    let withheld = |count| format!("{count}, for {}", RowCounts::WITHHELD_REASON);
     let lines = [
         ("scan", Some(format!("{id} of {phenotype} by {analyst}"))),
         ("state", Some(state.to_string())),
+        ("people", status.people.map(|people| people.to_string() + &cases_and_controls(status))),
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
+        ("estimates", status.estimates.filter(|_| *published > 0).map(|count| count.to_string())),
+        ("withheld", status.withheld.filter(|&count| count > 0).map(withheld)),
         ("time left", time_left(status).zip(status.variants_per_second).map(rate)),
         ("priority", (*priority != 0).then(|| priority.to_string())),
         ("refused", (status.refused > 0).then(|| status.refused.to_string())),
@@ -36,19 +41,41 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
     table(lines.filter_map(|(name, value)| Some([name.to_owned(), value?])))
 }
 
+fn cases_and_controls(status: &ScanStatus) -> String {
+    let counts = status.cases.zip(status.controls);
+    counts.map_or_else(String::new, |(cases, controls)| {
+        format!(": {cases} cases and {controls} controls")
+    })
+}
+
 fn progress(status: &ScanStatus, counts: String) -> String {
     if status.variants == 0 { "(a dry run)".into() } else { counts }
 }
 
 /// Prints a table with a row for each scan.
 pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
-    let header = ["ID", "ANALYST", "PHENOTYPE", "STATE", "PUBLISHED", "PRIORITY", "TIME LEFT"];
+    let header = [
+        "ID",
+        "ANALYST",
+        "PHENOTYPE",
+        "STATE",
+        "PEOPLE",
+        "CASES",
+        "CONTROLS",
+        "PUBLISHED",
+        "PRIORITY",
+        "TIME LEFT",
+    ];
+    let count = |count: Option<u32>| count.map_or("-".into(), |count| count.to_string());
     let row = |scan: &ScanStatus| {
         [
             scan.id.to_string(),
             scan.analyst.clone(),
             scan.phenotype.clone(),
             scan.state.to_string(),
+            count(scan.people),
+            count(scan.cases),
+            count(scan.controls),
             progress(scan, format!("{}/{}", scan.published, scan.variants)),
             scan.priority.to_string(),
             time_left(scan).unwrap_or_default(),
@@ -60,9 +87,14 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
 
 /// Prints how the scans ended, and fails unless all are complete.
 pub(crate) fn print_outcomes(scans: &[ScanStatus], output: &Printer) -> Result<()> {
-    let line = |ScanStatus { id, state, published, variants, .. }: &ScanStatus| {
-        format!("scan {id} is {state}: {published} of {variants} variants published\n")
-    };
+    let line =
+        |ScanStatus { id, state, published, variants, estimates, withheld, .. }: &ScanStatus| {
+            let counts = estimates.zip(*withheld).filter(|_| *published > 0);
+            let counts = counts.map_or_else(String::new, |(estimates, withheld)| {
+                format!(" ({estimates} with estimates, {withheld} withheld)")
+            });
+            format!("scan {id} is {state}: {published} of {variants} variants published{counts}\n")
+        };
     let text: String = scans.iter().map(line).collect();
     match scans {
         [one] => output.print(&text, one)?,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::format::Stored;
-use cofit_core::{SiteSet, VariantIndex};
+use cofit_core::{RowCounts, SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::{IterationBudget, Job, JobContext};
 use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selection};
@@ -43,6 +43,7 @@ struct PublishedVariants(Vec<u64>);
 /// The outcome of one batch job: the signed rows, and which variants have one or were deferred.
 struct FittedBatch {
     certified: Certified<Batch>,
+    counts: RowCounts,
     done: Vec<VariantIndex>,
     deferred: Vec<VariantIndex>,
     /// The permit is held until the rows are in the ledger, so that a slow ledger applies
@@ -83,6 +84,11 @@ impl ScanDriver {
         .await
     }
 
+    async fn progress_stats(&self) -> Result<ProgressStats, LedgerError> {
+        let progress = self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?;
+        ProgressStats::from_note(&progress.note)
+    }
+
     async fn published(&self) -> Result<PublishedVariants, LedgerError> {
         Ok(PublishedVariants(self.coordinator.view.ledger.published(&self.scan.id.0).await?))
     }
@@ -112,7 +118,8 @@ impl BatchRunner {
         adjustment.set_missed_tick_behavior(MissedTickBehavior::Delay);
 
         let (mut jobs, mut deferred, mut deferred_jobs) = (JoinSet::new(), BTreeSet::new(), 0);
-        let mut throughput = ThroughputMeter::start();
+        let (mut throughput, mut counts) =
+            (ThroughputMeter::start(), self.driver.progress_stats().await?.counts);
         while batches_left > 0 || deferred_jobs > 0 {
             let first = tokio::select! {
                 biased;
@@ -132,7 +139,8 @@ impl BatchRunner {
             let finished = finished
                 .map(|job| job.unwrap_or_else(|e| Err(JobFailure::CheckFailed(e.to_string()))));
             let finished = finished.collect::<Result<Vec<_>, _>>()?;
-            self.publish(&finished, &mut throughput).await?;
+            finished.iter().for_each(|fitted| counts += fitted.counts);
+            self.publish(&finished, counts, &mut throughput).await?;
             for fitted in finished {
                 *(if fitted.permit.batch.is_some() {
                     &mut batches_left
@@ -197,7 +205,7 @@ impl BatchRunner {
             }
         };
 
-        let done: Vec<_> = record.rows.iter().map(|row| row.variant).collect();
+        let done: Vec<_> = record.variants().collect();
         let deferred: Vec<_> =
             variants.iter().copied().filter(|v| done.binary_search(v).is_err()).collect();
         if done.len() + deferred.len() != variants.len()
@@ -205,19 +213,20 @@ impl BatchRunner {
         {
             return Err(JobFailure::CheckFailed("the sites signed rows for other variants".into()));
         }
-        Ok(FittedBatch { certified, done, deferred, permit })
+        Ok(FittedBatch { certified, counts: record.counts(), done, deferred, permit })
     }
 
     async fn publish(
         &self,
         finished: &[FittedBatch],
+        counts: RowCounts,
         throughput: &mut ThroughputMeter,
     ) -> Result<(), LedgerError> {
         let ScanDriver { coordinator, scan, lease, uploaded, .. } = &*self.driver;
         let variants = finished.iter().map(|fitted| fitted.done.len()).sum();
         let variants_per_second = throughput.count(variants);
-        let note =
-            ProgressStats { bytes_up: lock(uploaded).clone(), variants_per_second }.to_stored();
+        let note = ProgressStats { bytes_up: lock(uploaded).clone(), variants_per_second, counts }
+            .to_stored();
         let entry = |fitted: &FittedBatch| Entry::Batch {
             scan: scan.id.0.clone(),
             variants: fitted.done.clone(),

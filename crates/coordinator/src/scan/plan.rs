@@ -5,7 +5,7 @@ use std::time::Duration;
 use cofit_core::SiteSet;
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::Job;
-use cofit_protocol::{Certified, Plan, keys};
+use cofit_protocol::{Certified, Plan, PlanOutline, keys};
 
 use super::driver::{RunError, ScanDriver};
 use crate::ledger_view::LedgerEvent;
@@ -21,9 +21,13 @@ impl ScanDriver {
         view.confirm(0).await?;
         if !view.scan(&self.scan.id).is_some_and(|scan| scan.site_sets.contains(sites)) {
             let CertifiedOutput { certified, record } = self.ask_for_plan(sites).await?;
-            let notices = record.outline().notices;
-            let planned =
-                LedgerEvent::Planned { scan: self.scan.id.clone(), sites: sites.clone(), notices };
+            let PlanOutline { notices, cohort, .. } = record.outline();
+            let planned = LedgerEvent::Planned {
+                scan: self.scan.id.clone(),
+                sites: sites.clone(),
+                notices,
+                cohort,
+            };
             let document = Entry::Document { key: key.clone(), body: certified.to_bytes() };
             view.append(
                 Some(&self.lease),

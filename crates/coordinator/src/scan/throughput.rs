@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cofit_core::SiteName;
 use cofit_core::format::{FormatError, Stored, decode};
+use cofit_core::{RowCounts, SiteName};
 use cofit_ledger::LedgerError;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -18,6 +18,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct ProgressStats {
     pub bytes_up: BTreeMap<SiteName, u64>,
     pub variants_per_second: Option<f64>,
+    /// The counts of all of the scan's rows so far.
+    pub counts: RowCounts,
 }
 
 impl Stored for ProgressStats {
@@ -26,7 +28,7 @@ impl Stored for ProgressStats {
 
     fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
         let (bytes_up, variants_per_second) = decode(Self::NAME, body)?;
-        Ok(Self { bytes_up, variants_per_second })
+        Ok(Self { bytes_up, variants_per_second, counts: RowCounts::default() })
     }
 }
 

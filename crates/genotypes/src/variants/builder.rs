@@ -2,16 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::chromosome::{ChromosomeKey, chromosome_key};
+use super::chromosome::{ChromosomeKey, chromosome_key, is_pseudoautosomal};
 use super::{NameTable, Variant, VariantList};
 
 /// Collects variants in any order, to be sorted into a [`VariantList`].
 #[derive(Default)]
 pub struct VariantListBuilder {
-    /// For each chromosome, the first spelling seen, and each variant's position and index in
-    /// `names`.
-    chromosomes: BTreeMap<ChromosomeKey, (String, Vec<(u32, u32)>)>,
+    chromosomes: BTreeMap<ChromosomeKey, UnsortedChromosome>,
     names: NameTable,
+}
+
+#[derive(Default)]
+struct UnsortedChromosome {
+    /// The first spelling seen of the chromosome, and of each of its pseudoautosomal regions.
+    spellings: Vec<String>,
+    /// Each variant's position, its index in the builder's `names`, and its index in `spellings`.
+    variants: Vec<(u32, u32, u8)>,
 }
 
 impl VariantListBuilder {
@@ -23,11 +29,18 @@ impl VariantListBuilder {
             let chromosome = &variant.chromosome.replace(char::is_control, "_");
             return self.push(Variant { chromosome, ..variant });
         }
-        let (_, variants) = self
-            .chromosomes
-            .entry(chromosome_key(variant.chromosome))
-            .or_insert_with(|| (variant.chromosome.to_owned(), Vec::new()));
-        variants.push((variant.position, self.names.ends.len() as u32));
+        let name = variant.chromosome;
+        let UnsortedChromosome { spellings, variants } =
+            self.chromosomes.entry(chromosome_key(name)).or_default();
+        let is_same = |other: &String| {
+            other.eq_ignore_ascii_case(name)
+                || !(is_pseudoautosomal(name) || is_pseudoautosomal(other))
+        };
+        let spelling = spellings.iter().position(is_same).unwrap_or_else(|| {
+            spellings.push(name.into());
+            spellings.len() - 1
+        });
+        variants.push((variant.position, self.names.ends.len() as u32, spelling as u8));
         self.names.push(&variant);
     }
 
@@ -50,20 +63,18 @@ impl VariantListBuilder {
         list.positions.reserve_exact(self.len());
         list.names.ends.reserve_exact(self.len());
         list.names.text.reserve_exact(self.names.text.len());
-        for (name, mut variants) in self.chromosomes.into_values() {
+        for UnsortedChromosome { spellings, mut variants } in self.chromosomes.into_values() {
             variants.sort_unstable();
-            let start = list.len();
             for locus in variants.chunk_by(|a, b| a.0 == b.0) {
                 let mut seen = BTreeSet::new();
-                for &(position, place) in locus {
-                    let variant = self.names.variant(place as usize, &name, position);
+                for &(position, place, spelling) in locus {
+                    let name = &spellings[usize::from(spelling)];
+                    let variant = self.names.variant(place as usize, name, position);
                     if locus.len() == 1 || seen.insert(variant.alleles_key()) {
-                        list.positions.push(position);
-                        list.names.push(&variant);
+                        list.push(&variant);
                     }
                 }
             }
-            list.chromosomes.push((name, start..list.len()));
         }
         list
     }

@@ -43,3 +43,12 @@ impl std::fmt::Display for ChromosomeKey {
         }
     }
 }
+
+/// Returns whether `name` stands for pseudoautosomal regions of X, and not for the whole of it.
+pub(super) fn is_pseudoautosomal(name: &str) -> bool {
+    let bare = name
+        .get(..3)
+        .filter(|prefix| prefix.eq_ignore_ascii_case("chr"))
+        .map_or(name, |_| &name[3..]);
+    ["PAR1", "PAR2", "XY", "25"].iter().any(|region| bare.eq_ignore_ascii_case(region))
+}

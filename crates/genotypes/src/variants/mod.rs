@@ -3,6 +3,7 @@
 mod builder;
 mod chromosome;
 mod comparison;
+mod identities;
 mod tsv;
 mod union;
 mod wire;
@@ -14,7 +15,9 @@ use std::sync::OnceLock;
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 
 pub use builder::VariantListBuilder;
+use chromosome::is_pseudoautosomal;
 pub use chromosome::{ChromosomeKey, chromosome_key};
+pub use identities::IdentityProof;
 
 /// A biallelic variant, with the fields of a VCF record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,8 @@ impl std::fmt::Display for Variant<'_> {
 /// Variants at the same position keep the order in which they were given.
 #[derive(Clone, Default)]
 pub struct VariantList {
+    /// Each run of variants that share a chromosome's name. X has several runs if its
+    /// pseudoautosomal regions have names of their own.
     chromosomes: Vec<(String, Range<u32>)>,
     positions: Vec<u32>,
     names: NameTable,
@@ -97,14 +102,31 @@ impl VariantList {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// Returns each chromosome's name and the range of its variants, in genome order.
+    /// Returns each chromosome's name and the range of its variants, in genome order. X includes
+    /// its pseudoautosomal regions.
     pub fn chromosomes(&self) -> Vec<(String, Range<u32>)> {
-        self.chromosomes.clone()
+        let same = self.chromosomes.chunk_by(|a, b| chromosome_key(&a.0) == chromosome_key(&b.0));
+        let merge = |runs: &[(String, Range<u32>)]| {
+            let named = runs.iter().find(|(name, _)| !is_pseudoautosomal(name)).unwrap_or(&runs[0]);
+            (named.0.clone(), runs[0].1.start..runs[runs.len() - 1].1.end)
+        };
+        same.map(merge).collect()
+    }
+
+    /// Appends a variant that comes after all the others in genome order.
+    fn push(&mut self, variant: &Variant) {
+        let index = self.len();
+        match self.chromosomes.last_mut() {
+            Some((name, run)) if name == variant.chromosome => run.end += 1,
+            _ => self.chromosomes.push((variant.chromosome.into(), index..index + 1)),
+        }
+        self.positions.push(variant.position);
+        self.names.push(variant);
     }
 
     /// Returns the range of each chromosome's variants, under a key that ignores its spelling.
     pub(crate) fn chromosomes_by_key(&self) -> BTreeMap<ChromosomeKey, Range<u32>> {
-        self.chromosomes.iter().map(|(name, range)| (chromosome_key(name), range.clone())).collect()
+        self.chromosomes().into_iter().map(|(name, range)| (chromosome_key(&name), range)).collect()
     }
 
     /// Finds by binary search the first variant in `chromosome` whose position fails `is_before`,

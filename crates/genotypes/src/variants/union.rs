@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use super::chromosome::{ChromosomeKey, chromosome_key};
+use super::chromosome::{ChromosomeKey, chromosome_key, is_pseudoautosomal};
 use super::comparison::{allele_orders, on_another_build};
 use super::{Variant, VariantList, VariantListBuilder};
 use crate::{AlleleKind, AlleleOrder};
@@ -27,7 +27,17 @@ struct MergeCursor<'a> {
     order: AlleleOrder,
 }
 
-impl MergeCursor<'_> {
+impl<'a> MergeCursor<'a> {
+    /// Returns the name and the positions of each such region that the rest of the chromosome has.
+    fn pseudoautosomal_regions(&self) -> Vec<(&'a str, RangeInclusive<u32>)> {
+        let runs = self.list.chromosomes.iter();
+        runs.filter(|(name, run)| is_pseudoautosomal(name) && self.rest.contains(&run.start))
+            .map(|(name, run)| {
+                (&name[..], self.list.position(run.start)..=self.list.position(run.end - 1))
+            })
+            .collect()
+    }
+
     fn position(&self) -> Option<u32> {
         (!self.rest.is_empty()).then(|| self.list.positions[self.rest.start as usize])
     }
@@ -46,11 +56,11 @@ impl VariantList {
     pub fn union(lists: &[VariantList]) -> VariantList {
         let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
         let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
-        let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(&str, MergeCursor)>> = BTreeMap::new();
+        let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(String, MergeCursor)>> = BTreeMap::new();
         for (list, order) in lists.iter().zip(allele_orders(&lists)) {
-            for (name, range) in &list.chromosomes {
-                let cursor = MergeCursor { list, rest: range.clone(), order };
-                chromosomes.entry(chromosome_key(name)).or_default().push((name, cursor));
+            for (name, range) in list.chromosomes() {
+                let cursor = MergeCursor { list, rest: range, order };
+                chromosomes.entry(chromosome_key(&name)).or_default().push((name, cursor));
             }
         }
         let mut union = VariantList::default();
@@ -59,8 +69,11 @@ impl VariantList {
             let parts: Vec<_> = sites.iter().map(|(_, c)| (c.list, c.rest.clone())).collect();
             let mut is_apart = on_another_build(&parts).into_iter();
             sites.retain(|_| is_apart.next() == Some(false));
-            let name = most_common(sites.iter().map(|(name, _)| *name)).unwrap_or_default();
-            let start = union.len();
+            let names = sites.iter().map(|(name, _)| &name[..]);
+            let whole = most_common(names.clone().filter(|name| !is_pseudoautosomal(name)));
+            let name = whole.or(most_common(names)).unwrap_or_default().to_owned();
+            let regions: Vec<_> =
+                sites.iter().flat_map(|(_, c)| c.pseudoautosomal_regions()).collect();
             while let Some(position) = sites.iter().filter_map(|(_, c)| c.position()).min() {
                 locus.clear();
                 for (site, (_, cursor)) in sites.iter_mut().enumerate() {
@@ -74,12 +87,12 @@ impl VariantList {
                         cursor.rest.start += 1;
                     }
                 }
+                let region = regions.iter().find(|(_, span)| span.contains(&position));
+                let chromosome = region.map_or(&name[..], |(region, _)| region);
                 for variant in merge_locus(&locus) {
-                    union.positions.push(position);
-                    union.names.push(&variant);
+                    union.push(&Variant { chromosome, ..variant });
                 }
             }
-            union.chromosomes.push((name.into(), start..union.len()));
         }
         union
     }

@@ -97,7 +97,12 @@ impl VariantList {
         let mut list = Self { is_reference_aligned, ..Self::default() };
         for (name, gaps) in wire.chromosomes {
             let last = list.chromosomes.last().map(|(name, _)| chromosome_key(name));
-            if last >= Some(chromosome_key(name)) || name.contains(char::is_control) {
+            // A second run of one chromosome must go on from the position at which the first ended.
+            let (before, after) = (list.positions.last(), gaps.first());
+            if (last, before) > (Some(chromosome_key(name)), after)
+                || gaps.is_empty()
+                || name.contains(char::is_control)
+            {
                 return None;
             }
             let (start, mut position) = (list.len(), 0u32);

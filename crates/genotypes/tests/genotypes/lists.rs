@@ -100,6 +100,19 @@ fn lists_survive_the_disk_and_the_wire() {
 }
 
 #[test]
+fn pseudoautosomal_regions_keep_their_names_and_are_still_part_of_x() {
+    let named = ["PAR1 5 a A C", "X 7 b A C", "X 8 c A C", "PAR2 9 d A C"];
+    let list = list_of(&[named[3], named[0], named[1], "chrX 8 c A C"]);
+    assert_eq!(lines(&list), lines(&list_of(&named)));
+    let names: Vec<_> = list.iter().map(|variant| variant.chromosome).collect();
+    assert_eq!(names, ["PAR1", "X", "X", "PAR2"]);
+    assert_eq!(list.chromosomes(), [("X".into(), 0..4)]);
+    assert_eq!(lines(&VariantList::from_bytes(&list.to_bytes()).unwrap()), lines(&list));
+    let union = VariantList::union(&[list_of(&["X 5 a A C", "X 7 b A C"]), list.clone()]);
+    assert_eq!(lines(&union), lines(&list));
+}
+
+#[test]
 fn a_list_may_compress_well_but_a_bomb_is_refused() {
     let id = "x".repeat(20 << 20);
     let list = list_of(&[&format!("1 1 {id} A C")]);

@@ -8,7 +8,7 @@ use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CallStats, Digest, Estimate, Method, Outcome, Row};
 
 use super::{site_set, types};
-use crate::{Batch, Cohort, Freeze, FreezeOutline, Plan, PlanOutline};
+use crate::{Batch, BatchOutline, Cohort, Freeze, FreezeOutline, Plan, PlanOutline};
 
 /// The largest that a freeze's tables may be once decompressed, at three bytes for each variant.
 const MAX_TABLE_BYTES: u64 = 256 << 20;
@@ -66,11 +66,11 @@ fn notices(admitted: types::Admitted) -> Vec<String> {
     notices
 }
 
-pub(crate) fn batch(body: &[u8]) -> Result<Batch, FormatError> {
+pub(crate) fn batch(body: &[u8]) -> Result<BatchOutline, FormatError> {
     let old: types::Batch = decode(Batch::NAME, body)?;
     let row = |(variant, old)| Row { variant, outcome: outcome(old) };
     let rows = old.rows.into_iter().map(row).collect();
-    Ok(Batch { plan: Digest(old.plan), sites: site_set(&old.sites), rows })
+    Ok(BatchOutline { plan: Digest(old.plan), sites: site_set(&old.sites), header: None, rows })
 }
 
 fn outcome(old: types::Outcome) -> Outcome {

@@ -22,8 +22,8 @@ const MAX_ONE_WORD_ERROR: f64 = 1e-8;
 /// The round is also repeated if rounding may change the residual sum of squares by more than this
 /// share. The value leaves a margin of 50 to the accuracy that is promised for the p-value.
 const MAX_ONE_WORD_RESIDUAL_ERROR: f64 = 2e-6;
-/// The accuracy that cofit promises for every published β and SE.
-const MAX_PUBLISHED_ERROR: f64 = 1e-6;
+/// The accuracy that cofit promises for every published β and SE, less what their rounding takes.
+const MAX_PUBLISHED_ERROR: f64 = 9.5e-7;
 /// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
 /// the `pooled` tests of `cofit-kernels` check.
 const SUM_RELATIVE_ERROR: f64 = 4e-15;
@@ -203,7 +203,7 @@ impl Projected {
     pub(super) fn least_squares(&self, null: &NullModel) -> Option<Estimate> {
         let slope = self.with_outcome / self.unexplained;
         let left = 1.0 - slope * self.with_outcome;
-        let freedom = f64::from(null.sample_count() - null.rank());
+        let freedom = f64::from(null.residual_freedom());
         let beta = trait_length(null) * slope;
         let se = trait_length(null) * (left / freedom / self.unexplained).sqrt();
         // This is a typical error and not a bound, because a bound would reject many correct

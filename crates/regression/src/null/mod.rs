@@ -79,6 +79,11 @@ impl NullModel {
         self.samples
     }
 
+    /// Returns the residual degrees of freedom of a variant's fit.
+    pub fn residual_freedom(&self) -> u32 {
+        self.samples.saturating_sub(self.rank())
+    }
+
     /// Returns the number of cases among the analysed samples, or `None` in a linear model.
     pub fn case_count(&self) -> Option<u32> {
         let cases = (self.outcome_scale.centre * f64::from(self.samples)).round() as u32;

@@ -8,9 +8,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cofit_core::VariantIndex;
+use cofit_genotypes::ChromosomeKey;
 use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 
+use super::earlier::{EarlierLayout, EarlierSsfLayout};
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
 use super::ssf::SsfLayout;
 use super::{parquet, text, unreadable};
@@ -18,6 +20,8 @@ use crate::{Results, VariantStatus};
 
 /// Limits the memory that one line of an untrusted file can take.
 const MAX_LINE_BYTES: u64 = 16 << 20;
+/// Limits the memory that its header can take. No layout has this many columns.
+const MAX_COLUMNS: usize = 64;
 
 /// The row counts of an export that passed [`compare()`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -52,52 +56,80 @@ pub struct Mismatch {
 ///
 /// Fails at the first row that differs, or if the file cannot be read or is not an export.
 pub fn compare(results: &Results, file: &Path) -> Result<Checked, Mismatch> {
-    let mut checked = Checked::default();
-    match compare_file(results, file, &mut checked) {
-        Ok(()) => Ok(checked),
-        Err(problem) => Err(Mismatch { file: file.into(), problem, rows_matched: checked.rows }),
-    }
+    let attempt = |is_earlier| {
+        let mut checked = Checked::default();
+        match compare_file(results, file, is_earlier, &mut checked) {
+            Ok(()) => Ok(checked),
+            Err(problem) => {
+                Err(Mismatch { file: file.into(), problem, rows_matched: checked.rows })
+            }
+        }
+    };
+    // The two releases' GWAS-SSF files have the same header, so only their rows tell them apart.
+    attempt(false).or_else(|current| match results.has_earlier_exports.then(|| attempt(true)) {
+        Some(Ok(checked)) => Ok(checked),
+        Some(Err(earlier)) if earlier.rows_matched > current.rows_matched => Err(earlier),
+        _ => Err(current),
+    })
 }
 
-/// Detects the format from the file's content, whatever its name, and checks its rows.
-fn compare_file(results: &Results, path: &Path, checked: &mut Checked) -> Result<(), String> {
+/// An export that has been opened, and whose header has been read.
+enum OpenExport {
+    Table(File),
+    Lines(LineReader<Box<dyn BufRead>>),
+}
+
+/// Detects the format from the file's content, whatever its name, and returns its columns' names.
+fn open(path: &Path) -> Result<(Vec<String>, OpenExport), String> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path).map_err(unreadable)?);
     let reader: Box<dyn BufRead> = match file.fill_buf().map_err(unreadable)? {
         [b'P', b'A', b'R', b'1', ..] => {
-            let compare = if results.has_info() {
-                compare_table::<InfoLayout>
-            } else {
-                compare_table::<NativeLayout>
-            };
-            return compare(results, file.into_inner(), checked);
+            return Ok((
+                parquet::column_names(file.get_ref())?,
+                OpenExport::Table(file.into_inner()),
+            ));
         }
         [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(1 << 20, MultiGzDecoder::new(file))),
         _ => Box::new(file),
     };
     let mut lines = LineReader { reader, line: String::new() };
-    match lines.next().map_err(unreadable)? {
-        Some(header) if header == text::header::<NativeLayout>().trim_end() => {
-            compare_lines(RowChecker::<NativeLayout>::new(results, checked), lines)
-        }
-        Some(header) if header == text::header::<InfoLayout>().trim_end() => {
-            compare_lines(RowChecker::<InfoLayout>::new(results, checked), lines)
-        }
-        Some(header) if header == text::header::<SsfLayout>().trim_end() => {
-            compare_lines(RowChecker::<SsfLayout>::new(results, checked), lines)
-        }
-        _ => Err("line 1 is not the header of a cofit export; export the scan again".into()),
-    }
+    let header = lines.next().map_err(unreadable)?.unwrap_or_default();
+    let names = header.splitn(MAX_COLUMNS, '\t').map(String::from).collect();
+    Ok((names, OpenExport::Lines(lines)))
 }
 
-fn compare_table<L: Layout>(
+/// Checks a file's rows in the layout that has its columns, among this release's or 0.1.0's.
+fn compare_file(
     results: &Results,
-    file: File,
+    path: &Path,
+    is_earlier: bool,
     checked: &mut Checked,
 ) -> Result<(), String> {
-    let mut checker = RowChecker::<L>::new(results, checked);
-    parquet::for_each_row::<L>(file, |cells| checker.check(cells))?;
-    checker.finish();
-    Ok(())
+    let (names, export) = open(path)?;
+    let layouts = match (is_earlier, results.has_info()) {
+        (false, false) => [comparer::<NativeLayout>(), comparer::<SsfLayout>()],
+        (false, true) => [comparer::<InfoLayout>(), comparer::<SsfLayout>()],
+        (true, false) => [comparer::<EarlierLayout<false>>(), comparer::<EarlierSsfLayout>()],
+        (true, true) => [comparer::<EarlierLayout<true>>(), comparer::<EarlierSsfLayout>()],
+    };
+    let layout = layouts.into_iter().find(|(columns, _)| names == *columns);
+    let unknown = "its columns are not those of a cofit export of this scan; export the scan again";
+    layout.ok_or(unknown)?.1(results, export, checked)
+}
+
+type CompareRows = fn(&Results, OpenExport, &mut Checked) -> Result<(), String>;
+
+/// Returns a layout's columns, and the function that checks rows in that layout.
+fn comparer<L: Layout>() -> (&'static [&'static str], CompareRows) {
+    (L::COLUMNS, |results, export, checked| {
+        let mut checker = RowChecker::<L>::new(results, checked);
+        match export {
+            OpenExport::Table(file) => parquet::for_each_row::<L>(file, |row| checker.check(row))?,
+            OpenExport::Lines(lines) => compare_lines(&mut checker, lines)?,
+        }
+        checker.finish();
+        Ok(())
+    })
 }
 
 struct LineReader<R> {
@@ -114,7 +146,7 @@ impl<R: BufRead> LineReader<R> {
 }
 
 fn compare_lines<L: Layout>(
-    mut checker: RowChecker<L>,
+    checker: &mut RowChecker<L>,
     mut lines: LineReader<impl BufRead>,
 ) -> Result<(), String> {
     for number in 2u64.. {
@@ -124,7 +156,6 @@ fn compare_lines<L: Layout>(
         cells.extend(line.splitn(L::COLUMNS.len() + 1, '\t').map(Cell::from));
         checker.check(&cells).map_err(at)?;
     }
-    checker.finish();
     Ok(())
 }
 
@@ -132,8 +163,8 @@ fn compare_lines<L: Layout>(
 struct RowChecker<'a, L> {
     results: &'a Results,
     checked: &'a mut Checked,
-    /// Each chromosome's variants, keyed by the layout's spelling of its name.
-    chromosomes: BTreeMap<String, Range<u32>>,
+    /// Each chromosome's variants.
+    chromosomes: BTreeMap<ChromosomeKey, Range<u32>>,
     /// The first variant that the file may still name.
     next: VariantIndex,
     expected: Vec<Cell<'a>>,
@@ -144,7 +175,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
     fn new(results: &'a Results, checked: &'a mut Checked) -> Self {
         let chromosomes = results.list.chromosomes().into_iter();
         let chromosomes = chromosomes
-            .map(|(name, range)| (cell_text::<L>(&L::chromosome(&name)), range))
+            .map(|(name, range)| (L::chromosome_key(&cell_text::<L>(&L::chromosome(&name))), range))
             .collect();
         Self { results, checked, chromosomes, next: 0, expected: Vec::new(), layout: PhantomData }
     }
@@ -164,7 +195,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
         if self.accept(index, found) {
             return Ok(());
         }
-        L::fill(variant, self.results.get(index), &mut self.expected);
+        L::fill(&self.results.list, index, self.results.get(index), &mut self.expected);
         let column = self.expected.iter().zip(found).position(|(e, f)| !cells_equal::<L>(e, f));
         let Some(column) = column.filter(|_| self.results.get(index).site_set().is_some()) else {
             return Err(format!("the sites have signed no such result for {variant}"));
@@ -194,14 +225,14 @@ impl<'a, L: Layout> RowChecker<'a, L> {
     }
 
     fn matches(&mut self, index: VariantIndex, status: VariantStatus<'a>, found: &[Cell]) -> bool {
-        L::fill(self.results.list.get(index), status, &mut self.expected);
+        L::fill(&self.results.list, index, status, &mut self.expected);
         !self.expected.is_empty()
             && self.expected.iter().zip(found).all(|(e, f)| cells_equal::<L>(e, f))
     }
 
     fn locate(&self, found: &[Cell]) -> Option<VariantIndex> {
         let list = &self.results.list;
-        let chromosome = self.chromosomes.get(&cell_text::<L>(&found[0]))?;
+        let chromosome = self.chromosomes.get(&L::chromosome_key(&cell_text::<L>(&found[0])))?;
         let position: u32 = cell_text::<L>(&found[1]).parse().ok()?;
         let [reference, alternate] = L::ALLELES.map(|column| cell_text::<L>(&found[column]));
         list.at_position(chromosome, position).find(|&i| {
@@ -229,6 +260,8 @@ fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
         (Cell::Count(count), Cell::Text(text)) => text.parse() == Ok(f64::from(*count)),
         (Cell::Real(real), Cell::Text(text)) => text.parse().is_ok_and(|found| equal(*real, found)),
         (Cell::Real(real), Cell::Real(found)) => equal(*real, *found),
+        (Cell::TinyP(_), Cell::Text(text)) => *text == cell_text::<L>(expected),
+        (Cell::TinyP(log10p), Cell::Real(found)) => libm::exp10(-log10p) == *found,
         _ => expected == found,
     }
 }

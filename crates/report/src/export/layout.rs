@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use cofit_core::Method;
-use cofit_genotypes::Variant;
+use cofit_core::{Method, VariantIndex};
+use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
 
 use crate::VariantStatus;
 
@@ -14,6 +14,23 @@ pub(super) enum Cell<'a> {
     Text(Cow<'a, str>),
     Count(u32),
     Real(f64),
+    /// A p-value that a double cannot hold, as -log10 p.
+    TinyP(f64),
+}
+
+impl Cell<'_> {
+    /// Returns the cell of the p-value whose negative logarithm is `log10p`.
+    pub(super) fn p_value(log10p: f64) -> Self {
+        if log10p < 300.0 { libm::exp10(-log10p).min(1.0).into() } else { Self::TinyP(log10p) }
+    }
+}
+
+/// A variant, with what its list says about it.
+#[derive(Clone, Copy)]
+pub(super) struct ListedVariant<'a> {
+    pub variant: Variant<'a>,
+    /// Whether REF is known to be the reference genome's allele.
+    pub is_reference_aligned: bool,
 }
 
 impl<'a> From<&'a str> for Cell<'a> {
@@ -52,17 +69,28 @@ pub(super) trait Layout {
         name.into()
     }
 
+    /// Returns the chromosome that the text of such a cell stands for.
+    fn chromosome_key(cell: &str) -> ChromosomeKey {
+        chromosome_key(cell)
+    }
+
     /// Returns whether the variant gets a row.
     fn includes(variant: &Variant, status: &VariantStatus) -> bool;
 
     /// Adds the cells of a variant that is included.
-    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>);
+    fn cells<'a>(variant: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>);
 
     /// Replaces `row` with the variant's cells, or with none if this layout leaves it out.
-    fn fill<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+    fn fill<'a>(
+        list: &'a VariantList,
+        index: VariantIndex,
+        status: VariantStatus<'a>,
+        row: &mut Vec<Cell<'a>>,
+    ) {
         row.clear();
+        let (variant, is_reference_aligned) = (list.get(index), list.is_reference_aligned());
         if Self::includes(&variant, &status) {
-            Self::cells(variant, status, row);
+            Self::cells(ListedVariant { variant, is_reference_aligned }, status, row);
         }
     }
 }
@@ -72,8 +100,8 @@ pub(super) struct NativeLayout;
 
 impl Layout for NativeLayout {
     const COLUMNS: &[&str] = &[
-        "CHROM", "POS", "ID", "REF", "ALT", "N", "N_CALLED", "ALT_FREQ", "BETA", "SE", "Z",
-        "LOG10P", "METHOD", "STATUS", "SITES",
+        "CHROM", "POS", "ID", "REF", "ALT", "N", "N_CASES", "N_CALLED", "ALT_FREQ", "BETA", "SE",
+        "Z", "CHISQ", "P", "LOG10P", "METHOD", "STATUS", "SITES",
     ];
     const ALLELES: [usize; 2] = [3, 4];
     const MISSING: &str = "NA";
@@ -82,7 +110,8 @@ impl Layout for NativeLayout {
         !matches!(status, VariantStatus::Unasked | VariantStatus::Pending)
     }
 
-    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+        let variant = variant.variant;
         let (site_set, calls, estimate) = (status.site_set(), status.calls(), status.estimate());
         row.extend([
             variant.chromosome.into(),
@@ -91,11 +120,14 @@ impl Layout for NativeLayout {
             variant.reference.into(),
             variant.alternate.into(),
             site_set.map(|site_set| site_set.people).into(),
+            site_set.and_then(|site_set| site_set.cases).into(),
             calls.map(|calls| calls.samples).into(),
             calls.map(|calls| calls.alt_frequency).filter(|frequency| !frequency.is_nan()).into(),
             estimate.map(|estimate| estimate.beta).into(),
             estimate.map(|estimate| estimate.se).into(),
             estimate.map(|estimate| estimate.beta / estimate.se).into(),
+            estimate.map(|estimate| estimate.chisq).into(),
+            estimate.map(|estimate| Cell::p_value(estimate.log10p)).into(),
             estimate.map(|estimate| estimate.log10p).into(),
             estimate.map(|estimate| method_name(estimate.method)).into(),
             status.label().into(),
@@ -120,7 +152,7 @@ impl Layout for InfoLayout {
         NativeLayout::includes(variant, status)
     }
 
-    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+    fn cells<'a>(variant: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
         NativeLayout::cells(variant, status, row);
         row.push(status.calls().and_then(|calls| calls.info).into());
     }

@@ -4,6 +4,7 @@
 //! back. [`compare()`] checks a file's cells against those that the layout produces.
 
 mod compare;
+mod earlier;
 mod layout;
 mod output;
 mod pages;

@@ -47,7 +47,7 @@ impl ColumnBuffer {
             "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => {
                 ColumnValues::Texts(vec![])
             }
-            "POS" | "N" | "N_CALLED" => ColumnValues::Counts(vec![]),
+            "POS" | "N" | "N_CASES" | "N_CALLED" => ColumnValues::Counts(vec![]),
             _ => ColumnValues::Reals(vec![]),
         };
         Self { present: Vec::new(), values }
@@ -59,6 +59,7 @@ impl ColumnBuffer {
             (_, Cell::Missing) => {}
             (ColumnValues::Counts(counts), Cell::Count(count)) => counts.push(i64::from(*count)),
             (ColumnValues::Reals(reals), Cell::Real(real)) => reals.push(*real),
+            (ColumnValues::Reals(reals), Cell::TinyP(log10p)) => reals.push(libm::exp10(-log10p)),
             (ColumnValues::Texts(texts), Cell::Text(text)) => {
                 // Most text repeats the row above, and a clone shares its bytes.
                 let above = texts.last().filter(|above| above.data() == text.as_bytes()).cloned();
@@ -155,7 +156,7 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
     for start in (0..variants).step_by(VARIANTS_PER_ROW_GROUP as usize) {
         let mut columns = empty_columns::<L>();
         for index in start..variants.min(start + VARIANTS_PER_ROW_GROUP) {
-            L::fill(results.list.get(index), results.get(index), &mut row);
+            L::fill(&results.list, index, results.get(index), &mut row);
             columns.iter_mut().zip(&row).for_each(|(column, cell)| column.push(cell));
         }
         if !columns[0].present.is_empty() {
@@ -199,6 +200,16 @@ pub(super) fn provenance(path: &Path) -> Option<String> {
     pairs.iter().find(|pair| pair.key == PROVENANCE_KEY)?.value.clone()
 }
 
+/// Returns the names of a Parquet file's columns.
+pub(super) fn column_names(file: &File) -> Result<Vec<String>, String> {
+    let file = file.try_clone().map_err(unreadable)?;
+    let reader = catch_decoder_panic(|| SerializedFileReader::new(file));
+    let reader = reader.ok_or_else(|| unreadable("it is damaged"))?.map_err(unreadable)?;
+    let columns = reader.metadata().file_metadata().schema_descr().columns();
+    Ok(columns.iter().map(|column| column.path().string()).collect())
+}
+
+/// Calls `take` with each row of a file whose [`column_names`] are those of `L`.
 pub(super) fn for_each_row<L: Layout>(
     file: File,
     take: impl FnMut(&[Cell]) -> Result<(), String>,
@@ -234,10 +245,6 @@ fn read_rows<L: Layout>(
 ) -> Result<(), String> {
     let footer = SerializedFileReader::new(file.try_clone().map_err(unreadable)?);
     let (footer, file) = (footer.map_err(unreadable)?, Arc::new(file));
-    let found = footer.metadata().file_metadata().schema_descr().columns();
-    if !found.iter().map(|column| column.path().string()).eq(L::COLUMNS.iter().copied()) {
-        return Err("its columns are not those of a cofit export; export the scan again".into());
-    }
     let (mut columns, mut number) = (empty_columns::<L>(), 0u64);
     for group in footer.metadata().row_groups() {
         let readers = group.columns().iter().map(|chunk| column_reader(&file, chunk));

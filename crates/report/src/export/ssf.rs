@@ -7,10 +7,10 @@ use cofit_core::durable::is_stream;
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 use serde_json::{Value, json};
 
-use super::layout::{Cell, Layout};
+use super::layout::{Cell, Layout, ListedVariant};
 use super::output::{with_suffix, write_atomically};
 use super::{tabix, write_sidecar};
-use crate::{Results, VariantStatus};
+use crate::{Results, SiteSetInfo, VariantStatus};
 
 /// Writes a bgzipped GWAS-SSF file, and returns its number of rows.
 ///
@@ -57,6 +57,11 @@ impl Layout for SsfLayout {
         chromosome_number(name).into()
     }
 
+    fn chromosome_key(cell: &str) -> ChromosomeKey {
+        // PLINK gives that number to the pseudoautosomal regions instead.
+        if cell == "25" { ChromosomeKey::Mitochondrion } else { chromosome_key(cell) }
+    }
+
     fn includes(variant: &Variant, status: &VariantStatus) -> bool {
         let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
         status.estimate().is_some()
@@ -65,8 +70,8 @@ impl Layout for SsfLayout {
             && chromosome_number(variant.chromosome).is_some()
     }
 
-    fn cells<'a>(variant: Variant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
-        let Variant { chromosome, position, id, reference, alternate } = variant;
+    fn cells<'a>(listed: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {
+        let Variant { chromosome, position, id, reference, alternate } = listed.variant;
         let (chromosome, estimate) = (chromosome_number(chromosome), status.estimate());
         let is_rsid = id.strip_prefix("rs").is_some_and(|digits| {
             !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit())
@@ -80,12 +85,12 @@ impl Layout for SsfLayout {
             estimate.map(|estimate| estimate.beta).into(),
             estimate.map(|estimate| estimate.se).into(),
             status.calls().map(|calls| calls.alt_frequency).into(),
-            estimate.map(|estimate| p_cell(estimate.log10p)).into(),
+            estimate.map(|estimate| Cell::p_value(estimate.log10p)).into(),
             estimate.map(|estimate| estimate.log10p).into(),
             Cell::Text(name.into()),
             is_rsid.then_some(id).into(),
-            "OA".into(),
-            status.site_set().map(|site_set| site_set.people).into(),
+            listed.is_reference_aligned.then_some("OA").into(),
+            status.calls().map(|calls| calls.samples).into(),
         ]);
     }
 }
@@ -103,16 +108,6 @@ fn chromosome_number(name: &str) -> Option<u32> {
     }
 }
 
-/// Returns the p-value's cell. One that would underflow is written as text, because the Catalog
-/// rejects p = 0 but reads any exponent.
-fn p_cell(log10p: f64) -> Cell<'static> {
-    if log10p < 300.0 {
-        return libm::exp10(-log10p).min(1.0).into();
-    }
-    let (mantissa, exponent) = p_value(log10p);
-    Cell::Text(format!("{mantissa:.9}e-{exponent}").into())
-}
-
 /// Returns the `(mantissa, exponent)` for which p is `mantissa * 10^-exponent`.
 pub(crate) fn p_value(log10p: f64) -> (f64, u64) {
     let log10p = log10p.min(1e15);
@@ -127,11 +122,19 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         let items = provenance.field(name).filter(|items| !items.is_empty())?;
         Some(items.split(',').collect::<Vec<_>>())
     };
-    let people = results.full_site_set().map(|site_set| site_set.people);
-    let is_case_control = provenance.field("model").map(|model| model == "logistic");
+    let full = results.full_site_set();
+    let mut sample = json!({
+        "sample_size": full.map(|site_set| site_set.people),
+        "case_control_study": full.map(|site_set| site_set.cases.is_some()),
+    });
+    if let Some((cases, controls)) = full.and_then(|full| full.cases.zip(full.controls())) {
+        (sample["case_count"], sample["control_count"]) = (json!(cases), json!(controls));
+    }
     let notes = results.site_sets().iter().filter(|site_set| site_set.rows > 0);
-    let notes = notes
-        .map(|site_set| format!(" Rows with n = {}: sites {}.", site_set.people, site_set.label));
+    let notes = notes.map(|SiteSetInfo { rows, people, label, .. }| {
+        format!(" {rows} variants were scanned in {people} people at sites {label}.")
+    });
+    let notes = notes.chain([" n counts the people who have a dosage.".into()]);
     let freeze = provenance.field("freeze").unwrap_or("unknown");
     let notes = format!("Scan {}, freeze {freeze}.{}", provenance.scan, notes.collect::<String>());
     let entries = [
@@ -139,7 +142,7 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         ("trait_description", json!(provenance.field("phenotype").map(|name| [name]))),
         ("genome_assembly", json!(provenance.field("assembly").unwrap_or("NR"))),
         ("coordinate_system", json!("1-based")),
-        ("samples", json!([{ "sample_size": people, "case_control_study": is_case_control }])),
+        ("samples", json!([sample])),
         ("data_file_name", json!(path.file_name().map(|name| name.to_string_lossy()))),
         ("file_type", json!("GWAS-SSF v1.0")),
         ("data_file_md5sum", json!(md5)),

@@ -7,6 +7,7 @@ use std::ops::Range;
 use cofit_core::VariantIndex;
 
 use super::layout::{Cell, Layout};
+use super::p_value;
 use crate::Results;
 
 pub(super) fn header<L: Layout>() -> String {
@@ -22,7 +23,7 @@ pub(super) fn for_each_line<L: Layout>(
 ) -> io::Result<()> {
     let (mut row, mut line) = (Vec::new(), Vec::new());
     for index in variants {
-        L::fill(results.list.get(index), results.get(index), &mut row);
+        L::fill(&results.list, index, results.get(index), &mut row);
         line.clear();
         for cell in &row {
             print::<L>(cell, &mut line);
@@ -42,5 +43,9 @@ pub(super) fn print<L: Layout>(cell: &Cell, line: &mut Vec<u8>) {
         Cell::Text(text) => line.extend(text.as_bytes()),
         Cell::Count(count) => line.extend(itoa::Buffer::new().format(*count).as_bytes()),
         Cell::Real(real) => line.extend(ryu::Buffer::new().format(*real).as_bytes()),
+        Cell::TinyP(log10p) => {
+            let (mantissa, exponent) = p_value(*log10p);
+            line.extend(format!("{mantissa:.9}e-{exponent}").as_bytes());
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The sections of the HTML report, each rendered by one method.
 
-use cofit_core::Method;
+use cofit_core::{Method, RowCounts};
 
 use super::Report;
 use super::html::{grouped, note, rounded, scientific_p, table};
@@ -22,13 +22,16 @@ impl Report<'_> {
         words.extend(provenance.field("consortium").map(String::from));
         let figures = [
             (full.map(|site_set| grouped(site_set.people)), "people"),
+            (full.and_then(|site_set| site_set.cases).map(grouped), "cases"),
+            (full.and_then(|site_set| site_set.controls()).map(grouped), "controls"),
             (full.map(|site_set| site_set.sites.len().to_string()), "sites"),
-            (Some(grouped(self.status_counts.fitted())), "variants fitted"),
+            (Some(grouped(self.status_counts.fitted())), "estimates"),
+            (Some(grouped(self.status_counts.withheld)), "withheld"),
             (Some(grouped(self.loci.len() as u64)), "significant loci"),
             (self.inflation.map(|found| format!("{:.3}", found.lambda)), "genomic inflation"),
         ];
         let figures = figures.map(|(figure, label)| {
-            format!("<div><b>{}</b>{label}</div>", figure.as_deref().unwrap_or("–"))
+            figure.map_or_else(String::new, |figure| format!("<div><b>{figure}</b>{label}</div>"))
         });
         note(&escape(&words.join(" · ")))
             + r#"<div class="figures">"#
@@ -54,7 +57,7 @@ impl Report<'_> {
         let counted = counted.into_iter().filter(|(count, _)| *count > 0);
         let mut warnings: Vec<_> =
             counted.map(|(count, what)| format!("{} variants {what}.", grouped(count))).collect();
-        for (_, notice) in results.provenance.fields.iter().filter(|(name, _)| name == "notice") {
+        for notice in results.notices.iter().chain(&results.counts().notices()) {
             warnings.extend(Some(escape(notice)).filter(|notice| !warnings.contains(notice)));
         }
         warnings.iter().map(|warning| format!("<p class=\"warning\">{warning}</p>\n")).collect()
@@ -67,7 +70,9 @@ impl Report<'_> {
              Where the axis is broken, it is logarithmic above the break.",
         );
         html += "<h2>Lead variants</h2>\n";
-        if self.loci.is_empty() {
+        if self.status_counts.fitted() == 0 {
+            return html + "<p>No variant has an estimate.</p>";
+        } else if self.loci.is_empty() {
             return html + "<p>No variant reaches genome-wide significance.</p>";
         }
         html += &note(&format!(
@@ -143,15 +148,12 @@ impl Report<'_> {
 
     pub(super) fn outcomes(&self) -> String {
         let status_counts = &self.status_counts;
+        let withheld = format!("Withheld for {}", RowCounts::WITHHELD_REASON);
         let outcomes = [
             (status_counts.maximum_likelihood, "OK", "Fitted by maximum likelihood"),
             (status_counts.firth, "OK", "Fitted with Firth's penalty"),
             (status_counts.least_squares, "OK", "Fitted by least squares"),
-            (
-                status_counts.withheld,
-                "WITHHELD",
-                "Withheld by the disclosure rules: too few carriers",
-            ),
+            (status_counts.withheld, "WITHHELD", &withheld),
             (status_counts.collinear, "COLLINEAR", "Explained by the covariates"),
             (
                 status_counts.no_convergence,
@@ -182,10 +184,12 @@ impl Report<'_> {
                     [] => site_set.label.replace(',', ", "),
                     without => format!("All but {}", without.join(", ")),
                 };
-                [escape(&sites), grouped(site_set.people), grouped(site_set.rows)]
+                let [cases, controls] = [site_set.cases, site_set.controls()]
+                    .map(|count| count.map_or("–".into(), grouped));
+                [escape(&sites), grouped(site_set.people), cases, controls, grouped(site_set.rows)]
             });
-        let mut html =
-            "<h2>Site sets</h2>\n".to_owned() + &table(["Sites", "#People", "#Variants"], rows);
+        let mut html = "<h2>Site sets</h2>\n".to_owned()
+            + &table(["Sites", "#People", "#Cases", "#Controls", "#Variants"], rows);
         let regions = caveat_regions(results);
         if !regions.is_empty() {
             let rows = regions.iter().map(|region| {
@@ -204,8 +208,7 @@ impl Report<'_> {
 
     pub(super) fn provenance(&self) -> String {
         let provenance = &self.results.provenance;
-        let fields =
-            provenance.fields.iter().filter(|(name, value)| name != "notice" && !value.is_empty());
+        let fields = provenance.fields.iter().filter(|(_, value)| !value.is_empty());
         let rows = fields.map(|(name, value)| {
             [escape(&name.replace('_', " ")), escape(value).replace(',', ",<wbr>")]
         });

@@ -25,7 +25,8 @@ fn with(results: &Results, changed: u32, change: impl Fn(Outcome) -> Option<Outc
         if let cofit_report::VariantStatus::Published(site_set, outcome) = results.get(variant)
             && let Some(outcome) = if variant == changed { change(outcome) } else { Some(outcome) }
         {
-            let site_set = copy.add_site_set(site_set.sites.clone(), site_set.people);
+            let site_set =
+                copy.add_site_set(site_set.sites.clone(), site_set.people, site_set.cases);
             copy.insert(site_set, Row { variant, outcome }).unwrap();
         }
     }

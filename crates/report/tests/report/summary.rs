@@ -20,7 +20,7 @@ fn scan_of(id: &str, rows: &[(&str, u32, f64)]) -> Results {
         alternate: "C",
     });
     let mut results = Results::new(Arc::new(variants.collect()), Provenance::default());
-    let site_set = results.add_site_set(Default::default(), 10);
+    let site_set = results.add_site_set(Default::default(), 10, None);
     for (variant, &(_, _, log10p)) in (0..).zip(rows) {
         let estimate =
             Estimate { beta: 1.0, se: 1.0, chisq: 1.0, log10p, method: Method::LeastSquares };
@@ -108,7 +108,7 @@ fn any_scan_can_be_reported_and_no_name_becomes_markup() {
 fn a_scan_of_one_region_counts_only_its_variants_and_is_drawn_by_position() {
     let mut results = Results::new(synthetic::scan(10_000).list, Provenance::default());
     results.limit_to(900..950);
-    let site_set = results.add_site_set(Default::default(), 10);
+    let site_set = results.add_site_set(Default::default(), 10, None);
     for variant in 900..949 {
         results.insert(site_set, Row { variant, outcome: Outcome::Withheld }).unwrap();
     }

@@ -62,8 +62,8 @@ pub(crate) fn scan(variants: u32) -> Results {
         Results::new(Arc::new(list.finish()), Provenance { scan: "s1".into(), fields });
     let sites =
         |count| (1..=count).map(|n| format!("site{n:02}").as_str().into()).collect::<SiteSet>();
-    let [full, reduced] =
-        [(14, 620_000), (11, 590_000)].map(|(n, people)| results.add_site_set(sites(n), people));
+    let [full, reduced] = [(14, 620_000), (11, 590_000)]
+        .map(|(n, people)| results.add_site_set(sites(n), people, None));
     for variant in 0..variants {
         let (row, share) = (
             Row { variant, outcome: outcome(variant, variants) },

@@ -10,13 +10,13 @@ use cofit_report::{
 };
 
 const EXPECTED: &str = "\
-CHROM POS ID REF ALT N N_CALLED ALT_FREQ BETA SE Z LOG10P METHOD STATUS SITES
-1 10 rs1 A G 100 99 0.25 0.30000000000000004 0.5 0.6000000000000001 1234.5 ML OK a,b,c
-1 10 rs2 A T 100 NA NA NA NA NA NA NA WITHHELD a,b,c
-1 30 rs3 C CT 60 99 0.25 NA NA NA NA NA COLLINEAR a,b
-2 5 rs4 G A NA NA NA NA NA NA NA NA REFUSED NA
-X 7 rs6 T C 100 99 0.25 -1e-9 0.5 -2e-9 1234.5 FIRTH OK a,b,c
-X 8 rs7 T C 100 99 0.25 NA NA NA NA NA NO_CONVERGENCE a,b,c
+CHROM POS ID REF ALT N N_CASES N_CALLED ALT_FREQ BETA SE Z CHISQ P LOG10P METHOD STATUS SITES
+1 10 rs1 A G 100 30 99 0.25 0.30000000000000004 0.5 0.6000000000000001 5678.25 3.162277660e-1235 1234.5 ML OK a,b,c
+1 10 rs2 A T 100 30 NA NA NA NA NA NA NA NA NA WITHHELD a,b,c
+1 30 rs3 C CT 60 20 99 0.25 NA NA NA NA NA NA NA COLLINEAR a,b
+2 5 rs4 G A NA NA NA NA NA NA NA NA NA NA NA REFUSED NA
+X 7 rs6 T C 100 30 99 0.25 -1e-9 0.5 -2e-9 5678.25 3.162277660e-1235 1234.5 FIRTH OK a,b,c
+X 8 rs7 T C 100 30 99 0.25 NA NA NA NA NA NA NA NO_CONVERGENCE a,b,c
 ";
 
 fn results() -> Results {
@@ -38,8 +38,10 @@ fn results() -> Results {
     });
     let provenance = Provenance { scan: "s1".into(), ..Default::default() };
     let mut results = Results::new(Arc::new(list.into_iter().collect()), provenance);
-    let full = results.add_site_set(["a", "b", "c"].map(Into::into).into_iter().collect(), 100);
-    let reduced = results.add_site_set(["a", "b"].map(Into::into).into_iter().collect(), 60);
+    let full =
+        results.add_site_set(["a", "b", "c"].map(Into::into).into_iter().collect(), 100, Some(30));
+    let reduced =
+        results.add_site_set(["a", "b"].map(Into::into).into_iter().collect(), 60, Some(20));
     let calls = CallStats { samples: 99, alt_frequency: 0.25, info: None };
     let fitted = |beta, method| {
         Outcome::Fitted(calls, Estimate { beta, se: 0.5, chisq: 5678.25, log10p: 1234.5, method })
@@ -112,7 +114,7 @@ fn repeated_reordered_and_invented_rows_are_caught() {
 #[test]
 fn an_earlier_export_passes_and_says_what_it_lacks() {
     let lines: Vec<&str> = EXPECTED.lines().collect();
-    let refused_then = "X 7 rs6 T C NA NA NA NA NA NA NA NA REFUSED NA";
+    let refused_then = "X 7 rs6 T C NA NA NA NA NA NA NA NA NA NA NA REFUSED NA";
     let checked = check(&[lines[0], lines[3], refused_then]);
     assert_eq!(checked, Ok(Checked { rows: 1, refused: 1, superseded: 1, lacking: 4 }));
 }

@@ -50,7 +50,7 @@ impl Finished {
     }
 
     pub(crate) fn row(&self) -> Row {
-        self.decode::<Batch>().rows[0]
+        self.decode::<Batch>().rows()[0]
     }
 }
 
@@ -140,7 +140,7 @@ impl MaliciousCoordinator {
         let plan = self.plan(epoch, scan).await?.id;
         let batch =
             self.run(epoch, Job::Batch { plan, variants, budget: IterationBudget::UntilConverged });
-        Ok(batch.await?.decode::<Batch>().rows)
+        Ok(batch.await?.decode::<Batch>().rows())
     }
 
     /// Starts a testbed, and follows the protocol honestly up to the plan of a logistic scan.
@@ -250,8 +250,11 @@ impl MaliciousCoordinator {
     }
 
     pub(crate) fn freeze_request(&self) -> Signed<FreezeRequest> {
-        let request =
-            FreezeRequest { nonce: [0; 16], list: self.testbed.list.digest(), parts: Vec::new() };
+        let request = FreezeRequest {
+            nonce: [0; 16],
+            list: self.testbed.list.digest(),
+            ..FreezeRequest::default()
+        };
         Signed::new(request, &identity("analyst"))
     }
 

@@ -132,8 +132,7 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
         let _sites = stalling_sites(&testbed, Some(postcard::from_bytes(&words).unwrap())).await;
         let mut links = Vec::new();
         for number in 0..50 {
-            let request =
-                FreezeRequest { nonce: [number; 16], list: Digest::default(), parts: Vec::new() };
+            let request = FreezeRequest { nonce: [number; 16], ..FreezeRequest::default() };
             let link = dial(&testbed, "analyst").await;
             link.sender.send(&Request::Freeze(Signed::new(request, &identity("analyst"))));
             links.push(link);

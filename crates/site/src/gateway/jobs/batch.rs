@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
-use cofit_protocol::{BATCH_VARIANTS, Batch};
+use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader};
 use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 
 use super::plan::disallowed_column;
@@ -77,7 +77,13 @@ pub(super) async fn fit(
     }
     session.finish();
     rows.sort_by_key(|row| row.variant);
-    Ok(Batch { plan: plan.digest, sites, rows })
+    let header = BatchHeader {
+        scan: plan.scan.digest,
+        identities: plan.scan.freeze.record.request.identities,
+        cohort: plan.admitted.cohort(),
+        freedom: plan.admitted.null_model.residual_freedom(),
+    };
+    Ok(Batch::new(plan.digest, sites, header, &rows))
 }
 
 /// Declines if the withdrawal list is unreadable, or names somebody whom `model` analyses.

@@ -7,6 +7,7 @@ use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_transport::Sender;
 
 use super::{DeclineReason, GatewayState, admission, gather, genotype_fingerprint};
+use crate::blocking::run_blocking;
 
 /// Takes a freeze: gathers every site's genotype fingerprint, applies the disclosure rules, and
 /// determines which variants are eligible for scans.
@@ -32,6 +33,7 @@ pub(super) async fn take(
                     give it the consortium's list, and run `cofit import` there"
             .into());
     }
+    check_identities(site, &request.body).await?;
     let genotypes = gather(genotype_fingerprint(site, &manifest), sum).await;
     admission::of_freeze(site, &manifest.samples, &sites, &genotypes, sum).await?;
     let _reservation = link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
@@ -52,4 +54,23 @@ pub(super) async fn take(
     let eligibility = take_census(&site.consortium(&sites), sample_count, &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, eligibility })
+}
+
+/// Declines if the request's identities are not those of its list.
+///
+/// A store knows only the list's digest, so this takes a gateway that has the list's file. One such
+/// site is enough to stop the freeze.
+async fn check_identities(
+    site: &GatewayState,
+    request: &FreezeRequest,
+) -> Result<(), DeclineReason> {
+    let Some(importer) = site.settings.importer.clone() else { return Ok(()) };
+    let FreezeRequest { list: digest, identities, .. } = *request;
+    let is_false = move || {
+        importer.list().is_ok_and(|list| list.digest() == digest && list.identities() != identities)
+    };
+    if run_blocking(is_false).await {
+        return Err("the request misstates which variants are in its list".into());
+    }
+    Ok(())
 }

@@ -1,0 +1,153 @@
+//! Commits to every variant's name and alleles with a Merkle tree (Merkle 1987).
+//!
+//! The list's digest can be checked only against the whole list. With the tree's root, a reader can
+//! check the variants of one region, and learns nothing about the others.
+
+use std::ops::Range;
+
+use cofit_core::{Digest, VariantIndex};
+use serde::{Deserialize, Serialize};
+
+use super::{Variant, VariantList};
+
+/// Shows that some variants are at certain indices of a list with known
+/// [`identities`](VariantList::identities).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IdentityProof {
+    /// The number of variants in the whole list.
+    variants: u32,
+    /// The hash of each largest subtree that has none of the variants, from left to right.
+    others: Vec<Digest>,
+}
+
+impl VariantList {
+    /// Returns the digest that fixes the chromosome, position, ID and alleles at every index.
+    pub fn identities(&self) -> Digest {
+        self.root(self.len(), self.subtree(0..self.len()))
+    }
+
+    /// Returns the list of the variants at `indices`, which must ascend, and the proof that they
+    /// are there.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an index is beyond the end of the list.
+    pub fn excerpt(&self, indices: &[VariantIndex]) -> (Self, IdentityProof) {
+        let mut excerpt =
+            Self { is_reference_aligned: self.is_reference_aligned, ..Self::default() };
+        indices.iter().for_each(|&index| excerpt.push(&self.get(index)));
+        let mut others = Vec::new();
+        self.prove(0..self.len(), indices, &mut others);
+        (excerpt, IdentityProof { variants: self.len(), others })
+    }
+
+    /// Returns the [`identities`](Self::identities) of the list from which this excerpt claims to
+    /// come, or `None` if the indices or the proof do not fit it.
+    pub fn proven_identities(
+        &self,
+        indices: &[VariantIndex],
+        proof: &IdentityProof,
+    ) -> Option<Digest> {
+        let fits = indices.len() == self.positions.len()
+            && indices.is_sorted_by(|a, b| a < b)
+            && indices.last().is_none_or(|&last| last < proof.variants);
+        let mut others = proof.others.iter().copied();
+        let tree = fits.then(|| self.rebuild(0..proof.variants, indices, 0, &mut others))??;
+        others.next().is_none().then(|| self.root(proof.variants, tree))
+    }
+
+    fn root(&self, variants: u32, tree: Digest) -> Digest {
+        Digest::of("cofit variant identities", &(variants, self.is_reference_aligned, tree))
+    }
+
+    fn subtree(&self, range: Range<VariantIndex>) -> Digest {
+        match range.len() {
+            0 => Digest::default(),
+            1 => leaf(&self.get(range.start)),
+            _ => {
+                let [left, right] = halves(&range).map(|half| self.subtree(half));
+                node(left, right)
+            }
+        }
+    }
+
+    fn prove(&self, range: Range<u32>, indices: &[VariantIndex], others: &mut Vec<Digest>) {
+        if indices.is_empty() {
+            others.push(self.subtree(range));
+        } else if indices.len() < range.len() {
+            let [left, right] = halves(&range);
+            let (before, after) = indices.split_at(indices.partition_point(|&at| at < left.end));
+            self.prove(left, before, others);
+            self.prove(right, after, others);
+        }
+    }
+
+    /// Returns the hash of `range` in the whole list. Its `indices` start at `first` in this
+    /// excerpt.
+    fn rebuild(
+        &self,
+        range: Range<u32>,
+        indices: &[VariantIndex],
+        first: u32,
+        others: &mut impl Iterator<Item = Digest>,
+    ) -> Option<Digest> {
+        if indices.is_empty() {
+            return others.next();
+        } else if indices.len() == range.len() {
+            return Some(self.subtree(first..first + indices.len() as u32));
+        }
+        let [left, right] = halves(&range);
+        let (before, after) = indices.split_at(indices.partition_point(|&at| at < left.end));
+        let left = self.rebuild(left, before, first, others)?;
+        Some(node(left, self.rebuild(right, after, first + before.len() as u32, others)?))
+    }
+}
+
+fn halves(range: &Range<u32>) -> [Range<u32>; 2] {
+    let middle = range.start + (range.end - range.start) / 2;
+    [range.start..middle, middle..range.end]
+}
+
+/// Hashes a variant. Its text starts with a byte that no inner node's input starts with.
+fn leaf(variant: &Variant) -> Digest {
+    let Variant { chromosome, position, id, reference, alternate } = variant;
+    let text = format!("\0{chromosome}\t{position}\t{id}\t{reference}\t{alternate}");
+    Digest(blake3::hash(text.as_bytes()).into())
+}
+
+fn node(left: Digest, right: Digest) -> Digest {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    Digest(blake3::hash(&bytes).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list(alternate: &str) -> VariantList {
+        let variant =
+            |position| Variant { chromosome: "1", position, id: ".", reference: "A", alternate };
+        (1..=11).map(variant).collect()
+    }
+
+    #[test]
+    fn an_excerpt_is_proven_only_with_its_own_variants_at_their_own_indices() {
+        let (whole, forged) = (list("G"), list("T"));
+        let identities = Some(whole.identities());
+        for subset in 0..1 << whole.len() {
+            let indices: Vec<u32> = (0..whole.len()).filter(|at| subset >> at & 1 == 1).collect();
+            let (excerpt, proof) = whole.excerpt(&indices);
+            assert_eq!(excerpt.proven_identities(&indices, &proof), identities);
+            if !indices.is_empty() {
+                let shifted: Vec<u32> = indices.iter().map(|index| index + 1).collect();
+                assert_ne!(excerpt.proven_identities(&shifted, &proof), identities);
+                assert_ne!(
+                    forged.excerpt(&indices).0.proven_identities(&indices, &proof),
+                    identities
+                );
+            }
+        }
+    }
+}
