@@ -13,7 +13,7 @@ those.
 | the link closing | a crash loop resets it for ever; a gateway without workers never starts it |
 | the last upload | a crash loop uploads round 0 again and again; innocent sites upload nothing while they wait |
 | the last published batch | blames nobody in particular, and fires on a slow scan with a short timeout |
-| **time spent owing, since the last useful upload** | chosen |
+| time spent owing, since the last useful upload | chosen at first; it blames a slow site for another's restarts (see the end) |
 
 These were ruled out on paper; only the last was built. A site owes while it is unreachable, has no
 workers, or is awaited in some round. An upload is useful if it takes a job further than that site
@@ -40,3 +40,35 @@ restarts when the scan publishes, and only a fresh refusal ends it, so a mended 
 On a reduced set, the variants that need every group wait. If the site returns while there is other
 work, they run. Otherwise the scan ends `incomplete`, and `scan resume` is the analyst's call, so that
 `scan wait` has an end.
+
+## A slow site beside one that keeps restarting
+
+The first rule charged every site that owed a round. When one gateway restarts every 1.5 s, each restart discards the
+unfinished rounds. The slowest site then owes a round nearly all the time and never makes a useful upload, while the
+restarting site is absent only for moments. So the slow site timed out first, and with `reduce` rows were published for
+good on the faulty site's group. `tests/faults/test_stalls.py` reproduces that.
+
+| option | outcome |
+|---|---|
+| Count a repeated upload as progress. | A site whose round takes longer than an epoch lasts never uploads at all. |
+| Let gateways report that their workers are busy. | A report is not progress, and it still leaves nobody to blame, so the scan never ends. |
+| At each break, charge the breaker with all time since the last progress. | One two-second crash during a slow round could exceed the timeout. |
+| **Charge the breaker with the time between its breaks, and restart everybody else's clock.** | Chosen. |
+
+The first three were ruled out on paper. The chosen rule has one known weakness. If one site hangs while another restarts
+twice, more than a timeout apart in total and with no progress in between, the second is lost first. The status names the
+hung site in the meantime, and no row is published without it.
+
+## Timeouts that survive a coordinator's restart
+
+The clocks were in the driver's memory, so a coordinator that restarted daily never gave up on a site. The driver now
+writes its waits to the ledger. The same entries let every coordinator tell the analyst why a scan is waiting. They are
+written at doubling intervals of at most a tenth of the timeout, which is under 25 entries for a six-hour outage. Storing
+one start time instead would charge sites for the coordinator's own downtime. After a restart every site gets three
+seconds to reconnect, however long it had been away.
+
+## Two gateways with one key
+
+A new connection must replace the old one, because a gateway that lost power leaves its link open. Two live gateways
+therefore displaced each other for ever. Each process now sends a random number. A number that returns after it was
+replaced proves that there are two, and the coordinator then keeps whichever is ready.

@@ -3,12 +3,15 @@
 import gzip
 import math
 import os
+import select
 import signal
 import socket
 import ssl
 import subprocess
 import time
 import tomllib
+from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 import pandas as pd
 import pytest

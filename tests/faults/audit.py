@@ -51,9 +51,9 @@ def read_jobs(history):
     for path in sorted((history.folder / "logs").glob("*.audit")):
         epochs, jobs, begun = {}, {}, []
         for line in path.read_text(errors="replace").splitlines():
-            if line.count("\t") != 2 or "\0" in line:  # Torn by a power cut.
+            if line.count("\t") != 3 or "\0" in line:  # Torn by a power cut.
                 continue
-            time, peer, event = line.split("\t")
+            time, peer, event, _hash = line.split("\t")
             if found := EPOCH.match(event):
                 start = datetime.fromisoformat(time).timestamp()
                 epochs[peer, found[1]] = Epoch(start, set(found[2].split(",")))

@@ -170,3 +170,8 @@ def test_a_consortium_that_imputes(tmp_path):
             assert "fail:" not in str(doctor(config))
         cluster.kill("custodian")
         assert says(doctor(gateway)["custodian"], "fail", "start the custodian")
+
+
+def test_a_worker_with_another_sites_store(cluster, examine):
+    foreign = settings_of(cluster.config("site02-worker-1"))["store"]
+    assert says(examine(WORKER, store=foreign)["gateway"], "FAIL", "other samples")

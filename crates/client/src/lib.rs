@@ -182,15 +182,15 @@ impl Analyst {
 
     /// Signs and submits a scan, and returns its id once the request is durable in the ledger.
     ///
-    /// Submitting the same request again has no further effect.
+    /// Submitting the same request again has no further effect. If this analyst has used the
+    /// request's key before, the id is that of the earlier scan.
     ///
     /// # Errors
     ///
     /// Returns [`Error::Rejected`] if the request is invalid or does not name the newest freeze.
     pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
-        let id = request.id();
-        self.ask_for_done(Request::Submit(Box::new(Signed::new(request, &self.identity)))).await?;
-        Ok(id)
+        let request = Box::new(Signed::new(request, &self.identity));
+        Ok(ask!(self, Request::Submit(request), Submitted))
     }
 
     /// Returns a scan's state and progress.

@@ -3,19 +3,22 @@
 //! Labels are constants or names from the charter, and values count work, never participants.
 //! `docs/monitoring.md` lists the metrics.
 
-use cofit_core::PROTOCOL_VERSION;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use cofit_core::PROTOCOL_VERSION;
+use cofit_transport::ConnectionLimit;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-/// The time allowed for one scrape. Scrapes are answered one at a time and within fixed limits, so
-/// that nobody can use this port to exhaust a node's memory or file descriptors.
+/// The time allowed for one scrape. This and the next two limits keep anybody from using the port
+/// to exhaust a node's memory or file descriptors.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONNECTIONS: usize = 32;
 /// The most bytes of a scrape's request that are read.
 const MAX_REQUEST_BYTES: u64 = 8192;
 
@@ -42,13 +45,19 @@ impl MetricsExporter {
     pub(crate) fn serve(self, refresh: impl Fn() + Send + Sync + 'static) {
         let Some((listener, recorded)) = self.0 else { return };
         tokio::spawn(async move {
-            let render = || {
+            let render = Arc::new(move || {
                 refresh();
                 recorded.render()
-            };
+            });
+            let mut connections = ConnectionLimit::new(MAX_CONNECTIONS);
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(timeout(SCRAPE_TIMEOUT, answer(stream, render)).await),
+                    Ok((stream, _)) => {
+                        let render = render.clone();
+                        connections.serve(|_| async move {
+                            drop(timeout(SCRAPE_TIMEOUT, answer(stream, &*render)).await);
+                        });
+                    }
                     Err(_out_of_descriptors) => sleep(SCRAPE_TIMEOUT).await,
                 }
             }

@@ -15,6 +15,7 @@
 //! assert!(Cli::try_parse_from(&submit[..3]).is_err());
 //! ```
 
+mod audit;
 mod charter;
 pub mod config;
 mod demo;
@@ -107,6 +108,9 @@ enum Command {
     /// Back up the ledger, or restore it
     #[command(subcommand)]
     Ledger(ledger::LedgerCommand),
+    /// Check a site's audit log
+    #[command(subcommand)]
+    Audit(audit::AuditCommand),
     /// Run a coordinator
     Coordinator(node::NodeArgs),
     /// Run a site's gateway
@@ -163,6 +167,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Impute(args) => output.print_value(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
         Command::Ledger(command) => block_on(ledger::run(command, output)),
+        Command::Audit(command) => audit::run(command, output),
         Command::Coordinator(args) => node::coordinator(&args),
         Command::Gateway(args) => node::gateway(&args),
         Command::Worker(args) => node::worker(&args),

@@ -40,6 +40,9 @@ pub(crate) struct NodeArgs {
     /// Log JSON lines instead of text
     #[arg(long)]
     log_json: bool,
+    /// The least severe messages to log: error, warn, info, debug or trace
+    #[arg(long, env = "COFIT_LOG", default_value = "info", value_name = "LEVEL")]
+    log_level: tracing::Level,
     /// Overrides the `threads` setting
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -240,6 +243,7 @@ fn serve(args: &NodeArgs, threads: usize, node: impl Future<Output = Result<()>>
     std::mem::forget(args.pid_file.clone().map(|path| PidFile(path).claim()).transpose()?);
     let logs = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
+        .with_max_level(args.log_level)
         .with_target(false)
         .log_internal_errors(false);
     if args.log_json {

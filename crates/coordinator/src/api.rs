@@ -4,6 +4,7 @@
 //! whichever one drives it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
@@ -18,12 +19,15 @@ use cofit_protocol::{
 };
 
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan, SiteDeclined};
-use crate::scan::ProgressStats;
+use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// How long a freeze may take. It reads only the stores' summaries, so this is reached only if a
+/// site hangs.
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -173,7 +177,10 @@ impl RequestHandler<'_> {
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let mut attempts =
             JobAttempts::new(&sites, Job::Freeze(Box::new(request)), None, &uploaded);
-        let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
+        let attempt =
+            tokio::time::timeout(FREEZE_TIMEOUT, self.coordinator.epochs.attempt(&mut attempts));
+        let finished =
+            attempt.await.map_err(|_| self.freeze_timed_out(&sites))?.map_err(rejected)?;
         let CertifiedOutput::<Freeze> { certified, record } = finished
             .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
@@ -203,14 +210,24 @@ impl RequestHandler<'_> {
         Ok(Reply::Traits(finished.ok_or_else(unavailable)?.certified))
     }
 
+    fn freeze_timed_out(&self, sites: &SiteSet) -> RequestError {
+        rejected(format!(
+            "the freeze did not finish in {} minutes; ask the operators of {sites} to run \
+             `cofit doctor`, and then run `cofit freeze` again",
+            FREEZE_TIMEOUT.as_secs() / 60
+        ))
+    }
+
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
         let Coordinator { view, charter, .. } = self.coordinator;
         let (request, id) = (&signed.body, signed.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
         request.analysis.check_size().map_err(rejected)?;
-        if view.scan(&id).is_none() {
-            self.check_memory_limit(request)?;
+        request.labels.check().map_err(rejected)?;
+        let request = request.clone();
+        if self.same_key(&request)?.is_none() && view.scan(&id).is_none() {
+            self.check_memory_limit(&request)?;
             let freeze =
                 view.registry.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
@@ -219,8 +236,44 @@ impl RequestHandler<'_> {
                 return Err(rejected("the scan selects no variants of the freeze"));
             }
         }
-        self.record_entries(vec![LedgerEvent::Submitted(signed).entry(Some(format!("scan/{id}")))])
-            .await
+        // The ledger stores one event for each key, so concurrent submissions also give one scan.
+        let event_key = match &request.labels.request_key {
+            Some(key) => format!("request/{}/{key}", self.analyst),
+            None => format!("scan/{id}"),
+        };
+        self.record_entries(vec![LedgerEvent::Submitted(signed).entry(Some(event_key))]).await?;
+        match self.same_key(&request)? {
+            Some(earlier) => Ok(Reply::Submitted(earlier)),
+            None if request.labels.request_key.is_none() => Ok(Reply::Submitted(id)),
+            None => Err(rejected("that request key was used with a revoked key; choose another")),
+        }
+    }
+
+    /// Returns the analyst's scan that has this request's key, if there is one. Fails if that scan
+    /// asked for something else.
+    fn same_key(&self, request: &ScanRequest) -> Result<Option<ScanId>, RequestError> {
+        let registry = self.coordinator.view.registry.borrow();
+        let key = request.labels.request_key.as_deref();
+        let Some(scan) = key.and_then(|key| registry.with_request_key(self.analyst, key)) else {
+            return Ok(None);
+        };
+        let earlier = &scan.request.body;
+        // Another freeze may have other sites and number its variants differently.
+        let is_same = match earlier.freeze == request.freeze {
+            true => {
+                (&earlier.analysis, &earlier.sites, &earlier.variants)
+                    == (&request.analysis, &request.sites, &request.variants)
+            }
+            false => earlier.analysis.to_string() == request.analysis.to_string(),
+        };
+        if !is_same {
+            return Err(rejected(format!(
+                "that request key belongs to scan {}, which has another model, other sites or other \
+                 variants; choose a new key",
+                scan.id
+            )));
+        }
+        Ok(Some(scan.id.clone()))
     }
 
     /// Rejects a request that would take the analyst's stored requests over the memory limit. Every
@@ -299,23 +352,31 @@ impl RequestHandler<'_> {
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
         let mut note = ProgressStats::from_note(&progress.note)?;
         bytes_up.append(&mut note.bytes_up);
-        let declined = scan.declined.filter(|declined| progress.published <= declined.published);
+        let waits =
+            if state.has_ended() { Vec::new() } else { self.waits(&scan, progress.published) };
         let is_progressing = state == ScanState::Running
-            && declined.is_none()
-            && scan.site_sets.iter().any(|sites| self.not_ready(sites).is_empty());
+            && scan.site_sets.iter().any(|sites| {
+                self.not_ready(sites).is_empty()
+                    && !waits.iter().any(|wait| sites.contains(&wait.site))
+            });
         let variants_per_second = note.variants_per_second.filter(|_| is_progressing);
         let left = variants.saturating_sub(progress.published) as f64;
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
-        let mut notices = scan.notices;
+        let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
-        let storage_error = || {
-            self.storage_error(&request.sites).or(declined.as_ref().map(SiteDeclined::to_string))
+        let why_waiting = || {
+            let causes: Vec<_> = waits.iter().map(SiteWait::to_string).collect();
+            view.write_error().or((!causes.is_empty()).then(|| causes.join("; ")))
         };
-        let reason = scan
-            .terminal_status
-            .map_or_else(storage_error, |terminal_status| terminal_status.reason);
+        let reason =
+            scan.terminal_status.map_or_else(why_waiting, |terminal_status| terminal_status.reason);
         let waiting_for =
-            declined.map(|declined| declined.site).or(self.slowest_site(&request.sites));
+            waits.first().map(|wait| wait.site.clone()).or(self.slowest_site(&request.sites));
+        let duplicated = request.sites.iter().filter(|site| {
+            !state.has_ended()
+                && self.coordinator.site_connections.health(site).has_duplicate_gateway
+        });
+        let duplicate_notices: Vec<_> = duplicated.map(duplicate_gateway_notice).collect();
         Ok(ScanStatus {
             state,
             reason,
@@ -337,23 +398,30 @@ impl RequestHandler<'_> {
             id: scan.id,
             analyst: scan.analyst,
             priority: scan.priority,
-            notices,
+            notices: [notices, duplicate_notices].concat(),
+            name: request.labels.name.clone(),
             variants_per_second,
             seconds_left: variants_per_second
                 .map(|variants_per_second| (left / variants_per_second).ceil() as u64),
         })
     }
 
-    /// Describes a failure of the ledger or of a site's disk that keeps a scan from progressing.
-    fn storage_error(&self, sites: &SiteSet) -> Option<String> {
-        let Coordinator { view, site_connections, .. } = self.coordinator;
-        let failing = sites.iter().find(|site| site_connections.health(site).has_disk_error);
-        let describe = |site| {
-            format!(
-                "the disk of site {site} is full or failing; the scan continues once that is fixed"
-            )
-        };
-        view.write_error().or(failing.map(describe))
+    /// Returns the sites that keep an unfinished scan waiting: those that its driver has recorded,
+    /// and any others that this coordinator finds not ready.
+    fn waits(&self, scan: &RegisteredScan, published: u64) -> Vec<SiteWait> {
+        let mut waits = scan.waits.clone();
+        waits.retain(|wait| !wait.cause.is_outdated(published));
+        for site in scan.request.body.sites.iter() {
+            let cause = WaitCause::of_unready(&self.coordinator.site_connections.health(site));
+            // Only a full disk is more telling than what the driver has seen.
+            if cause == Some(WaitCause::DiskError) {
+                waits.retain(|wait| wait.site != *site);
+            }
+            if let Some(cause) = cause.filter(|_| waits.iter().all(|wait| wait.site != *site)) {
+                waits.push(SiteWait { site: site.clone(), cause, waited: Duration::ZERO });
+            }
+        }
+        waits
     }
 
     /// Returns a site that is not ready, or else the one with the most pending rounds.

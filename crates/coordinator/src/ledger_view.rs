@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::format::Stored;
-use cofit_core::{LedgerPosition, SiteName, SiteSet};
+use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{Charter, CharterChain, Cohort, ScanId, ScanRequest, Signed};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::lock;
+use crate::scan::SiteWait;
 
 /// The longest wait for the sites to witness a write. It is short because most of them may be
 /// unreachable.
@@ -35,27 +36,10 @@ pub(crate) enum LedgerEvent {
     Ended(ScanId, TerminalStatus),
     /// An analyst cancelled, resumed or reprioritised a scan.
     Controlled(ScanId, ScanControl),
-    /// A site declined one of a scan's jobs.
-    Declined(ScanId, SiteDeclined),
+    /// A scan is now waiting for exactly these sites.
+    Waiting(ScanId, Vec<SiteWait>),
     /// The sites made a freeze with a release whose freezes admit no new scans.
     FrozenByEarlierRelease,
-}
-
-/// Records that a site declined a scan's job. The site is asked again until the scan's site
-/// timeout.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SiteDeclined {
-    pub site: SiteName,
-    pub reason: String,
-    /// How many variants the scan had published. The record is obsolete once there are more.
-    pub published: u64,
-}
-
-impl std::fmt::Display for SiteDeclined {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { site, reason, .. } = self;
-        write!(f, "site {site} declined: {reason}. The scan asks it again until its site timeout")
-    }
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -88,7 +72,8 @@ pub(crate) struct RegisteredScan {
     pub cohort: Option<Cohort>,
     pub notices: Vec<String>,
     pub terminal_status: Option<TerminalStatus>,
-    pub declined: Option<SiteDeclined>,
+    /// The sites that the scan was waiting for when its driver last said.
+    pub waits: Vec<SiteWait>,
     /// Whether the scan has ever ended as incomplete, even if it was resumed since.
     pub has_had_refusals: bool,
 }
@@ -288,6 +273,13 @@ impl LedgerView {
 }
 
 impl ScanRegistry {
+    /// Returns the scan that this analyst submitted with this request key.
+    pub(crate) fn with_request_key(&self, analyst: &str, key: &str) -> Option<&RegisteredScan> {
+        self.scans.values().find(|scan| {
+            scan.analyst == analyst && scan.request.body.labels.request_key.as_deref() == Some(key)
+        })
+    }
+
     fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &Charter) {
         match event {
             LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
@@ -303,7 +295,7 @@ impl ScanRegistry {
                     cohort: None,
                     notices: Vec::new(),
                     terminal_status: None,
-                    declined: None,
+                    waits: Vec::new(),
                     has_had_refusals: false,
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
@@ -314,7 +306,7 @@ impl ScanRegistry {
                         scan.cohort = cohort;
                     }
                     scan.site_sets.push(sites);
-                    scan.declined = None;
+                    scan.waits.retain(|wait| !wait.cause.is_decline());
                     notices.retain(|notice| !scan.notices.contains(notice));
                     scan.notices.extend(notices);
                 })
@@ -325,9 +317,7 @@ impl ScanRegistry {
             LedgerEvent::Controlled(scan, control) => {
                 self.update(&scan, |scan| scan.control(control))
             }
-            LedgerEvent::Declined(scan, declined) => {
-                self.update(&scan, |scan| scan.declined = Some(declined))
-            }
+            LedgerEvent::Waiting(scan, waits) => self.update(&scan, |scan| scan.waits = waits),
         }
     }
 
@@ -354,7 +344,7 @@ impl RegisteredScan {
         match (control, self.state()) {
             (ScanControl::Prioritise(priority), _) => self.priority = priority,
             (ScanControl::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
-                (self.terminal_status, self.declined) = (None, None);
+                (self.terminal_status, self.waits) = (None, Vec::new());
             }
             (ScanControl::Resume, _) => {}
             (ScanControl::Cancel, _) => {

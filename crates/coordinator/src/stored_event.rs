@@ -7,7 +7,8 @@ use cofit_protocol::format1::{Event, site_set};
 use cofit_protocol::{Certified, Cohort, Plan, ScanId, keys};
 
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, RegisteredScan, SiteDeclined, TerminalStatus};
+use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
+use crate::scan::{SiteWait, WaitCause};
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
@@ -25,8 +26,12 @@ impl Stored for LedgerEvent {
             }
             Event::Controlled(scan, control) => Self::Controlled(ScanId(scan), control.into()),
             Event::Declined { scan, site, reason, published } => {
-                let site = site.as_str().into();
-                Self::Declined(ScanId(scan), SiteDeclined { site, reason, published })
+                let (site, cause) =
+                    (site.as_str().into(), WaitCause::Declined { reason, published });
+                Self::Waiting(
+                    ScanId(scan),
+                    vec![SiteWait { site, cause, waited: Default::default() }],
+                )
             }
         })
     }

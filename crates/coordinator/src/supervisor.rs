@@ -13,13 +13,16 @@ use cofit_protocol::{OnSiteLoss, ScanId};
 use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
-use crate::ledger_view::{LedgerStatus, ScanRegistry};
+use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
 use crate::{Coordinator, lease, scan};
 
 /// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
 const MAX_RUNNING_SCANS: usize = 24;
 /// The most running scans from one of the queues that [`scans_to_run`] forms.
 const MAX_RUNNING_SCANS_PER_QUEUE: usize = 16;
+/// The most scans that have given up their slots because a site declines them, and are still
+/// retried.
+const MAX_DECLINED_SCANS: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a scan is left to its assigned coordinator before a busier one may take it.
 const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(2);
@@ -57,11 +60,14 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
 ///
 /// Each analyst has separate queues, so that everyone's first scan comes before anyone's second.
 /// Scans are also separated by site set, by their policy on site loss and by whether they are dry
-/// runs, so that scans which wait for a site do not block scans which need not.
+/// runs, so that scans which wait for a site do not block scans which need not. A scan that a
+/// site declines takes no slot: it does no work but to ask again now and then.
 fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
     let mut open: Vec<_> =
         registry.scans.values().filter(|scan| scan.terminal_status.is_none()).collect();
     open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
+    let is_declined = |scan: &mut &RegisteredScan| scan.waits.iter().any(|w| w.cause.is_decline());
+    let declined: Vec<_> = open.extract_if(.., is_declined).take(MAX_DECLINED_SCANS).collect();
     let mut counts = BTreeMap::new();
     let mut ranked = Vec::new();
     for scan in open {
@@ -78,7 +84,8 @@ fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
         }
     }
     ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().take(MAX_RUNNING_SCANS).map(|(_, scan)| scan.id.clone()).collect()
+    let running = ranked.into_iter().take(MAX_RUNNING_SCANS).map(|(_, scan)| scan);
+    running.chain(declined).map(|scan| scan.id.clone()).collect()
 }
 
 /// The drivers that this coordinator runs, and what it needs to share scans with the others.

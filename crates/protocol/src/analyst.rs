@@ -65,6 +65,8 @@ pub type Response = Result<Reply, RequestError>;
 pub enum Reply {
     /// The request was carried out, and has no result.
     Done,
+    /// The result of [`Request::Submit`]: the new scan, or the earlier one with its request key.
+    Submitted(ScanId),
     /// The result of [`Request::Overview`].
     Overview(Overview),
     /// The result of [`Request::Status`].
@@ -122,6 +124,8 @@ pub struct SiteHealth {
     /// Whether the site has reported that it cannot write to its state directory.
     #[serde(rename = "has_disk_trouble")]
     pub has_disk_error: bool,
+    /// Whether two gateways have been connecting with the site's key in the last few seconds.
+    pub has_duplicate_gateway: bool,
     /// The number of worker threads that the site has reported.
     pub worker_threads: u32,
     /// The number of rounds that are waiting for the site's reply.
@@ -204,6 +208,8 @@ pub struct ScanStatus {
     pub analyst: String,
     /// The name of the outcome column.
     pub phenotype: String,
+    /// The name that the analyst gave the scan.
+    pub name: Option<String>,
     /// The scan's priority among its analyst's scans. A higher value runs first.
     pub priority: i32,
     /// The site that is delaying a running scan the most, if any is.

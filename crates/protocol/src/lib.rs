@@ -49,7 +49,7 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
 pub use records::{Admissions, Admitted, Freeze, Plan, SeparatedFit, Verdict, keys};
-pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
+pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
 

@@ -48,6 +48,8 @@ pub enum ToSite {
     End(AnyId),
     /// Tells the site that the scan with this digest is over, so that it can delete its columns.
     ScanEnded(Digest),
+    /// Warns that another gateway is connecting with this site's key.
+    DuplicateGateway,
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -97,8 +99,8 @@ pub enum Job {
 /// A message from a gateway to a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
-    /// Reports what the site remembers of the ledger. This is always a gateway's first message, and
-    /// also acknowledges [`ToSite::Witness`].
+    /// Reports what the site remembers of the ledger. This is always a gateway's second message,
+    /// and also acknowledges [`ToSite::Witness`].
     Witnessed(WitnessState),
     /// Reports the site's number of worker threads, or zero until its workers can read all of its
     /// genotypes.
@@ -107,7 +109,14 @@ pub enum FromSite {
     Reply(AnyId, Reply),
     /// Reports that the site cannot write to its state directory. It disconnects until it can.
     DiskError,
+    /// Says which process is connecting. This is always a gateway's first message.
+    Instance(GatewayInstance),
 }
+
+/// A random number that a gateway draws when it starts. It lets a coordinator tell a gateway that
+/// has restarted from two gateways that share a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayInstance(pub [u8; 16]);
 
 /// What a site remembers of the ledger.
 #[derive(Clone, Serialize, Deserialize)]

@@ -195,6 +195,11 @@ impl StoreImporter {
         Ok(Store::open(&self.store).map_err(failed)?.inventory().warnings.clone())
     }
 
+    /// Returns what the store holds, or `None` if it cannot be opened.
+    pub(crate) fn inventory(&self) -> Option<cofit_genotypes::Inventory> {
+        Some(Store::open(&self.store).ok()?.inventory().clone())
+    }
+
     fn fingerprint_path(&self) -> PathBuf {
         self.store.join("imported-from")
     }

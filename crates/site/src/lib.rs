@@ -29,6 +29,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+pub mod audit_log;
 mod backoff;
 mod blocking;
 pub mod gateway;

@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod connection_limit;
 mod error;
 mod frame;
 mod handshake;
@@ -32,6 +33,7 @@ mod net;
 mod task;
 mod tls;
 
+pub use connection_limit::{ConnectionLimit, ConnectionUse};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{HandshakeError, handshake, request_health};

@@ -7,19 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use cofit_transport::{ConnectionLimit, ConnectionUse};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// This limit and the next two bound what unauthenticated clients can use. They can make the page
-/// unavailable, but cannot exhaust what the sites' connections need.
+/// This limit and the next two bound what unauthenticated clients can use. They cannot exhaust what
+/// the sites' connections need.
 const MAX_CONNECTIONS: usize = 128;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// How long a client may take over the TLS handshake, and over each request's headers.
@@ -106,35 +107,46 @@ impl Listener {
 
     pub(crate) async fn run(self, socket: TcpListener, router: Router) {
         tracing::info!(url = self.url, "serving the web page");
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
+        let mut connections = ConnectionLimit::new(MAX_CONNECTIONS);
+        loop {
             let Ok((stream, _)) = socket.accept().await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
             let (tls, router) = (self.tls.clone(), router.clone());
-            tokio::spawn(async move {
-                serve_connection(stream, tls, router).await;
-                drop(permit);
-            });
+            connections.serve(|used| serve_connection(stream, tls, router, used));
         }
     }
 }
 
-async fn serve_connection(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    used: ConnectionUse,
+) {
     stream.set_nodelay(true).ok();
-    let Some(tls) = tls else { return serve_http(stream, router).await };
+    let Some(tls) = tls else { return serve_http(stream, router, used).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        serve_http(stream, router).await
+        serve_http(stream, router, used).await
     }
 }
 
-async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    used: ConnectionUse,
+) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
         .header_read_timeout(HANDSHAKE_TIMEOUT)
         .max_buf_size(MAX_HEAD_BYTES);
-    http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await.ok();
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |request| {
+        used.mark();
+        router.call(request)
+    });
+    http.serve_connection(TokioIo::new(stream), service).await.ok();
 }
 
 fn acceptor(Certificate { chain, key }: Certificate) -> Result<TlsAcceptor, SettingsError> {

@@ -155,6 +155,7 @@ pub(crate) fn request(freeze: Digest, options: u8) -> ScanRequest {
         on_site_loss: OnSiteLoss::Reduce,
         site_timeout: Duration::from_secs(2),
         dry_run: false,
+        labels: Default::default(),
     }
 }
 

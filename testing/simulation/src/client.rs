@@ -79,6 +79,7 @@ fn draw_request(cluster: &Cluster, freeze: Digest, rng: &mut Rng) -> ScanRequest
         on_site_loss: if rng.bool() { OnSiteLoss::Reduce } else { OnSiteLoss::Refuse },
         site_timeout: Duration::from_secs([2, 2, 6, 3600][rng.usize(..4)]),
         dry_run: false,
+        labels: Default::default(),
     }
 }
 

@@ -4,11 +4,14 @@
 //! checks do not displace a running node.
 
 use std::io::ErrorKind;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use cofit_genotypes::Store;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
 use cofit_protocol::{Coordinator, HealthReport};
+use cofit_site::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use cofit_transport::{Dial, HandshakeError, Link, TlsDialer, handshake, request_health};
 
 use super::{CharterMember, Findings};
@@ -71,20 +74,32 @@ impl DialTarget<'_> {
     }
 }
 
-/// Checks that the gateway accepts this worker.
+/// Checks that the gateway accepts this worker, and its store.
 pub(crate) async fn gateway(
     identity: &Identity,
     address: &str,
     key: PublicKey,
+    store: &Path,
     findings: &mut Findings,
 ) {
     let key_mismatch_remedy = "`gateway_key` must be the site's public key, and the gateway must have been \
                       started with this worker's key in its `worker_keys`";
     let peer = DialTarget { role: "gateway", address, key, key_mismatch_remedy };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
-    if peer.require_handshake(handshake(&mut link, None).await, findings).is_some() {
-        findings.ok("gateway", format!("{address} accepts this worker"));
+    if peer.require_handshake(handshake(&mut link, None).await, findings).is_none() {
+        return;
     }
+    // A store that does not open has been reported already.
+    if let Ok(store) = Store::open(store) {
+        link.sender.send(&WorkerHello { threads: 0, inventory: store.inventory().clone() });
+        if let Ok(ToWorker::StoreChecked { is_foreign: true }) =
+            link.receiver.recv::<ToWorker>().await
+        {
+            let remedy = "point it at this site's store, and restart the worker";
+            return findings.fail("gateway", FOREIGN_STORE, remedy);
+        }
+    }
+    findings.ok("gateway", format!("{address} accepts this worker"));
 }
 
 /// Checks that the charter names a custodian, and that it accepts this site.
@@ -180,6 +195,9 @@ fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
     let (state, remedy) = match health {
         SiteHealth { has_disk_error: true, .. } => {
             ("cannot write to its disk", "free disk space in its gateway's `state_dir`")
+        }
+        SiteHealth { has_duplicate_gateway: true, .. } => {
+            ("has two gateways that use one key", "stop the duplicate gateway")
         }
         SiteHealth { reachable: false, .. } => {
             ("is not connected", "start its gateway, or read that gateway's log")

@@ -45,7 +45,7 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
         let finding = format!("{threads}, but this process may use {} cores", crate::cores());
         findings.warn("threads", finding, "lower `threads`, or leave it out");
     }
-    links::gateway(&identity?, &settings.gateway, settings.gateway_key, findings).await;
+    links::gateway(&identity?, &settings.gateway, settings.gateway_key, &store, findings).await;
     Some(())
 }
 

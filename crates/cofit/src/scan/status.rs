@@ -25,6 +25,7 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
     let withheld = |count| format!("{count}, for {}", RowCounts::WITHHELD_REASON);
     let lines = [
         ("scan", Some(format!("{id} of {phenotype} by {analyst}"))),
+        ("name", status.name.clone()),
         ("state", Some(state.to_string())),
         ("people", status.people.map(|people| people.to_string() + &cases_and_controls(status))),
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
@@ -65,6 +66,7 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
         "PUBLISHED",
         "PRIORITY",
         "TIME LEFT",
+        "NAME",
     ];
     let count = |count: Option<u32>| count.map_or("-".into(), |count| count.to_string());
     let row = |scan: &ScanStatus| {
@@ -79,6 +81,7 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
             progress(scan, format!("{}/{}", scan.published, scan.variants)),
             scan.priority.to_string(),
             time_left(scan).unwrap_or_default(),
+            scan.name.clone().unwrap_or_default(),
         ]
     };
     let rows = [header.map(String::from)].into_iter().chain(scans.iter().map(row));

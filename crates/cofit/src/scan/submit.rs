@@ -4,11 +4,11 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use cofit_client::{Analyst, fresh_nonce};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use cofit_client::{Analyst, Error, fresh_nonce};
 use cofit_core::{Analysis, SiteSet};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest};
 use serde_json::json;
 
 use super::follow;
@@ -47,6 +47,12 @@ pub struct SubmitArgs {
     /// Ask whether the sites would admit the scan, and run nothing
     #[arg(long)]
     dry_run: bool,
+    /// A name to show in lists of scans
+    #[arg(long, value_name = "TEXT")]
+    name: Option<String>,
+    /// Submitting again with the same key gives the same scan, and does not run it twice
+    #[arg(long, value_name = "KEY", conflicts_with = "dry_run")]
+    request_key: Option<String>,
     #[command(flatten)]
     model: ModelArgs,
     #[command(flatten)]
@@ -74,8 +80,21 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 /// Submits the scans and prints their ids. For a dry run it prints the sites' verdicts instead.
 pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
     let mut scans = Vec::new();
-    for request in requests(analyst, args).await? {
-        scans.push((request.analysis.phenotype.clone(), analyst.submit(request).await?));
+    let key = args.request_key.clone().unwrap_or_else(random_key);
+    let requests = requests(analyst, args).await?;
+    let is_one_scan = requests.len() == 1;
+    for mut request in requests {
+        let phenotype = request.analysis.phenotype.clone();
+        request.labels.request_key =
+            Some(if is_one_scan { key.clone() } else { format!("{key}/{phenotype}") });
+        let id = match analyst.submit(request).await {
+            Err(error @ Error::Unavailable(_)) if !args.dry_run => bail!(
+                "{error}. The scan may have been submitted all the same. To be sure that it runs \
+                 once, repeat this command with --request-key {key}"
+            ),
+            id => id?,
+        };
+        scans.push((phenotype, id));
     }
     if !args.dry_run && std::io::stderr().is_terminal() {
         eprintln!("Submitted. The sites may still refuse it: follow it with `cofit scan wait ID`.");
@@ -89,6 +108,11 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         }
         (_, true) => give_verdicts(analyst, scans.iter().map(|(_, id)| id), output).await,
     }
+}
+
+/// Returns a request key for a command that was given none, so that it too can be repeated safely.
+fn random_key() -> String {
+    format!("{:032x}", u128::from_le_bytes(fresh_nonce()))
 }
 
 /// Waits for the dry runs, and fails unless the sites would admit every scan.
@@ -152,6 +176,7 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
         },
         site_timeout: args.site_timeout,
         dry_run: args.dry_run,
+        labels: ScanLabels { name: args.name.clone(), request_key: None },
     };
     args.phenotypes()?.into_iter().map(|name| analysis_of(name).map(request)).collect()
 }

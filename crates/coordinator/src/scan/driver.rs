@@ -12,11 +12,12 @@ use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, ToSite};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
 
-use super::failure_detector::FailureDetector;
+use super::failure_detector::{FailureDetector, TICK};
 use super::freeze_cache::CachedFreeze;
 use super::throughput::ProgressStats;
+use super::waits::WaitRecorder;
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, RegisteredScan, SiteDeclined, TerminalStatus};
+use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 
 const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -135,7 +136,9 @@ impl ScanDriver {
     }
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
-        let mut detector = FailureDetector::new(&self.request().sites, self.request().site_timeout);
+        let (waits, timeout) = (&self.scan.waits, self.request().site_timeout);
+        let mut detector = FailureDetector::new(&self.request().sites, timeout, waits);
+        let mut recorder = WaitRecorder::new(waits.clone(), timeout);
         let mut retry_pause = None;
         loop {
             let Some(sites) = self.site_set(&detector) else {
@@ -150,7 +153,10 @@ impl ScanDriver {
             };
             let site_set_changes = async {
                 while self.site_set(&detector).as_ref() == Some(&sites) {
-                    detector.tick(&self.coordinator.site_connections).await;
+                    tokio::time::sleep(TICK).await;
+                    detector.tick(&sites, |site| self.coordinator.site_connections.activity(site));
+                    // The next tick tries again, and the scan's own writes report a ledger error.
+                    self.record_waits(&mut detector, &mut recorder).await.ok();
                 }
             };
             let outcome = tokio::select! {
@@ -171,8 +177,9 @@ impl ScanDriver {
                 }
                 Err(RunError::Job(JobFailure::Declined(site, reason))) => {
                     let published = self.count_published().await?;
-                    retry_pause = detector.decline(&site, reason.clone(), published);
-                    self.record_decline(SiteDeclined { site, reason, published }).await?;
+                    tracing::warn!(scan = %self.scan.id, %site, "declined: {reason}");
+                    retry_pause = detector.decline(&site, reason, published);
+                    self.record_waits(&mut detector, &mut recorder).await?;
                 }
                 Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {
                     return Ok(ended(ScanState::Failed, failure.to_string()));
@@ -216,17 +223,23 @@ impl ScanDriver {
         Ok(self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
     }
 
-    /// Records in the ledger that a site declined, so that every coordinator can tell the analyst.
-    async fn record_decline(&self, declined: SiteDeclined) -> Result<(), LedgerError> {
-        let (view, id) = (&self.coordinator.view, &self.scan.id);
-        if view.scan(id).is_some_and(|scan| scan.declined.as_ref() != Some(&declined)) {
-            tracing::warn!(scan = %id, "{declined}");
-            view.append(
-                Some(&self.lease),
-                vec![LedgerEvent::Declined(id.clone(), declined).entry(None)],
-            )
-            .await?;
+    /// Records in the ledger which sites the scan is waiting for, if that is due. Call it once a
+    /// tick.
+    async fn record_waits(
+        &self,
+        detector: &mut FailureDetector,
+        recorder: &mut WaitRecorder,
+    ) -> Result<(), LedgerError> {
+        if detector.waits().iter().any(|wait| wait.cause.is_decline()) {
+            detector.note_published(self.count_published().await?);
         }
+        let (view, waits) = (&self.coordinator.view, detector.waits());
+        if !recorder.is_due(&waits, TICK) {
+            return Ok(());
+        }
+        let event = LedgerEvent::Waiting(self.scan.id.clone(), waits.clone());
+        view.append(Some(&self.lease), vec![event.entry(None)]).await?;
+        recorder.mark_recorded(waits);
         view.catch_up().await
     }
 

@@ -11,9 +11,11 @@ mod failure_detector;
 mod freeze_cache;
 mod plan;
 mod throughput;
+mod waits;
 mod window;
 
 pub(crate) use batch_scheduler::BatchSchedulers;
 pub(crate) use driver::drive;
 pub(crate) use freeze_cache::FreezeCache;
 pub(crate) use throughput::ProgressStats;
+pub(crate) use waits::{SiteWait, WaitCause, duplicate_gateway_notice};

@@ -1,6 +1,6 @@
 //! Holds the connection to each site, and routes the messages that arrive on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::analyst::SiteHealth;
-use cofit_protocol::site::{AnyId, FromSite, Reply, ToSite};
+use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, Reply, ToSite};
 use cofit_transport::{Frame, Link, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -19,6 +19,10 @@ use crate::witness::WitnessTracker;
 /// How long a site may be silent and still count as reachable. Links send a heartbeat every second,
 /// so a longer silence means that the site is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_millis(2500);
+/// How long after its last attempt to connect a duplicate gateway is still reported.
+const DUPLICATE_REPORT_TIME: Duration = Duration::from_secs(5);
+/// How many of a site's gateway processes are remembered, in order to recognise a duplicate.
+const MAX_INSTANCES: usize = 16;
 
 /// The current connection of every site, and the channels that replies are routed to by id.
 pub(crate) struct SiteConnections {
@@ -46,8 +50,24 @@ pub(crate) struct SiteCounters {
     /// Counts replies that took a job further than any earlier attempt had. The failure detector
     /// treats them as progress.
     pub useful_uploads: AtomicU64,
+    /// Counts all replies that a job was waiting for, including those to repeated rounds.
+    pub replies: AtomicU64,
+    disconnections: AtomicU64,
     bytes_up: AtomicU64,
     last_disk_error: Mutex<Option<Instant>>,
+    /// The gateway processes that have been accepted, with the current one last.
+    instances: Mutex<VecDeque<GatewayInstance>>,
+    last_duplicate: Mutex<Option<Instant>>,
+}
+
+/// One observation of a site, for the failure detector.
+#[derive(Clone)]
+pub(crate) struct SiteActivity {
+    pub health: SiteHealth,
+    /// How many awaited replies the site has sent since the coordinator started.
+    pub replies: u64,
+    /// How many of its connections have closed since the coordinator started.
+    pub disconnections: u64,
 }
 
 /// A message for the exchange that registered an id.
@@ -86,6 +106,10 @@ impl SiteConnections {
     /// Makes `link` the site's current connection, and routes its messages until it closes.
     pub(crate) async fn serve(&self, site: SiteName, link: Link, witnesses: &WitnessTracker) {
         let Link { sender, mut receiver, .. } = link;
+        let Ok(FromSite::Instance(instance)) = receiver.recv().await else { return };
+        if !self.accept_instance(&site, instance, &sender) {
+            return;
+        }
         let connection = Arc::new(SiteConnection {
             id: ConnectionId(self.next_id().0),
             counters: self.counters[&site].clone(),
@@ -112,6 +136,7 @@ impl SiteConnections {
             connection.counters.bytes_up.fetch_add(bytes as u64, Relaxed);
             match message {
                 FromSite::Witnessed(memory) => witnesses.record_report(&connection.site, memory),
+                FromSite::Instance(_) => {}
                 FromSite::DiskError => {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }
@@ -136,9 +161,43 @@ impl SiteConnections {
         self.close(&connection);
     }
 
+    /// Returns whether a connection from this gateway process should replace the site's current one.
+    ///
+    /// A process that has not been seen before is accepted, since the gateway may have restarted
+    /// without closing its link. If a process returns after it was replaced, two are running. Both
+    /// are warned, and the current one stays while it is ready, so that scans continue.
+    fn accept_instance(&self, site: &SiteName, instance: GatewayInstance, sender: &Sender) -> bool {
+        let counters = &self.counters[site];
+        let health = self.health(site);
+        let mut instances = lock(&counters.instances);
+        if instances.back() == Some(&instance) {
+            return true;
+        }
+        if instances.contains(&instance) {
+            *lock(&counters.last_duplicate) = Some(Instant::now());
+            sender.send(&ToSite::DuplicateGateway);
+            if !health.has_duplicate_gateway {
+                tracing::error!(%site, "two gateways are using this site's key; stop the duplicate");
+                if let Some(current) = self.connections.borrow().get(site) {
+                    current.sender.send(&ToSite::DuplicateGateway);
+                }
+            }
+            if health.is_ready() {
+                return false;
+            }
+        }
+        instances.retain(|&known| known != instance);
+        instances.push_back(instance);
+        if instances.len() > MAX_INSTANCES {
+            instances.pop_front();
+        }
+        true
+    }
+
     fn close(&self, connection: &SiteConnection) {
         connection.sender.close();
         if connection.is_open.swap(false, Relaxed) {
+            connection.counters.disconnections.fetch_add(1, Relaxed);
             self.connections.send_modify(|connections| {
                 connections.retain(|_, current| current.id != connection.id)
             });
@@ -192,13 +251,25 @@ impl SiteConnections {
         self.connections.borrow().len()
     }
 
+    pub(crate) fn activity(&self, site: &SiteName) -> SiteActivity {
+        let counters = self.counters.get(site).cloned().unwrap_or_default();
+        SiteActivity {
+            health: self.health(site),
+            replies: counters.replies.load(Relaxed),
+            disconnections: counters.disconnections.load(Relaxed),
+        }
+    }
+
     pub(crate) fn health(&self, site: &SiteName) -> SiteHealth {
         let connection = self.connections.borrow().get(site).cloned();
         let counters = self.counters.get(site).cloned().unwrap_or_default();
         let has_disk_error = lock(&counters.last_disk_error)
             .is_some_and(|reported| reported.elapsed() < MAX_SILENCE);
+        let has_duplicate_gateway = lock(&counters.last_duplicate)
+            .is_some_and(|seen| seen.elapsed() < DUPLICATE_REPORT_TIME);
         SiteHealth {
             has_disk_error,
+            has_duplicate_gateway,
             name: site.clone(),
             reachable: connection
                 .as_ref()

@@ -280,6 +280,7 @@ impl RoundReplies {
             }
             let connection = &connections[site_index];
             *lock(attempts.uploaded).entry(connection.site.clone()).or_default() += bytes as u64;
+            connection.counters.replies.fetch_add(1, Relaxed);
             if attempts.rounds_completed[site_index] <= number {
                 attempts.rounds_completed[site_index] = number + 1;
                 connection.counters.useful_uploads.fetch_add(1, Relaxed);

@@ -8,6 +8,6 @@ mod epoch;
 mod exchange;
 mod job_context;
 
-pub(crate) use connections::SiteConnections;
+pub(crate) use connections::{SiteActivity, SiteConnections};
 pub(crate) use epoch::{CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes};
 pub(crate) use job_context::SharedJobContext;

@@ -25,6 +25,7 @@ pub(crate) fn scan_request(body: &[u8]) -> Result<ScanRequest, FormatError> {
         },
         site_timeout: old.site_timeout,
         dry_run: old.dry_run,
+        labels: Default::default(),
     })
 }
 

@@ -1,22 +1,13 @@
-//! The gateway's audit log, and the sender that writes every message to it before it leaves.
+//! The sender that writes every message to the audit log before it leaves the site.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::io;
+use std::sync::Arc;
 
 use cofit_protocol::site::{AnyId, FromSite, Reply};
 use cofit_transport::Sender;
-use jiff::Timestamp;
 use metrics::counter;
-use tokio::time::Instant;
 
 use super::GatewayState;
-
-/// The least time between two syncs of the log for ordinary lines. A sync in every round would make
-/// the disk's latency limit the speed of a scan.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sending half of a link to a coordinator. Every message of a session leaves through it.
 #[derive(Clone)]
@@ -97,6 +88,7 @@ fn describe(message: &FromSite) -> String {
             return format!("sent the ledger position it remembers: {sequence}");
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
+        FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::DiskError => return "sent that it cannot write".into(),
         FromSite::Reply(id, reply) => (id, reply),
     };
@@ -114,54 +106,4 @@ fn describe(message: &FromSite) -> String {
         Reply::CheckFailed(reason) => format!("an error: {reason}"),
     };
     format!("#{id} sent {what}")
-}
-
-/// An append-only text log with one file for each day (UTC). A line has the time, the coordinator
-/// and the event, separated by tabs.
-pub(super) struct AuditLog {
-    directory: PathBuf,
-    today: Mutex<Option<DailyLog>>,
-}
-
-/// The open file of the current day.
-struct DailyLog {
-    date: String,
-    file: Arc<File>,
-    synced: Instant,
-}
-
-impl AuditLog {
-    /// Creates a log in `directory`, which is itself created with the first line.
-    pub(super) fn new(directory: PathBuf) -> Self {
-        Self { directory, today: Mutex::new(None) }
-    }
-
-    fn write(&self, coordinator: &str, event: &str, must_sync: bool) -> io::Result<()> {
-        let line = format!("{:.3}\t{coordinator}\t{}\n", Timestamp::now(), event.escape_debug());
-        let date = &line[.."2000-01-01".len()];
-        let mut today = self.today.lock().expect("no writer panicked");
-        let day = match &mut *today {
-            Some(day) if day.date == date => day,
-            today => today.insert(self.open(date)?),
-        };
-        day.file.write_all(line.as_bytes())?;
-        if !must_sync && day.synced.elapsed() < SYNC_INTERVAL {
-            return Ok(());
-        }
-        day.synced = Instant::now();
-        // Release the lock first, so that other jobs can write during the sync.
-        let file = day.file.clone();
-        drop(today);
-        file.sync_data()
-    }
-
-    /// Opens the file of `date`, and syncs the directories so that its name survives a power loss.
-    fn open(&self, date: &str) -> io::Result<DailyLog> {
-        fs::create_dir_all(&self.directory)?;
-        let path = self.directory.join(format!("{date}.log"));
-        let file = File::options().create(true).append(true).open(path)?;
-        File::open(&self.directory)?.sync_all()?;
-        File::open(self.directory.join(".."))?.sync_all()?;
-        Ok(DailyLog { date: date.to_owned(), file: Arc::new(file), synced: Instant::now() })
-    }
 }

@@ -31,15 +31,16 @@ use std::sync::Arc;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::{Consortium, History, Lookout};
 use cofit_masking::Identity;
+use cofit_protocol::site::GatewayInstance;
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
-use self::audit::AuditLog;
 use self::inputs::InputFiles;
 use self::witness::LedgerWitness;
 use self::worker_pool::WorkerPool;
+use crate::audit_log::AuditLog;
 use crate::backoff::Backoff;
 use crate::blocking::run_blocking;
 use crate::{ImporterError, StoreImporter};
@@ -91,6 +92,7 @@ pub enum GatewayError {
 /// The state that a gateway's sessions with all coordinators share.
 struct GatewayState {
     name: SiteName,
+    instance: GatewayInstance,
     settings: Gateway,
     pool: WorkerPool,
     witness: LedgerWitness,
@@ -131,8 +133,11 @@ impl Gateway {
         let history = run_blocking(move || History::open(&history_dir, secret)).await;
         let history = history.map_err(GatewayError::History)?;
         let (pool, scheduler) = WorkerPool::new(workers, self.importer.clone());
+        let mut instance = [0; 16];
+        getrandom::fill(&mut instance).expect("the operating system gives random bytes");
         let site = Arc::new(GatewayState {
             name,
+            instance: GatewayInstance(instance),
             pool,
             witness: LedgerWitness::open(self.state_dir.join("ledger-position"), &self.charter),
             audit: AuditLog::new(self.state_dir.join("audit")),

@@ -50,6 +50,7 @@ pub(super) async fn serve(
         coordinator: coordinator.name.as_str().into(),
         link: link.sender,
     };
+    sender.send(&FromSite::Instance(site.instance));
     sender.send(&FromSite::Witnessed(site.witness.state().await));
 
     let (to_witness, positions) = watch::channel(None);
@@ -158,6 +159,12 @@ impl CoordinatorSession {
                     .map_or((), |job| job.pending_total.deliver(round, total));
             }
             ToSite::ScanEnded(scan) => return kept_columns::discard(&self.sender.site, scan),
+            ToSite::DuplicateGateway => {
+                return tracing::error!(
+                    coordinator = %self.sender.coordinator,
+                    "another gateway is using this site's key; stop the duplicate"
+                );
+            }
             ToSite::End(id) => {
                 self.contexts.remove(id.into());
                 self.epochs.remove(&id.into());

@@ -50,7 +50,16 @@ pub enum ToWorker<D = Box<Design>> {
     Fit(RequestId, PinnedChunk, Vec<(DesignId, Task)>),
     /// Requests the answer to a query about one chunk.
     Describe(RequestId, PinnedChunk, ChunkQuery),
+    /// Answers the [`WorkerHello`].
+    StoreChecked {
+        /// Whether the worker's store is not this site's. The gateway then closes the link.
+        is_foreign: bool,
+    },
 }
+
+/// Explains why a gateway has turned a worker away.
+pub const FOREIGN_STORE: &str = "the worker's store has other samples or another variant list \
+                                 than its site's; check the worker's `store` setting";
 
 /// A question about a chunk's genotypes that needs no design.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,7 +79,7 @@ pub enum ChunkQuery {
 /// A worker's first message, which says what it can do.
 #[derive(Serialize, Deserialize)]
 pub struct WorkerHello {
-    /// The number of threads on which the worker computes.
+    /// The number of threads on which the worker computes, or zero to only have the store checked.
     pub threads: u32,
     /// The samples and chunks in the worker's store.
     pub inventory: Inventory,

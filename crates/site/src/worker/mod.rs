@@ -20,7 +20,7 @@ use cofit_transport::{Dial, Link, handshake};
 use tokio::task::JoinSet;
 
 use self::context::{RequestKind, WorkerContext};
-use self::messages::{ToWorker, WorkerHello, WorkerResponse};
+use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
 use crate::worker_link::MAX_FRAME_BYTES;
@@ -67,13 +67,18 @@ impl Worker {
             threads: self.threads,
             inventory: context.store.inventory().clone(),
         });
-        tracing::info!(chunks = context.store.inventory().chunks.len(), "joined the gateway");
-        link_gauge("gateway").set(1);
 
         let mut designs = BTreeMap::new();
         let mut running = JoinSet::new();
         loop {
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
+                ToWorker::StoreChecked { is_foreign: true } => return Err(FOREIGN_STORE.into()),
+                ToWorker::StoreChecked { is_foreign: false } => {
+                    let chunks = context.store.inventory().chunks.len();
+                    tracing::info!(chunks, "joined the gateway");
+                    link_gauge("gateway").set(1);
+                    continue;
+                }
                 ToWorker::Design(id, design) => {
                     designs
                         .insert(id, Arc::new(run_blocking(|| PreparedDesign::new(*design)).await));

@@ -45,6 +45,7 @@ fn an_analyst_cannot_contribute_and_a_site_cannot_ask() {
         testbed.stop("a");
 
         let impostor = connect(&testbed, "colleague").await.unwrap();
+        impostor.sender.send(&FromSite::Instance(cofit_protocol::site::GatewayInstance([0; 16])));
         impostor.sender.send(&FromSite::Capacity(4));
         tokio::time::sleep(cofit_transport::HEARTBEAT_INTERVAL).await;
         assert!(!analyst.overview().await.unwrap().sites[0].is_ready());

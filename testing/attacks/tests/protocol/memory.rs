@@ -96,6 +96,7 @@ async fn stalling_sites(testbed: &Testbed, upload: Option<Masked>) -> Vec<AbortO
     for site in SITES {
         let Link { sender, mut receiver, .. } = dial(testbed, site).await;
         let upload = upload.clone().filter(|_| site == SITES[0]);
+        sender.send(&FromSite::Instance(cofit_protocol::site::GatewayInstance([0; 16])));
         sender.send(&FromSite::Witnessed(WitnessState { position: None, has_caught_up: true }));
         sender.send(&FromSite::Capacity(1));
         sites.push(spawn(async move {

@@ -276,6 +276,7 @@ impl Testbed {
             on_site_loss: OnSiteLoss::Reduce,
             site_timeout: Duration::from_secs(30),
             dry_run: false,
+            labels: Default::default(),
         }
     }
 }

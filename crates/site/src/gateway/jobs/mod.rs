@@ -14,6 +14,7 @@ mod plan;
 mod separation;
 mod traits;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -77,7 +78,35 @@ impl ResolvedJob {
     /// # Cancel safety
     ///
     /// The session drops this future whenever the coordinator ends the job or the link fails.
-    pub(super) async fn run(self, sites: SiteSet, mut sum: RemoteSum) {
+    pub(super) async fn run(self, sites: SiteSet, sum: RemoteSum) {
+        let (sender, id, chunks) = (sum.sender.clone(), sum.id, self.chunks());
+        let is_needed = |chunk| chunks.as_ref().is_none_or(|chunks| chunks.contains(&chunk));
+        tokio::select! {
+            biased;
+            chunk = sender.site.pool.unreadable_chunk(is_needed) => {
+                let reason = format!(
+                    "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
+                     repaired; its operator should restore the store or the genotype files"
+                );
+                tracing::error!("declined a job: {reason}");
+                sender.reply(id, Reply::Declined(reason.into()));
+            }
+            () = self.run_to_end(sites, sum) => {}
+        }
+    }
+
+    /// Returns the chunks of the store that the job reads, or `None` if it may read any.
+    fn chunks(&self) -> Option<BTreeSet<u32>> {
+        let (scan, variants) = match self {
+            Self::Batch(plan, variants, _) => (&plan.scan, &variants[..]),
+            Self::Plan(scan) => (scan, &[][..]),
+            _ => return None,
+        };
+        let conditioning = scan.request.analysis.conditioning.iter().map(|named| &named.variant);
+        Some(conditioning.chain(variants).map(|v| v / cofit_core::CHUNK_VARIANTS).collect())
+    }
+
+    async fn run_to_end(self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         match self {
             Self::Traits(request) => {

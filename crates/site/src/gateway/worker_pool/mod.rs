@@ -10,6 +10,7 @@ mod manifest;
 mod partial_sum_cache;
 mod queue;
 mod scheduler;
+mod worker_links;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -19,9 +20,8 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
 use cofit_regression::{Partials, SiteModel, Task, Workers};
-use cofit_transport::{Frame, Link, handshake};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
+use cofit_transport::{Frame, Link};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
 use coalescer::{CoalescerHandle, Coalescers, JOIN_WINDOW};
 pub(super) use manifest::SiteManifest;
@@ -30,17 +30,18 @@ use scheduler::{PendingTask, PoolEvent, Scheduler, TaskKind};
 
 use crate::StoreImporter;
 use crate::worker::messages::{ChunkQuery, DesignId, PinnedChunk, TaskOutput, ToWorker};
-use crate::worker_link::{MAX_FRAME_BYTES, WorkerId};
 
 /// A handle on all of a site's workers.
 ///
 /// Its methods never fail: a task waits until some worker has done it, however many leave or fail
-/// first. Dropping a method's future cancels its tasks.
+/// first. Dropping a method's future cancels its tasks, which a job does once
+/// [`Self::unreadable_chunk`] returns.
 #[derive(Clone)]
 pub(super) struct WorkerPool {
     events: mpsc::UnboundedSender<PoolEvent>,
     manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
+    unreadable: broadcast::Sender<u32>,
     cache: Arc<Mutex<PartialSumCache>>,
     /// The source of design ids and of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
@@ -72,9 +73,11 @@ impl WorkerPool {
         importer: Option<Arc<StoreImporter>>,
     ) -> (Self, impl Future<Output = ()>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let scheduler = Scheduler::new(importer);
-        (scheduler.pool(events.clone()), async move {
-            tokio::join!(biased; scheduler.run(inbox), accept_workers(links, events));
+        let scheduler = Scheduler::new(importer.clone());
+        let pool = scheduler.pool(events);
+        let accepting = worker_links::accept(links, pool.clone(), importer);
+        (pool, async move {
+            tokio::join!(biased; scheduler.run(inbox), accepting);
         })
     }
 
@@ -82,6 +85,18 @@ impl WorkerPool {
     /// read all of the site's genotypes.
     pub(super) fn capacity(&self) -> watch::Receiver<u32> {
         self.capacity.clone()
+    }
+
+    /// Waits until a chunk for which `is_needed` holds has failed at every worker and resisted
+    /// repair, and returns its number.
+    pub(super) async fn unreadable_chunk(&self, is_needed: impl Fn(u32) -> bool) -> u32 {
+        let mut unreadable = self.unreadable.subscribe();
+        loop {
+            // A missed announcement is repeated with the chunk's next failure.
+            if let Some(chunk) = unreadable.recv().await.ok().filter(|&chunk| is_needed(chunk)) {
+                return chunk;
+            }
+        }
     }
 
     /// Returns the site's latest manifest. It first waits until the workers have covered every
@@ -258,35 +273,5 @@ impl Workers for ModelSession<'_> {
             _ => unreachable!("the scheduler checks every output against its task"),
         };
         outputs.into_iter().map(partials).collect()
-    }
-}
-
-/// Numbers each worker that connects, and spawns the task that reads its link.
-async fn accept_workers(mut links: mpsc::Receiver<Link>, events: mpsc::UnboundedSender<PoolEvent>) {
-    let mut workers = JoinSet::new();
-    for worker in (0..).map(WorkerId) {
-        let Some(mut link) = links.recv().await else { return };
-        while workers.try_join_next().is_some() {}
-        let events = events.clone();
-        workers.spawn(async move {
-            let Err(error) = forward_responses(worker, &mut link, &events).await;
-            tracing::info!(worker = worker.0, "a worker left: {error}");
-            drop(events.send(PoolEvent::Left(worker)));
-        });
-    }
-}
-
-/// Completes the handshake with a worker, and passes its messages to the scheduler until the link
-/// fails.
-async fn forward_responses(
-    worker: WorkerId,
-    link: &mut Link,
-    events: &mpsc::UnboundedSender<PoolEvent>,
-) -> Result<std::convert::Infallible, cofit_transport::HandshakeError> {
-    handshake(link, None).await?;
-    link.receiver.set_frame_limit(MAX_FRAME_BYTES);
-    drop(events.send(PoolEvent::Joined(worker, link.sender.clone(), link.receiver.recv().await?)));
-    loop {
-        drop(events.send(PoolEvent::Responded(worker, link.receiver.recv().await?)));
     }
 }

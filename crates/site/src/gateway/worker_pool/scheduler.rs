@@ -11,7 +11,7 @@ use std::time::Duration;
 use cofit_core::Digest;
 use cofit_regression::Task;
 use cofit_transport::Sender;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -35,6 +35,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 const TASKS_PER_GRACE_PERIOD: usize = 4;
 /// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How often every worker that has a chunk must fail on it, with repairs in between, before the jobs
+/// that need it are declined.
+const MAX_CHUNK_FAILURES: u32 = 4;
 
 /// An input to the scheduler.
 pub(super) enum PoolEvent {
@@ -77,6 +80,8 @@ struct WorkerState {
     /// An exponential moving average of the time that the worker takes to answer a request for
     /// fits.
     mean_latency: Option<Duration>,
+    /// How often in a row the worker has failed on each chunk.
+    failures: BTreeMap<PinnedChunk, u32>,
 }
 
 impl WorkerState {
@@ -119,6 +124,8 @@ pub(super) struct Scheduler {
     cache: Arc<Mutex<PartialSumCache>>,
     manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
+    /// Announces the number of a chunk each time that it fails beyond repair.
+    unreadable: broadcast::Sender<u32>,
     /// Repairs damaged chunks. It is `None` if the gateway does not maintain the store.
     importer: Option<Arc<StoreImporter>>,
     /// The repair in progress, if there is one.
@@ -137,6 +144,7 @@ impl Scheduler {
             cache: Arc::default(),
             manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
+            unreadable: broadcast::Sender::new(64),
             importer,
             repair: JoinSet::new(),
         }
@@ -148,6 +156,7 @@ impl Scheduler {
             events,
             manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
+            unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
             serial: Arc::default(),
             coalescers: Arc::default(),
@@ -195,6 +204,7 @@ impl Scheduler {
                     designs: BTreeSet::new(),
                     requests: BTreeMap::new(),
                     mean_latency: None,
+                    failures: BTreeMap::new(),
                 };
                 self.workers.insert(worker, state);
                 self.refresh_manifest();
@@ -258,12 +268,21 @@ impl Scheduler {
     /// Takes the next group that `worker` can run from the queue, and sends the tasks in it that
     /// are still wanted. Returns `false` if there is no such group, or no free slot.
     fn send_request(&mut self, worker: WorkerId, now: Instant) -> bool {
+        // A chunk that this worker has failed on goes to one that has failed less, if there is one.
+        let failures = self.workers[&worker].failures.iter();
+        let avoided: BTreeSet<_> = failures
+            .filter(|&(&chunk, &count)| count > self.fewest_failures(chunk))
+            .map(|(&chunk, _)| chunk)
+            .collect();
         let state = self.workers.get_mut(&worker).expect("a listed worker");
         let holds_already = |group: &TaskGroup| {
             state.requests.values().any(|request| request.group.overlaps(group))
         };
-        let is_eligible =
-            |group: &TaskGroup| group.chunk.is_in(&state.store.inventory) && !holds_already(group);
+        let is_eligible = |group: &TaskGroup| {
+            group.chunk.is_in(&state.store.inventory)
+                && !holds_already(group)
+                && !avoided.contains(&group.chunk)
+        };
         let mut kinds = [true, false].into_iter().filter(|&is_query| state.has_free_slot(is_query));
         let group = kinds.find_map(|is_query| self.queue.pop(now, is_query, is_eligible));
         let Some(mut group) = group else { return false };
@@ -309,6 +328,7 @@ impl Scheduler {
                 Some(state.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
         }
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
+        self.count_outcome(worker, group.chunk, outputs.is_ok());
         match outputs {
             Ok(outputs) => group.tasks.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
             Err(error) => {
@@ -321,6 +341,27 @@ impl Scheduler {
                 self.queue.push(group, now + RETRY_PAUSE);
             }
         }
+    }
+
+    /// Counts a worker's failure on a chunk or forgets its earlier ones, and announces a chunk that
+    /// no worker can read. A failure during a repair does not count.
+    fn count_outcome(&mut self, worker: WorkerId, chunk: PinnedChunk, has_succeeded: bool) {
+        while self.repair.try_join_next().is_some() {}
+        let failures = &mut self.workers.get_mut(&worker).expect("a listed worker").failures;
+        if has_succeeded {
+            failures.remove(&chunk);
+        } else if self.repair.is_empty() {
+            *failures.entry(chunk).or_default() += 1;
+            if self.fewest_failures(chunk) >= MAX_CHUNK_FAILURES {
+                self.unreadable.send(chunk.number).ok();
+            }
+        }
+    }
+
+    /// Returns the fewest failures on `chunk` among the workers that have it.
+    fn fewest_failures(&self, chunk: PinnedChunk) -> u32 {
+        let holders = self.workers.values().filter(|state| chunk.is_in(&state.store.inventory));
+        holders.map(|state| state.failures.get(&chunk).copied().unwrap_or(0)).min().unwrap_or(0)
     }
 
     /// Checks that there is one output for each task, of the kind and size that the task asks for.
@@ -369,7 +410,6 @@ impl Scheduler {
     /// Starts to repair `chunk`, unless a repair is running. A chunk that is skipped fails again
     /// when its request is retried, and is repaired then.
     fn start_repair(&mut self, chunk: u32) {
-        while self.repair.try_join_next().is_some() {}
         let Some(importer) = self.importer.clone().filter(|_| self.repair.is_empty()) else {
             return;
         };

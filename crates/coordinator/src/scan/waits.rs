@@ -1,0 +1,182 @@
+//! Describes which sites a scan is waiting for, why, and for how long.
+//!
+//! A scan's driver records its waits in the ledger. Any coordinator can then explain a stall to the
+//! analyst, and a driver that takes over continues the site timeouts instead of restarting them.
+
+use std::fmt;
+use std::time::Duration;
+
+use cofit_core::SiteName;
+use cofit_protocol::analyst::SiteHealth;
+use serde::{Deserialize, Serialize};
+
+/// The least time between two records. A wait that is shorter than this is not recorded at all.
+const MIN_RECORD_INTERVAL: Duration = Duration::from_secs(1);
+/// A wait that continues is recorded at least this many times in one site timeout.
+const RECORDS_PER_TIMEOUT: u32 = 10;
+
+/// One site that keeps a scan waiting.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteWait {
+    pub site: SiteName,
+    pub cause: WaitCause,
+    /// How much of the site timeout the site has used.
+    pub waited: Duration,
+}
+
+/// The reason that a site keeps a scan waiting.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum WaitCause {
+    /// The gateway is not connected, or has stopped sending heartbeats.
+    Unreachable,
+    /// The gateway has no workers that can read all of the site's genotypes.
+    NoWorkers,
+    /// The gateway cannot write to its state directory.
+    DiskError,
+    /// The site is not ready, and two processes are using its key.
+    DuplicateGateway,
+    /// The gateway keeps reconnecting, and no job gets further in between.
+    Reconnecting,
+    /// The gateway is ready, but has not answered a round for a long time.
+    NoReply,
+    /// The site declined a job when the scan had published this many variants.
+    Declined { reason: String, published: u64 },
+}
+
+impl WaitCause {
+    /// Returns why a site is not ready, or `None` if it is.
+    pub(crate) fn of_unready(health: &SiteHealth) -> Option<Self> {
+        match health {
+            _ if health.is_ready() => None,
+            SiteHealth { has_disk_error: true, .. } => Some(Self::DiskError),
+            SiteHealth { has_duplicate_gateway: true, .. } => Some(Self::DuplicateGateway),
+            SiteHealth { reachable: false, .. } => Some(Self::Unreachable),
+            _ => Some(Self::NoWorkers),
+        }
+    }
+
+    pub(crate) fn is_decline(&self) -> bool {
+        matches!(self, Self::Declined { .. })
+    }
+
+    /// Returns whether this is a decline that the scan has since got past.
+    pub(crate) fn is_outdated(&self, now_published: u64) -> bool {
+        matches!(self, Self::Declined { published, .. } if *published < now_published)
+    }
+}
+
+impl fmt::Display for SiteWait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let site = &self.site;
+        match &self.cause {
+            WaitCause::Unreachable => write!(
+                f,
+                "the gateway of site {site} is not connected or does not answer; it may be down, \
+                 paused or cut off"
+            ),
+            WaitCause::NoWorkers => write!(
+                f,
+                "site {site} has no workers that can read all of its genotypes; its operator \
+                 should start them, or run `cofit doctor`"
+            ),
+            WaitCause::DiskError => write!(
+                f,
+                "the disk of site {site} is full or failing; the scan goes on once it is fixed"
+            ),
+            WaitCause::DuplicateGateway => f.write_str(&duplicate_gateway_notice(site)),
+            WaitCause::Reconnecting => write!(
+                f,
+                "the gateway of site {site} keeps reconnecting, which restarts the unfinished \
+                 work; its operator should read its log"
+            ),
+            WaitCause::NoReply => write!(
+                f,
+                "site {site} is connected, but has not answered a round for {} s or more; its \
+                 workers or a file read may be slow or hung",
+                self.waited.as_secs()
+            ),
+            WaitCause::Declined { reason, .. } => write!(f, "site {site} declined: {reason}"),
+        }
+    }
+}
+
+/// Tells the analyst that two processes are connecting with one site's key.
+pub(crate) fn duplicate_gateway_notice(site: &SiteName) -> String {
+    format!("two gateways are using the key of site {site}; its operator should stop the duplicate")
+}
+
+/// Decides when a scan's waits are written to the ledger.
+///
+/// A new cause is recorded within a second. The time waited is recorded at doubling intervals, so a
+/// restart forgets at most half of what this driver has seen, and a long outage costs few entries.
+pub(super) struct WaitRecorder {
+    recorded: Vec<SiteWait>,
+    since_record: Duration,
+    /// How long the causes have differed from the recorded ones.
+    differed_for: Duration,
+    interval: Duration,
+    max_interval: Duration,
+}
+
+impl WaitRecorder {
+    pub(super) fn new(recorded: Vec<SiteWait>, timeout: Duration) -> Self {
+        Self {
+            recorded,
+            since_record: Duration::ZERO,
+            differed_for: Duration::ZERO,
+            interval: MIN_RECORD_INTERVAL,
+            max_interval: MIN_RECORD_INTERVAL.max(timeout / RECORDS_PER_TIMEOUT),
+        }
+    }
+
+    /// Lets `elapsed` pass, and returns whether `waits` should be recorded now.
+    pub(super) fn is_due(&mut self, waits: &[SiteWait], elapsed: Duration) -> bool {
+        self.since_record += elapsed;
+        self.differed_for =
+            if self.has_causes_of(waits) { Duration::ZERO } else { self.differed_for + elapsed };
+        // A decline does not pass by itself, so the analyst is told at once.
+        let is_new_decline = |wait: &SiteWait| {
+            wait.cause.is_decline() && !self.recorded.iter().any(|old| old.cause == wait.cause)
+        };
+        waits.iter().any(is_new_decline)
+            || self.differed_for >= MIN_RECORD_INTERVAL
+            || (!self.recorded.is_empty()
+                && waits != self.recorded
+                && self.since_record >= self.interval)
+    }
+
+    /// Notes that the ledger now holds `waits`.
+    pub(super) fn mark_recorded(&mut self, waits: Vec<SiteWait>) {
+        self.interval = match self.has_causes_of(&waits) {
+            true => self.max_interval.min(2 * self.interval),
+            false => MIN_RECORD_INTERVAL,
+        };
+        self.recorded = waits;
+        (self.since_record, self.differed_for) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    fn has_causes_of(&self, waits: &[SiteWait]) -> bool {
+        let recorded = self.recorded.iter().map(|wait| (&wait.site, &wait.cause));
+        recorded.eq(waits.iter().map(|wait| (&wait.site, &wait.cause)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_six_hour_outage_takes_few_records_and_a_restart_forgets_little() {
+        let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(6 * 3600));
+        let (mut recorder, mut records) = (WaitRecorder::new(Vec::new(), timeout), 0);
+        for waited in (1..=6 * 3600).map(Duration::from_secs) {
+            let waits = vec![SiteWait { site: "a".into(), cause: WaitCause::Unreachable, waited }];
+            if recorder.is_due(&waits, second) {
+                recorder.mark_recorded(waits);
+                records += 1;
+            }
+            assert!(waited - recorder.recorded[0].waited <= (waited / 2).min(timeout / 10));
+        }
+        assert!(records < 25, "{records}");
+    }
+}

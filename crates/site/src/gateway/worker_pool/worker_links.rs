@@ -1,0 +1,78 @@
+//! Accepts the links of the site's workers, and passes their messages to the scheduler.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use cofit_genotypes::Inventory;
+use cofit_transport::{Link, handshake};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::WorkerPool;
+use super::scheduler::PoolEvent;
+use crate::blocking::run_blocking;
+use crate::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
+use crate::worker_link::{MAX_FRAME_BYTES, WorkerId};
+use crate::{BoxError, StoreImporter};
+
+/// Numbers each worker that connects, and spawns the task that reads its link.
+pub(super) async fn accept(
+    mut links: mpsc::Receiver<Link>,
+    pool: WorkerPool,
+    importer: Option<Arc<StoreImporter>>,
+) {
+    let mut workers = JoinSet::new();
+    for worker in (0..).map(WorkerId) {
+        let Some(mut link) = links.recv().await else { return };
+        while workers.try_join_next().is_some() {}
+        let (pool, importer) = (pool.clone(), importer.clone());
+        workers.spawn(async move {
+            let Err(error) = serve(worker, &mut link, &pool, importer).await;
+            tracing::info!(worker = worker.0, "a worker left: {error}");
+            drop(pool.events.send(PoolEvent::Left(worker)));
+        });
+    }
+}
+
+/// Tells a worker whether its store is this site's, and if so forwards its messages until the link
+/// fails. A worker with no threads is `cofit doctor`, which wants only that answer.
+async fn serve(
+    worker: WorkerId,
+    link: &mut Link,
+    pool: &WorkerPool,
+    importer: Option<Arc<StoreImporter>>,
+) -> Result<Infallible, BoxError> {
+    handshake(link, None).await?;
+    link.receiver.set_frame_limit(MAX_FRAME_BYTES);
+    let hello: WorkerHello = link.receiver.recv().await?;
+    let is_foreign = is_foreign(&hello.inventory, pool, importer).await;
+    link.sender.send::<ToWorker>(&ToWorker::StoreChecked { is_foreign });
+    if is_foreign {
+        tracing::warn!(key = %link.peer, "turned a worker away: {FOREIGN_STORE}");
+        return Err(FOREIGN_STORE.into());
+    } else if hello.threads == 0 {
+        return Err("it was only checking its settings".into());
+    }
+    drop(pool.events.send(PoolEvent::Joined(worker, link.sender.clone(), hello)));
+    loop {
+        drop(pool.events.send(PoolEvent::Responded(worker, link.receiver.recv().await?)));
+    }
+}
+
+/// Returns whether a worker's store has other samples or another variant list than the site's.
+///
+/// The site's store is the gateway's own, if it keeps one. Otherwise it is the one that the other
+/// workers can read now, so a new import takes over once a worker of the old one has stopped.
+async fn is_foreign(
+    inventory: &Inventory,
+    pool: &WorkerPool,
+    importer: Option<Arc<StoreImporter>>,
+) -> bool {
+    if let Some(importer) = importer
+        && let Some(own) = run_blocking(move || importer.inventory()).await
+    {
+        return (own.list, &own.sample_ids) != (inventory.list, &inventory.sample_ids);
+    }
+    let in_use = pool.manifest.borrow().clone().filter(|_| *pool.capacity.borrow() > 0);
+    in_use.is_some_and(|own| (own.list, &own.samples) != (inventory.list, &inventory.sample_ids))
+}

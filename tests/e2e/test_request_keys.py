@@ -1,0 +1,50 @@
+"""Submitting again with the same request key gives the same scan."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from .cluster import Cluster, synth
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("keys")
+    synth(folder / "data", sites=3, people=900, variants=200)
+    with Cluster(folder / "data", folder / "state", policy="none", coordinators=2) as cluster:
+        yield cluster
+
+
+def count_scans(cluster):
+    return len(json.loads(cluster.run("scan", "list", "--json").stdout)["scans"])
+
+
+def test_concurrent_and_later_submissions_give_one_scan(cluster):
+    def submit(_=None):
+        return cluster.submit("--pheno", "height", "--request-key", "week 1", "--name", "Height")
+
+    before = count_scans(cluster)
+    with ThreadPoolExecutor(4) as pool:
+        (scan,) = set(pool.map(submit, range(4)))
+    cluster.wait(scan)
+    cluster.run("freeze")
+    assert submit() == scan and count_scans(cluster) == before + 1
+    assert cluster.scan_status(scan)["name"] == "Height"
+
+
+def test_without_a_key_a_repeat_is_a_new_scan(cluster):
+    assert cluster.submit("--pheno", "height") != cluster.submit("--pheno", "height")
+
+
+def test_a_key_cannot_be_used_for_another_model(cluster):
+    scan = cluster.submit("--pheno", "height", "--request-key", "once")
+    other = ["--pheno", "height", "--covar", "age", "--request-key", "once"]
+    done = cluster.run("scan", "submit", *other, check=False)
+    assert done.returncode != 0 and f"belongs to scan {scan}" in done.stderr
+
+
+def test_one_key_covers_several_traits(cluster):
+    words = ["scan", "submit", "--pheno", "height,disease", "--request-key", "both", "--json"]
+    first, second = (json.loads(cluster.run(*words).stdout)["ids"] for _ in range(2))
+    assert first == second and len(set(first)) == 2
