@@ -28,7 +28,7 @@ def test_concurrent_and_later_submissions_give_one_scan(cluster):
     with ThreadPoolExecutor(4) as pool:
         (scan,) = set(pool.map(submit, range(4)))
     cluster.wait(scan)
-    cluster.run("freeze")
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
     assert submit() == scan and count_scans(cluster) == before + 1
     assert cluster.scan_status(scan)["name"] == "Height"
 

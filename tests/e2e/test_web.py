@@ -273,3 +273,17 @@ def test_tls_and_a_port_that_is_taken(small, tmp_path):
     address, secret = sign_in(small, context)
     assert address.startswith("https://")
     assert fetch(f"{address}/api/consortium", secret, context=context)[0] == 200
+
+
+def test_idle_sockets_do_not_block_the_page(cluster, finished):
+    url = urlsplit(login_link(cluster, finished))
+    with ExitStack() as sockets:
+        idle = [
+            sockets.enter_context(socket.create_connection((url.hostname, url.port)))
+            for _ in range(300)
+        ]
+        client = sockets.enter_context(socket.create_connection((url.hostname, url.port)))
+        client.sendall(f"GET / HTTP/1.1\r\nHost: {url.netloc}\r\n\r\n".encode())
+        assert client.recv(100).startswith(b"HTTP/1.1 200")
+        # The page answered while the newest idle socket was still open, not after it timed out.
+        assert not select.select(idle[-1:], [], [], 0)[0]

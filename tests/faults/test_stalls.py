@@ -92,7 +92,7 @@ def test_a_store_beyond_repair_is_named_and_the_scan_goes_on_once_it_is_restored
     inputs = next((rig.data / "sites/site03").glob("genotypes.*"))
     # The gateway then has no files from which to import the damaged chunks again.
     with rig.dead("site03-gateway"):
-        amend(rig.cluster.config("site03-gateway"), genotypes=[inputs.with_name("removed.pgen")])
+        amend(rig.cluster.config("site03-gateway"), files=[inputs.with_name("removed.pgen")])
     with rig.fault("damaged store", ["site03"]), open(store, "r+b", buffering=0) as file:
         file.seek(len(sound) // 2)
         file.write(bytes(len(sound) // 10))

@@ -174,4 +174,4 @@ def test_a_consortium_that_imputes(tmp_path):
 
 def test_a_worker_with_another_sites_store(cluster, examine):
     foreign = settings_of(cluster.config("site02-worker-1"))["store"]
-    assert says(examine(WORKER, store=foreign)["gateway"], "FAIL", "other samples")
+    assert says(examine(WORKER, store=foreign)["gateway"], "fail", "other samples")

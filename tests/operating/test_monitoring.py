@@ -117,8 +117,11 @@ def test_every_log_line_is_json(run):
 
 def test_a_silent_or_endless_client_does_not_block_the_metrics(run):
     address = ("127.0.0.1", run.ports["site01-gateway"])
-    with socket.create_connection(address), socket.create_connection(address) as endless:
-        endless.sendall(b"x" * 20000)
+    with ExitStack() as sockets:
+        # Served one after another, these would take longer than any test waits.
+        for _ in range(500):
+            last = sockets.enter_context(socket.create_connection(address))
+        last.sendall(b"x" * 20000)
         assert "cofit_info" in scrape(address[1])
 
 
@@ -130,3 +133,18 @@ def test_a_lost_gateway_shows_at_both_ends(run):
         lambda: samples(run.ports["site03-worker-1"])["cofit_link_up", "gateway"] == 0, "the worker"
     )
     run.ports.pop("site03-gateway")
+
+
+def test_the_log_level_can_be_set(run):
+    """A second worker logs that it has joined, unless only warnings are wanted."""
+    config = run.folder / "state/config/site01-worker-1.toml"
+    amend(config, metrics=f"127.0.0.1:{free_port()}")
+    command = [COFIT, "worker", "--config", config, "--log-level", "warn"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as worker:
+        try:
+            gateway = run.ports["site01-gateway"]
+            until(lambda: samples(gateway)["cofit_workers",] == 2, "the worker to join")
+        finally:
+            worker.kill()
+        assert worker.stderr.read() == ""
+    assert "joined the gateway" in (run.folder / "site01-worker-1.log").read_text()
