@@ -1,5 +1,6 @@
 """A scan that cannot go on says why, and only the site at fault is charged for it."""
 
+import math
 import re
 import subprocess
 import time
@@ -30,16 +31,16 @@ class TestFlapping:
 
     @contextmanager
     def slow_beside_flapping(self, rig, *arguments):
-        with rig.throttled("site01-worker-1", share=0.01, period_s=2):
-            with rig.crash_looping("site05-gateway", life_s=1.5):
-                yield submit(rig, *LOGISTIC, *arguments)
+        rig.network.links["site01"].bytes_per_s = 4000
+        with rig.crash_looping("site05-gateway", life_s=1.5):
+            yield submit(rig, *LOGISTIC, *arguments)
+        rig.network.links["site01"].bytes_per_s = math.inf
 
     def test_the_slow_site_is_never_the_one_that_is_lost(self, rig):
         with self.slow_beside_flapping(rig, *REFUSE) as scan:
-            time.sleep(3 * TIMEOUT_S)
-        stopped = ended(rig, scan)
-        if stopped["state"] != "complete":
-            assert "site05" in stopped["reason"] and "site01" not in stopped["reason"]
+            stopped = ended(rig, scan)
+        assert "site05 keeps reconnecting" in stopped["reason"]
+        assert "site01" not in stopped["reason"]
         rig.check()
 
     def test_no_row_is_published_without_the_slow_site(self, rig):
@@ -54,7 +55,7 @@ def test_the_timeout_runs_out_although_the_coordinator_keeps_restarting(rig):
     with rig.dead("site05-gateway"):
         scan = submit(rig, *LINEAR, *REFUSE)
         assert reason_matches(rig, scan, "site05 is not connected")["waiting_for"] == "site05"
-        for _ in range(20):
+        for _ in range(12):
             time.sleep(0.7 * TIMEOUT_S)
             rig.restart("coordinator-1")
             if status(rig, scan)["state"] == "incomplete":
