@@ -79,7 +79,10 @@ pub async fn admit(
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);
     let (mut part, max_consents) = enter_columns(&job, &pairs, &outcome, &mut body);
-    part.withdrawals = view.withdrawals.is_none().then(|| evaluator.withdrawals());
+    if !view.withdrawals_in_ledger {
+        part.withdrawals =
+            Some(view.withdrawals.map_or_else(|| evaluator.withdrawals(), <[_]>::to_vec));
+    }
     let has_record = submissions.iter().any(|submission| !submission.dry_run)
         && (!body.entries.is_empty() || max_consents > 0);
     let scans = evaluated.iter().enumerate();

@@ -58,7 +58,8 @@ pub(crate) struct ColumnTotals {
     pub(crate) nonzero: Vec<usize>,
     /// Whether the column has more than two values.
     pub(crate) is_quantitative: bool,
-    /// An entry that has the same definition, and was admitted with the same values at every site.
+    /// An entry that has the same definition and was admitted with the same values at every site.
+    /// Its record is in the ledger, so the column needs no entry of its own.
     pub(crate) duplicate_of: Option<usize>,
 }
 
@@ -115,7 +116,10 @@ impl Pairs {
             let used = column.summary.digests.used;
             let same =
                 entries.iter().rposition(|e| job.has_definition(index, &e.entry.spec, e.scan()));
-            let original = same.and_then(|entry| entries[entry].original);
+            let original = same
+                .map(|entry| &entries[entry])
+                .filter(|known| known.is_in_ledger)
+                .and_then(|known| known.original);
             same_definition.push(same);
             mine.push(original.is_none_or(|digests| digests.used != used).into());
             mine.push(

@@ -16,7 +16,7 @@ const MAX_RECORDS_PER_GATHER: usize = 32;
 ///
 /// Fails if this site cannot store a record, or has a damaged one that no other site holds.
 pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<(), HistoryError> {
-    let ids: Vec<Digest> = history.ids().collect();
+    let ids: Vec<Digest> = history.stored_ids().collect();
     // A file that has vanished is fetched again like any other that this site lacks.
     history.records.retain(|id, _| ids.binary_search(id).is_ok());
     let summaries = gather(Digest::of("cofit history ids", &ids), sum).await?;
@@ -32,7 +32,7 @@ pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<()
             let mine: Vec<Record> =
                 mine.map(|(id, _)| history.read(&id.to_string())).collect::<Result<_, _>>()?;
             for record in gather(mine, sum).await?.into_iter().flatten() {
-                history.insert(record)?;
+                history.store(record)?;
             }
         }
     }

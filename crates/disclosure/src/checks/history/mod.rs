@@ -100,9 +100,9 @@ impl History {
         Ok(history)
     }
 
-    /// Returns the ids of the records that this site holds.
+    /// Returns the ids of the records that this site holds and knows to be in the ledger.
     pub fn ids(&self) -> impl Iterator<Item = Digest> {
-        self.records.keys().copied().filter(|id| self.path(&id.to_string()).exists())
+        self.stored_ids().filter(|&id| self.is_in_ledger(id))
     }
 
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
@@ -116,13 +116,29 @@ impl History {
         self.records.is_empty()
     }
 
-    /// Stores a record durably, unless it is here already. The caller must have checked the
-    /// signatures of a record that comes from the ledger.
+    /// Stores a record from the ledger, whose signatures the caller has checked. A record that is
+    /// here already is only noted as being in the ledger.
     ///
     /// # Errors
     ///
     /// Fails if the record is malformed or cannot be written.
     pub fn insert(&mut self, record: Record) -> Result<(), HistoryError> {
+        let marker = self.ledger_marker(record.id());
+        self.store(record)?;
+        fs::write(&marker, []).map_err(io_error(&marker))
+    }
+
+    /// Returns whether a record is known to be in the ledger, and so outlives every site's disk.
+    pub(crate) fn is_in_ledger(&self, id: Digest) -> bool {
+        self.ledger_marker(id).exists()
+    }
+
+    fn stored_ids(&self) -> impl Iterator<Item = Digest> {
+        self.records.keys().copied().filter(|id| self.path(&id.to_string()).exists())
+    }
+
+    /// Stores a record durably, unless it is here already.
+    fn store(&mut self, record: Record) -> Result<(), HistoryError> {
         let id = record.id();
         if !record.is_well_formed() {
             return Err(HistoryError::Peer);
@@ -173,7 +189,7 @@ impl History {
         parts: Vec<ByteBuf>,
     ) -> Result<Record, HistoryError> {
         let record = Record { body, parts };
-        self.insert(record.clone())?;
+        self.store(record.clone())?;
         Ok(record)
     }
 
@@ -214,6 +230,10 @@ impl History {
         };
         self.damaged.remove(&id.to_string());
         self.records.insert(id, Opened { body, part });
+    }
+
+    fn ledger_marker(&self, id: Digest) -> PathBuf {
+        self.directory.join(format!("{id}.in-ledger"))
     }
 
     fn path(&self, name: &str) -> PathBuf {

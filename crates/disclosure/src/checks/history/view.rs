@@ -17,6 +17,8 @@ pub(crate) struct View<'a> {
     consents: Vec<[Vec<ColumnDigest>; 2]>,
     /// The accepted withdrawals, or `None` if this site has never had a part in a record.
     pub(crate) withdrawals: Option<&'a [Pseudonym]>,
+    /// Whether the record that accepted those withdrawals is known to be in the ledger.
+    pub(crate) withdrawals_in_ledger: bool,
     /// Whether the site cannot decrypt a part, and has accepted no rebuild since.
     pub(crate) needs_rebuild: bool,
 }
@@ -33,6 +35,8 @@ pub(crate) struct Known<'a> {
     rebuilt: Option<ColumnDigest>,
     /// The digest of the values that the distance check uses, or `None` if a rebuild erased them.
     pub(crate) current: Option<ColumnDigest>,
+    /// Whether this site knows that the entry's record is in the ledger.
+    pub(crate) is_in_ledger: bool,
     /// Whether another record has the same number, so that neither was checked against the other.
     is_forked: bool,
 }
@@ -71,12 +75,14 @@ impl<'a> View<'a> {
             entries: Vec::new(),
             consents: Vec::new(),
             withdrawals: None,
+            withdrawals_in_ledger: false,
             needs_rebuild: false,
         };
         let mut ranges = BTreeMap::new();
         for same_number in records.chunk_by(|a, b| a.1.body.number == b.1.body.number) {
             for &(&record, opened) in same_number {
                 let (body, start) = (&opened.body, view.entries.len());
+                let is_in_ledger = history.is_in_ledger(record);
                 ranges.insert(record, start..start + body.entries.len());
                 for (index, entry) in body.entries.iter().enumerate() {
                     // A site that took no part has an empty list, and its columns were zero.
@@ -93,6 +99,7 @@ impl<'a> View<'a> {
                         original,
                         rebuilt,
                         current,
+                        is_in_ledger,
                         is_forked,
                     });
                 }
@@ -106,6 +113,7 @@ impl<'a> View<'a> {
             };
             if let Some(withdrawals) = &part.withdrawals {
                 (view.withdrawals, view.needs_rebuild) = (Some(&withdrawals[..]), false);
+                view.withdrawals_in_ledger = history.is_in_ledger(id);
             }
             for (record, digests) in &part.recomputed {
                 let entries = ranges.get(record).cloned().unwrap_or_default();

@@ -1,0 +1,168 @@
+//! Approvals, consents, rebuilds, freezes and scans on some of the groups.
+
+use cofit_core::Digest;
+use cofit_core::Policy::{Standard, Strict};
+use cofit_disclosure::checks::{FreezeVerdict, Hold, Verdict, accept_freeze, rebuild};
+
+use crate::cohort::Model;
+use crate::network::{Network, approved};
+use crate::{sites, six_sites, summary};
+
+fn two_groups() -> Network {
+    let mut network = six_sites(Standard);
+    network.groups = vec![sites("abc"), sites("def")];
+    network
+}
+
+#[test]
+fn an_approved_scan_waits_for_the_site_it_singles_out_whose_consent_then_lasts() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        network.add("other", |r, _, _| r.chance(0.4).into());
+        ["y", "other"].iter().for_each(|name| network.column(4, name).fill(f64::NAN));
+        network.sites.iter_mut().for_each(|site| site.consents = false);
+        assert_eq!(network.approve(&Model::of("y")), "consent e; absent ");
+        network.sites[4].consents = true;
+        assert_eq!(network.approve(&Model::of("y")), "admitted");
+        assert_eq!(network.check(&Model::of("y").and("age")), "admitted");
+
+        network
+            .sites
+            .iter_mut()
+            .for_each(|site| (site.consents, site.files.withdrawn[0]) = (true, true));
+        network.rebuild(&[]);
+        assert_eq!(network.check_all(&[Model::of("y"), Model::of("other")]), ["admitted"; 2]);
+        network.column(3, "other").fill(f64::NAN);
+        assert!(network.check(&Model::of("other")).starts_with("pair"));
+    }
+}
+
+#[test]
+fn an_approval_lapses_if_any_site_changes_its_data() {
+    let mut network = six_sites(Standard);
+    network.column(4, "y").fill(f64::NAN);
+    let submission = network.submission(&Model::of("y"));
+    let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+    network.sites[0].files.withdrawn[0] = true;
+    let again = network.decide(&[approved(&submission, &hold)]).remove(0);
+    assert!(matches!(again.verdict, Verdict::Held(Hold { approval_lapsed: true, .. })));
+    assert_eq!(summary(&network.decide(&[approved(&submission, &again)])[0].verdict), "admitted");
+}
+
+#[test]
+fn a_tiny_scan_runs_once_approved_and_consented_to() {
+    let mut network = six_sites(Strict);
+    network.add("clinic", |_, site, person| f64::from(site == 1 && person < 8));
+    let tiny = Model::of("age").keep("clinic", 1.0..2.0);
+    network.sites[1].consents = false;
+    assert_eq!(network.approve(&tiny), "consent b; absent ");
+    network.sites[1].consents = true;
+    assert_eq!(network.approve(&tiny), "admitted");
+}
+
+#[test]
+fn approved_outliers_stay_approved_in_repeats_and_in_a_rerun_without_a_group() {
+    let mut network = two_groups();
+    network.column(0, "height")[0] = 17000.0;
+    let mut submission = network.submission(&Model::of("height"));
+    let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+    assert_eq!(summary(&network.decide(&[approved(&submission, &hold)])[0].verdict), "admitted");
+    assert_eq!(network.check(&Model::of("height").and("sex")), "admitted");
+    (network.present, submission.scan.sites) = (sites("abc"), sites("abc"));
+    assert_eq!(network.check(&Model::of("height")), "outlier height");
+    assert_eq!(summary(&network.decide(&[submission])[0].verdict), "admitted");
+}
+
+#[test]
+fn a_scan_on_one_group_needs_the_consent_of_two_absent_sites_that_it_singles_out() {
+    let mut network = two_groups();
+    network.column(5, "height").fill(f64::NAN);
+    assert_eq!(network.check_all(&[Model::of("y"), Model::of("height")]), ["admitted"; 2]);
+    network.present = sites("abc");
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    let submission = network.submission(&Model::of("height"));
+    let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+    assert_eq!(summary(&hold.verdict), "pair who is analysed: scan2");
+
+    let submission = [approved(&submission, &hold)];
+    assert_eq!(summary(&network.decide(&submission)[0].verdict), "consent ; absent d,e,f");
+    network.present = sites("abcdef");
+    network.sites[3].consents = false;
+    assert_eq!(summary(&network.decide(&submission)[0].verdict), "consent d; absent ");
+    network.sites[3].consents = true;
+    assert_eq!(summary(&network.decide(&submission)[0].verdict), "admitted");
+}
+
+#[test]
+fn a_site_that_has_left_marks_nothing_and_one_that_joins_needs_a_rebuild() {
+    let mut network = six_sites(Standard);
+    for (members, needs_rebuild) in [("abcde", false), ("abcd", false), ("abcdf", true)] {
+        (network.present, network.groups) = (sites(members), vec![sites(members)]);
+        if needs_rebuild {
+            assert!(network.check(&Model::of("y")).starts_with("pair"));
+            assert_eq!(network.rebuild(&[]).accepted, sites("f"));
+        }
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+    }
+}
+
+#[test]
+fn a_replayed_rebuild_accepts_no_later_change() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    let replay = |network: &mut Network| {
+        network.run(async |consortium, site, sum| {
+            rebuild(consortium, &mut site.history, &site.files, Digest::default(), true, &[], sum)
+                .await
+        })
+    };
+    let first = replay(&mut network).unwrap();
+    network.flip(0, "y", 0);
+    assert_eq!(replay(&mut network).unwrap(), first);
+    assert_eq!(network.check(&Model::of("y")), "pair y: scan1");
+}
+
+#[test]
+fn scans_that_a_rebuild_carries_over_are_compared_with_later_ones() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        let earlier = [network.submission(&Model::of("height").and("age")).scan];
+        assert!(!network.sites[0].history.carried_over());
+        network.rebuild(&earlier);
+        assert!(network.sites[0].history.carried_over());
+        assert_eq!(network.check(&Model::of("height")), "admitted");
+        network.column(0, "height")[..5].fill(180.0);
+        assert!(network.check(&Model::of("height")).starts_with("pair"));
+    }
+}
+
+#[test]
+fn a_first_rebuild_without_one_of_a_scans_groups_does_not_carry_it_over() {
+    let mut network = two_groups();
+    let earlier = [network.submission(&Model::of("y")).scan];
+    network.present = sites("abc");
+    network.rebuild(&earlier);
+    assert!(!network.sites[0].history.carried_over());
+}
+
+#[test]
+fn a_freeze_that_changes_genotypes_needs_an_approver_and_that_sites_consent() {
+    let freeze = |network: &mut Network, version: u8, is_approved| {
+        let verdict = network.run(async |consortium, site, sum| {
+            let store = Digest([if site.files.index == 2 { version } else { 0 }; 32]);
+            accept_freeze(consortium, &mut site.history, store, is_approved, site.consents, sum)
+                .await
+        });
+        verdict.unwrap()
+    };
+    let network = &mut six_sites(Standard);
+    network.sites.iter_mut().for_each(|site| site.consents = false);
+    assert!(matches!(freeze(network, 0, false), FreezeVerdict::Accepted(Some(_))));
+    assert_eq!(freeze(network, 1, false), FreezeVerdict::NeedsApproval { changed: sites("c") });
+    assert_eq!(freeze(network, 1, true), FreezeVerdict::NeedsConsent { sites: sites("c") });
+    network.sites[2].consents = true;
+    assert!(matches!(freeze(network, 1, true), FreezeVerdict::Accepted(Some(_))));
+    assert_eq!(freeze(network, 1, false), FreezeVerdict::Accepted(None));
+    network.present = sites("abcde");
+    assert_eq!(freeze(network, 1, false), FreezeVerdict::NeedsApproval { changed: sites("f") });
+}
