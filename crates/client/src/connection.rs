@@ -3,12 +3,13 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Reply, Request, RequestError, Response};
 use cofit_protocol::{CharterChain, Coordinator};
-use cofit_transport::{HandshakeError, Link, handshake};
+use cofit_transport::{HandshakeError, Link, UnexpectedKey, handshake};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Analyst, CoordinatorApi, Error};
 
@@ -23,6 +24,12 @@ const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 impl CoordinatorApi for Analyst {
     fn charter(&self) -> &CharterChain {
         &self.charter
+    }
+
+    async fn update_charter(&mut self) -> Result<(), Error> {
+        let shown = crate::ask!(self, Request::Charter, Charter);
+        self.charter = self.charter.following_sites(&shown).into();
+        Ok(())
     }
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
@@ -93,14 +100,34 @@ impl Analyst {
         Err(error.expect("a charter has a coordinator"))
     }
 
+    /// Connects to a coordinator whose key is newer than this client's charter. The link is used only
+    /// if the coordinator shows an edition that lists the key, and that the sites have endorsed.
+    async fn dial_new_key(&self, address: &str, key: PublicKey) -> Option<Link> {
+        let mut link = self.dialer.dial(address, key).await.ok()?;
+        handshake(&mut link, Some(self.charter.root())).await.ok()?;
+        link.sender.send(&Request::Charter);
+        let reply = timeout(SMALL_REQUEST_TIMEOUT, link.receiver.recv::<Response>()).await;
+        let Ok(Ok(Ok(Reply::Charter(shown)))) = reply else { return None };
+        let trusted = self.charter.following_sites(&shown);
+        matches!(trusted.user_of(&key), Some(("coordinator", _))).then_some(link)
+    }
+
     async fn dial(&self, coordinator: &Coordinator) -> Result<Link, Error> {
-        let Coordinator { name, address, key, .. } = coordinator;
+        let Coordinator { name, address, .. } = coordinator;
         let describe = |error: &dyn std::error::Error| format!("{name} at {address}: {error}");
-        let mut link =
-            self.dialer.dial(address, *key).await.map_err(|error| match error.kind() {
-                ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
-                _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
-            })?;
+        let dialled =
+            self.dialer.dial_any(address, &self.charter.coordinator_keys(coordinator)).await;
+        if let Err(error) = &dialled
+            && let Some(UnexpectedKey { found, .. }) =
+                error.get_ref().and_then(|e| e.downcast_ref())
+            && let Some(link) = self.dial_new_key(address, *found).await
+        {
+            return Ok(link);
+        }
+        let mut link = dialled.map_err(|error| match error.kind() {
+            ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
+            _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
+        })?;
         handshake(&mut link, Some(self.charter.root())).await.map_err(|error| match error {
             HandshakeError::Version(_) | HandshakeError::Charter { .. } => {
                 Error::Rejected(describe(&error))

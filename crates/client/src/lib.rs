@@ -71,7 +71,9 @@ pub enum Error {
     #[error("{0}")]
     Rejected(String),
     /// The request needs a freeze, and the consortium has not made one.
-    #[error("the consortium has made no freeze with this release of cofit; run `cofit freeze`")]
+    #[error(
+        "the consortium has made no freeze under its present charter and this release of cofit; run `cofit freeze`"
+    )]
     NoFreeze,
     /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]
@@ -131,13 +133,15 @@ impl Analyst {
         Ok(ask!(self, Request::Overview, Overview))
     }
 
-    /// Returns the summary of the newest freeze.
+    /// Returns the summary of the newest freeze, and brings the charter up to date with it.
     ///
     /// # Errors
     ///
     /// Returns [`Error::NoFreeze`] if there is none.
     pub async fn current_freeze(&mut self) -> Result<FreezeSummary, Error> {
-        self.overview().await?.freeze.ok_or(Error::NoFreeze)
+        let freeze = self.overview().await?.freeze.ok_or(Error::NoFreeze)?;
+        self.update_charter().await?;
+        Ok(freeze)
     }
 
     /// Uploads a variant list, and has every site freeze its genotypes against it.
@@ -211,8 +215,8 @@ impl Analyst {
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Rejected`] on an attempt to cancel or reprioritise another analyst's scan,
-    /// or to resume one that was refused or failed.
+    /// Returns [`Error::Rejected`] on an attempt to change another analyst's scan without the right
+    /// to, or to resume one that was refused or failed.
     pub async fn control(&mut self, id: &ScanId, control: ScanControl) -> Result<(), Error> {
         self.ask_for_done(Request::ScanControl(id.clone(), control)).await
     }

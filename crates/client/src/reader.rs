@@ -21,6 +21,14 @@ use crate::{Error, ask, untrusted};
 pub trait CoordinatorApi {
     /// Returns the charter against which signatures are verified.
     fn charter(&self) -> &CharterChain;
+    /// Takes in the charter's later editions, as far as they can be trusted.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`CoordinatorApi::ask`] does.
+    fn update_charter(&mut self) -> impl Future<Output = Result<(), Error>> + Send {
+        async { Ok(()) }
+    }
     /// Sends a request and returns the reply, which has not been verified.
     ///
     /// # Errors
@@ -67,6 +75,7 @@ pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<S
     if snapshot.request.id() != *id {
         return Err(untrusted("it describes another scan"));
     }
+    source.update_charter().await?;
     Ok(snapshot)
 }
 

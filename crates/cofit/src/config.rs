@@ -69,6 +69,10 @@ pub struct GatewayConfig {
     pub charter: PathBuf,
     /// The file that holds the site's secret key.
     pub key: PathBuf,
+    /// Whether the gateway accepts every amendment of the charter that an approver has signed. By
+    /// default, it accepts only what its operator does.
+    #[serde(default)]
+    pub accept_approved_amendments: bool,
     /// The directory for the audit log, the witnessed ledger position and, by default, the store.
     pub state_dir: PathBuf,
     /// The address at which the site's own workers connect, as `host:port`.
@@ -335,4 +339,13 @@ impl AnalystProfile {
 pub(crate) fn read_charter(path: &Path) -> anyhow::Result<CharterChain> {
     let read = || anyhow::Ok(CharterChain::from_toml(&std::fs::read_to_string(path)?)?);
     read().map_err(|error| anyhow::anyhow!("cannot read the charter {}: {error}", path.display()))
+}
+
+/// Replaces the charter at `path` atomically.
+pub(crate) fn write_charter(path: &Path, charter: &CharterChain) -> Result<()> {
+    // Several nodes may share the file, so the writers take turns.
+    let folder = std::fs::File::open(cofit_core::durable::folder_of(path));
+    let _guard = folder.inspect(|folder| drop(folder.lock()));
+    cofit_core::durable::write(path, charter.to_toml().as_bytes())
+        .with_context(|| format!("cannot write the charter {}", path.display()))
 }

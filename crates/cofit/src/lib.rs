@@ -27,6 +27,7 @@ mod local;
 pub mod node;
 mod output;
 mod phenotypes;
+mod reload;
 pub mod scan;
 mod verify;
 mod web;

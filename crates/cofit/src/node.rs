@@ -14,10 +14,10 @@ use cofit_core::PROTOCOL_VERSION;
 use cofit_custodian::CustodianNode;
 use cofit_masking::{Identity, PublicKey};
 use cofit_site::StoreImporter;
-use cofit_site::gateway::Gateway;
+use cofit_site::gateway::{Gateway, Membership};
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::worker::Worker;
-use cofit_transport::{Link, TlsDialer};
+use cofit_transport::{Link, Live, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
@@ -27,6 +27,7 @@ use crate::config::{
 use crate::cores;
 use crate::exporter::MetricsExporter;
 use crate::local::PidFile;
+use crate::reload::{GatewayDialer, NodeFiles};
 
 /// The options of every long-running role.
 #[derive(clap::Args)]
@@ -63,8 +64,8 @@ pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
 /// Runs a coordinator, and its web page if one is configured, until the process is killed.
 pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
-    let (charter, identity) =
-        (config.charter(&config.settings.charter)?, config.identity(&config.settings.key)?);
+    let files = NodeFiles::read(&config, &config.settings.charter, &config.settings.key)?;
+    let (charter, identity) = (files.charter.clone(), files.identity.clone());
     serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
         let exporter =
             MetricsExporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
@@ -74,9 +75,9 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());
-        // Coordinators dial each other only to run `cofit doctor`.
-        let members = charter.sites.iter().chain(&charter.analysts).map(|member| member.key);
-        let members = members.chain(charter.coordinators.iter().map(|other| other.key)).collect();
+        let listed = charter.clone();
+        let members = move |key: &PublicKey| listed.get().user_of(key).is_some();
+        files.follow();
         if let Some(listener) = crate::web::listener(&config)? {
             tokio::spawn(cofit_web::serve(
                 listener,
@@ -96,13 +97,15 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     let mut gateway = configured_gateway(&config)?;
-    let identity = gateway.identity.clone();
+    let files = NodeFiles::of_gateway(&config, &gateway.membership);
+    let (identity, for_workers) = (files.identity.clone(), files.installed_identity.clone());
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
         MetricsExporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
-        let workers =
-            listen(&settings.listen, identity.clone(), settings.worker_keys.clone()).await?;
+        let workers = listen(&settings.listen, for_workers.clone(), is_worker(settings)).await?;
+        files.follow();
         if let Some(imputation) = &settings.imputation {
-            gateway.importer = Some(start_imputing(&config, imputation, &gateway).await?);
+            gateway.importer =
+                Some(start_imputing(&config, imputation, &gateway, for_workers).await?);
         }
         let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
         Err(error.into())
@@ -119,8 +122,10 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
 pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
     let settings = &config.settings;
     Ok(Gateway {
-        charter: config.charter(&settings.charter)?,
-        identity: config.identity(&settings.key)?,
+        membership: Membership::new(
+            &*config.charter(&settings.charter)?,
+            config.identity(&settings.key)?,
+        ),
         state_dir: config.path(&settings.state_dir),
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.allowed_columns.clone(),
@@ -137,24 +142,21 @@ async fn start_imputing(
     config: &Loaded<GatewayConfig>,
     imputation: &ImputationConfig,
     gateway: &Gateway,
+    for_workers: Live<Identity>,
 ) -> Result<Arc<StoreImporter>> {
     ensure!(
         gateway.importer.is_none(),
         "the settings have both [genotypes] and [imputation]; keep one"
     );
     let scheduler = ImputationScheduler::new(
-        &gateway.charter,
-        Arc::new(TlsDialer::new(gateway.identity.clone())),
+        &gateway.membership.charter.get(),
+        Arc::new(TlsDialer::new(gateway.membership.identity.clone())),
     );
     let scheduler = Arc::new(
         scheduler.context("the settings have [imputation], but the charter has no [custodian]")?,
     );
-    let workers = config.settings.worker_keys.clone();
-    tokio::spawn(
-        scheduler
-            .clone()
-            .run(listen(&imputation.address, gateway.identity.clone(), workers).await?),
-    );
+    let workers = is_worker(&config.settings);
+    tokio::spawn(scheduler.clone().run(listen(&imputation.address, for_workers, workers).await?));
     let (array, variants) = (config.path(&imputation.file), config.path(&imputation.variants));
     Ok(Arc::new(StoreImporter::imputing(array, variants, config.store(), scheduler)))
 }
@@ -164,7 +166,8 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
-    let dialer = Arc::new(TlsDialer::new(config.identity(&settings.key)?));
+    let tls = TlsDialer::new(config.identity(&settings.key)?);
+    let dialer = Arc::new(GatewayDialer { tls, settings_path: args.config.clone() });
     let worker = Worker {
         gateway_address: settings.gateway.clone(),
         gateway_key: settings.gateway_key,
@@ -197,8 +200,9 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
 pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
+    let files = NodeFiles::read(&config, &settings.charter, &settings.key)?;
     let custodian = CustodianNode {
-        charter: config.charter(&settings.charter)?,
+        charter: files.charter.clone(),
         identity: config.identity(&settings.key)?,
         panel: config.path(&settings.panel),
         map: config.path(&settings.map),
@@ -208,8 +212,10 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
         state_dir: config.path(&settings.state_dir),
     };
     serve(args, 2, async {
-        let sites = custodian.charter.sites.iter().map(|site| site.key).collect();
-        let arrivals = listen(&settings.listen, custodian.identity.clone(), sites).await?;
+        let charter = files.charter.clone();
+        let sites = move |key: &PublicKey| charter.get().site_using(key).is_some();
+        files.follow();
+        let arrivals = listen(&settings.listen, custodian.identity.clone().into(), sites).await?;
         Ok(custodian.run(arrivals).await?)
     })
 }
@@ -263,14 +269,19 @@ fn serve(args: &NodeArgs, threads: usize, node: impl Future<Output = Result<()>>
     runtime(threads)?.block_on(node)
 }
 
+/// Returns a test for the keys with which a gateway's workers may connect.
+fn is_worker(settings: &GatewayConfig) -> impl Fn(&PublicKey) -> bool + use<> {
+    let keys = settings.worker_keys.clone();
+    move |key| keys.contains(key)
+}
+
 /// Accepts TLS connections from the holders of the `allowed` keys.
 async fn listen(
     address: &str,
-    identity: Identity,
-    allowed: Vec<PublicKey>,
+    identity: Live<Identity>,
+    allowed: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
 ) -> Result<mpsc::Receiver<Link>> {
-    let links =
-        cofit_transport::listen(address, identity, Arc::new(move |key| allowed.contains(key)));
+    let links = cofit_transport::listen(address, identity, Arc::new(allowed));
     links.await.with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
 }
 

@@ -35,8 +35,9 @@ pub(crate) async fn answer(
     analyst: &PublicKey,
     request: Request,
 ) -> Response {
-    let analyst =
-        coordinator.charter.analyst_with_key(analyst).ok_or_else(|| rejected("not an analyst"))?;
+    let charter = coordinator.charter();
+    let unknown = || rejected("your key is no analyst's key in the newest charter");
+    let analyst = charter.analyst_with_key(analyst).ok_or_else(unknown)?;
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     let answer = async {
         handler.check_ledger_status()?;
@@ -71,16 +72,17 @@ impl RequestHandler<'_> {
             LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
                 "the coordinator is waiting for the sites to confirm the ledger's position; not ready: \
                  {}. If one is gone for good, name it in the coordinator's `skip_witnesses`",
-                self.not_ready(&self.coordinator.charter.site_set())
+                self.not_ready(&self.coordinator.charter().site_set())
             ))),
         }
     }
 
     async fn serve(&self, request: Request) -> Response {
-        let Coordinator { view, charter, site_connections, .. } = self.coordinator;
+        let Coordinator { view, site_connections, .. } = self.coordinator;
+        let charter = self.coordinator.charter();
         Ok(match request {
             Request::Overview => Reply::Overview(Overview {
-                freeze: view.registry.borrow().freeze,
+                freeze: self.coordinator.usable_freeze().await.map_err(request_error)?,
                 sites: charter
                     .site_set()
                     .iter()
@@ -124,6 +126,7 @@ impl RequestHandler<'_> {
             Request::Document(key) => Reply::Document(
                 self.coordinator.document(&key).await.map_err(request_error)?.into(),
             ),
+            Request::Charter => Reply::Charter(Box::new((*charter).clone())),
             Request::WebLogin => Reply::WebLogin(
                 self.coordinator.web_login.get().map(|web_login| web_login(self.key)),
             ),
@@ -144,13 +147,14 @@ impl RequestHandler<'_> {
     /// Appends entries to the ledger, and waits briefly for the sites to witness them.
     async fn record_entries(&self, entries: Vec<Entry>) -> Response {
         let view = &self.coordinator.view;
+        self.coordinator.record_charter().await.map_err(request_error)?;
         let position = view.append(None, entries).await.map_err(request_error)?;
         view.wait_until_witnessed(position.sequence).await.map_err(request_error)?;
         Ok(Reply::Done)
     }
 
     fn check_signature<T: Signable>(&self, request: &Signed<T>) -> Result<(), RequestError> {
-        match request.analyst(&self.coordinator.charter) {
+        match request.analyst(&self.coordinator.charter()) {
             Ok(signer) if signer == self.analyst => Ok(()),
             _ => Err(rejected("the request is not signed with your key")),
         }
@@ -166,7 +170,17 @@ impl RequestHandler<'_> {
 
     async fn freeze(&self, request: Signed<FreezeRequest>) -> Response {
         self.check_signature(&request)?;
-        let sites = self.coordinator.charter.site_set();
+        let charter = self.coordinator.charter();
+        let behind = charter.sites_behind(|edition| {
+            (edition.terms(), edition.model()) == (charter.terms(), charter.model())
+        });
+        if !behind.is_empty() {
+            return Err(RequestError::Unavailable(format!(
+                "a freeze needs every site to accept the amended charter, with \
+                 `cofit charter accept`; not yet: {behind}"
+            )));
+        }
+        let sites = charter.site_set();
         let not_ready = self.not_ready(&sites);
         if !not_ready.is_empty() {
             let reason =
@@ -195,7 +209,7 @@ impl RequestHandler<'_> {
     /// Lists the traits of those privacy groups whose sites are all ready.
     async fn traits(&self, request: Signed<TraitsRequest>) -> Response {
         self.check_signature(&request)?;
-        let (charter, uploaded) = (&self.coordinator.charter, UploadedBytes::default());
+        let (charter, uploaded) = (self.coordinator.charter(), UploadedBytes::default());
         let not_ready = self.not_ready(&charter.site_set());
         let sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
         let unavailable = || {
@@ -220,7 +234,7 @@ impl RequestHandler<'_> {
 
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
         self.check_signature(&signed)?;
-        let Coordinator { view, charter, .. } = self.coordinator;
+        let (view, charter) = (&self.coordinator.view, self.coordinator.charter());
         let (request, id) = (&signed.body, signed.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
         request.analysis.check_size().map_err(rejected)?;
@@ -228,8 +242,8 @@ impl RequestHandler<'_> {
         let request = request.clone();
         if self.same_key(&request)?.is_none() && view.scan(&id).is_none() {
             self.check_memory_limit(&request)?;
-            let freeze =
-                view.registry.borrow().freeze.filter(|freeze| freeze.digest == request.freeze);
+            let freeze = self.coordinator.usable_freeze().await.map_err(request_error)?;
+            let freeze = freeze.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
                 freeze.ok_or_else(|| rejected("there is a newer freeze; submit the scan again"))?;
             if request.variants.count() == 0 || !request.variants.is_within(freeze.variants) {
@@ -293,13 +307,21 @@ impl RequestHandler<'_> {
 
     async fn control(&self, id: ScanId, control: ScanControl) -> Response {
         let scan = self.scan(&id).await?;
+        let charter = self.coordinator.charter();
+        let (is_owner, is_approver) =
+            (scan.analyst == self.analyst, charter.is_approver(self.analyst));
+        let is_allowed = match control {
+            ScanControl::Resume => is_owner || is_approver || scan.state() != ScanState::Cancelled,
+            ScanControl::Cancel => {
+                is_owner || is_approver && scan.request.analyst(&charter).is_err()
+            }
+            _ => is_owner,
+        };
         match (control, scan.state()) {
             (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
                 Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
             }
-            (ScanControl::Cancel | ScanControl::Prioritise(_), _)
-                if scan.analyst != self.analyst =>
-            {
+            _ if !is_allowed => {
                 Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
             }
             _ => {

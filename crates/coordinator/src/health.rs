@@ -20,7 +20,7 @@ const STATES: [ScanState; 7] = {
 impl Coordinator {
     /// Returns the report for `cofit doctor`. A site that asks is not told about other sites.
     pub(crate) fn health_report(&self, asking_site: Option<&SiteName>) -> HealthReport {
-        let sites = self.charter.site_set();
+        let sites = self.charter().site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
         let freeze = self.view.registry.borrow().freeze;
         HealthReport {

@@ -11,10 +11,12 @@ use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
-use cofit_protocol::{Charter, CharterChain, Cohort, ScanId, ScanRequest, Signed};
+use cofit_protocol::{CharterChain, Cohort, Endorsement, ScanId, ScanRequest, Signed};
+use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::charter::RecordedCharter;
 use crate::lock;
 use crate::scan::SiteWait;
 
@@ -40,6 +42,10 @@ pub(crate) enum LedgerEvent {
     Waiting(ScanId, Vec<SiteWait>),
     /// The sites made a freeze with a release whose freezes admit no new scans.
     FrozenByEarlierRelease,
+    /// The charter has an edition with this index and this text.
+    CharterEdition(u32, String),
+    /// A member endorsed an edition of the charter.
+    CharterEndorsed(Endorsement),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -107,7 +113,8 @@ pub(crate) struct LedgerView {
     /// The watermark up to which rows are served. Enough sites would detect the loss of these
     /// entries.
     pub witnessed: watch::Sender<u64>,
-    charter: Arc<CharterChain>,
+    charter: Live<CharterChain>,
+    pub recorded_charter: Mutex<RecordedCharter>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
@@ -115,10 +122,11 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
-    pub(crate) fn new(ledger: Arc<dyn Ledger>, charter: Arc<CharterChain>) -> Self {
+    pub(crate) fn new(ledger: Arc<dyn Ledger>, charter: Live<CharterChain>) -> Self {
         Self {
             ledger,
             charter,
+            recorded_charter: Mutex::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
             head: watch::Sender::default(),
@@ -208,9 +216,14 @@ impl LedgerView {
                 let unreadable = |error| LedgerError::Corrupt(format!("entry {sequence}: {error}"));
                 events.push((sequence, LedgerEvent::from_stored(&body).map_err(unreadable)?));
             }
+            if let Err(reason) = lock(&self.recorded_charter).read(&events, &self.charter) {
+                self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
+                return Err(LedgerError::Unavailable(reason));
+            }
+            let charter = self.charter.get();
             self.registry.send_if_modified(|registry| {
                 let is_changed = !events.is_empty();
-                events.into_iter().for_each(|(at, event)| registry.apply(at, event, &self.charter));
+                events.into_iter().for_each(|(at, event)| registry.apply(at, event, &charter));
                 is_changed
             });
             self.head.send_replace(confirmed.head);
@@ -280,14 +293,15 @@ impl ScanRegistry {
         })
     }
 
-    fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &Charter) {
+    fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &CharterChain) {
         match event {
             LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
+            LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {
                     id: request.id(),
-                    analyst: request.analyst(charter).unwrap_or("(revoked)").to_owned(),
+                    analyst: request.past_analyst(charter).unwrap_or("(revoked)").to_owned(),
                     request: request.into(),
                     submitted: sequence,
                     priority: 0,

@@ -21,7 +21,7 @@
 //!
 //! /// Serves the authenticated links that a listener has accepted.
 //! async fn serve(
-//!     charter: Arc<CharterChain>,
+//!     charter: CharterChain,
 //!     identity: Identity,
 //!     links: mpsc::Receiver<Link>,
 //! ) -> Result<(), NotInCharter> {
@@ -33,6 +33,7 @@
 //! ```
 
 mod api;
+mod charter;
 mod health;
 mod lease;
 mod ledger_view;
@@ -45,12 +46,12 @@ mod witness;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use cofit_core::SiteSet;
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::{Request, Response};
-use cofit_transport::{HandshakeError, Link, MemoryBudget, handshake};
+use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -70,8 +71,10 @@ type WebLoginFn = Box<dyn Fn(&PublicKey) -> String + Send + Sync>;
 /// One coordinator of a consortium. [`Coordinator::run`] serves its sites and analysts.
 pub struct Coordinator {
     name: String,
-    charter: Arc<CharterChain>,
-    identity: Identity,
+    charter: Live<CharterChain>,
+    /// The charter that each site last reported.
+    site_charters: std::sync::Mutex<BTreeMap<SiteName, CharterChain>>,
+    identity: Live<Identity>,
     view: LedgerView,
     witnesses: WitnessTracker,
     site_connections: Arc<SiteConnections>,
@@ -99,27 +102,32 @@ pub struct Coordinator {
 pub struct NotInCharter(PublicKey);
 
 impl Coordinator {
-    /// Creates a coordinator, which does nothing until [`Coordinator::run`] is called.
+    /// Creates a coordinator, which does nothing until [`Coordinator::run`] is called. The caller may
+    /// later add editions to the charter, or replace the key.
     ///
     /// # Errors
     ///
     /// Fails if the charter has no coordinator with the key of `identity`.
     pub fn new(
-        charter: Arc<CharterChain>,
-        identity: Identity,
+        charter: impl Into<Live<CharterChain>>,
+        identity: impl Into<Live<Identity>>,
         ledger: Arc<dyn Ledger>,
     ) -> Result<Arc<Self>, NotInCharter> {
-        let key = identity.public();
-        let name = charter.coordinator_with_key(&key).ok_or(NotInCharter(key))?.name.clone();
-        let site_connections = Arc::new(SiteConnections::new(&charter.site_set()));
+        let (charter, identity) = (charter.into(), identity.into());
+        let (key, first) = (identity.get().public(), charter.get());
+        let Some(("coordinator", name)) = first.user_of(&key) else {
+            return Err(NotInCharter(key));
+        };
+        let site_connections = Arc::new(SiteConnections::new(&first.site_set()));
         Ok(Arc::new(Self {
-            name,
+            name: name.into(),
             identity,
             view: LedgerView::new(ledger, charter.clone()),
             witnesses: WitnessTracker::default(),
             epochs: EpochManager::new(site_connections.clone(), charter.clone()),
             site_connections,
             charter,
+            site_charters: std::sync::Mutex::default(),
             freezes: FreezeCache::default(),
             schedulers: BatchSchedulers::default(),
             admission: tokio::sync::Mutex::default(),
@@ -166,6 +174,7 @@ impl Coordinator {
     pub async fn run(self: Arc<Self>, mut arrivals: mpsc::Receiver<Link>) {
         let mut tasks = JoinSet::new();
         tasks.spawn(witness::run(self.clone()));
+        tasks.spawn(charter::run(self.clone()));
         tasks.spawn(supervisor::run(self.clone()));
         while let Some(link) = arrivals.recv().await {
             while tasks.try_join_next().is_some() {}
@@ -190,12 +199,12 @@ impl Coordinator {
     /// Serves one link until it closes. A member that pins no charter, as `cofit doctor` does, gets
     /// only a health report.
     async fn handle_connection(self: Arc<Self>, mut link: Link) {
-        let site = self.charter.site_with_key(&link.peer);
-        let holder = self.charter.holder_of(&link.peer);
+        let charter = self.charter();
+        let (site, holder) = (charter.site_using(&link.peer), charter.user_of(&link.peer));
         let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
         let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
-        match handshake(&mut link, Some(self.charter.root())).await {
+        match handshake(&mut link, Some(charter.root())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
             Err(HandshakeError::Unpinned) => {
@@ -210,7 +219,15 @@ impl Coordinator {
             }
         }
         match site {
-            Some(site) => self.site_connections.serve(site, link, &self.witnesses).await,
+            Some(site) => {
+                let sending = self.send_charters(link.sender.clone(), link.peer);
+                let hear = |charter| self.hear_charter(&site, charter);
+                tokio::select! {
+                    biased;
+                    () = sending => {}
+                    () = self.site_connections.serve(site.clone(), link, &self.witnesses, hear) => {}
+                }
+            }
             None => {
                 link.receiver.set_frame_limit(MAX_REQUEST_BYTES);
                 while let Ok(request) = link.receiver.recv().await {

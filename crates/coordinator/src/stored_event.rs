@@ -50,7 +50,7 @@ impl Coordinator {
         let bytes = self.document(&keys::plan(&scan.id, sites)).await?;
         let plan = Certified::<Plan>::from_bytes(&bytes);
         Ok(plan
-            .and_then(|plan| plan.verify_outline(&self.charter))
+            .and_then(|plan| plan.verify_outline(&self.charter.get()))
             .ok()
             .and_then(|plan| plan.cohort))
     }

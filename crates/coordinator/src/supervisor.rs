@@ -106,7 +106,7 @@ impl Supervisor {
     /// Stops the drivers that should not run here, and starts those of `wanted` that should.
     async fn reconcile(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
         self.drivers.retain(|_, (_, driver)| !driver.is_finished());
-        let is_alone = self.coordinator.charter.coordinators.len() == 1;
+        let is_alone = self.coordinator.charter().coordinators.len() == 1;
         let leases = if is_alone { Vec::new() } else { self.publish_presence().await? };
         let mut loads = self.best_connected(&leases);
         let is_best_connected = loads.contains_key(&self.coordinator.name);

@@ -93,8 +93,10 @@ struct WitnessQuorum<'a> {
 
 impl WitnessQuorum<'_> {
     async fn poll(&mut self) -> Result<(), LedgerError> {
-        let Coordinator { view, charter, .. } = self.coordinator;
+        let view = &self.coordinator.view;
         self.check_reports().await?;
+        let sites = self.coordinator.charter().site_set();
+        self.witnessed_by.retain(|site, _| sites.contains(site));
         view.catch_up().await?;
         if !self.update_ledger_status() {
             return Ok(());
@@ -104,7 +106,7 @@ impl WitnessQuorum<'_> {
         let mut sequences: Vec<u64> =
             self.witnessed_by.values().map(|&(sequence, _)| sequence).collect();
         sequences.sort_unstable_by(|a, b| b.cmp(a));
-        match sequences.get(charter.sites.len().div_ceil(2) - 1) {
+        match sequences.get(sites.len().div_ceil(2) - 1) {
             Some(&witnessed) if witnessed > *view.witnessed.borrow() => {
                 view.confirm(witnessed).await
             }
@@ -115,7 +117,8 @@ impl WitnessQuorum<'_> {
     /// Checks that the ledger contains every reported position. After an error, the unchecked
     /// reports are queued again.
     async fn check_reports(&mut self) -> Result<(), LedgerError> {
-        let Coordinator { view, charter, witnesses, .. } = self.coordinator;
+        let Coordinator { view, witnesses, .. } = self.coordinator;
+        let charter = &self.coordinator.charter();
         let mut reports = std::mem::take(&mut *lock(&witnesses.unchecked));
         let mut verified = vec![*view.head.borrow()];
         while let Some((site, WitnessState { position, has_caught_up })) = reports.first_key_value()
@@ -151,7 +154,8 @@ impl WitnessQuorum<'_> {
 
     /// Marks the ledger as verified once enough sites have reported, and returns whether it is.
     fn update_ledger_status(&self) -> bool {
-        let Coordinator { view, charter, witnesses, .. } = self.coordinator;
+        let Coordinator { view, witnesses, .. } = self.coordinator;
+        let charter = &self.coordinator.charter();
         let caught_up = self.witnessed_by.values().filter(|&&(_, has_caught_up)| has_caught_up);
         let is_accounted_for = |site| {
             self.witnessed_by.contains_key(site) || lock(&witnesses.skipped_sites).contains(site)
@@ -173,9 +177,13 @@ impl WitnessQuorum<'_> {
         let head = *view.head.borrow();
         let mut announced = lock(&witnesses.announced);
         let is_due = view.has_waiters() || Instant::now() >= self.next_announcement;
-        if is_due && announced.as_ref().is_none_or(|announced| announced.body != head) {
+        if is_due
+            && announced.as_ref().is_none_or(|announced| {
+                announced.body != head || announced.signer != identity.get().public()
+            })
+        {
             self.next_announcement = Instant::now() + MIN_ANNOUNCEMENT_INTERVAL;
-            let position = announced.insert(Signed::new(head, identity));
+            let position = announced.insert(Signed::new(head, &identity.get()));
             site_connections.broadcast(&ToSite::Witness(position.clone()));
         }
     }

@@ -18,7 +18,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
     let directory = folder_of(path);
     fs::create_dir_all(directory)?;
-    let partial = path.with_extension("partial");
+    let partial = path.with_added_extension("partial");
     let mut file = File::create(&partial)?;
     file.write_all(bytes)?;
     file.sync_all()?;

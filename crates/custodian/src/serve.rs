@@ -10,7 +10,7 @@ use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
 use cofit_masking::Identity;
 use cofit_protocol::CharterChain;
-use cofit_transport::{Link, MemoryBudget, handshake};
+use cofit_transport::{Link, Live, MemoryBudget, handshake};
 use serde_bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
@@ -28,7 +28,7 @@ const MAX_BYTES_PER_SITE: usize = 1 << 30;
 /// The settings of a custodian, which [`CustodianNode::run`] starts.
 pub struct CustodianNode {
     /// The consortium's charter, which names the custodian's key and pins the model's digest.
-    pub charter: Arc<CharterChain>,
+    pub charter: Live<CharterChain>,
     /// The custodian's key, with which it signs the model.
     pub identity: Identity,
     /// The file of phased reference haplotypes.
@@ -80,11 +80,11 @@ impl CustodianNode {
                 },
                 link = links.recv() => {
                     let Some(link) = link else { return Ok(()) };
-                    if let Some(site) = self.charter.site_with_key(&link.peer) {
+                    if let Some(site) = self.charter.get().site_using(&link.peer) {
                         tracing::info!(%site, "serving the model");
                         let new_budget = || MemoryBudget::new(MAX_BYTES_PER_SITE);
                         link.set_budget(budgets.entry(site).or_insert_with(new_budget));
-                        sites.spawn(serve(link, self.charter.clone(), model.clone()));
+                        sites.spawn(serve(link, self.charter.get(), model.clone()));
                     }
                 }
             }
@@ -94,7 +94,8 @@ impl CustodianNode {
     /// Opens the charter's model, after building it if it is missing or damaged.
     fn model(&self) -> Result<Model, Error> {
         let key = self.identity.public();
-        let pinned = self.charter.custodian.as_ref().filter(|custodian| custodian.key == key);
+        let charter = self.charter.get();
+        let pinned = charter.custodian.as_ref().filter(|custodian| custodian.key == key);
         let pinned = &pinned.ok_or(Error::NotInCharter(key))?.model;
         let path = model_path(&self.state_dir);
         if let Some(model) = open_verified(&path, pinned).filter(|m| m.release().custodian == key) {

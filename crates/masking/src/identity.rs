@@ -1,8 +1,7 @@
 //! Defines the long-term Ed25519 keys by which the charter identifies its members.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, str};
@@ -87,6 +86,11 @@ impl Identity {
         Self { long_term_secret: self.long_term_secret.clone(), ..Self::generate() }
     }
 
+    /// Returns whether both identities have the same long-term secret.
+    pub fn is_rotation_of(&self, other: &Self) -> bool {
+        self.long_term_secret == other.long_term_secret
+    }
+
     /// Reads a key file that [`Identity::save`] wrote.
     ///
     /// # Errors
@@ -126,10 +130,11 @@ impl Identity {
         let directory = durable::folder_of(path);
         let write = || {
             fs::create_dir_all(directory)?;
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            // The key gets its name only once it is whole, so a crash leaves no empty key file.
+            let mut file = tempfile::NamedTempFile::with_prefix_in(".cofit-key-", directory)?;
             writeln!(file, "{SECRET_PREFIX}{}\n{LONG_TERM_PREFIX}{}", *digits, *long_term_secret)?;
-            file.sync_all()?;
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
             File::open(directory)?.sync_all()
         };
         write().map_err(|cause| match cause.kind() {

@@ -8,7 +8,7 @@ use cofit_core::{Digest, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{FreezeRequest, ScanId, ScanRequest, Signed};
+use crate::{CharterChain, FreezeRequest, ScanId, ScanRequest, Signed};
 
 /// A request from an analyst to a coordinator.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum Request {
     WebLogin,
     /// Asks the sites which columns they can scan.
     Traits(Signed<crate::TraitsRequest>),
+    /// Asks for the charter, with all its editions and endorsements.
+    Charter,
 }
 
 /// A change to a scan that was already submitted.
@@ -83,6 +85,8 @@ pub enum Reply {
     WebLogin(Option<String>),
     /// The result of [`Request::Traits`], as the sites signed it.
     Traits(crate::Certified<crate::TraitList>),
+    /// The result of [`Request::Charter`].
+    Charter(Box<CharterChain>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -99,7 +103,7 @@ pub enum RequestError {
 /// The state of the consortium, as one coordinator sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
-    /// The newest freeze, which new scans use, or `None` before the first.
+    /// The newest freeze, which new scans use, or `None` if there is none that fits the charter.
     pub freeze: Option<FreezeSummary>,
     /// The health of each site in the charter.
     pub sites: Vec<SiteHealth>,

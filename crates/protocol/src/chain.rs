@@ -240,6 +240,22 @@ impl CharterChain {
         }
     }
 
+    /// Returns this chain with those of `other`'s endorsements that are valid for it.
+    pub fn with_endorsements_of(&self, other: &Self) -> Self {
+        let mut chain = self.clone();
+        chain.add_endorsements(other.endorsements());
+        chain
+    }
+
+    /// Returns `trusted` if it extends this chain, and otherwise this chain, with the endorsements
+    /// of both.
+    pub fn merged_with(&self, trusted: &Self) -> Self {
+        match trusted.extends(self) {
+            true => trusted.with_endorsements_of(self),
+            false => self.with_endorsements_of(trusted),
+        }
+    }
+
     /// Returns whether `key` has endorsed the edition with this index, or a later one.
     pub fn is_endorsed_by(&self, edition: usize, key: &PublicKey) -> bool {
         (edition..self.editions.len()).any(|at| self.endorsements.contains_key(&(at as u32, *key)))

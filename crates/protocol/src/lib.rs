@@ -35,6 +35,7 @@ mod charter;
 mod charter_policy;
 pub mod format1;
 mod health;
+mod membership;
 mod outline;
 mod records;
 mod request;

@@ -203,6 +203,11 @@ impl<T: JobRecord> Certified<T> {
         self.verify_as(&[charter], T::from_format, T::sites)
     }
 
+    /// Returns whether the signatures are valid under `charter`, without decoding the record.
+    pub fn is_signed_under(&self, charter: &Charter) -> bool {
+        self.signers(&[charter]).is_ok()
+    }
+
     /// Does what [`Certified::verify`] does, but against the charter of the record's time: one
     /// edition must list all the keys that signed, for sites that are whole privacy groups in it.
     ///

@@ -50,6 +50,9 @@ pub enum ToSite {
     ScanEnded(Digest),
     /// Warns that another gateway is connecting with this site's key.
     DuplicateGateway,
+    /// Shows the charter as the coordinator has it, once it has been amended. The site decides for
+    /// itself whether to accept its editions.
+    Charter(Box<CharterChain>),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -99,8 +102,8 @@ pub enum Job {
 /// A message from a gateway to a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
-    /// Reports what the site remembers of the ledger. This is always a gateway's second message,
-    /// and also acknowledges [`ToSite::Witness`].
+    /// Reports what the site remembers of the ledger. A gateway sends this when it connects, and
+    /// it also acknowledges [`ToSite::Witness`].
     Witnessed(WitnessState),
     /// Reports the site's number of worker threads, or zero until its workers can read all of its
     /// genotypes.
@@ -111,6 +114,8 @@ pub enum FromSite {
     DiskError,
     /// Says which process is connecting. This is always a gateway's first message.
     Instance(GatewayInstance),
+    /// Gives the charter that the site has accepted, with its endorsement, if it has been amended.
+    Charter(Box<CharterChain>),
 }
 
 /// A random number that a gateway draws when it starts. It lets a coordinator tell a gateway that

@@ -1,5 +1,5 @@
 //! Exchanges the first frames on a link, to check that both ends have the same protocol version and
-//! charter.
+//! belong to the same consortium. That is known by the digest of its charter's first edition.
 
 use std::time::Duration;
 
@@ -20,9 +20,9 @@ pub enum HandshakeError {
          install the same cofit release on both"
     )]
     Version(u32),
-    /// The peer has a different charter.
+    /// The peer's charter has another first edition.
     #[error(
-        "the peer pins charter {theirs:?} and this node {ours:?}; \
+        "the peer's charter descends from {theirs:?} and this node's from {ours:?}; \
          give both the same file, and compare them with `cofit charter check`"
     )]
     Charter {

@@ -35,7 +35,22 @@ impl<T> Live<T> {
     ///
     /// This is cancel safe.
     pub async fn wait_for(&self, condition: impl Fn(&T) -> bool) {
-        self.0.subscribe().wait_for(|value| condition(value)).await.ok();
+        self.wait_for_some(|value| condition(value).then_some(())).await
+    }
+
+    /// Waits until `find` returns something for the value, and returns that.
+    ///
+    /// # Cancel safety
+    ///
+    /// This is cancel safe.
+    pub async fn wait_for_some<R>(&self, find: impl Fn(&T) -> Option<R>) -> R {
+        let mut changes = self.0.subscribe();
+        loop {
+            if let Some(found) = find(&self.get()) {
+                return found;
+            }
+            changes.changed().await.expect("this handle is a sender");
+        }
     }
 }
 

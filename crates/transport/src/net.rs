@@ -34,6 +34,33 @@ pub trait Dial: Send + Sync {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>>;
 }
 
+impl dyn Dial + '_ {
+    /// Opens a link to the node at `address`, which may hold any of `keys`. They are tried in turn.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Dial::dial`] does.
+    pub async fn dial_any(&self, address: &str, keys: &[PublicKey]) -> io::Result<Link> {
+        let mut last_error = io::ErrorKind::PermissionDenied.into();
+        for key in keys {
+            match self.dial(address, *key).await {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => last_error = error,
+                result => return result,
+            }
+        }
+        Err(last_error)
+    }
+}
+
+/// The error of a dial that found another key at the address than the one that was expected.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct UnexpectedKey {
+    /// The key that the peer showed. It has not proved that it holds it.
+    pub found: PublicKey,
+    pub(crate) message: String,
+}
+
 /// Opens links over TCP with mutual TLS.
 #[derive(Clone)]
 pub struct TlsDialer {
@@ -171,5 +198,11 @@ async fn with_timeout(handshake: impl Future<Output = io::Result<Link>>) -> io::
 }
 
 fn in_context(error: io::Error, what: &str, address: &str) -> io::Error {
-    io::Error::new(error.kind(), format!("{what} {address}: {error}"))
+    let message = format!("{what} {address}: {error}");
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(&UnexpectedKey { found, .. }) => {
+            io::Error::new(error.kind(), UnexpectedKey { found, message })
+        }
+        None => io::Error::new(error.kind(), message),
+    }
 }

@@ -21,7 +21,7 @@ use rustls::{
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Link;
+use crate::{Link, UnexpectedKey};
 
 /// Decides whether a key may connect. It is called at every TLS handshake, so its answers may
 /// change over time.
@@ -50,7 +50,10 @@ pub(crate) async fn connect(
         }
     };
     handshake.await.map_err(|error| match pin.refused() {
-        Some(key) => wrong_key(format!("it holds the key {key}, where {peer} was expected")),
+        Some(found) => {
+            let error = wrong_key(format!("it holds the key {found}, where {peer} was expected"));
+            io::Error::new(error.kind(), UnexpectedKey { found, message: error.to_string() })
+        }
         None => explain(error, identity),
     })
 }

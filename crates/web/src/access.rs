@@ -8,13 +8,14 @@
 //! port of a host.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use cofit_client::fresh_nonce;
 use cofit_core::Digest;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
+use cofit_transport::Live;
 use tokio::time::Instant;
 
 use crate::lock;
@@ -35,8 +36,8 @@ pub(crate) enum TokenPurpose {
 
 /// Issues and verifies one-time tokens and session tokens.
 pub(crate) struct AccessControl {
-    charter: Arc<CharterChain>,
-    mac_key: [u8; 32],
+    charter: Live<CharterChain>,
+    identity: Live<Identity>,
     tokens: Mutex<VecDeque<OneTimeToken>>,
 }
 
@@ -49,13 +50,8 @@ struct OneTimeToken {
 }
 
 impl AccessControl {
-    pub(crate) fn new(charter: Arc<CharterChain>, identity: Identity) -> Self {
-        // The key is derived from a signature, which is deterministic and never revealed. A digest
-        // keyed by the long-term secret would survive a key rotation, so whoever had the old key
-        // file could still issue session tokens.
-        let signature = identity.sign(&Digest::of("cofit web passes", &()));
-        let mac_key = Digest::of("cofit web sealing key", &signature).0;
-        Self { charter, mac_key, tokens: Mutex::default() }
+    pub(crate) fn new(charter: Live<CharterChain>, identity: Live<Identity>) -> Self {
+        Self { charter, identity, tokens: Mutex::default() }
     }
 
     /// Issues a one-time token for an analyst.
@@ -94,12 +90,17 @@ impl AccessControl {
             return None;
         }
         let (analyst, expiry) = claim.split_once(' ')?;
-        let analyst = self.charter.analyst_with_key(&analyst.parse().ok()?)?;
-        (unix_seconds(now) < expiry.parse().ok()?).then_some(analyst.key)
+        let analyst = self.charter.get().analyst_with_key(&analyst.parse().ok()?)?.key;
+        (unix_seconds(now) < expiry.parse().ok()?).then_some(analyst)
     }
 
     fn mac(&self, claim: &str) -> blake3::Hash {
-        blake3::keyed_hash(&self.mac_key, claim.as_bytes())
+        // The key is derived from a signature, which is deterministic and never revealed. A digest
+        // keyed by the long-term secret would survive a key rotation, so whoever had the old key
+        // file could still issue session tokens.
+        let signature = self.identity.get().sign(&Digest::of("cofit web passes", &()));
+        let mac_key = Digest::of("cofit web sealing key", &signature).0;
+        blake3::keyed_hash(&mac_key, claim.as_bytes())
     }
 }
 
@@ -129,7 +130,10 @@ mod tests {
             coordinators: Vec::new(),
             custodian: None,
         };
-        AccessControl::new(Arc::new(charter.into()), Identity::from_seed([coordinator; 32]))
+        AccessControl::new(
+            CharterChain::from(charter).into(),
+            Identity::from_seed([coordinator; 32]).into(),
+        )
     }
 
     #[tokio::test(start_paused = true)]
@@ -163,7 +167,8 @@ mod tests {
     #[test]
     fn a_coordinators_old_key_cannot_issue_sessions_after_a_rotation() {
         let (old, now) = (access(0, vec![Member::new("ann", key(1))]), SystemTime::now());
-        let new = AccessControl::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated());
+        let new =
+            AccessControl::new(old.charter.clone(), Identity::from_seed([0; 32]).rotated().into());
         assert_eq!(new.session_analyst(&old.issue_session(key(1), now), now), None);
         assert_eq!(new.session_analyst(&new.issue_session(key(1), now), now), Some(key(1)));
     }

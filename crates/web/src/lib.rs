@@ -39,6 +39,7 @@ use std::sync::Arc;
 use cofit_coordinator::Coordinator;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
+use cofit_transport::Live;
 use tokio::sync::Semaphore;
 
 use access::{AccessControl, TokenPurpose};
@@ -55,7 +56,6 @@ const MAX_CONCURRENT_QUERIES: usize = 2;
 /// The state that all request handlers share.
 struct AppState {
     coordinator: Arc<Coordinator>,
-    charter: Arc<CharterChain>,
     access: AccessControl,
     cache: Arc<ScanCache>,
     queries: Arc<Semaphore>,
@@ -68,7 +68,7 @@ impl AppState {
     fn client(&self, analyst: PublicKey) -> LocalClient {
         LocalClient {
             coordinator: self.coordinator.clone(),
-            charter: self.charter.clone(),
+            charter: self.coordinator.charter(),
             analyst,
         }
     }
@@ -84,20 +84,19 @@ impl AppState {
 pub async fn serve(
     listener: Listener,
     coordinator: Arc<Coordinator>,
-    charter: Arc<CharterChain>,
-    identity: Identity,
+    charter: Live<CharterChain>,
+    identity: Live<Identity>,
 ) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = (cores / 2).clamp(1, MAX_THREADS);
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global().ok();
 
     let state = Arc::new(AppState {
-        access: AccessControl::new(charter.clone(), identity),
+        access: AccessControl::new(charter, identity),
         cache: Arc::default(),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),
         coordinator,
-        charter,
     });
     // Offer links only once the port is bound, so that no token is sent to another program.
     let socket = listener.bind().await;

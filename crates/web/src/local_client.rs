@@ -21,6 +21,11 @@ impl CoordinatorApi for LocalClient {
         &self.charter
     }
 
+    async fn update_charter(&mut self) -> Result<(), Error> {
+        self.charter = self.coordinator.charter();
+        Ok(())
+    }
+
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
         let (coordinator, analyst) = (self.coordinator.clone(), self.analyst);
         // Spawn a task, so that a browser that disconnects cannot cancel a ledger call midway.

@@ -179,7 +179,7 @@ impl Consortium {
             Arc::new(MemoryLedger::new()),
         );
         let _ = ledger.append(None, entries).await;
-        let coordinator = Coordinator::new(charter.clone(), identity("hub"), ledger.clone());
+        let coordinator = Coordinator::new((*charter).clone(), identity("hub"), ledger.clone());
         let coordinator = coordinator.expect("it is in the charter");
         let mut nodes =
             vec![spawn(coordinator.clone().run(network.listen(identity("hub").public())))];
@@ -187,8 +187,7 @@ impl Consortium {
         for (site, worker_name) in SITES.into_iter().zip(WORKERS) {
             let home = folder.path().join(site);
             let gateway = Gateway {
-                charter: charter.clone(),
-                identity: identity(site),
+                membership: cofit_site::gateway::Membership::new(&charter, identity(site)),
                 state_dir: home.join("state"),
                 phenotypes: home.join("phenotypes.tsv"),
                 allowed_columns: None,

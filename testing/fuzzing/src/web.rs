@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 use cofit_web::Listener;
@@ -36,8 +36,8 @@ async fn serve(address: SocketAddr, login_sender: mpsc::Sender<String>) {
     let page = tokio::spawn(cofit_web::serve(
         listener,
         coordinator,
-        Arc::new(charter().into()),
-        identity("hub"),
+        cofit_protocol::CharterChain::from(charter()).into(),
+        identity("hub").into(),
     ));
     loop {
         if let Ok(Some(link)) = consortium.analyst.web_login().await {

@@ -110,7 +110,8 @@ impl Cluster {
         let start_times = &mut lock(&self.trace).start_times;
         let incarnation = start_times.len() as u64;
         start_times.insert(incarnation, Instant::now());
-        let coordinator = Coordinator::new(self.charter.clone(), identity(node), Arc::new(ledger));
+        let coordinator =
+            Coordinator::new((*self.charter).clone(), identity(node), Arc::new(ledger));
         spawn(
             coordinator.expect("it is in the charter").run(self.network.listen(node, incarnation)),
         )
@@ -119,8 +120,7 @@ impl Cluster {
     fn gateway(&self, site: &str) -> AbortOnDrop<()> {
         let gateway = Gateway {
             peer_memory_bytes: 1 << 30,
-            charter: self.charter.clone(),
-            identity: identity(site),
+            membership: cofit_site::gateway::Membership::new(&self.charter, identity(site)),
             state_dir: self.state_dir(site),
             phenotypes: self.dataset.phenotypes(site),
             allowed_columns: None,

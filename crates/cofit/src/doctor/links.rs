@@ -39,18 +39,19 @@ pub(crate) async fn address(setting: &'static str, address: &str, findings: &mut
 struct DialTarget<'a> {
     role: &'static str,
     address: &'a str,
-    key: PublicKey,
+    keys: Vec<PublicKey>,
     /// What to do if either end does not accept the other's key.
     key_mismatch_remedy: &'a str,
 }
 
 const COMPARE_CHARTERS: &str = "the two ends pin different keys; compare fingerprints with \
-    `cofit charter check`, and restart the node that started before its charter changed";
+    `cofit charter check`, and give the newest charter to the end that lacks it";
 
 impl DialTarget<'_> {
     /// Connects, or records why that failed.
     async fn dial(&self, identity: &Identity, findings: &mut Findings) -> Option<Link> {
-        let link = TlsDialer::new(identity.clone()).dial(self.address, self.key).await;
+        let dialer: &dyn Dial = &TlsDialer::new(identity.clone());
+        let link = dialer.dial_any(self.address, &self.keys).await;
         let remedy = match link.as_ref().map_err(|error| error.kind()).err() {
             Some(ErrorKind::PermissionDenied) => self.key_mismatch_remedy.to_owned(),
             Some(ErrorKind::ConnectionRefused) => format!("start the {}", self.role),
@@ -67,7 +68,9 @@ impl DialTarget<'_> {
     ) -> Option<T> {
         let remedy = match &answer {
             Err(HandshakeError::Version(_)) => "see Upgrades in docs/operating.md",
-            Err(HandshakeError::Charter { .. }) => "restart a node whose charter has been replaced",
+            Err(HandshakeError::Charter { .. }) => {
+                "get the consortium's charter, and never edit it by hand"
+            }
             _ => "try again, and read the other end's log",
         };
         findings.require(self.role, answer.map_err(|e| format!("{}: {e}", self.address)), remedy)
@@ -84,7 +87,7 @@ pub(crate) async fn gateway(
 ) {
     let key_mismatch_remedy = "`gateway_key` must be the site's public key, and the gateway must have been \
                       started with this worker's key in its `worker_keys`";
-    let peer = DialTarget { role: "gateway", address, key, key_mismatch_remedy };
+    let peer = DialTarget { role: "gateway", address, keys: vec![key], key_mismatch_remedy };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
     if peer.require_handshake(handshake(&mut link, None).await, findings).is_none() {
         return;
@@ -112,8 +115,12 @@ pub(crate) async fn custodian(
         return findings.fail("custodian", "the charter has none", remedy);
     };
     let (address, key) = (&custodian.address, custodian.key);
-    let peer =
-        DialTarget { role: "custodian", address, key, key_mismatch_remedy: COMPARE_CHARTERS };
+    let peer = DialTarget {
+        role: "custodian",
+        address,
+        keys: vec![key],
+        key_mismatch_remedy: COMPARE_CHARTERS,
+    };
     let Some(mut link) = peer.dial(identity, findings).await else { return };
     if peer.require_handshake(handshake(&mut link, Some(charter.root())).await, findings).is_some()
     {
@@ -145,13 +152,13 @@ pub(crate) async fn coordinators(
 /// Fetches one coordinator's health report, and records what it says.
 async fn check_coordinator(
     CharterMember { charter, identity }: &CharterMember,
-    Coordinator { name, address, key, .. }: &Coordinator,
+    coordinator @ Coordinator { name, address, .. }: &Coordinator,
     findings: &mut Findings,
 ) -> Option<HealthReport> {
     let peer = DialTarget {
         role: "coordinator",
         address,
-        key: *key,
+        keys: charter.coordinator_keys(coordinator),
         key_mismatch_remedy: COMPARE_CHARTERS,
     };
     let asked = SystemTime::now();
@@ -160,10 +167,11 @@ async fn check_coordinator(
         peer.require_handshake(request_health(&mut link, charter.root()).await, findings)?;
     clock(name, report.clock, [asked, SystemTime::now()], findings);
     match &report.ledger_error {
-        None => findings.ok("coordinator", format!("{name} at {address} pins the same charter")),
+        None => findings
+            .ok("coordinator", format!("{name} at {address} belongs to the same consortium")),
         Some(error) => findings.warn(
             "coordinator",
-            format!("{name} pins the same charter, but takes no scans yet: {error}"),
+            format!("{name} belongs to the same consortium, but takes no scans yet: {error}"),
             "once every gateway runs, tell the coordinator's operator",
         ),
     }

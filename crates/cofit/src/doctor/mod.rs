@@ -98,7 +98,7 @@ fn membership(
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
     let charter = findings.require("charter", crate::config::read_charter(charter), remedy)?;
     let (key, fingerprint) = (identity.as_ref()?.public(), charter.fingerprint());
-    let Some((_, name)) = charter.holder_of(&key).filter(|&(held_as, _)| held_as == role) else {
+    let Some((_, name)) = charter.user_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(
             "charter",
             format!("no {role} of {} has this key now", charter.name),

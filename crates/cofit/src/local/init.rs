@@ -267,6 +267,7 @@ impl LocalCluster {
         let settings = GatewayConfig {
             charter: self.charter_path(),
             key: self.key_path(&gateway.name),
+            accept_approved_amendments: true,
             state_dir: self.state_dir(&gateway),
             listen: address.clone(),
             worker_keys: vec![self.new_key(&worker_key)?],

@@ -55,7 +55,7 @@ impl UnmaskedGateways {
 async fn gateway(settings: PathBuf) {
     let config = Loaded::<GatewayConfig>::read(&settings).unwrap();
     let gateway = cofit::node::configured_gateway(&config).unwrap();
-    let identity = gateway.identity.clone();
+    let identity = (*gateway.membership.identity.get()).clone();
     let workers = listen(&config.settings.listen, identity.clone(), Arc::new(|_| true)).await;
     let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers.unwrap()).await;
     panic!("{error}");

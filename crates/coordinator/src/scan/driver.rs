@@ -10,7 +10,7 @@ use cofit_core::SiteSet;
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, ToSite};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Verdict};
+use cofit_protocol::{CharterChain, OnSiteLoss, ScanId, ScanRequest, Verdict};
 
 use super::failure_detector::{FailureDetector, TICK};
 use super::freeze_cache::CachedFreeze;
@@ -79,7 +79,7 @@ async fn drive_from_ledger(
             }
             Err(error) => ended(
                 ScanState::Incomplete,
-                format!("the signatures on its freeze are no longer valid: {error}"),
+                format!("its freeze does not fit the amended charter ({error}); submit it again"),
             ),
             Ok(freeze) => {
                 let context = JobContext::Scan {
@@ -95,7 +95,7 @@ async fn drive_from_ledger(
                 let uploaded = UploadedBytes::new(ProgressStats::from_note(&note)?.bytes_up);
                 let (coordinator, lease) = (coordinator.clone(), lease.clone());
                 Arc::new(ScanDriver { coordinator, scan, lease, freeze, context, uploaded })
-                    .run()
+                    .run_while_allowed()
                     .await?
             }
         };
@@ -133,6 +133,28 @@ fn ended(state: ScanState, reason: String) -> TerminalStatus {
 impl ScanDriver {
     pub(super) fn request(&self) -> &ScanRequest {
         &self.scan.request.body
+    }
+
+    /// Runs the scan until it ends, or until an amendment of the charter rules it out.
+    async fn run_while_allowed(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
+        let obstacle = |charter: &CharterChain| {
+            let request = &self.scan.request;
+            if request.analyst(charter).is_err() && request.past_analyst(charter).is_ok() {
+                let reason =
+                    "its key was revoked, so it is not signed by an analyst of the charter";
+                return Some(ended(ScanState::Cancelled, reason.into()));
+            }
+            let cause = self.freeze.check(charter).err()?;
+            Some(ended(ScanState::Incomplete, format!("{cause}, and submit the scan again")))
+        };
+        tokio::select! {
+            biased;
+            status = self.coordinator.charter.wait_for_some(obstacle) => {
+                let is_whole = self.count_published().await? == self.request().variants.count();
+                Ok(if is_whole { TerminalStatus { state: ScanState::Complete, reason: None } } else { status })
+            }
+            status = self.clone().run() => status,
+        }
     }
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
@@ -195,7 +217,7 @@ impl ScanDriver {
     fn site_set(&self, detector: &FailureDetector) -> Option<SiteSet> {
         let request = self.request();
         let left =
-            self.coordinator.charter.whole_groups(&request.sites, |site| detector.is_lost(site));
+            self.coordinator.charter().whole_groups(&request.sites, |site| detector.is_lost(site));
         let may_reduce = request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run;
         (left == request.sites || (may_reduce && !left.is_empty())).then_some(left)
     }

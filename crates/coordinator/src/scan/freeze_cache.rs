@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_ledger::LedgerError;
+use cofit_protocol::analyst::FreezeSummary;
 use cofit_protocol::site::JobContext;
-use cofit_protocol::{Certified, Freeze, VerificationError, keys};
+use cofit_protocol::{Certified, CharterChain, Freeze, VerificationError, keys};
 use tokio::sync::Mutex;
 
-use crate::Coordinator;
 use crate::sites::SharedJobContext;
+use crate::{Coordinator, lock};
 
 /// The cache has room for the newest freeze, and for the previous one while its last scans finish.
 const MAX_CACHED_FREEZES: usize = 2;
@@ -23,6 +24,9 @@ pub(crate) struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
 /// A verified freeze, with the job context that carries it to the sites.
 pub(crate) struct CachedFreeze {
     digest: Digest,
+    certified: Certified<Freeze>,
+    /// The edition against which the signatures were last found valid.
+    valid_under: std::sync::Mutex<Digest>,
     pub record: Freeze,
     pub context: Arc<SharedJobContext>,
 }
@@ -41,20 +45,50 @@ impl FreezeCache {
         }
         let bytes = coordinator.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
-            let record = certified.verify(&coordinator.charter)?;
+            let charter = coordinator.charter();
+            let (record, valid_under) = (certified.verify(&charter)?, charter.fingerprint().into());
             let context = SharedJobContext::new(
                 &coordinator.site_connections,
-                JobContext::Freeze(certified),
+                JobContext::Freeze(certified.clone()),
                 None,
             );
-            cache.push_front(Arc::new(CachedFreeze { digest, record, context }));
+            cache.push_front(Arc::new(CachedFreeze {
+                digest,
+                certified,
+                valid_under,
+                record,
+                context,
+            }));
             cache.truncate(MAX_CACHED_FREEZES);
             Ok(cache[0].clone())
         }))
     }
 }
 
+impl CachedFreeze {
+    /// Checks that the sites can still run scans on this freeze, or says why they cannot.
+    pub(crate) fn check(&self, charter: &CharterChain) -> Result<(), &'static str> {
+        charter.check_freeze(&self.record)?;
+        let mut valid_under = lock(&self.valid_under);
+        if *valid_under != charter.fingerprint() && !self.certified.is_signed_under(charter) {
+            return Err("a key that signed the freeze was revoked; run `cofit freeze`");
+        }
+        *valid_under = charter.fingerprint();
+        Ok(())
+    }
+}
+
 impl Coordinator {
+    /// Returns the newest freeze, unless an amendment of the charter has made it unusable.
+    pub(crate) async fn usable_freeze(&self) -> Result<Option<FreezeSummary>, LedgerError> {
+        let (newest, charter) = (self.view.registry.borrow().freeze, self.charter());
+        let Some(summary) = newest.filter(|_| charter.editions().len() > 1) else {
+            return Ok(newest);
+        };
+        let freeze = self.freezes.get(self, summary.digest).await?;
+        Ok(newest.filter(|_| freeze.is_ok_and(|freeze| freeze.check(&charter).is_ok())))
+    }
+
     /// Reads a document that is expected to exist. A missing one is reported as a temporary error,
     /// since a lagging database member can lack it.
     pub(crate) async fn document(&self, key: &str) -> Result<Vec<u8>, LedgerError> {

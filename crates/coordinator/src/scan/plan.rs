@@ -40,7 +40,7 @@ impl ScanDriver {
         // another.
         let plan =
             Certified::from_bytes(&coordinator.document(&key).await?).and_then(|certified| {
-                Ok(CertifiedOutput { record: certified.verify(&coordinator.charter)?, certified })
+                Ok(CertifiedOutput { record: certified.verify(&coordinator.charter())?, certified })
             });
         Ok(plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?)
     }
@@ -73,7 +73,7 @@ impl ScanDriver {
         &self,
         admission: impl Future<Output = T>,
     ) -> Result<T, LedgerError> {
-        if self.coordinator.charter.coordinators.len() == 1 {
+        if self.coordinator.charter().coordinators.len() == 1 {
             return Ok(admission.await);
         }
         loop {

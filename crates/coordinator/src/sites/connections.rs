@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
+use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, Reply, ToSite};
 use cofit_transport::{Frame, Link, Reservation, Sender};
@@ -26,7 +27,7 @@ const MAX_INSTANCES: usize = 16;
 
 /// The current connection of every site, and the channels that replies are routed to by id.
 pub(crate) struct SiteConnections {
-    counters: BTreeMap<SiteName, Arc<SiteCounters>>,
+    counters: Mutex<BTreeMap<SiteName, Arc<SiteCounters>>>,
     connections: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
     reply_channels: Mutex<BTreeMap<AnyId, mpsc::UnboundedSender<RoutedReply>>>,
     id_counter: AtomicU64,
@@ -91,7 +92,7 @@ impl SiteConnection {
 impl SiteConnections {
     pub(crate) fn new(sites: &SiteSet) -> Self {
         Self {
-            counters: sites.iter().map(|site| (site.clone(), Arc::default())).collect(),
+            counters: Mutex::new(sites.iter().map(|site| (site.clone(), Arc::default())).collect()),
             connections: watch::Sender::default(),
             reply_channels: Mutex::default(),
             id_counter: AtomicU64::new(1),
@@ -104,7 +105,13 @@ impl SiteConnections {
     }
 
     /// Makes `link` the site's current connection, and routes its messages until it closes.
-    pub(crate) async fn serve(&self, site: SiteName, link: Link, witnesses: &WitnessTracker) {
+    pub(crate) async fn serve(
+        &self,
+        site: SiteName,
+        link: Link,
+        witnesses: &WitnessTracker,
+        hear_charter: impl Fn(CharterChain),
+    ) {
         let Link { sender, mut receiver, .. } = link;
         let Ok(FromSite::Instance(instance)) = receiver.recv().await else { return };
         if !self.accept_instance(&site, instance, &sender) {
@@ -112,7 +119,7 @@ impl SiteConnections {
         }
         let connection = Arc::new(SiteConnection {
             id: ConnectionId(self.next_id().0),
-            counters: self.counters[&site].clone(),
+            counters: lock(&self.counters).entry(site.clone()).or_default().clone(),
             site,
             sender,
             pending_rounds: AtomicU32::new(0),
@@ -137,6 +144,7 @@ impl SiteConnections {
             match message {
                 FromSite::Witnessed(memory) => witnesses.record_report(&connection.site, memory),
                 FromSite::Instance(_) => {}
+                FromSite::Charter(charter) => hear_charter(*charter),
                 FromSite::DiskError => {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }
@@ -167,7 +175,7 @@ impl SiteConnections {
     /// without closing its link. If a process returns after it was replaced, two are running. Both
     /// are warned, and the current one stays while it is ready, so that scans continue.
     fn accept_instance(&self, site: &SiteName, instance: GatewayInstance, sender: &Sender) -> bool {
-        let counters = &self.counters[site];
+        let counters = &lock(&self.counters).entry(site.clone()).or_default().clone();
         let health = self.health(site);
         let mut instances = lock(&counters.instances);
         if instances.back() == Some(&instance) {
@@ -252,7 +260,7 @@ impl SiteConnections {
     }
 
     pub(crate) fn activity(&self, site: &SiteName) -> SiteActivity {
-        let counters = self.counters.get(site).cloned().unwrap_or_default();
+        let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
         SiteActivity {
             health: self.health(site),
             replies: counters.replies.load(Relaxed),
@@ -262,7 +270,7 @@ impl SiteConnections {
 
     pub(crate) fn health(&self, site: &SiteName) -> SiteHealth {
         let connection = self.connections.borrow().get(site).cloned();
-        let counters = self.counters.get(site).cloned().unwrap_or_default();
+        let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
         let has_disk_error = lock(&counters.last_disk_error)
             .is_some_and(|reported| reported.elapsed() < MAX_SILENCE);
         let has_duplicate_gateway = lock(&counters.last_duplicate)

@@ -13,6 +13,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
 use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
 use cofit_protocol::{Certified, CharterChain, JobRecord};
+use cofit_transport::Live;
 
 use super::exchange::{Exchange, ExchangeError};
 use super::{SharedJobContext, SiteConnections};
@@ -31,7 +32,7 @@ type EpochSlot = tokio::sync::Mutex<Option<Arc<ActiveEpoch>>>;
 /// Keeps the current epoch of each site set, and replaces it when it ends.
 pub(crate) struct EpochManager {
     site_connections: Arc<SiteConnections>,
-    charter: Arc<CharterChain>,
+    charter: Live<CharterChain>,
     current: Mutex<BTreeMap<SiteSet, Arc<EpochSlot>>>,
 }
 
@@ -96,7 +97,7 @@ impl<'a> JobAttempts<'a> {
 }
 
 impl EpochManager {
-    pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Arc<CharterChain>) -> Self {
+    pub(crate) fn new(site_connections: Arc<SiteConnections>, charter: Live<CharterChain>) -> Self {
         Self { site_connections, charter, current: Mutex::default() }
     }
 
@@ -211,7 +212,7 @@ impl EpochManager {
                 (None, Some(record)) if signatures.len() == site_count => {
                     let certified = Certified::<R>::new(record, signatures.into_values().collect());
                     let record = certified
-                        .verify(&self.charter)
+                        .verify(&self.charter.get())
                         .map_err(|e| ExchangeError::CheckFailed(e.to_string()))?;
                     if record.sites() != attempts.sites {
                         return Err(ExchangeError::CheckFailed(

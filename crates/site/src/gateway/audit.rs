@@ -89,6 +89,9 @@ fn describe(message: &FromSite) -> String {
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
         FromSite::Instance(_) => return "sent the random number of this process".into(),
+        FromSite::Charter(charter) => {
+            return format!("sent that it has accepted charter {}", charter.fingerprint());
+        }
         FromSite::DiskError => return "sent that it cannot write".into(),
         FromSite::Reply(id, reply) => (id, reply),
     };

@@ -214,16 +214,7 @@ impl ContextCache {
     ) -> Result<VerifiedContext, String> {
         let site = &sender.site;
         let record = certified.verify(site.charter()).map_err(|e| e.to_string())?;
-        if record.terms != site.charter().terms() || record.sites != site.charter().site_set() {
-            return Err(
-                "the charter's groups or rules changed since the freeze; run `cofit freeze`".into(),
-            );
-        }
-        if record.model.as_deref() != site.charter().model() {
-            return Err(
-                "the charter's panel model changed since the freeze; run `cofit freeze`".into()
-            );
-        }
+        site.charter().check_freeze(&record)?;
         let digest = certified.digest();
         let census = sender.link.reserve(record.eligibility.unpacked_bytes());
         self.freezes

@@ -3,6 +3,7 @@
 //!
 //! It dials every coordinator in the charter and trusts none of them. Its parts are:
 //!
+//! - `membership`, which connects again whenever the site accepts a new charter or key;
 //! - `session`, which handles the messages on one link and agrees the keys of each epoch;
 //! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
 //! - `jobs`, which takes a freeze, plans a scan or fits a batch, with the secure sums of `rounds`;
@@ -18,6 +19,7 @@ mod decline;
 mod inputs;
 mod jobs;
 mod kept_columns;
+mod membership;
 mod models;
 mod rounds;
 mod session;
@@ -38,19 +40,18 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use self::inputs::InputFiles;
+use self::membership::Credentials;
+pub use self::membership::Membership;
 use self::witness::LedgerWitness;
 use self::worker_pool::WorkerPool;
 use crate::audit_log::AuditLog;
-use crate::backoff::Backoff;
 use crate::blocking::run_blocking;
 use crate::{ImporterError, StoreImporter};
 
 /// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
-    /// The consortium's charter, which must list this site's key.
-    pub charter: Arc<CharterChain>,
-    /// The site's key.
-    pub identity: Identity,
+    /// The site's key, and the charter that must list it.
+    pub membership: Membership,
     /// The directory for the audit log and the witnessed ledger position. The gateway still gives
     /// right answers if it is emptied, or restored from an old copy.
     pub state_dir: PathBuf,
@@ -94,6 +95,7 @@ struct GatewayState {
     name: SiteName,
     instance: GatewayInstance,
     settings: Gateway,
+    credentials: Credentials,
     pool: WorkerPool,
     witness: LedgerWitness,
     audit: AuditLog,
@@ -124,8 +126,9 @@ impl Gateway {
         dialer: Arc<dyn Dial>,
         workers: mpsc::Receiver<Link>,
     ) -> Result<Infallible, GatewayError> {
-        let key = self.identity.public();
-        let name = self.charter.site_with_key(&key).ok_or(GatewayError::NotInCharter(key))?;
+        let credentials = Credentials::of(&self.membership);
+        let key = credentials.identity.public();
+        let name = credentials.charter.site_using(&key).ok_or(GatewayError::NotInCharter(key))?;
         if let Some(importer) = self.importer.clone() {
             run_blocking(move || importer.import_if_stale()).await?;
         }
@@ -139,12 +142,16 @@ impl Gateway {
             name,
             instance: GatewayInstance(instance),
             pool,
-            witness: LedgerWitness::open(self.state_dir.join("ledger-position"), &self.charter),
+            witness: LedgerWitness::open(
+                self.state_dir.join("ledger-position"),
+                &credentials.charter,
+            ),
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: Mutex::new(history),
             input_files: InputFiles::new(&self),
             lookout: Lookout::new(self.history_dir.clone(), secret),
             model_build_lock: Mutex::default(),
+            credentials,
             settings: self,
         });
 
@@ -152,33 +159,23 @@ impl Gateway {
         tasks.spawn(scheduler);
         tasks.spawn(inputs::read_at_start(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));
-        for coordinator in site.charter().coordinators.clone() {
-            let (site, dialer) = (site.clone(), dialer.clone());
-            tasks.spawn(async move {
-                let mut backoff = Backoff::new(&coordinator.name);
-                loop {
-                    let Err(error) = session::serve(&site, &coordinator, &*dialer).await;
-                    backoff.wait(error.to_string()).await;
-                }
-            });
-        }
-        std::future::pending().await
+        match membership::serve_coordinators(site, dialer).await {}
     }
 
     /// Returns the secret that seeds admission's noise, and the choice of who is excluded as cover
     /// for a withdrawal.
     fn disclosure_secret(&self) -> Digest {
-        self.identity.keyed_digest("cofit disclosure secret", &[])
+        self.membership.identity.get().keyed_digest("cofit disclosure secret", &[])
     }
 }
 
 impl GatewayState {
     fn charter(&self) -> &CharterChain {
-        &self.settings.charter
+        &self.credentials.newest().charter
     }
 
     fn identity(&self) -> &Identity {
-        &self.settings.identity
+        &self.credentials.newest().identity
     }
 
     /// Returns what the disclosure rules need to know about a job on `sites`.

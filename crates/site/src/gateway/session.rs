@@ -40,7 +40,8 @@ pub(super) async fn serve(
     coordinator: &Coordinator,
     dialer: &dyn Dial,
 ) -> Result<Infallible, BoxError> {
-    let mut link = dialer.dial(&coordinator.address, coordinator.key).await?;
+    let keys = site.settings.membership.charter.get().coordinator_keys(coordinator);
+    let mut link = dialer.dial_any(&coordinator.address, &keys).await?;
     link.set_budget(&MemoryBudget::new(site.settings.peer_memory_bytes));
     handshake(&mut link, Some(site.charter().root())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
@@ -51,6 +52,9 @@ pub(super) async fn serve(
         link: link.sender,
     };
     sender.send(&FromSite::Instance(site.instance));
+    if site.charter().editions().len() > 1 {
+        sender.send(&FromSite::Charter(Box::new(site.charter().clone())));
+    }
     sender.send(&FromSite::Witnessed(site.witness.state().await));
 
     let (to_witness, positions) = watch::channel(None);
@@ -143,6 +147,7 @@ impl CoordinatorSession {
     fn handle(&mut self, message: ToSite, reservation: Reservation) {
         let (id, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
+            ToSite::Charter(shown) => return self.sender.site.settings.membership.consider(*shown),
             ToSite::JobContext(id, context) => {
                 return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }
@@ -173,7 +178,7 @@ impl CoordinatorSession {
         };
         if let Err(error) = handled {
             tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
-            self.sender.reply(id, Reply::CheckFailed(error));
+            self.sender.reply(id, self.sender.site.settings.membership.rejection(error));
         }
     }
 
@@ -204,9 +209,16 @@ impl CoordinatorSession {
         else {
             return Err("the offers are for no epoch that is waiting for them".into());
         };
-        let charter = self.sender.site.charter();
-        let members: Vec<_> =
-            sites.iter().filter_map(|name| Some(charter.site(name)?.key)).collect();
+        let charter = self.sender.site.settings.membership.charter.get();
+        let context = epoch_context(self.sender.site.charter(), &sites);
+        let key_in_use = |(site_index, name)| {
+            let (site, offer): (_, Option<&Offer>) = (charter.site(name)?, offers.get(site_index));
+            let mut retiring = charter.site_keys(site).into_iter().skip(1);
+            let signer =
+                retiring.find(|&key| offer.is_some_and(|offer| offer.is_from(key, context)));
+            Some(signer.unwrap_or(site.key))
+        };
+        let members: Vec<_> = sites.iter().enumerate().filter_map(key_in_use).collect();
         let mut paired = exchange.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
         if site_index == 0 {
             self.sender.reply(id, Reply::GroupKeys(paired.seal_group_key()));

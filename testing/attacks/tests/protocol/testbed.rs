@@ -224,8 +224,7 @@ impl Testbed {
         let state_dir = self.path(site, "state");
         let key = identity(site).public();
         let gateway = Gateway {
-            charter: self.charter.clone(),
-            identity: identity(site),
+            membership: cofit_site::gateway::Membership::new(&self.charter, identity(site)),
             state_dir,
             phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
@@ -251,7 +250,7 @@ impl Testbed {
         let (identity, ledger) = (identity("coordinator"), Arc::new(MemoryLedger::new()));
         let arrivals = self.network.listen(identity.public());
         let coordinator =
-            cofit_coordinator::Coordinator::new(self.charter.clone(), identity, ledger).unwrap();
+            cofit_coordinator::Coordinator::new((*self.charter).clone(), identity, ledger).unwrap();
         coordinator.limit_peer_memory(self.peer_memory_bytes);
         spawn(coordinator.run(arrivals))
     }

@@ -1,0 +1,191 @@
+//! Has a running node follow its charter file and its key file, so that neither needs a restart.
+//!
+//! Putting a later edition in the charter file is how an operator accepts it. A file that does not
+//! descend from the edition in use is ignored, so no revocation is undone by accident.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::CharterChain;
+use cofit_site::gateway::Membership;
+use cofit_transport::{Dial, Link, Live, TlsDialer};
+use futures::future::BoxFuture;
+
+use crate::config::{GatewayConfig, Loaded, WorkerConfig, read_charter, write_charter};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A node's files, and the values that follow them.
+pub(crate) struct NodeFiles {
+    charter_path: PathBuf,
+    key_path: PathBuf,
+    pub charter: Live<CharterChain>,
+    /// The key in use. It follows the key file once all sites know the new key.
+    pub identity: Live<Identity>,
+    /// The key in the key file, which a gateway shows to its workers at once.
+    pub installed_identity: Live<Identity>,
+    /// The charter file's text when it was last read, and what it held.
+    on_disk: (String, CharterChain),
+    proposals: Option<Proposals>,
+}
+
+/// What a gateway does with the editions that coordinators show it.
+struct Proposals {
+    newest: Live<CharterChain>,
+    path: PathBuf,
+    saved: Arc<CharterChain>,
+    accept_approved: bool,
+}
+
+/// Returns the file in which a gateway keeps the newest charter that a coordinator has shown it.
+pub(crate) fn proposal_path(config: &Loaded<GatewayConfig>) -> PathBuf {
+    config.path(&config.settings.state_dir).join("proposed-charter.toml")
+}
+
+impl NodeFiles {
+    /// Reads the charter and the key that a coordinator's or custodian's settings name.
+    pub(crate) fn read<T>(config: &Loaded<T>, charter: &Path, key: &Path) -> Result<Self> {
+        let membership = Membership::new(&*config.charter(charter)?, config.identity(key)?);
+        Ok(Self::new(config.path(charter), config.path(key), &membership))
+    }
+
+    /// Follows a gateway's files, and handles the amendments that are proposed to it.
+    pub(crate) fn of_gateway(config: &Loaded<GatewayConfig>, membership: &Membership) -> Self {
+        let GatewayConfig { charter, key, accept_approved_amendments, .. } = &config.settings;
+        let path = proposal_path(config);
+        // The endorsements say which retiring keys are no longer in use.
+        if let Ok(proposed) = read_charter(&path) {
+            membership.charter.update(|accepted| accepted.with_endorsements_of(&proposed));
+        }
+        let (newest, saved) = (membership.proposed.clone(), membership.proposed.get());
+        let accept_approved = *accept_approved_amendments;
+        let proposals = Some(Proposals { newest, path, saved, accept_approved });
+        Self { proposals, ..Self::new(config.path(charter), config.path(key), membership) }
+    }
+
+    fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {
+        Self {
+            charter_path,
+            key_path,
+            charter: membership.charter.clone(),
+            identity: membership.identity.clone(),
+            installed_identity: Identity::clone(&membership.identity.get()).into(),
+            on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
+            proposals: None,
+        }
+    }
+
+    /// Follows the files for as long as the process runs. It has a thread of its own, so that a
+    /// slow disk delays nothing else.
+    pub(crate) fn follow(mut self) {
+        std::thread::spawn(move || {
+            let mut last_problems = Vec::new();
+            loop {
+                let results = [self.follow_charter(), self.follow_proposal(), self.follow_key()];
+                let problems: Vec<_> =
+                    results.into_iter().filter_map(Result::err).map(|e| format!("{e:#}")).collect();
+                for problem in problems.iter().filter(|problem| !last_problems.contains(*problem)) {
+                    tracing::warn!("{problem}");
+                }
+                last_problems = problems;
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        });
+    }
+
+    fn follow_charter(&mut self) -> Result<()> {
+        let known = self.charter.get();
+        let text = std::fs::read_to_string(&self.charter_path).ok();
+        if text.as_ref() != Some(&self.on_disk.0) {
+            let file = read_charter(&self.charter_path)?;
+            self.charter.update(|own| own.merged_with(&file));
+            if file.extends(&known) {
+                tracing::info!(fingerprint = %file.fingerprint(), "took a new edition of the charter");
+            }
+            self.on_disk = (text.unwrap_or_default(), file);
+        }
+        let file = &self.on_disk.1;
+        if known.extends(file) {
+            return write_charter(&self.charter_path, &known);
+        }
+        ensure!(
+            file.includes(&known),
+            "{} does not descend from the charter in use, {:?}, and is ignored; change a charter \
+             only with `cofit charter`, starting from its newest edition",
+            self.charter_path.display(),
+            known.fingerprint()
+        );
+        Ok(())
+    }
+
+    fn follow_proposal(&mut self) -> Result<()> {
+        let Some(proposals) = &mut self.proposals else { return Ok(()) };
+        let (proposed, accepted) = (proposals.newest.get(), self.charter.get());
+        if proposed != proposals.saved {
+            write_charter(&proposals.path, &proposed.with_endorsements_of(&accepted))?;
+            proposals.saved = proposed.clone();
+        }
+        if !proposed.extends(&accepted) {
+            return Ok(());
+        }
+        let approved = accepted.following_approvers(&proposed);
+        ensure!(
+            proposals.accept_approved && approved.extends(&accepted),
+            "a coordinator proposes charter {:?}; read it with `cofit charter accept --gateway FILE`",
+            proposed.fingerprint()
+        );
+        // The next poll reads the file, so an edition is on disk before it is endorsed.
+        if approved.extends(&read_charter(&self.charter_path)?) {
+            write_charter(&self.charter_path, &approved)?;
+        }
+        Ok(())
+    }
+
+    fn follow_key(&self) -> Result<()> {
+        let (installed, in_use) = (Identity::load(&self.key_path)?, self.identity.get());
+        let (new, old, charter) = (installed.public(), in_use.public(), self.charter.get());
+        if new == old {
+            return Ok(());
+        }
+        ensure!(
+            self.proposals.is_none() || installed.is_rotation_of(&in_use),
+            "the key in {} was not made by `cofit key rotate`; restart the gateway to use it",
+            self.key_path.display()
+        );
+        if self.installed_identity.get().public() != new {
+            self.installed_identity.set(installed.clone());
+        }
+        let holder = charter.holder_of(&new);
+        let previous = charter.editions().iter().find_map(|e| e.charter.holder_of(&old));
+        ensure!(
+            holder.is_some() && previous.is_none_or(|previous| holder == Some(previous)),
+            "the old key stays in use until the charter lists the new one, {new}"
+        );
+        let behind = charter.sites_behind(|edition| edition.holder_of(&new).is_some());
+        ensure!(
+            behind.is_empty() || charter.user_of(&old).is_none(),
+            "the old key stays in use until these sites have accepted the new one: {behind}"
+        );
+        tracing::info!(key = %new, "switched to the new key");
+        self.identity.set(installed);
+        Ok(())
+    }
+}
+
+/// Dials a worker's gateway. It reads `gateway_key` from the settings file each time, so that the
+/// site can rotate its key without restarting its workers.
+pub(crate) struct GatewayDialer {
+    pub tls: TlsDialer,
+    pub settings_path: PathBuf,
+}
+
+impl Dial for GatewayDialer {
+    fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
+        let settings = Loaded::<WorkerConfig>::read(&self.settings_path);
+        self.tls.dial(address, settings.map_or(peer, |config| config.settings.gateway_key))
+    }
+}

@@ -1,0 +1,152 @@
+//! Keeps the charter's editions and endorsements in the ledger, and passes them on to the sites.
+//!
+//! A coordinator learns of an edition from its operator, from the ledger, or from the sites, once
+//! half of them have endorsed it. The last is how a restored ledger gets its revocations back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_core::SiteName;
+use cofit_ledger::{Entry, LedgerError};
+use cofit_masking::PublicKey;
+use cofit_protocol::site::ToSite;
+use cofit_protocol::{CharterChain, Endorsement};
+use cofit_transport::{Live, Sender};
+
+use crate::ledger_view::{LedgerEvent, LedgerStatus};
+use crate::{Coordinator, lock};
+
+/// How often to check that the ledger has all that this coordinator knows of the charter.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The parts of the charter that the ledger holds.
+#[derive(Default)]
+pub(crate) struct RecordedCharter {
+    editions: Vec<String>,
+    endorsements: BTreeMap<(u32, PublicKey), Endorsement>,
+}
+
+impl RecordedCharter {
+    /// Adds the charter's events among `events`, and brings `charter` up to date. Where the two
+    /// have different editions, the ledger's prevail, so that all coordinators agree.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message if the ledger's charter cannot be read, or has another first edition.
+    pub(crate) fn read(
+        &mut self,
+        events: &[(u64, LedgerEvent)],
+        charter: &Live<CharterChain>,
+    ) -> Result<(), String> {
+        let before = (self.editions.len(), self.endorsements.len());
+        for (_, event) in events {
+            match event {
+                LedgerEvent::CharterEdition(index, text)
+                    if *index == self.editions.len() as u32 =>
+                {
+                    self.editions.push(text.clone())
+                }
+                LedgerEvent::CharterEndorsed(signed) => {
+                    self.endorsements.insert((signed.edition, signed.key), signed.clone());
+                }
+                _ => {}
+            }
+        }
+        if before == (self.editions.len(), self.endorsements.len()) {
+            return Ok(());
+        }
+        let endorsements: Vec<_> = self.endorsements.values().cloned().collect();
+        let recorded = CharterChain::from_parts(&self.editions, &endorsements)
+            .map_err(|error| format!("the ledger's charter cannot be read: {error}"))?;
+        if recorded.root() != charter.get().root() {
+            return Err(format!(
+                "the ledger was begun under charter {:?}, and the coordinator's does not descend \
+                 from that. If it was edited by hand, put the old file back, apply the edits with \
+                 `cofit charter amend`, and restart the coordinator",
+                recorded.root()
+            ));
+        }
+        charter.update(|own| recorded.merged_with(own));
+        Ok(())
+    }
+
+    /// Returns the entries that would add the rest of `charter`.
+    fn missing(&self, charter: &CharterChain) -> Vec<Entry> {
+        let editions = charter.editions().iter().zip(0..).skip(self.editions.len());
+        let editions = editions.map(|(edition, index)| {
+            LedgerEvent::CharterEdition(index, edition.text())
+                .entry(Some(format!("charter/{index}")))
+        });
+        let mut entries: Vec<_> = editions.collect();
+        // Endorsements wait for their editions, since another coordinator may record different ones.
+        if entries.is_empty() {
+            let is_new = |e: &Endorsement| !self.endorsements.contains_key(&(e.edition, e.key));
+            entries.extend(charter.endorsements().filter(is_new).map(|signed| {
+                let key = format!("charter/{}/{}", signed.edition, signed.key);
+                LedgerEvent::CharterEndorsed(signed).entry(Some(key))
+            }));
+        }
+        entries
+    }
+}
+
+/// Endorses each new edition and records it in the ledger. It never returns.
+pub(crate) async fn run(coordinator: Arc<Coordinator>) {
+    loop {
+        let (mut charter, identity) = (coordinator.charter(), coordinator.identity.get());
+        if !charter.is_endorsed_by(charter.editions().len() - 1, &identity.public()) {
+            Arc::make_mut(&mut charter).endorse(&identity);
+            coordinator.charter.update(|own| own.with_endorsements_of(&charter));
+        }
+        if *coordinator.view.status.borrow() == LedgerStatus::Verified
+            && let Err(error) = coordinator.record_charter().await
+        {
+            tracing::debug!("cannot record the charter: {error}");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Coordinator {
+    /// Returns the charter as this coordinator knows it now.
+    pub fn charter(&self) -> Arc<CharterChain> {
+        self.charter.get()
+    }
+
+    /// Appends what the ledger lacks of the charter. Call it before recording a request that only
+    /// the newest edition may allow.
+    pub(crate) async fn record_charter(&self) -> Result<(), LedgerError> {
+        let entries = lock(&self.view.recorded_charter).missing(&self.charter());
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.view.append(None, entries).await?;
+        self.view.catch_up().await
+    }
+
+    /// Takes a site's endorsements, and any edition that enough sites have now reported.
+    pub(crate) fn hear_charter(&self, site: &SiteName, mut charter: CharterChain) {
+        let mut reported = lock(&self.site_charters);
+        if charter.extends(&self.charter()) {
+            reported.values().for_each(|other| charter.add_endorsements(other.endorsements()));
+        }
+        self.charter.update(|own| own.following_sites(&charter));
+        reported.insert(site.clone(), charter);
+    }
+
+    /// Sends a site the charter whenever it changes, and closes the link once `key` is no longer
+    /// the site's. It never returns.
+    pub(crate) async fn send_charters(&self, link: Sender, key: PublicKey) {
+        loop {
+            let charter = self.charter();
+            if charter.editions().len() > 1 {
+                link.send(&ToSite::Charter(Box::new((*charter).clone())));
+            }
+            if charter.site_using(&key).is_none() {
+                link.close();
+            }
+            self.charter.wait_for(|newer| *newer != *charter).await;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Says which keys may be used now, and whether a freeze still fits the charter.
+//!
+//! Members accept an edition one by one, so a node cannot change its key at the moment when the
+//! charter does. Its previous key is therefore *retiring*: it stays usable until the new key has
+//! endorsed an edition, or until it is revoked. An analyst's previous key is never retiring.
+
+use cofit_core::{SiteName, SiteSet};
+use cofit_masking::PublicKey;
+
+use crate::{Charter, CharterChain, Coordinator, Freeze, Member};
+
+impl CharterChain {
+    /// Returns the keys that a site or coordinator may use now: `key`, and then its retiring one.
+    fn keys_in_use(&self, key: PublicKey, former_keys: &[PublicKey]) -> Vec<PublicKey> {
+        let was_current = |old: &&PublicKey| {
+            self.editions().iter().any(|edition| edition.charter.holder_of(old).is_some())
+        };
+        let retiring = former_keys.last().filter(was_current);
+        let retiring = retiring.filter(|_| !self.is_endorsed_by(1, &key));
+        std::iter::once(key).chain(retiring.copied()).collect()
+    }
+
+    /// Returns the keys that `site` may use now, starting with its current one.
+    pub fn site_keys(&self, site: &Member) -> Vec<PublicKey> {
+        self.keys_in_use(site.key, &site.former_keys)
+    }
+
+    /// Returns the keys that `coordinator` may use now, starting with its current one.
+    pub fn coordinator_keys(&self, coordinator: &Coordinator) -> Vec<PublicKey> {
+        self.keys_in_use(coordinator.key, &coordinator.former_keys)
+    }
+
+    /// Returns the role and the name of the member who may use `key` now.
+    pub fn user_of(&self, key: &PublicKey) -> Option<(&'static str, &str)> {
+        let site = || self.sites.iter().find(|site| self.site_keys(site).contains(key));
+        let coordinator =
+            || self.coordinators.iter().find(|c| self.coordinator_keys(c).contains(key));
+        self.holder_of(key)
+            .or_else(|| Some(("site", &site()?.name)))
+            .or_else(|| Some(("coordinator", &coordinator()?.name)))
+    }
+
+    /// Returns the name of the site that may use `key` now.
+    pub fn site_using(&self, key: &PublicKey) -> Option<SiteName> {
+        self.user_of(key).filter(|&(role, _)| role == "site").map(|(_, name)| name.into())
+    }
+
+    /// Returns the sites that have not endorsed any of the latest editions for which `holds` is
+    /// true. There are none if it has been true from the start.
+    pub fn sites_behind(&self, holds: impl Fn(&Charter) -> bool) -> SiteSet {
+        let last_without = self.editions().iter().rposition(|edition| !holds(&edition.charter));
+        let is_behind = |site: &&Member| {
+            last_without.is_some_and(|at| !site.keys().any(|key| self.is_endorsed_by(at + 1, key)))
+        };
+        self.sites.iter().filter(is_behind).map(|site| site.name.as_str().into()).collect()
+    }
+}
+
+impl Charter {
+    /// Checks that `freeze` was taken with this charter's sites, terms and imputation model.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that says what has changed.
+    pub fn check_freeze(&self, freeze: &Freeze) -> Result<(), &'static str> {
+        if freeze.terms != self.terms() || freeze.sites != self.site_set() {
+            return Err(
+                "the charter's groups or rules changed since the freeze; run `cofit freeze`",
+            );
+        }
+        if freeze.model.as_deref() != self.model() {
+            return Err("the charter's panel model changed since the freeze; run `cofit freeze`");
+        }
+        Ok(())
+    }
+}

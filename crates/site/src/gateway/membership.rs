@@ -1,0 +1,109 @@
+//! Keeps the gateway connected under the charter that its site has accepted, and with its key.
+//!
+//! When either changes, the gateway closes its links and opens them again. So no job, epoch or
+//! verified request outlives the edition under which it was checked.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+
+use cofit_masking::Identity;
+use cofit_protocol::site::Reply;
+use cofit_protocol::{CharterChain, Coordinator};
+use cofit_transport::{Dial, Live};
+use tokio::task::JoinSet;
+
+use super::{GatewayState, session};
+use crate::backoff::Backoff;
+
+/// The charter and the key of a running gateway, which its caller may replace at any time.
+#[derive(Clone)]
+pub struct Membership {
+    /// The editions that the site has accepted. The gateway endorses the newest, and never adds one.
+    pub charter: Live<CharterChain>,
+    /// The site's key. A replacement must be a rotation, with the same long-term secret.
+    pub identity: Live<Identity>,
+    /// The newest charter that a coordinator has shown. Its further editions are not trusted.
+    pub proposed: Live<CharterChain>,
+}
+
+impl Membership {
+    /// Starts from this charter and key, with nothing proposed.
+    pub fn new(charter: &CharterChain, identity: Identity) -> Self {
+        let (charter, proposed) = (charter.clone().into(), charter.clone().into());
+        Self { charter, identity: identity.into(), proposed }
+    }
+
+    /// Takes the endorsements from a coordinator's charter, and keeps the rest as a proposal.
+    pub(super) fn consider(&self, shown: CharterChain) {
+        self.charter.update(|accepted| accepted.with_endorsements_of(&shown));
+        if shown.includes(&self.charter.get()) && !self.proposed.get().extends(&shown) {
+            self.proposed.set(shown);
+        }
+    }
+
+    /// Returns the reply to a message that failed a check. While an amendment awaits this site's
+    /// decision, that is the likely cause, so the scan is asked to wait.
+    pub(super) fn rejection(&self, error: String) -> Reply {
+        if !self.proposed.get().extends(&self.charter.get()) {
+            return Reply::CheckFailed(error);
+        }
+        let remedy = "it has not accepted the newest charter; its operator decides on that with \
+                      `cofit charter accept`";
+        Reply::Declined(format!("{error}, and {remedy}").into())
+    }
+}
+
+/// The charters and keys that the gateway has worked with, as a list that only grows. Jobs can
+/// therefore borrow the newest for as long as they like.
+pub(super) struct Credentials {
+    pub charter: Arc<CharterChain>,
+    pub identity: Arc<Identity>,
+    next: OnceLock<Box<Self>>,
+}
+
+impl Credentials {
+    /// Takes the charter and the key as they are now, and endorses the one with the other.
+    pub(super) fn of(membership: &Membership) -> Self {
+        let identity = membership.identity.get();
+        let mut charter = membership.charter.get();
+        Arc::make_mut(&mut charter).endorse(&identity);
+        membership.charter.update(|accepted| accepted.with_endorsements_of(&charter));
+        Self { charter, identity, next: OnceLock::new() }
+    }
+
+    pub(super) fn newest(&self) -> &Self {
+        let all = std::iter::successors(Some(self), |older| older.next.get().map(Box::as_ref));
+        all.last().unwrap_or(self)
+    }
+}
+
+/// Serves every coordinator of the accepted charter, and connects again after any error.
+pub(super) async fn serve_coordinators(
+    site: Arc<GatewayState>,
+    dialer: Arc<dyn Dial>,
+) -> Infallible {
+    let membership = &site.settings.membership;
+    loop {
+        let current = site.credentials.newest();
+        let mut sessions = JoinSet::new();
+        for coordinator in &current.charter.coordinators {
+            sessions.spawn(keep_connected(site.clone(), coordinator.clone(), dialer.clone()));
+        }
+        let (edition, key) = (current.charter.fingerprint(), current.identity.public());
+        tokio::select! {
+            biased;
+            () = membership.charter.wait_for(|charter| charter.fingerprint() != edition) => {}
+            () = membership.identity.wait_for(|identity| identity.public() != key) => {}
+        }
+        sessions.shutdown().await;
+        current.next.get_or_init(|| Box::new(Credentials::of(membership)));
+    }
+}
+
+async fn keep_connected(site: Arc<GatewayState>, coordinator: Coordinator, dialer: Arc<dyn Dial>) {
+    let mut backoff = Backoff::new(&coordinator.name);
+    loop {
+        let Err(error) = session::serve(&site, &coordinator, &*dialer).await;
+        backoff.wait(error.to_string()).await;
+    }
+}
