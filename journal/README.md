@@ -26,10 +26,12 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
 | [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
+| [counting-every-site](counting-every-site.md) | When does a site add nothing to a total, and how is that prevented? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
 | **Fitting** | |
 | [fit-numerics](fit-numerics.md) | How do normal equations stay within 1e-6 of the pooled fit? |
 | [firth](firth.md) | When and how is Firth's penalty applied? |
+| [likelihood-ratio](likelihood-ratio.md) | Which test gives calibrated p-values, and what does it cost? |
 | [numerics-review](numerics-review.md) | What did new generators, and a reader who wrote none of it, find wrong? |
 | [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
 | [kernels](kernels.md) | Where does a worker's time go? |
