@@ -8,11 +8,12 @@ import json
 import shutil
 
 import numpy as np
+import pandas as pd
 import pytest
 from oracle import Data, Scan, compare
 
 from .awkward_cohort import RECORDS, VARIANTS, People, is_mirrored, write_list, write_records
-from .cluster import NO_ADMISSION, Cluster, Failed
+from .cluster import NO_ADMISSION, Cluster, Failed, cofit
 from .cohorts import plink2, tool
 
 SCAN = Scan("level", ["male"])
@@ -220,6 +221,18 @@ def excluded(site, people, fault):
     return without(people.dosages(), lambda variant: fault and variant == VARIANTS[5])
 
 
+@case()
+def repeated_iids(site, people, fault):
+    through_plink2(site, people, people.dosages(), "--make-bed")
+    table = pd.read_csv(site / "phenotypes.tsv", sep="\t", dtype=str)
+    table.insert(0, "FID", [f"family{k // 3}" for k in range(len(table))])
+    table["IID"] = [str(k % 3 + 1) for k in range(len(table))] if fault else table["IID"]
+    table[::-1].to_csv(site / "phenotypes.tsv", sep="\t", index=False)
+    lines = [f"{family} {id_} 0 0 0 -9\n" for family, id_ in zip(table["FID"], table["IID"])]
+    (site / "genotypes.fam").write_text("".join(lines))
+    return people.dosages()
+
+
 def write_sites(folder, fault, names=CASES):
     data, expected = folder / "data", folder / "expected"
     write_list(expected)
@@ -410,3 +423,28 @@ def test_alleles_that_differ_only_in_case_are_told_apart(tmp_path):
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         compare(Data(expected), SCAN, cluster.scan(*SCAN.arguments()), jobs=1).require()
         assert warnings_of(cluster) == []
+
+
+def test_imputation_does_not_give_a_listed_indel_the_dosages_of_its_mirror(tmp_path):
+    data = tmp_path / "data"
+    cofit("synth", "--out", data, "--arrays", "--sites", 3, "--people", 600, "--variants", 1500)
+    panel = pd.read_table(data / "panel/haplotypes.vcf.gz", comment="#", header=None, dtype=str)
+    rows = panel[[0, 1, 3, 4]].values.tolist()
+    # The most common variant becomes an insertion in the panel, unless an array has it.
+    typed = pd.concat(
+        pd.read_table(array, comment="#", header=None, usecols=[1], dtype=str)[1]
+        for array in data.glob("sites/*/array.vcf.gz")
+    )
+    heterozygous = (panel.iloc[:, 9:] == "0|1").sum(axis=1)
+    chosen = heterozygous[~panel[1].isin(typed)].idxmax()
+    panel.loc[chosen, [3, 4]] = ["C", "CCCT"]
+    path = data / "panel/haplotypes.vcf.gz"
+    header = [line for line in gzip.open(path, "rt") if line.startswith("#")]
+    text = "".join(header) + panel.to_csv(sep="\t", header=False, index=False)
+    path.write_bytes(gzip.compress(text.encode()))
+    for alleles, status in [(["C", "CCCT"], "OK"), (["CCCT", "C"], "WITHHELD")]:
+        rows[chosen][2:] = alleles
+        write_list(data, rows)
+        with Cluster(data, tmp_path / status, NO_ADMISSION) as cluster:
+            results = pd.read_table(cluster.scan("--pheno", "height"), index_col="ID")
+        assert results.STATUS[f"v{chosen}"] == status

@@ -17,3 +17,6 @@ def test_every_row_matches_the_pooled_fit(cohort, tmp_path):
             report = compare(data, scan, results, engine="reference", jobs=4)
             print(report.require())
             assert report.kinds["OLS" if trait == "level" else "ML"] > 500
+        for gateway in cluster.nodes(role="gateway"):
+            imported = cluster.run("import", "--gateway", cluster.config(gateway["name"]))
+            assert "warning" not in imported.stderr

@@ -183,7 +183,12 @@ impl AlleleMatch {
 
     /// Returns whether no listed variant matches, whatever the file's orientation.
     pub fn is_empty(&self) -> bool {
-        self.forward == [None; 2] && self.complemented == [None; 2]
+        self.any().is_none()
+    }
+
+    /// Returns a listed variant that matches in some orientation, to name in messages.
+    pub(crate) fn any(&self) -> Option<u32> {
+        self.forward.into_iter().chain(self.complemented).flatten().next()
     }
 
     /// Chooses the record's counterpart, given the orientation of its file.

@@ -11,6 +11,10 @@ use crate::{
     InputError, Mismatch, Orientation, OrientationVotes, Variant, VariantList, chromosome_key,
 };
 
+/// The number of a `.bed`'s SNPs that must go against the list's order before the file is taken to
+/// be ordered by frequency, and not to have a few mistakes. The value was not tuned.
+const MIN_DISSENT_OF_FREQUENCY_ORDER: u64 = 10;
+
 /// A record of a site's files that supplies dosages for one variant of the list.
 #[derive(Clone, Copy)]
 pub(super) struct SourceRecord {
@@ -65,17 +69,25 @@ pub(super) fn match_file(
             let place = (chromosome.start, chromosome.end, variant.position, known.into());
             return monomorphic.entry(place).or_default().push((at, is_alternate));
         }
-        let listed = || matcher.at(chromosome, variant.trimmed().position);
-        let found = AlleleMatch::find(variant, listed());
+        let found = AlleleMatch::find(variant, matcher.at(chromosome, variant.trimmed().position));
         matches.votes.add(&found);
-        match listed().next() {
-            Some((neighbour, _)) if !found.is_empty() => candidates.push((found, at, neighbour)),
-            _ => matches.left_out.add(Reason::NotListed, variant),
+        match found.any() {
+            Some(example) => candidates.push((found, at, example)),
+            None => matches.left_out.add(Reason::NotListed, variant),
         }
     })?;
 
-    let orientation = matches.votes.orientation();
-    for (found, at, neighbour) in candidates {
+    let mut orientation = matches.votes.orientation();
+    // PLINK 1 puts the major allele first, and so agrees with a list from other such files except
+    // near a frequency of one half. Its SNPs then dissent more often than its indels do.
+    let mirrors =
+        candidates.iter().filter(|c| c.0.resolve(orientation) == Err(Mismatch::MirrorListed));
+    if genotypes.format == GenotypeFormat::Bed
+        && matches.votes.dissent() >= MIN_DISSENT_OF_FREQUENCY_ORDER.max(mirrors.count() as u64)
+    {
+        orientation.order = AlleleOrder::Mixed;
+    }
+    for (found, at, example) in candidates {
         let reason = match found.resolve(orientation) {
             // A BGEN that has REF last has some ALT first, and so pairs its alleles wrongly.
             Ok(Counterpart { swapped: true, .. })
@@ -92,7 +104,7 @@ pub(super) fn match_file(
             Err(Mismatch::MirroredPair) => Reason::MirroredPair,
             Err(Mismatch::OtherStrand) => Reason::OtherStrand,
         };
-        matches.left_out.add(reason, list.get(neighbour));
+        matches.left_out.add(reason, list.get(example));
     }
     matches.sources.sort_by_key(|source| source.variant);
     matches.keep_one_order(list, orientation);

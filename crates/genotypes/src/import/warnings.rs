@@ -116,9 +116,9 @@ impl ImportWarnings {
                            the file on the forward strand, and import it again";
             self.add(SiteWarning::new("flipped file", verdict, &detail), records.keys());
         }
-        // If SNPs go against the file's order, so may indels, which then look like their mirrors.
+        // If as many SNPs go against the file's order, these indels may only do the same.
         if let Some(found) = left_out.get(Reason::MirrorListed)
-            && 500 * votes.dissent() > votes.total()
+            && votes.dissent() >= found.count
         {
             let verdict = "indels were taken for the mirror images of listed ones and left out, \
                            although its files do not always have REF in the same place; the site \

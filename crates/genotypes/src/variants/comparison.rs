@@ -7,7 +7,10 @@ use crate::alleles::MIN_VOTES;
 use crate::{AlleleMatch, AlleleOrder, OrientationVotes};
 
 /// The number of a list's variants on which it is compared with another. The value was not tuned.
-const MAX_ORDER_SAMPLES: usize = 4000;
+const MAX_ORDER_SAMPLES: usize = 200_000;
+/// The number of those that may disagree about REF in two lists that both follow the genome. Lists
+/// that put the major allele first agree nearly as well, so "nearly all" would not tell them apart.
+const MAX_DISSENTING_SNPS: u64 = 2;
 /// The same for the positions of one chromosome, which are looked up in every other list.
 const MAX_POSITION_SAMPLES: usize = 100;
 /// The number of shared positions below which no list is judged to be on another build.
@@ -20,7 +23,7 @@ fn evenly_spaced(range: Range<u32>, most: usize) -> impl Iterator<Item = u32> {
 
 /// Returns each list's order of alleles, compared with the order that the union will have.
 ///
-/// Lists that are aligned with each other or reversed form a class. Lists seldom agree by chance,
+/// Lists that agree on every SNP's REF, or disagree on every one, form a class. That is no chance,
 /// so the largest class is taken to follow the genome, and the majority in it decides the order.
 /// All other lists are mixed, as is every list if no two agree.
 pub(super) fn allele_orders(lists: &[&VariantList]) -> Vec<AlleleOrder> {
@@ -52,6 +55,9 @@ fn order_against(list: &VariantList, other: &VariantList) -> AlleleOrder {
         if let Some(chromosome) = chromosomes.get(&chromosome_key(variant.chromosome)) {
             let here = other.at_position(chromosome, variant.position);
             votes.add(&AlleleMatch::find(variant, here.map(|index| (index, other.get(index)))));
+        }
+        if votes.dissent() > MAX_DISSENTING_SNPS {
+            return AlleleOrder::Mixed;
         }
     }
     let orientation = votes.orientation();

@@ -162,3 +162,20 @@ fn readers_never_notice_a_fresh_import_of_the_same_files() {
         outcomes.into_iter().for_each(|outcome| outcome.unwrap().unwrap());
     });
 }
+
+#[test]
+fn indels_follow_the_snps_that_go_against_a_file_ordered_by_frequency() {
+    let folder = Folder::new();
+    let snps: Vec<_> = (1..=1000).map(|position| format!("1 {position} v A C")).collect();
+    let list = list_of(&[snps.iter().map(String::as_str).collect(), vec!["2 1 v A AT"]].concat());
+    folder.write("in.fam", "0 a\n");
+    let files = [folder.write("in.bed", [&b"l\x1b\x01"[..], &[3; 1001]].concat())];
+    for (dissent, dosage, warnings) in [(0, None, 0), (3, None, 1), (15, Some(2.0), 0)] {
+        let line = |k| format!("1 v 0 {k} {}\n", if k <= dissent { "A C" } else { "C A" });
+        folder.write("in.bim", (1..=1000).map(line).collect::<String>() + "2 v 0 1 A AT\n");
+        import(&files, &list, &folder.path("store")).run().unwrap();
+        let store = Store::open(&folder.path("store")).unwrap();
+        assert_eq!(rows_of_store(&store)[1000], [dosage]);
+        assert_eq!(store.inventory().warnings.len(), warnings);
+    }
+}
