@@ -179,3 +179,23 @@ fn indels_follow_the_snps_that_go_against_a_file_ordered_by_frequency() {
         assert_eq!(store.inventory().warnings.len(), warnings);
     }
 }
+
+#[test]
+fn a_few_variants_on_x_without_calls_show_whether_males_are_halved() {
+    let (folder, mut random) = (Folder::new(), Random(1));
+    let people: Vec<_> = (0..400).map(|person| format!("p{person}")).collect();
+    for (male_scale, warnings) in [(2, 0), (1, 1)] {
+        let mut record = |position| {
+            let mut allele = || u8::from(random.chance(300));
+            let dosage = |k| if k % 2 == 0 { male_scale * allele() } else { allele() + allele() };
+            let cells: Vec<_> = (0..people.len()).map(dosage).map(|d| d.to_string()).collect();
+            format!("X {position} A C DS {}", cells.join(" "))
+        };
+        let records: Vec<_> = (1..=8).map(&mut record).collect();
+        let records: Vec<_> = records.iter().map(String::as_str).collect();
+        folder.write("in.vcf", small_vcf(&people.join(" "), &records));
+        folder.imported("in.vcf", &folder.list("in.vcf"));
+        let store = Store::open(&folder.path("store")).unwrap();
+        assert_eq!(store.inventory().warnings.len(), warnings);
+    }
+}

@@ -190,7 +190,6 @@ pub(super) fn read_fields(
     mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
 ) -> Result<bool, ParseError> {
     let [gt, ds, hds, gp] = find_blocks(bytes, header)?;
-    let hds = hds.filter(|_| ds.is_none() || at.alternates == 1);
     if gt.or(ds).or(hds).or(gp).is_none() {
         return Ok(false);
     }
@@ -203,10 +202,12 @@ pub(super) fn read_fields(
         };
         if !fields.is_settled() {
             if let Some(block) = hds {
-                fields.expected = ExpectedCopies::of_hds(block.floats(sample, &mut numbers), at)?;
+                fields
+                    .set_expected(ExpectedCopies::of_hds(block.floats(sample, &mut numbers), at))?;
             }
             if let Some(block) = gp.filter(|_| fields.expected.is_none()) {
-                fields.expected = ExpectedCopies::of_gp(block.floats(sample, &mut numbers), at)?;
+                fields
+                    .set_expected(ExpectedCopies::of_gp(block.floats(sample, &mut numbers), at))?;
             }
         }
         visit(sample, &fields)

@@ -141,6 +141,15 @@ impl SampleFields {
         self.ds.is_some() && self.gt.is_called()
     }
 
+    /// Takes the sum of HDS or GP. Beside a DS it only shows the ploidy, so it may be malformed.
+    pub(super) fn set_expected(
+        &mut self,
+        sum: Result<Option<ExpectedCopies>, ParseError>,
+    ) -> Result<(), ParseError> {
+        self.expected = if self.ds.is_some() { sum.unwrap_or(None) } else { sum? };
+        Ok(())
+    }
+
     /// Returns the ploidy that the dosage is counted in, if the fields show it. A GT of `.` does
     /// not: some writers use it for haploid samples only, and others for all.
     #[inline]

@@ -52,8 +52,6 @@ pub(super) fn read_fields(
     let [.., format, sample_columns] = columns(line)?;
     let [gt, ds, hds, gp] = ["GT", "DS", "HDS", "GP"]
         .map(|key| format.split(|&byte| byte == b':').position(|other| other == key.as_bytes()));
-    // Next to DS, the other two only show the ploidy, which HDS cannot for several ALT alleles.
-    let hds = hds.filter(|_| ds.is_none() || at.alternates == 1);
     let Some(last) = gt.max(ds).max(hds).max(gp) else { return Ok(false) };
     let positions = FieldPositions { gt, ds, hds, gp, last };
     for_each_sample(sample_columns, sample_count, |sample, scanner| {
@@ -202,10 +200,10 @@ impl SampleScanner<'_> {
         let end = self.next + 1;
         if !fields.is_settled() {
             if let Some(start) = hds_start {
-                fields.expected = ExpectedCopies::of_hds(self.numbers_at(start)?, at)?;
+                fields.set_expected(ExpectedCopies::of_hds(self.numbers_at(start)?, at))?;
             }
             if let Some(start) = gp_start.filter(|_| fields.expected.is_none()) {
-                fields.expected = ExpectedCopies::of_gp(self.numbers_at(start)?, at)?;
+                fields.set_expected(ExpectedCopies::of_gp(self.numbers_at(start)?, at))?;
             }
         }
         self.next = end;

@@ -111,6 +111,7 @@ impl VariantSource for Vcf {
                 survey.add(sample, fields);
                 Ok(())
             })?;
+            survey.end_record();
         }
         drop(reader);
         let (is_haploid, doubt) = survey.finish();

@@ -10,6 +10,9 @@ use crate::formats::PloidyDoubt;
 /// The share of samples or calls, in percent, above which a sign counts. Males are a far larger
 /// share of nearly any cohort, and clean files show almost none. The value was not tuned.
 const MAX_ODD_PERCENT: usize = 5;
+/// Males count as doubled if the samples without a homozygous DS are under this share of those
+/// expected. The share is near 1 or above if males are halved, and nearer one half if not.
+const MAX_SHARE_OF_EXPECTED: f64 = 0.8;
 
 /// What a sample of records shows about one person.
 #[derive(Clone, Default)]
@@ -19,6 +22,7 @@ struct PersonEvidence {
     has_lone_dot: bool,
     has_ds_without_ploidy: bool,
     has_ds_above_1: bool,
+    has_homozygous_ds: bool,
 }
 
 /// Collects evidence on each sample's ploidy from records of one sex chromosome.
@@ -28,12 +32,29 @@ pub(super) struct PloidySurvey {
     has_double_dot: bool,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
+    /// The sum and the number of the current record's DS values.
+    record_ds: (f64, f64),
+    /// The chance that a diploid sample is homozygous for ALT in none of the records so far, under
+    /// Hardy-Weinberg equilibrium.
+    chance_of_no_homozygote: f64,
 }
 
 impl PloidySurvey {
     pub(super) fn new(sample_count: usize) -> Self {
         let people = vec![PersonEvidence::default(); sample_count];
-        Self { people, has_double_dot: false, homozygous_calls: [0; 2] }
+        Self {
+            people,
+            has_double_dot: false,
+            homozygous_calls: [0; 2],
+            record_ds: (0.0, 0.0),
+            chance_of_no_homozygote: 1.0,
+        }
+    }
+
+    /// Ends the record whose samples have been added.
+    pub(super) fn end_record(&mut self) {
+        let (sum, count) = std::mem::take(&mut self.record_ds);
+        self.chance_of_no_homozygote *= 1.0 - (sum / (2.0 * count.max(1.0))).powi(2);
     }
 
     pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
@@ -45,6 +66,8 @@ impl PloidySurvey {
         if let Some(ds) = fields.ds {
             person.has_ds_without_ploidy |= fields.ploidy().is_none();
             person.has_ds_above_1 |= ds > 1.0;
+            person.has_homozygous_ds |= ds > 1.5;
+            self.record_ds = (self.record_ds.0 + ds, self.record_ds.1 + 1.0);
             if gt.ploidy == 2 && gt.copies == 2 {
                 self.homozygous_calls[0] += 1;
                 self.homozygous_calls[1] += usize::from(ds <= 1.0);
@@ -63,11 +86,17 @@ impl PloidySurvey {
                 && !(person.has_ds_above_1 || person.has_diploid_gt || is_haploid(person))
         };
         let halved = self.people.iter().filter(looks_halved).count();
+        // With few records, many females never exceed 1 either. Males who are coded 0 or 2 then
+        // show as more people with a homozygous DS than diploid samples would give.
+        let never_homozygous = self.people.iter().filter(|p| !p.has_homozygous_ds).count() as f64;
+        let expected = self.chance_of_no_homozygote * self.people.len() as f64;
+        let has_doubled_males = never_homozygous < MAX_SHARE_OF_EXPECTED * expected;
         let [homozygous, low] = self.homozygous_calls;
         let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
             Some(PloidyDoubt::CallsDisagree)
         } else {
-            (100 * halved > MAX_ODD_PERCENT * self.people.len()).then_some(PloidyDoubt::NoCalls)
+            (100 * halved > MAX_ODD_PERCENT * self.people.len() && !has_doubled_males)
+                .then_some(PloidyDoubt::NoCalls)
         };
         (self.people.iter().map(is_haploid).collect(), doubt)
     }
