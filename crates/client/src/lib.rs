@@ -18,6 +18,7 @@
 //! assert_ne!(cofit_client::fresh_nonce(), cofit_client::fresh_nonce());
 //! ```
 
+mod approver;
 mod connection;
 mod provenance;
 mod reader;

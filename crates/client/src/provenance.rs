@@ -19,6 +19,9 @@ pub(crate) fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provena
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
     ];
     let fields = fields.into_iter().chain(request.analysis.options());
+    let approvals = &snapshot.status.approvals;
+    let fields =
+        fields.chain((!approvals.is_empty()).then(|| ("approved_by", approvals.join("; "))));
     Provenance {
         scan: snapshot.request.id().0,
         fields: fields.map(|(name, value)| (name.into(), value)).collect(),

@@ -83,10 +83,13 @@ pub struct GatewayConfig {
     pub phenotypes: PathBuf,
     /// The only phenotype columns that scans may use. By default, all may be used.
     pub allowed_columns: Option<Vec<String>>,
-    /// The directory for the history of scans, with the columns that each one used. Admission reads
-    /// it, so it must be backed up with the input files and kept outside `state_dir`.
+    /// The directory for the history of scans and the operator's consents. Keep it outside
+    /// `state_dir`.
     #[serde(alias = "archive")]
     pub history_dir: PathBuf,
+    /// Whether the site consents to whatever an approver signs. By default its operator is asked.
+    #[serde(default)]
+    pub delegate_consent: bool,
     /// The list of participants who have withdrawn their consent, with an IID or an FID and an IID on
     /// each line. The default is `withdrawn.txt` beside the phenotype file, if there is one.
     pub withdrawn: Option<PathBuf>,

@@ -22,6 +22,7 @@ mod demo;
 mod doctor;
 mod exporter;
 mod genotypes;
+mod history;
 mod ledger;
 mod local;
 pub mod node;
@@ -106,6 +107,9 @@ enum Command {
     Impute(cofit_imputation::cli::ImputeArgs),
     /// Pin the variant list and every site's genotypes for later scans
     Freeze(genotypes::FreezeArgs),
+    /// Accept changed data, or consent to a scan that singles out your site
+    #[command(subcommand)]
+    History(history::HistoryCommand),
     /// Back up the ledger, or restore it
     #[command(subcommand)]
     Ledger(ledger::LedgerCommand),
@@ -167,6 +171,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Panel(command) => output.print_value(&command.run()?),
         Command::Impute(args) => output.print_value(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
+        Command::History(command) => block_on(history::run(command, profile, output)),
         Command::Ledger(command) => block_on(ledger::run(command, output)),
         Command::Audit(command) => audit::run(command, output),
         Command::Coordinator(args) => node::coordinator(&args),

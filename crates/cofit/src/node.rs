@@ -130,6 +130,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         phenotypes: config.path(&settings.phenotypes),
         allowed_columns: settings.allowed_columns.clone(),
         history_dir: config.path(&settings.history_dir),
+        delegates_consent: settings.delegate_consent,
         withdrawn: settings.withdrawn.as_ref().map(|path| config.path(path)),
         importer: config.store_importer()?,
         peer_memory_bytes: peer_memory_bytes(settings.peer_memory_mb),

@@ -60,7 +60,7 @@ struct RequestHandler<'a> {
     key: &'a PublicKey,
 }
 
-fn rejected(reason: impl ToString) -> RequestError {
+pub(crate) fn rejected(reason: impl ToString) -> RequestError {
     RequestError::Rejected(reason.to_string())
 }
 
@@ -100,6 +100,10 @@ impl RequestHandler<'_> {
             Request::Traits(request) => self.traits(request).await?,
             Request::Submit(request) => self.submit(request).await?,
             Request::ScanControl(id, control) => self.control(id, control).await?,
+            Request::Approve(id, approval) => {
+                self.coordinator.approve(self.scan(&id).await?, approval).await?
+            }
+            Request::Rebuild(request) => self.coordinator.rebuild(request).await?,
             Request::Status(id) => {
                 let scan = self.scan(&id).await?;
                 Reply::Status(Box::new(
@@ -187,6 +191,7 @@ impl RequestHandler<'_> {
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
             return Err(RequestError::Unavailable(reason));
         }
+        self.coordinator.accept_freeze(&request).await?;
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let mut attempts =
@@ -422,6 +427,8 @@ impl RequestHandler<'_> {
             priority: scan.priority,
             notices: [notices, duplicate_notices].concat(),
             name: request.labels.name.clone(),
+            approvals: scan.admission.approvals,
+            hold: scan.admission.hold,
             variants_per_second,
             seconds_left: variants_per_second
                 .map(|variants_per_second| (left / variants_per_second).ceil() as u64),
@@ -455,7 +462,7 @@ impl RequestHandler<'_> {
 }
 
 /// Tells the analyst whether a request that met this ledger error is worth sending again.
-fn request_error(error: LedgerError) -> RequestError {
+pub(crate) fn request_error(error: LedgerError) -> RequestError {
     match error {
         LedgerError::DiskFull(_) | LedgerError::Corrupt(_) => {
             RequestError::Rejected(error.to_string())

@@ -11,11 +11,14 @@ use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
-use cofit_protocol::{CharterChain, Cohort, Endorsement, ScanId, ScanRequest, Signed};
+use cofit_protocol::{
+    Charter, CharterChain, Cohort, Endorsement, OnSiteLoss, ScanId, ScanRequest, Signed,
+};
 use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
 use crate::lock;
 use crate::scan::SiteWait;
@@ -46,6 +49,8 @@ pub(crate) enum LedgerEvent {
     CharterEdition(u32, String),
     /// A member endorsed an edition of the charter.
     CharterEndorsed(Endorsement),
+    /// The history of scans grew, or a scan came further through admission.
+    Admission(AdmissionEvent),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -82,6 +87,7 @@ pub(crate) struct RegisteredScan {
     pub waits: Vec<SiteWait>,
     /// Whether the scan has ever ended as incomplete, even if it was resumed since.
     pub has_had_refusals: bool,
+    pub admission: ScanAdmission,
 }
 
 /// The newest freeze and all scans, as of one ledger position.
@@ -89,6 +95,7 @@ pub(crate) struct RegisteredScan {
 pub(crate) struct ScanRegistry {
     pub freeze: Option<FreezeSummary>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
+    pub history: HistoryIndex,
 }
 
 /// Whether the ledger is known to contain everything that the sites have witnessed.
@@ -298,19 +305,21 @@ impl ScanRegistry {
             LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
+            LedgerEvent::Admission(event) => self.apply_admission(event, charter),
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {
                     id: request.id(),
                     analyst: request.past_analyst(charter).unwrap_or("(revoked)").to_owned(),
+                    notices: notices_of_request(&request.body, charter),
                     request: request.into(),
                     submitted: sequence,
                     priority: 0,
                     site_sets: Vec::new(),
                     cohort: None,
-                    notices: Vec::new(),
                     terminal_status: None,
                     waits: Vec::new(),
                     has_had_refusals: false,
+                    admission: ScanAdmission::default(),
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
@@ -340,6 +349,14 @@ impl ScanRegistry {
     }
 }
 
+/// Returns what an analyst should be told about a request as soon as it is submitted.
+fn notices_of_request(request: &ScanRequest, charter: &Charter) -> Vec<String> {
+    let cannot_reduce =
+        request.on_site_loss == OnSiteLoss::Reduce && charter.groups.contains(&request.sites);
+    let notice = "the scan's sites are one privacy group, so --on-site-loss reduce acts as refuse";
+    Vec::from_iter(cannot_reduce.then(|| notice.to_owned()))
+}
+
 impl RegisteredScan {
     pub(crate) fn state(&self) -> ScanState {
         match &self.terminal_status {
@@ -357,11 +374,15 @@ impl RegisteredScan {
     fn control(&mut self, control: ScanControl) {
         match (control, self.state()) {
             (ScanControl::Prioritise(priority), _) => self.priority = priority,
-            (ScanControl::Resume, ScanState::Incomplete | ScanState::Cancelled) => {
+            (
+                ScanControl::Resume,
+                ScanState::Incomplete | ScanState::Cancelled | ScanState::Held,
+            ) => {
                 (self.terminal_status, self.waits) = (None, Vec::new());
             }
             (ScanControl::Resume, _) => {}
             (ScanControl::Cancel, _) => {
+                self.terminal_status.take_if(|status| status.state == ScanState::Held);
                 self.terminate(TerminalStatus { state: ScanState::Cancelled, reason: None })
             }
         }

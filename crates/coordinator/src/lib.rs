@@ -32,6 +32,7 @@
 //! }
 //! ```
 
+mod admission;
 mod api;
 mod charter;
 mod health;
@@ -51,10 +52,12 @@ use cofit_ledger::Ledger;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::{Request, Response};
+use cofit_protocol::history::ConsentGiven;
 use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use admission::AdmissionQueues;
 use ledger_view::LedgerView;
 use scan::{BatchSchedulers, FreezeCache};
 use sites::{EpochManager, SiteConnections};
@@ -81,8 +84,7 @@ pub struct Coordinator {
     epochs: EpochManager,
     freezes: FreezeCache,
     schedulers: BatchSchedulers,
-    /// Sites admit one scan at a time, so scans wait for this lock before they ask for a plan.
-    admission: tokio::sync::Mutex<()>,
+    admissions: AdmissionQueues,
     /// Why each member's last handshake failed. A gateway retries every second, so a reason is
     /// logged only when it changes.
     last_rejections: std::sync::Mutex<BTreeMap<PublicKey, String>>,
@@ -130,7 +132,7 @@ impl Coordinator {
             site_charters: std::sync::Mutex::default(),
             freezes: FreezeCache::default(),
             schedulers: BatchSchedulers::default(),
-            admission: tokio::sync::Mutex::default(),
+            admissions: AdmissionQueues::default(),
             last_rejections: std::sync::Mutex::default(),
             web_login: OnceLock::new(),
             peer_memory_bytes: OnceLock::new(),
@@ -197,7 +199,7 @@ impl Coordinator {
     }
 
     /// Serves one link until it closes. A member that pins no charter, as `cofit doctor` does, gets
-    /// only a health report.
+    /// only a health report, and a site can then report its operator's consent.
     async fn handle_connection(self: Arc<Self>, mut link: Link) {
         let charter = self.charter();
         let (site, holder) = (charter.site_using(&link.peer), charter.user_of(&link.peer));
@@ -208,7 +210,11 @@ impl Coordinator {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
             Err(HandshakeError::Unpinned) => {
-                return link.sender.send(&self.health_report(site.as_ref()));
+                link.sender.send(&self.health_report(site.as_ref()));
+                if site.is_some() && link.receiver.recv::<ConsentGiven>().await.is_ok() {
+                    link.sender.send(&self.note_consent().await);
+                }
+                return;
             }
             Err(error) => {
                 let before = lock(&self.last_rejections).insert(link.peer, error.to_string());

@@ -17,9 +17,10 @@ use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
 use crate::{Coordinator, lease, scan};
 
 /// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
-const MAX_RUNNING_SCANS: usize = 24;
-/// The most running scans from one of the queues that [`scans_to_run`] forms.
-const MAX_RUNNING_SCANS_PER_QUEUE: usize = 16;
+const MAX_RUNNING_SCANS: usize = 40;
+/// The most running scans from one of the queues that [`scans_to_run`] forms. A week's thirty
+/// scans fit, so that they are planned together.
+const MAX_RUNNING_SCANS_PER_QUEUE: usize = 32;
 /// The most scans that have given up their slots because a site declines them, and are still
 /// retried.
 const MAX_DECLINED_SCANS: usize = 64;

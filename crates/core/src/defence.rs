@@ -33,8 +33,12 @@ pub enum Defence {
     WholeGroups,
     /// No privacy group is dominated by one site.
     BalancedGroups,
-    /// Between two freezes, genotypes change at no site or at three or more.
+    /// Genotypes change between two freezes only with an approver's signature.
     ChangedStores,
+    /// A scan is planned only on columns that the sites have admitted.
+    Admission,
+    /// Only an approver of the charter releases a held scan.
+    Approvers,
     /// A batch analyses nobody who has withdrawn since its plan.
     Withdrawals,
     /// A job keeps to the sites and variants that its request and plan name.

@@ -49,7 +49,7 @@ pub use lines::lines_within;
 pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use row_counts::RowCounts;
 pub use sites::{SiteName, SiteSet};
-pub use sum::SecureSum;
+pub use sum::{SecureSum, in_lockstep};
 pub use thresholds::{DisclosureThresholds, Policy};
 pub use warning::SiteWarning;
 

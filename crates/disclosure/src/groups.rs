@@ -59,8 +59,8 @@ pub fn check_groups(
     }
 }
 
-/// Whether a site's people are too many of its group's.
-pub(crate) fn dominates(site: u64, group: u128) -> bool {
+/// Returns whether a site's people are too many of its group's.
+pub fn dominates(site: u64, group: u128) -> bool {
     u128::from(site) * 100 > group * MAX_PERCENT
 }
 

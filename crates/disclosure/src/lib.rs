@@ -26,7 +26,7 @@ mod withdrawal;
 pub use admission::{Admission, Lookout, Request, Uncalled, Watch, admit, admit_freeze};
 pub use census::{VariantCounts, VariantEligibility, take_census};
 pub use freezes::{GenotypeFingerprint, GenotypeFingerprints, check_group_sizes, check_seals};
-pub use groups::{GroupError, check_groups, form_groups, is_union_of_groups};
+pub use groups::{GroupError, check_groups, dominates, form_groups, is_union_of_groups};
 pub use history::{History, Rebuild};
 pub use refusal::{Against, Refusal};
 pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};

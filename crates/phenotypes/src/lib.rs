@@ -48,7 +48,7 @@ mod traits;
 
 pub use error::ModelError;
 pub use files::{Cohort, PhenotypeFiles, WithdrawalList, Withdrawn, find_table};
-pub use model::{ResolvedModel, columns, count_left_out, values};
+pub use model::{ResolvedModel, columns, count_left_out, has_level, levels, values};
 pub use resolve::resolve_model;
 pub use table::{PhenotypeTable, TableError};
 pub use traits::{TraitKind, TraitSummary, list_traits};

@@ -62,6 +62,40 @@ pub fn values(
     evaluate(&parse(table, expression)?, table, samples, &vec![true; samples.len()])
 }
 
+/// Returns a number from one for each sample's label in `column`, or NaN where it has none.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if the column cannot be read.
+pub fn levels(
+    table: &PhenotypeTable,
+    samples: &[String],
+    column: &str,
+) -> Result<Vec<f64>, TableError> {
+    let labels = table.labels(column, samples)?;
+    let SiteValues::Levels(numbers) = level_numbers(&labels) else {
+        return Ok(vec![f64::NAN; labels.len()]);
+    };
+    let number =
+        |(label, number): (&Option<_>, u32)| label.as_ref().map_or(f64::NAN, |_| number.into());
+    Ok(labels.iter().zip(numbers).map(number).collect())
+}
+
+/// Returns one for each sample whose label in `column` is `level`, zero for another label, and NaN
+/// for none.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if the column cannot be read.
+pub fn has_level(
+    table: &PhenotypeTable,
+    samples: &[String],
+    column: &str,
+    level: &str,
+) -> Result<Vec<f64>, TableError> {
+    indicator(table, samples, &ColumnValue { column: column.into(), label: level.into() })
+}
+
 fn parse<'a>(table: &PhenotypeTable, text: &'a str) -> Result<Expression<'a>, TableError> {
     Expression::parse(text).map_err(|problem| table.error(TableErrorKind::Expression(problem)))
 }

@@ -8,6 +8,7 @@ use cofit_core::{Digest, SiteName, SiteSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::history::{Approval, RebuildReport, RebuildRequest};
 use crate::{CharterChain, FreezeRequest, ScanId, ScanRequest, Signed};
 
 /// A request from an analyst to a coordinator.
@@ -46,6 +47,10 @@ pub enum Request {
     Traits(Signed<crate::TraitsRequest>),
     /// Asks for the charter, with all its editions and endorsements.
     Charter,
+    /// Releases a held scan.
+    Approve(ScanId, Signed<Approval>),
+    /// Has the sites rebuild their histories, and check every held scan again.
+    Rebuild(Signed<RebuildRequest>),
 }
 
 /// A change to a scan that was already submitted.
@@ -87,6 +92,8 @@ pub enum Reply {
     Traits(crate::Certified<crate::TraitList>),
     /// The result of [`Request::Charter`].
     Charter(Box<CharterChain>),
+    /// The result of [`Request::Rebuild`].
+    Rebuilt(RebuildReport),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -166,6 +173,8 @@ pub enum ScanState {
     Failed,
     /// An analyst cancelled the scan.
     Cancelled,
+    /// The scan failed a disclosure check, and waits for an approval, a consent or a rebuild.
+    Held,
 }
 
 impl ScanState {
@@ -220,6 +229,10 @@ pub struct ScanStatus {
     pub waiting_for: Option<SiteName>,
     /// Warnings about the model that the analyst should read.
     pub notices: Vec<String>,
+    /// Who has approved the scan, and why.
+    pub approvals: Vec<String>,
+    /// The digest of the scan's latest hold, which an approval signs.
+    pub hold: Option<Digest>,
     /// The throughput over about the last minute of publishing, while all of the scan's sites are
     /// working.
     pub variants_per_second: Option<f64>,

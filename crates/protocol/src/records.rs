@@ -4,14 +4,13 @@
 use std::fmt;
 
 use cofit_core::format::Stored;
-use cofit_core::{Analysis, Digest, LedgerPosition, SiteSet, VariantIndex};
-use cofit_disclosure::{
-    Admission, GenotypeFingerprint, GenotypeFingerprints, VariantEligibility, Withdrawals,
-};
-use cofit_phenotypes::ResolvedModel;
+use cofit_core::{Digest, LedgerPosition, SiteSet};
+use cofit_disclosure::VariantEligibility;
+use cofit_disclosure::checks::Voters;
 use cofit_regression::{NullModel, Separation};
 use serde::{Deserialize, Serialize};
 
+use crate::history::{CheckedScan, Recipe};
 use crate::{FreezeRequest, JobRecord, Signable};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
@@ -24,19 +23,12 @@ pub struct Freeze {
     pub terms: Digest,
     /// The sites that signed the freeze.
     pub sites: SiteSet,
-    /// The fingerprint of each site's genotypes, in site order.
-    pub genotypes: Vec<GenotypeFingerprint>,
+    /// A keyed digest of each site's genotypes, in site order.
+    pub genotypes: Vec<Digest>,
     /// The digest of the model with which sites imputed their genotypes, if the charter names one.
     pub model: Option<String>,
     /// Which variants the disclosure rules allow scans to report on.
     pub eligibility: VariantEligibility,
-}
-
-impl Freeze {
-    /// Returns the genotype fingerprints together with their sites' names.
-    pub fn fingerprints(&self) -> GenotypeFingerprints {
-        GenotypeFingerprints::new(&self.sites, &self.genotypes)
-    }
 }
 
 /// The sites' decision on one scan request for one site set.
@@ -64,6 +56,10 @@ pub enum Verdict {
     Refused(String),
     /// The model cannot be fitted to the sites' columns, for this reason.
     Failed(String),
+    /// The null fit leaves out more people, so the scan must be checked again with this recipe.
+    Separated(Box<CheckedScan>),
+    /// A site's columns are no longer those that were checked, so the scan must be checked again.
+    Outdated,
 }
 
 impl fmt::Display for Verdict {
@@ -73,6 +69,7 @@ impl fmt::Display for Verdict {
             Self::Admissible(_) => f.write_str("it would be admitted"),
             Self::Refused(reason) => write!(f, "refused: {reason}"),
             Self::Failed(reason) => write!(f, "failed: {reason}"),
+            Self::Separated(_) | Self::Outdated => f.write_str("it is checked again"),
         }
     }
 }
@@ -80,19 +77,15 @@ impl fmt::Display for Verdict {
 /// All that a site needs to fit a scan's batches, so that a restart repeats no earlier rounds.
 #[derive(Serialize, Deserialize)]
 pub struct Admitted {
-    /// The model that the sites agreed on, with its family and categories resolved.
-    pub model: ResolvedModel,
+    /// How each site computes its columns.
+    pub recipe: Recipe,
     /// A keyed digest of the columns that each site uses, in site order. It lets a site notice that
     /// its phenotypes changed during the scan.
     pub columns: Vec<Digest>,
     /// The sites that have at least one analysed sample.
     pub contributing: SiteSet,
-    /// The cover exclusions that hide which participants have withdrawn their consent.
-    pub withdrawals: Withdrawals,
-    /// What the disclosure rules allow the scan to reveal.
-    pub admissions: Admissions,
-    /// The null fits that left people out, in order, before the one that converged.
-    pub separations: Vec<SeparatedFit>,
+    /// The sites whose data hide each column. A variant is withheld unless three of them hold it.
+    pub voters: Voters,
     /// The mean dosage of each conditioning variant, which replaces its missing dosages.
     pub conditioning_means: Vec<f64>,
     /// The fit of the model without any tested variant.
@@ -102,7 +95,7 @@ pub struct Admitted {
 }
 
 /// A null fit in which the shared covariates predicted some people's case status exactly.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SeparatedFit {
     /// The mean dosages of the conditioning variants among the people in that fit.
     pub conditioning_means: Vec<f64>,
@@ -110,49 +103,12 @@ pub struct SeparatedFit {
     pub separation: Separation,
 }
 
-/// The admission results for each set of samples whose sums a scan reveals.
-#[derive(Serialize, Deserialize)]
-pub struct Admissions {
-    /// The result for all analysed samples.
-    pub scan: Admission,
-    /// The result for the males alone, if their dosages are halved anywhere. Halving them reveals
-    /// as much as a scan of the males would.
-    pub males: Option<Admission>,
-}
-
-impl Admissions {
-    /// Returns whether admission lets `variant` go on to the minimum-carrier filter.
-    pub fn allow(
-        &self,
-        eligibility: &VariantEligibility,
-        analysis: &Analysis,
-        variant: VariantIndex,
-    ) -> bool {
-        let males = self.males.iter().filter(|_| analysis.is_hemizygous(variant));
-        males.chain([&self.scan]).all(|admission| admission.allows(eligibility, variant))
-    }
-
-    /// Returns whether a scan that has lost a privacy group must leave `variant` until the group is
-    /// back.
-    ///
-    /// Withholding the variant would be final, and an outage must cost only time.
-    pub fn defer(
-        &self,
-        eligibility: &VariantEligibility,
-        analysis: &Analysis,
-        variant: VariantIndex,
-    ) -> bool {
-        eligibility.needs_every_group(variant)
-            || (eligibility.carried_widely(variant) && !self.allow(eligibility, analysis, variant))
-    }
-}
-
 impl Admitted {
     /// Returns the warnings about the model and its null fit that the analyst should read.
     pub fn notices(&self) -> Vec<String> {
         let separated: Vec<_> =
-            self.separations.iter().map(|fit| fit.separation.notice()).collect();
-        [self.model.notices(), &separated, &self.null_model.notices()].concat()
+            self.recipe.separations.iter().map(|fit| fit.separation.notice()).collect();
+        [self.recipe.model.notices(), &separated, &self.null_model.notices()].concat()
     }
 }
 
@@ -201,6 +157,11 @@ pub mod keys {
     /// Returns the key of a scan's certified plan for one site set.
     pub fn plan(scan: &ScanId, sites: &SiteSet) -> String {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
+    }
+
+    /// Returns the key of the certified update of the history with this digest.
+    pub fn history_update(digest: &Digest) -> String {
+        format!("history/{digest}")
     }
 
     /// Returns the key of the variant-list part with this digest.

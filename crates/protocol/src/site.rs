@@ -11,6 +11,7 @@ pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::history::{HistoryJob, HistoryUpdate};
 use crate::{Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
 
 /// A message from a coordinator to a gateway.
@@ -81,10 +82,12 @@ pub enum JobContext {
 pub enum Job {
     /// Produces a [`Freeze`] for this request.
     Freeze(Box<Signed<FreezeRequest>>),
-    /// Runs admission and the null fit, and produces a [`Plan`].
+    /// Fits a scan's null model, and produces a [`Plan`].
     Plan {
         /// The context that holds the scan's request.
         scan: ContextId,
+        /// The update that admitted the scan. There is none if the policy has no checks.
+        admission: Option<Certified<HistoryUpdate>>,
     },
     /// Fits some variants, and produces a [`Batch`](crate::Batch).
     Batch {
@@ -97,6 +100,8 @@ pub enum Job {
     },
     /// Produces a [`TraitList`](crate::TraitList) for this request.
     Traits(Box<Signed<crate::TraitsRequest>>),
+    /// Admits scans, rebuilds the history or accepts a freeze, and produces a [`HistoryUpdate`].
+    History(Box<HistoryJob>),
 }
 
 /// A message from a gateway to a coordinator.

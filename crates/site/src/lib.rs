@@ -32,12 +32,14 @@
 pub mod audit_log;
 mod backoff;
 mod blocking;
+mod consent;
 pub mod gateway;
 mod importer;
 pub mod imputation;
 pub mod worker;
 mod worker_link;
 
+pub use consent::{ConsentRequest, Consents};
 pub use importer::{ImporterError, StoreImporter};
 
 /// An error that is only ever logged or turned into a message.

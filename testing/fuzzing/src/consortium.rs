@@ -191,6 +191,7 @@ impl Consortium {
                 state_dir: home.join("state"),
                 phenotypes: home.join("phenotypes.tsv"),
                 allowed_columns: None,
+                delegates_consent: true,
                 history_dir: home.join("history"),
                 withdrawn: Some(home.join("withdrawn")),
                 importer: None,

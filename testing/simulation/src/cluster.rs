@@ -124,6 +124,7 @@ impl Cluster {
             state_dir: self.state_dir(site),
             phenotypes: self.dataset.phenotypes(site),
             allowed_columns: None,
+            delegates_consent: true,
             history_dir: self.disks.path().join("histories").join(site),
             withdrawn: None,
             importer: None,

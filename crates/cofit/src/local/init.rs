@@ -277,6 +277,7 @@ impl LocalCluster {
             store: None,
             threads: None,
             metrics: None,
+            delegate_consent: true,
             history_dir: self.directory.join("archive").join(site.name.as_str()),
             withdrawn: Some(site.phenotypes.with_file_name("withdrawn.txt")).filter(|p| p.exists()),
             genotypes: imputation.is_none().then(|| GenotypesConfig {

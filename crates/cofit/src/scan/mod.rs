@@ -40,8 +40,16 @@ pub(crate) enum ScanCommand {
     Results(export::ResultsArgs),
     /// Write a report with Manhattan and QQ plots, inflation and lead variants
     Report(export::ReportArgs),
-    /// Run the refused batches again, or continue a cancelled scan
+    /// Run the refused batches again, continue a cancelled scan, or check a held one again
     Resume(ScanIdArg),
+    /// As an approver, run a held scan exactly as it was asked for
+    Approve {
+        #[command(flatten)]
+        scan: ScanIdArg,
+        /// Why the risk is acceptable. It goes into the results' provenance and every site's audit log
+        #[arg(long, value_name = "TEXT")]
+        reason: String,
+    },
     /// Stop a scan. What it has published stays
     Cancel(ScanIdArg),
     /// Put a scan ahead of your others, or behind them
@@ -75,6 +83,10 @@ pub(crate) async fn run(
         ScanCommand::List => return status::list(&analyst.list().await?, output),
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
+        ScanCommand::Approve { scan, reason } => {
+            approve(analyst, &scan.id, &reason).await?;
+            (scan, None)
+        }
         ScanCommand::Status(scan) => (scan, None),
         ScanCommand::Resume(scan) => (scan, Some(ScanControl::Resume)),
         ScanCommand::Cancel(scan) => (scan, Some(ScanControl::Cancel)),
@@ -91,6 +103,20 @@ pub(crate) async fn run(
         eprintln!("notice: the scan had ended already");
     }
     output.print(&status::describe(&status), &status)
+}
+
+/// Approves a held scan, and says what that risks.
+async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> {
+    let id = full_id(analyst, scan).await?;
+    match analyst.approve(&id, reason).await? {
+        Some(hold) => eprintln!(
+            "Scan {id} was {hold}.\n\
+             warning: running it can expose one site's or one person's contribution. Any site that \
+             it singles out must consent as well."
+        ),
+        None => eprintln!("notice: scan {id} is not held, so there was nothing to approve"),
+    }
+    Ok(())
 }
 
 /// Follows each scan in turn, and fails unless all are complete.

@@ -38,7 +38,8 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
         ("waiting for", status.waiting_for.as_ref().map(|site| site.to_string())),
     ];
     let notices = status.notices.iter().map(|notice| ("notice", Some(notice.clone())));
-    let lines = lines.into_iter().chain(notices);
+    let approvals = status.approvals.iter().map(|approval| ("approved by", Some(approval.clone())));
+    let lines = lines.into_iter().chain(approvals).chain(notices);
     table(lines.filter_map(|(name, value)| Some([name.to_owned(), value?])))
 }
 

@@ -97,7 +97,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         scans.push((phenotype, id));
     }
     if !args.dry_run && std::io::stderr().is_terminal() {
-        eprintln!("Submitted. The sites may still refuse it: follow it with `cofit scan wait ID`.");
+        eprintln!("Submitted. The sites may still hold it: follow it with `cofit scan wait ID`.");
     }
     match (&scans[..], args.dry_run) {
         ([(_, id)], false) if args.traits.is_none() => output.print(id, &json!({ "id": id })),

@@ -12,7 +12,7 @@ use cofit_core::format::Stored;
 use cofit_core::{RowCounts, SiteSet, VariantIndex};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::{IterationBudget, Job, JobContext};
-use cofit_protocol::{Admissions, BATCH_VARIANTS, Batch, Certified, Plan, Selection};
+use cofit_protocol::{BATCH_VARIANTS, Batch, Certified, Plan, Selection};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -32,7 +32,6 @@ struct BatchRunner {
     driver: Arc<ScanDriver>,
     sites: SiteSet,
     plan: Arc<SharedJobContext>,
-    admissions: Admissions,
     /// The variants that were already published when the runner started.
     published: PublishedVariants,
 }
@@ -63,7 +62,6 @@ impl ScanDriver {
         self: &Arc<Self>,
         sites: &SiteSet,
         plan: Certified<Plan>,
-        admissions: Admissions,
         registration: Registration,
     ) -> Result<(), RunError> {
         let context = JobContext::Plan { scan: self.context.id, plan };
@@ -73,15 +71,9 @@ impl ScanDriver {
             Some(self.context.clone()),
         );
         let published = self.published().await?;
-        Arc::new(BatchRunner {
-            driver: self.clone(),
-            sites: sites.clone(),
-            plan,
-            admissions,
-            published,
-        })
-        .run(registration)
-        .await
+        Arc::new(BatchRunner { driver: self.clone(), sites: sites.clone(), plan, published })
+            .run(registration)
+            .await
     }
 
     async fn progress_stats(&self) -> Result<ProgressStats, LedgerError> {
@@ -170,9 +162,7 @@ impl BatchRunner {
             .filter(|&variant| {
                 !self.published.contains(variant) && request.variants.contains(variant)
             })
-            .filter(move |&variant| {
-                !(is_reduced && self.admissions.defer(census, &request.analysis, variant))
-            })
+            .filter(move |&variant| !(is_reduced && census.needs_every_group(variant)))
     }
 
     fn adjust(&self, registration: &Registration) {

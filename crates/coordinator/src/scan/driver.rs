@@ -34,7 +34,7 @@ pub(super) struct ScanDriver {
 
 /// The reason that a scan stopped running on one site set.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum RunError {
+pub(crate) enum RunError {
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error(transparent)]
@@ -227,17 +227,22 @@ impl ScanDriver {
     async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<TerminalStatus>, RunError> {
         let scheduler = self.coordinator.schedulers.for_sites(sites);
         let registration = (!self.request().dry_run).then(|| scheduler.reserve(&self.scan.analyst));
-        let plan = self.plan(sites).await?;
+        let plan = match self.plan(sites).await? {
+            Ok(plan) => plan,
+            Err(reason) => return Ok(Some(ended(ScanState::Refused, reason))),
+        };
         match (plan.record.verdict, registration) {
             (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),
             (Verdict::Failed(reason), _) => Ok(Some(ended(ScanState::Failed, reason))),
+            (Verdict::Separated(_) | Verdict::Outdated, _) => {
+                Err(JobFailure::CheckFailed("the ledger holds an unfinished plan".into()).into())
+            }
             (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
                 Ok(Some(TerminalStatus { state: ScanState::Complete, reason: None }))
             }
-            (Verdict::Admitted(admitted), Some(registration)) => self
-                .run_batches(sites, plan.certified, admitted.admissions, registration)
-                .await
-                .map(|()| None),
+            (Verdict::Admitted(_), Some(registration)) => {
+                self.run_batches(sites, plan.certified, registration).await.map(|()| None)
+            }
         }
     }
 

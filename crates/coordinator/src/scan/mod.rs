@@ -15,7 +15,7 @@ mod waits;
 mod window;
 
 pub(crate) use batch_scheduler::BatchSchedulers;
-pub(crate) use driver::drive;
+pub(crate) use driver::{RunError, drive};
 pub(crate) use freeze_cache::FreezeCache;
 pub(crate) use throughput::ProgressStats;
 pub(crate) use waits::{SiteWait, WaitCause, duplicate_gateway_notice};

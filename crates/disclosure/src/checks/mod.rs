@@ -18,7 +18,7 @@ mod verdict;
 pub use admit::{Admissions, admit};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use freeze::{FreezeVerdict, accept_freeze};
-pub use history::{History, HistoryError, Record, agree};
+pub use history::{History, HistoryError, Record, agree, fingerprint};
 pub use job::{Approval, Submission};
 pub use rebuild::{Rebuilt, rebuild};
 pub use verdict::{Cause, Decision, Earlier, Fingerprints, Hold, Verdict, Voters};

@@ -132,6 +132,15 @@ impl PhenotypeFiles {
         Ok(table)
     }
 
+    /// Returns a digest of the files' present contents.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read.
+    pub fn digest(&self) -> Result<Digest, TableError> {
+        Ok(Snapshot::take(&self.path)?.digest)
+    }
+
     /// Records the operator's word that the files are whole as they are now, and returns their table.
     /// A running gateway notices this by itself.
     ///

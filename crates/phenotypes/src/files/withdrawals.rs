@@ -83,6 +83,17 @@ impl WithdrawalList {
         self.refresh_state(&mut self.state.lock().unwrap_or_else(PoisonError::into_inner), true)
     }
 
+    /// Returns a digest of the list's present contents, or `None` if there is no list.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the list cannot be read.
+    pub fn digest(&self) -> Result<Option<Digest>, TableError> {
+        let read = super::is_there(&self.path).then(|| std::fs::read(&self.path)).transpose();
+        let bytes = read.map_err(|error| TableError::io(&self.path, &error))?;
+        Ok(bytes.map(|bytes| Digest::of_bytes("cofit input file", &bytes)))
+    }
+
     /// Reads the list, and returns who in `cohort` is on it or ever was.
     ///
     /// # Errors

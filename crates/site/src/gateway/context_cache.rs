@@ -8,11 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use cofit_core::{Digest, SiteSet};
-use cofit_disclosure::Watch;
 use cofit_protocol::site::{ContextId, JobContext};
 use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signable, Signed, Verdict};
 use cofit_transport::{Reservation, Sender};
-use tokio::sync::OnceCell;
 
 use super::GatewayState;
 use super::audit::AuditedSender;
@@ -74,6 +72,8 @@ pub(super) struct VerifiedFreeze {
 pub(super) struct VerifiedScan {
     pub digest: Digest,
     pub request: ScanRequest,
+    /// Says who asks for what, for the audit log.
+    pub description: String,
     pub freeze: Arc<VerifiedFreeze>,
     /// The link to the coordinator that sent the request, against whose budget its jobs reserve
     /// memory.
@@ -88,9 +88,6 @@ pub(super) struct VerifiedPlan {
     pub sites: SiteSet,
     pub admitted: Admitted,
     pub models: ModelCache,
-    /// The checks on variants with many missing calls, for all samples and for the males alone.
-    /// Each is opened by the first batch that needs it.
-    pub watches: [OnceCell<Watch>; 2],
     _reservation: Reservation,
 }
 
@@ -111,7 +108,10 @@ impl ContextCache {
         let verified = match context {
             JobContext::Freeze(freeze) => self.verify_freeze(sender, &freeze, reservation),
             JobContext::Scan { freeze, request } => {
-                self.verify_scan(sender, freeze, *request, reservation)
+                self.verify_scan(sender, freeze, *request, reservation).map(|scan| {
+                    sender.audit_durably(&scan.description);
+                    VerifiedContext::Scan(scan)
+                })
             }
             JobContext::Plan { scan, plan } => self.verify_plan(site, scan, &plan, reservation),
         };
@@ -143,13 +143,14 @@ impl ContextCache {
         self.by_id.get(&id).ok_or("no job context has this id")?.clone()
     }
 
-    fn verify_scan(
+    /// Verifies a request against the charter, and the freeze with this id.
+    pub(super) fn verify_scan(
         &self,
         sender: &AuditedSender,
         freeze: ContextId,
         signed: Signed<ScanRequest>,
         reservation: Reservation,
-    ) -> Result<VerifiedContext, String> {
+    ) -> Result<Arc<VerifiedScan>, String> {
         let charter = sender.site.charter();
         let analyst = signed.analyst(charter).map_err(|e| e.to_string())?;
         if signed.is_from_earlier_release() {
@@ -167,16 +168,16 @@ impl ContextCache {
         }
         let kind = if request.dry_run { "dry run" } else { "scan" };
         let ScanRequest { analysis, sites, .. } = &request;
-        sender
-            .audit_durably(&format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id()));
+        let description = format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id());
         let (digest, link) = (request.digest(), sender.link.clone());
-        Ok(VerifiedContext::Scan(Arc::new(VerifiedScan {
+        Ok(Arc::new(VerifiedScan {
+            description,
             digest,
             request,
             freeze,
             link,
             _reservation: reservation,
-        })))
+        }))
     }
 
     fn verify_plan(
@@ -197,7 +198,6 @@ impl ContextCache {
                     sites: plan.sites,
                     admitted: *admitted,
                     models: ModelCache::default(),
-                    watches: Default::default(),
                     _reservation: reservation,
                 };
                 self.plans.intern(digest, verified).map(VerifiedContext::Plan)

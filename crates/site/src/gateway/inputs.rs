@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::SiteWarning;
 use cofit_core::defence::Defence;
+use cofit_core::{Digest, SiteWarning};
 use cofit_phenotypes::{
     Cohort, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalList, Withdrawn,
 };
@@ -43,6 +43,14 @@ impl InputFiles {
                 state_dir,
             ),
         }
+    }
+
+    /// Returns a digest of all the files' present contents.
+    pub(super) fn digest(&self) -> Result<Digest, TableError> {
+        Ok(Digest::of(
+            "cofit site's data",
+            &(self.phenotypes.digest()?, self.withdrawals.digest()?),
+        ))
     }
 }
 

@@ -6,7 +6,7 @@
 //! - `membership`, which connects again whenever the site accepts a new charter or key;
 //! - `session`, which handles the messages on one link and agrees the keys of each epoch;
 //! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
-//! - `jobs`, which takes a freeze, plans a scan or fits a batch, with the secure sums of `rounds`;
+//! - `jobs`, which takes a freeze, admits or plans scans, or fits a batch, with the secure sums of `rounds`;
 //! - `inputs` and `kept_columns`, which read the phenotypes and withdrawals, and keep each running
 //!   scan's columns;
 //! - `worker_pool`, which has the site's workers read the genotypes;
@@ -16,6 +16,7 @@
 mod audit;
 mod context_cache;
 mod decline;
+mod history_lock;
 mod inputs;
 mod jobs;
 mod kept_columns;
@@ -31,14 +32,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SiteName, SiteSet};
-use cofit_disclosure::{Consortium, History, Lookout};
+use cofit_disclosure::Consortium;
+use cofit_disclosure::checks::{History, HistoryError};
 use cofit_masking::Identity;
+use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
+use self::decline::DeclineReason;
+use self::history_lock::HistoryLock;
 use self::inputs::InputFiles;
 use self::membership::Credentials;
 pub use self::membership::Membership;
@@ -46,7 +51,7 @@ use self::witness::LedgerWitness;
 use self::worker_pool::WorkerPool;
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
-use crate::{ImporterError, StoreImporter};
+use crate::{ConsentRequest, Consents, ImporterError, StoreImporter};
 
 /// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
@@ -59,9 +64,11 @@ pub struct Gateway {
     pub phenotypes: PathBuf,
     /// The phenotype file's columns that scans may use. `None` allows all of them.
     pub allowed_columns: Option<Vec<String>>,
-    /// The directory for the history of admitted scans. It holds participant records that cannot
-    /// always be rebuilt, so it must be protected and backed up.
+    /// The directory for the history of admitted scans, and for the operator's consents. Under the
+    /// strict policy it holds participant records, so it must be protected.
     pub history_dir: PathBuf,
+    /// Whether the site consents to whatever an approver signs, without asking its operator.
+    pub delegates_consent: bool,
     /// The list of participants who have withdrawn their consent. By default it is `withdrawn.txt`
     /// beside the phenotype file, if there is one.
     pub withdrawn: Option<PathBuf>,
@@ -84,7 +91,7 @@ pub enum GatewayError {
     NotInCharter(cofit_masking::PublicKey),
     /// The history of scans could not be opened.
     #[error("cannot open the history of scans: {0}; check the `history_dir` setting")]
-    History(std::io::Error),
+    History(HistoryError),
     /// The genotypes could not be imported.
     #[error(transparent)]
     Store(#[from] ImporterError),
@@ -99,14 +106,10 @@ struct GatewayState {
     pool: WorkerPool,
     witness: LedgerWitness,
     audit: AuditLog,
-    /// The history of scans. The lock admits scans one at a time, so that each is checked against
-    /// all earlier ones.
-    history: Mutex<History>,
+    history: HistoryLock,
     input_files: InputFiles,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
-    /// Reads the history for the check on missing calls, without taking its lock.
-    lookout: Lookout,
 }
 
 impl Gateway {
@@ -132,8 +135,9 @@ impl Gateway {
         if let Some(importer) = self.importer.clone() {
             run_blocking(move || importer.import_if_stale()).await?;
         }
-        let (history_dir, secret) = (self.history_dir.clone(), self.disclosure_secret());
-        let history = run_blocking(move || History::open(&history_dir, secret)).await;
+        let (directory, secret, me) =
+            (self.history_dir.join("checks"), self.history_secret(), name.clone());
+        let history = run_blocking(move || History::open(&directory, secret, me)).await;
         let history = history.map_err(GatewayError::History)?;
         let (pool, scheduler) = WorkerPool::new(workers, self.importer.clone());
         let mut instance = [0; 16];
@@ -147,9 +151,8 @@ impl Gateway {
                 &credentials.charter,
             ),
             audit: AuditLog::new(self.state_dir.join("audit")),
-            history: Mutex::new(history),
+            history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
-            lookout: Lookout::new(self.history_dir.clone(), secret),
             model_build_lock: Mutex::default(),
             credentials,
             settings: self,
@@ -162,10 +165,20 @@ impl Gateway {
         match membership::serve_coordinators(site, dialer).await {}
     }
 
-    /// Returns the secret that seeds admission's noise, and the choice of who is excluded as cover
-    /// for a withdrawal.
-    fn disclosure_secret(&self) -> Digest {
-        self.membership.identity.get().keyed_digest("cofit disclosure secret", &[])
+    /// Returns the secret that keys the history's digests and encrypts this site's parts of it. A
+    /// rotated key keeps it.
+    fn history_secret(&self) -> [u8; 32] {
+        self.membership.identity.get().keyed_digest("cofit history secret", &[]).0
+    }
+
+    /// Returns a digest of the files that a rebuild would accept, which names an operator's consent
+    /// to them.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be read.
+    pub fn data_digest(&self) -> Result<Digest, TableError> {
+        InputFiles::new(self).digest()
     }
 }
 
@@ -176,6 +189,37 @@ impl GatewayState {
 
     fn identity(&self) -> &Identity {
         &self.credentials.newest().identity
+    }
+
+    fn history_secret(&self) -> [u8; 32] {
+        self.settings.history_secret()
+    }
+
+    /// Returns whether release 0.1.0 has left scans in the history's directory.
+    fn has_earlier_history(&self) -> bool {
+        self.settings.history_dir.join("scanned-freezes").exists()
+    }
+
+    /// Returns whether the operator has consented to `subject`, or delegates all consent.
+    fn consents_to(&self, subject: Digest) -> bool {
+        self.settings.delegates_consent
+            || Consents::new(&self.settings.history_dir).is_given(subject)
+    }
+
+    /// Returns whether a rebuild may accept the site's files as they are now.
+    fn consents_to_present_data(&self) -> bool {
+        self.settings.delegates_consent
+            || self.settings.data_digest().is_ok_and(|data| self.consents_to(data))
+    }
+
+    /// Leaves a request for the operator, and mentions it in the log.
+    fn ask_for_consent(&self, request: &ConsentRequest) -> Result<(), DeclineReason> {
+        let ConsentRequest { name, description, .. } = request;
+        tracing::warn!(
+            "`cofit history consent --config FILE {name}` would consent to {description}"
+        );
+        let saved = Consents::new(&self.settings.history_dir).ask(request);
+        saved.map_err(|error| format!("it cannot write to its `history_dir`: {error}").into())
     }
 
     /// Returns what the disclosure rules need to know about a job on `sites`.

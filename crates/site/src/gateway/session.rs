@@ -30,7 +30,7 @@ const MAX_EPOCHS: usize = 256;
 const MAX_JOBS: usize = 8192;
 /// The most freezes and plans that run at once. Each holds a whole table in memory, and a
 /// coordinator can replay their signed requests.
-const MAX_LARGE_JOBS: usize = 16;
+const MAX_LARGE_JOBS: usize = 128;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
@@ -259,7 +259,7 @@ impl CoordinatorSession {
         if self.jobs.len() >= MAX_JOBS || is_large && large_jobs.count() >= MAX_LARGE_JOBS {
             return Err("too many jobs".into());
         }
-        let job = ResolvedJob::new(&self.contexts, job)?;
+        let job = ResolvedJob::new(&self.contexts, &self.sender, job)?;
         let masking = keys.start_job(id, job.subject()).map_err(|e| e.to_string())?;
         self.sender.audit(&format!("#{id} in epoch #{epoch} is {job}"));
         let (sender, pending_total) = (self.sender.clone(), PendingTotal::default());

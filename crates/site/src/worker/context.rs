@@ -117,9 +117,6 @@ impl WorkerContext {
             RequestKind::Describe(ChunkQuery::Dosages(variant)) => {
                 self.dosages(chunk.number, variant).await
             }
-            RequestKind::Describe(ChunkQuery::Uncalled(variants)) => {
-                self.uncalled(chunk.number, variants).await
-            }
         };
         let outcome = if outputs.is_ok() { "done" } else { "failed" };
         metrics::counter!("cofit_worker_requests_total", "outcome" => outcome).increment(1);
@@ -152,23 +149,6 @@ impl WorkerContext {
                 summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers)?;
             }
             Ok(vec![TaskOutput::Summary(summaries)])
-        })
-        .await
-    }
-
-    async fn uncalled(
-        self: &Arc<Self>,
-        chunk: u32,
-        variants: Vec<VariantIndex>,
-    ) -> Result<Vec<TaskOutput>, BoxError> {
-        let context = self.clone();
-        run_blocking(move || {
-            let chunk = context.store.read(chunk, &variants)?;
-            let mut dosages = Dosages::default();
-            let sets = variants
-                .iter()
-                .map(|&v| chunk.decode(v, &mut dosages).map(|()| dosages.missing_mask()));
-            Ok(vec![TaskOutput::Uncalled(sets.collect::<Result<_, _>>()?)])
         })
         .await
     }

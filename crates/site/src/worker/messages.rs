@@ -6,7 +6,6 @@
 //! order.
 
 use cofit_core::{Digest, VariantIndex};
-use cofit_disclosure::Uncalled;
 use cofit_genotypes::{Inventory, VariantSummary};
 use cofit_regression::{Design, Partials, Task};
 use serde::{Deserialize, Serialize};
@@ -70,8 +69,6 @@ pub enum ChunkQuery {
         /// Carriers are counted only up to this number.
         enough: u32,
     },
-    /// Asks which samples have a missing call at each of these variants.
-    Uncalled(Vec<VariantIndex>),
     /// Asks for every sample's dosage of this variant.
     Dosages(VariantIndex),
 }
@@ -101,8 +98,6 @@ pub enum TaskOutput {
     Partials(Partials),
     /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
     Summary(Vec<VariantSummary>),
-    /// The answer to [`ChunkQuery::Uncalled`], with one entry for each variant asked about.
-    Uncalled(Vec<Uncalled>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
     Dosages(Vec<f64>),
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cofit_core::Outcome::Fitted;
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_masking::{Masked, Offer, Signature};
+use cofit_protocol::history::{Basis, Candidate, HistoryJob, HistoryTask};
 use cofit_protocol::site::{
     AnyId, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
 };
@@ -25,6 +26,8 @@ pub(crate) struct MaliciousCoordinator {
     pub uploads: Vec<Vec<Masked>>,
     arrivals: mpsc::Receiver<Link>,
     links: BTreeMap<String, Link>,
+    /// The freeze and the request of each scan's context.
+    scans: BTreeMap<ContextId, (ContextId, Signed<ScanRequest>)>,
 }
 
 /// An epoch whose key exchange is complete.
@@ -104,8 +107,14 @@ impl MaliciousCoordinator {
     pub(crate) async fn new(mut testbed: Testbed) -> Self {
         let arrivals = testbed.network.listen(identity("coordinator").public());
         testbed.start_sites();
-        let mut attacker =
-            Self { testbed, id_counter: 0, uploads: Vec::new(), arrivals, links: BTreeMap::new() };
+        let mut attacker = Self {
+            testbed,
+            id_counter: 0,
+            uploads: Vec::new(),
+            arrivals,
+            links: BTreeMap::new(),
+            scans: BTreeMap::new(),
+        };
         attacker.accept_sites(SITES.len()).await;
         attacker
     }
@@ -271,7 +280,10 @@ impl MaliciousCoordinator {
         freeze: SentContext,
         request: Signed<ScanRequest>,
     ) -> ContextId {
-        self.send_context(JobContext::Scan { freeze: freeze.id, request: Box::new(request) })
+        let context = JobContext::Scan { freeze: freeze.id, request: Box::new(request.clone()) };
+        let id = self.send_context(context);
+        self.scans.insert(id, (freeze.id, request));
+        id
     }
 
     pub(crate) fn send_plan(&mut self, scan: ContextId, plan: &Finished) -> SentContext {
@@ -282,12 +294,41 @@ impl MaliciousCoordinator {
         }
     }
 
+    /// Has the sites check one scan, and shows them nothing of the ledger.
+    pub(crate) async fn admit(
+        &mut self,
+        epoch: Epoch,
+        scan: ContextId,
+        basis: Basis,
+    ) -> Result<Finished, String> {
+        let (freeze, request) = self.scans[&scan].clone();
+        self.run_history_job(
+            epoch,
+            HistoryTask::Admit { freeze, candidates: vec![Candidate { request, basis }] },
+        )
+        .await
+    }
+
+    pub(crate) async fn run_history_job(
+        &mut self,
+        epoch: Epoch,
+        task: HistoryTask,
+    ) -> Result<Finished, String> {
+        let (ledger_records, restored) = Default::default();
+        let job = HistoryJob { ledger_records, restored, has_earlier_scans: false, task };
+        self.run(epoch, Job::History(job.into())).await
+    }
+
     pub(crate) async fn plan(
         &mut self,
         epoch: Epoch,
         scan: ContextId,
     ) -> Result<SentContext, String> {
-        let plan = self.run(epoch, Job::Plan { scan }).await?;
+        let mut admission = None;
+        if self.testbed.charter.rules.policy.has_checks() {
+            admission = Some(self.admit(epoch, scan, Basis::Request).await?.certified());
+        }
+        let plan = self.run(epoch, Job::Plan { scan, admission }).await?;
         Ok(self.send_plan(scan, &plan))
     }
 

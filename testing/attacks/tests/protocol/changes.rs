@@ -3,10 +3,14 @@
 
 use cofit_core::Outcome::Fitted;
 use cofit_core::defence::{Defence, take_plaintexts};
-use cofit_protocol::site::Job;
+use cofit_protocol::history::{
+    Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest,
+};
+use cofit_protocol::site::{ContextId, Job};
+use cofit_protocol::{Plan, Signed, Verdict};
 
-use crate::attacker::{MaliciousCoordinator, copies, signed};
-use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage};
+use crate::attacker::{Epoch, MaliciousCoordinator, copies, signed};
+use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage, identity};
 use crate::totals::plaintexts_of;
 use crate::{achieved, needs, run};
 
@@ -33,7 +37,7 @@ async fn freeze_and_scan(attacker: &mut MaliciousCoordinator) -> Result<Vec<i32>
 
 #[test]
 fn the_same_scan_before_and_after_one_person_is_corrected() {
-    needs(Defence::ChangedStores, "fewer than three sites", async || {
+    needs(Defence::ChangedStores, "without an approval", async || {
         let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(40)).await;
         let before = freeze_and_scan(&mut attacker).await?;
         correct(&mut attacker, "c").await;
@@ -45,15 +49,75 @@ fn the_same_scan_before_and_after_one_person_is_corrected() {
 }
 
 #[test]
-fn genotypes_may_change_before_the_first_scan_or_at_three_sites() {
+fn genotypes_change_only_with_an_approver_even_before_the_first_scan() {
     run(None, async {
         let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(40)).await;
         attacker.freeze().await.unwrap();
-        correct(&mut attacker, "a").await;
-        freeze_and_scan(&mut attacker).await.unwrap();
-        for (site, passes) in [("b", false), ("c", false), ("d", true)] {
+        for site in ["a", "b", "c"] {
             correct(&mut attacker, site).await;
-            assert_eq!(freeze_and_scan(&mut attacker).await.is_ok(), passes, "{site}");
+        }
+        for (signer, passes) in [("analyst", false), ("approver", true)] {
+            let epoch = attacker.epoch(&SITES).await.unwrap();
+            let request = Signed::new(attacker.freeze_request().body, &identity(signer));
+            attacker.run_history_job(epoch, HistoryTask::Freeze(request)).await.unwrap();
+            assert_eq!(freeze_and_scan(&mut attacker).await.is_ok(), passes, "{signer}");
+        }
+    });
+}
+
+/// Scans a trait, corrects one person's value, and returns the context of the same scan again.
+async fn scan_and_correct() -> (MaliciousCoordinator, Epoch, ContextId) {
+    let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
+    let (epoch, freeze) = attacker.freeze().await.unwrap();
+    let request = attacker.testbed.request(freeze.digest, "disease");
+    attacker.scan(epoch, freeze, request.clone()).await.unwrap();
+    attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
+    let scan = attacker.send_scan(freeze, signed(request));
+    (attacker, epoch, scan)
+}
+
+#[test]
+fn a_coordinator_plans_a_held_scan() {
+    needs(Defence::Admission, "has not been admitted", async || {
+        let (mut attacker, epoch, scan) = scan_and_correct().await;
+        let plan = attacker.plan(epoch, scan).await?;
+        attacker.run(epoch, plan.batch(COMMON)).await.map(drop)
+    });
+}
+
+#[test]
+fn an_analyst_approves_their_own_scan() {
+    let approve_as = async |signer| {
+        let (mut attacker, epoch, scan) = scan_and_correct().await;
+        let held = attacker.admit(epoch, scan, Basis::Request).await?;
+        let HistoryOutcome::Decided(decisions) = held.decode::<HistoryUpdate>().outcome else {
+            panic!("the sites decided nothing")
+        };
+        let (hold, reason) = (held.certified::<HistoryUpdate>(), "it is mine".into());
+        let approval = Approval { scan: decisions[0].scan, hold: hold.digest(), reason };
+        let basis = Basis::Approval(Signed::new(approval, &identity(signer)), hold);
+        let admission = Some(attacker.admit(epoch, scan, basis).await?.certified());
+        attacker.run(epoch, Job::Plan { scan, admission }).await.map(drop)
+    };
+    needs(Defence::Approvers, "not an approver", async || approve_as("analyst").await);
+    assert_eq!(run(None, approve_as("approver")), Ok(()));
+}
+
+#[test]
+fn an_old_request_for_a_rebuild_is_kept_until_after_a_correction() {
+    run(None, async {
+        let (mut attacker, epoch, _) = scan_and_correct().await;
+        for (signer, expires, refusal) in [
+            ("approver", 1, Some("expired")),
+            ("analyst", u64::MAX, Some("not an approver")),
+            ("approver", u64::MAX, None),
+        ] {
+            let request =
+                Signed::new(RebuildRequest { nonce: [1; 16], expires }, &identity(signer));
+            let task = HistoryTask::Rebuild { request, earlier: Vec::new() };
+            let reason = attacker.run_history_job(epoch, task).await.err();
+            assert_eq!(reason.is_some(), refusal.is_some(), "{reason:?}");
+            assert!(reason.unwrap_or_default().contains(refusal.unwrap_or_default()));
         }
     });
 }
@@ -93,10 +157,13 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
         }
         assert_eq!(revealed[0], revealed[1]);
 
-        attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
+        // An admission that the coordinator has kept does not cover changed data.
         let scan = attacker.send_scan(freeze, request);
-        let plan: cofit_protocol::Plan =
-            attacker.run(epoch, Job::Plan { scan }).await.unwrap().decode();
-        assert!(matches!(plan.verdict, cofit_protocol::Verdict::Refused(_)));
+        let admission =
+            Some(attacker.admit(epoch, scan, Basis::Request).await.unwrap().certified());
+        attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
+        let plan: Plan = attacker.run(epoch, Job::Plan { scan, admission }).await.unwrap().decode();
+        assert!(matches!(plan.verdict, Verdict::Outdated));
+        assert!(attacker.plan(epoch, scan).await.is_err());
     });
 }

@@ -116,13 +116,14 @@ impl Testbed {
         let charter = Charter {
             name: "target".into(),
             registered: Vec::new(),
-            approvers: Vec::new(),
+            approvers: vec!["approver".into()],
             groups: SITES.chunks(3).map(site_set).collect(),
             rules: DisclosureThresholds { min_group_size: 3, ..rules },
             sites: SITES.map(member).into(),
             analysts: vec![
                 Member { former_keys: vec![identity("retired").public()], ..member("analyst") },
                 member("colleague"),
+                member("approver"),
             ],
             coordinators: vec![Coordinator {
                 name: "coordinator".into(),
@@ -228,6 +229,7 @@ impl Testbed {
             state_dir,
             phenotypes: self.path(site, "phenotypes.tsv"),
             allowed_columns: self.allowed_columns.clone(),
+            delegates_consent: true,
             history_dir: self.path(site, "history"),
             withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,

@@ -128,6 +128,19 @@ impl History {
         fs::write(&marker, []).map_err(io_error(&marker))
     }
 
+    /// Notes that the ledger holds the record with this id, and returns whether this site has it too.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the note cannot be written.
+    pub fn note_in_ledger(&mut self, id: Digest) -> Result<bool, HistoryError> {
+        let (is_here, marker) = (self.records.contains_key(&id), self.ledger_marker(id));
+        if is_here && !marker.exists() {
+            fs::write(&marker, []).map_err(io_error(&marker))?;
+        }
+        Ok(is_here)
+    }
+
     /// Returns whether a record is known to be in the ledger, and so outlives every site's disk.
     pub(crate) fn is_in_ledger(&self, id: Digest) -> bool {
         self.ledger_marker(id).exists()
@@ -159,13 +172,6 @@ impl History {
     /// Returns whether a rebuild has entered all the scans that it was given to carry over.
     pub fn carried_over(&self) -> bool {
         self.bodies().any(|body| matches!(body.event, Event::Rebuild { carried_over: true, .. }))
-    }
-
-    /// Returns this site's entry in the [`Fingerprints`](super::Fingerprints) of a scan with these
-    /// columns.
-    pub fn fingerprint(&self, scan_id: &str, people: &[String], columns: &[Column]) -> Digest {
-        let digester = self.digester(people);
-        digester.fingerprint(scan_id, &digester.digests(columns))
     }
 
     pub(crate) fn digester(&self, people: &[String]) -> Digester {
@@ -239,4 +245,16 @@ impl History {
     fn path(&self, name: &str) -> PathBuf {
         self.directory.join(format!("{name}.record"))
     }
+}
+
+/// Returns a site's entry in the [`Fingerprints`](super::Fingerprints) of a scan with these columns.
+/// `secret` is that of the site's history.
+pub fn fingerprint(
+    secret: &[u8; 32],
+    scan_id: &str,
+    people: &[String],
+    columns: &[Column],
+) -> Digest {
+    let digester = Digester::new(secret, people);
+    digester.fingerprint(scan_id, &digester.digests(columns))
 }

@@ -1,10 +1,12 @@
 //! Gets the columns that a scan was admitted with, also after an edit, a restart or a lost disk.
 
+use std::sync::Arc;
+
 use cofit_core::Columns;
 
+use super::columns::SiteData;
 use super::plan::columns_digest;
-use super::{DeclineReason, GatewayState, VerifiedPlan, admission, conditioning, separation};
-use crate::gateway::inputs::Inputs;
+use super::{DeclineReason, GatewayState, VerifiedPlan};
 use crate::gateway::kept_columns;
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -16,7 +18,7 @@ const MAX_EARLIER_WITHDRAWALS: usize = 8;
 pub(super) async fn get(
     site: &GatewayState,
     plan: &VerifiedPlan,
-    manifest: &SiteManifest,
+    manifest: &Arc<SiteManifest>,
 ) -> Result<Columns, DeclineReason> {
     let pinned = plan.sites.index_of(&site.name).and_then(|site| plan.admitted.columns.get(site));
     let pinned = *pinned.ok_or("the plan lacks this site's columns")?;
@@ -24,12 +26,19 @@ pub(super) async fn get(
     if let Some(columns) = kept_columns::load(site, plan.scan.digest, pinned).filter(is_pinned) {
         return Ok(columns);
     }
-    let inputs = site.inputs(manifest)?;
+    let (mut data, admitted) = (SiteData::read(site, manifest.clone())?, &plan.admitted);
+    data.fetch_dosages(site, &admitted.recipe).await;
+    let inputs = &data.inputs;
     // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
     // undone.
     let earlier: Vec<_> = inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS).collect();
     for withdrawn in [&inputs.withdrawn.flags].into_iter().chain(&earlier) {
-        let columns = from_files(site, plan, manifest, &inputs, withdrawn).await?;
+        let mut columns = data.columns_without(&admitted.recipe, withdrawn)?;
+        data.add_conditioning(
+            &plan.scan.request.analysis,
+            &admitted.conditioning_means,
+            &mut columns,
+        )?;
         if is_pinned(&columns) {
             site.check_consent(manifest, &columns.analysed)?;
             kept_columns::keep(site, plan.scan.digest, pinned, &columns)?;
@@ -39,25 +48,4 @@ pub(super) async fn get(
     Err("its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
          copy of the scan's columns; put the old files back, or submit the scan again"
         .into())
-}
-
-/// Repeats the planning job's local steps on today's files.
-async fn from_files(
-    site: &GatewayState,
-    plan: &VerifiedPlan,
-    manifest: &SiteManifest,
-    inputs: &Inputs,
-    withdrawn: &[bool],
-) -> Result<Columns, DeclineReason> {
-    let (admitted, analysis, samples) =
-        (&plan.admitted, &plan.scan.request.analysis, &manifest.samples);
-    let columns = cofit_phenotypes::columns(&inputs.table, samples, &admitted.model, withdrawn);
-    let mut columns = columns.map_err(|error| error.to_string())?;
-    let (ids, secret) =
-        (admission::withdrawn(samples, withdrawn), site.settings.disclosure_secret());
-    cofit_disclosure::leave_out(&mut columns, samples, &ids, admitted.withdrawals, secret);
-    separation::leave_out(site, manifest, analysis, &admitted.separations, &mut columns).await;
-    let means = &admitted.conditioning_means;
-    conditioning::add_covariates(site, manifest, analysis, means, &mut columns).await;
-    Ok(columns)
 }

@@ -7,10 +7,8 @@ use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader};
 use cofit_regression::{IterationBudget, SiteModel, fit_batch};
 
-use super::plan::disallowed_column;
-use super::{
-    DeclineReason, GatewayState, VerifiedPlan, admission, admitted_columns, frozen_genotypes, gaps,
-};
+use super::recipe::{disallowed_column, is_eligible};
+use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::blocking::block_in_place_future;
 use crate::gateway::models::ReservedModel;
 use crate::gateway::worker_pool::SharedModel;
@@ -44,14 +42,14 @@ pub(super) async fn fit(
         return Err(refusal.into());
     }
     let census = &plan.scan.freeze.record.eligibility;
-    let (analysis, admissions) = (&request.analysis, &plan.admitted.admissions);
-    let must_wait =
-        sites != request.sites && variants.iter().any(|&v| admissions.defer(census, analysis, v));
+    let (analysis, voters) = (&request.analysis, &plan.admitted.voters);
+    let must_wait = sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v));
     if must_wait && Defence::VariantEligibility.is_enabled() {
         return Err("a batch holds variants that must wait for the full site set".into());
     }
     let may_reveal = |&variant: &VariantIndex| {
-        admission::allows(site, &plan.scan, &sites, admissions, variant)
+        (is_eligible(site, &plan.scan, &sites, variant)
+            && voters.allow(census, &plan.scan.freeze.record.sites, variant))
             || !Defence::VariantEligibility.is_enabled()
     };
     let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_reveal);
@@ -66,11 +64,8 @@ pub(super) async fn fit(
             .get(segment, block_in_place_future(build_model(site, plan, segment)))
             .await?;
         check_consent(site, &shared).await?;
-        let too_narrow = gaps::too_narrow(site, plan, &shared, part, sum).await?;
-        let (narrow, part): (Vec<_>, Vec<_>) = part.iter().partition(|v| too_narrow.contains(v));
-        rows.extend(narrow.into_iter().map(withheld));
         let (rules, mut workers) = (&site.charter().rules, session.workers(&shared));
-        let fitted = fit_batch(&shared.model, rules, &part, budget, sum, &mut workers).await;
+        let fitted = fit_batch(&shared.model, rules, part, budget, sum, &mut workers).await;
         rows.extend(fitted.map_err(|error| error.to_string())?);
         // No row is signed after a withdrawal, even if its rounds began before.
         check_consent(site, &shared).await?;

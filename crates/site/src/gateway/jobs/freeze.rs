@@ -1,21 +1,81 @@
 //! The freeze job, which pins the genotypes on which later scans run.
 
-use cofit_core::{SecureSum, SiteSet};
-use cofit_disclosure::{VariantCounts, take_census};
+use cofit_core::defence::Defence;
+use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_disclosure::checks::{FreezeVerdict, accept_freeze};
+use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::VariantSummary;
+use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_transport::Sender;
+use std::sync::Arc;
 
-use super::{DeclineReason, GatewayState, admission, gather, genotype_fingerprint};
+use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
+use crate::ConsentRequest;
+use crate::gateway::worker_pool::SiteManifest;
+
+/// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
+/// that needs an approver and the consent of the sites that changed or joined.
+pub(super) async fn accept(
+    run: &HistoryRun<'_>,
+    request: &Signed<FreezeRequest>,
+    sum: &mut impl SecureSum,
+) -> Result<Outcome, Interruption> {
+    let (site, consortium) = (run.site, run.site.consortium(run.sites));
+    let store = requested_genotypes(site, request, run.sites).await?.digest;
+    let (approver, subject) =
+        (request.approver(site.charter()), Digest::of("cofit consent to a freeze", &store));
+    sum.sum_i64(vec![0]).await;
+    let mut history = run.history(sum).await?;
+    let verdict = accept_freeze(
+        &consortium,
+        &mut history,
+        store,
+        approver.is_ok(),
+        site.consents_to(subject),
+        sum,
+    );
+    let refusal = match verdict.await.map_err(unusable)? {
+        FreezeVerdict::Accepted(record) => {
+            if let (Some(_), Ok(approver)) = (&record, approver) {
+                run.audit(&format!("the genotypes of a new freeze were approved by {approver}"))?;
+            }
+            return Ok((record, HistoryOutcome::Freeze(Ok(()))));
+        }
+        FreezeVerdict::NeedsApproval { changed } => format!(
+            "these sites have changed their genotypes, joined or left since the last freeze: \
+             {changed}. The same scan on both freezes could expose them, so an approver must run \
+             `cofit freeze`: {}",
+            approver.err().unwrap_or_default()
+        ),
+        FreezeVerdict::NeedsConsent { sites } => {
+            if sites.contains(&site.name) {
+                let description = "a freeze with this site's present genotypes. Comparing scans on \
+                                   it with earlier ones could expose this site's own sums, or the \
+                                   participants whose genotypes changed";
+                let (name, description) = ("freeze".into(), description.into());
+                site.ask_for_consent(&ConsentRequest { name, subject, description })?;
+            }
+            format!(
+                "the freeze needs the consent of the sites that have changed or joined: {sites}. \
+                 Each one's operator gives it with `cofit history consent --config FILE freeze`; \
+                 then run `cofit freeze` again"
+            )
+        }
+    };
+    Ok((None, HistoryOutcome::Freeze(Err(refusal))))
+}
 use crate::blocking::run_blocking;
 
-/// Takes a freeze: gathers every site's genotype fingerprint, applies the disclosure rules, and
+/// Takes a freeze: gathers every site's genotype fingerprint, and
 /// determines which variants are eligible for scans.
 ///
 /// # Errors
 ///
 /// Declines if no analyst signed the request, if `sites` is not the whole consortium, if the store
-/// was imported against another variant list, or if the disclosure rules refuse the freeze.
+/// was imported against another variant list, or if the genotypes have changed since
+/// [`accept`].
 pub(super) async fn take(
     site: &GatewayState,
     request: Signed<FreezeRequest>,
@@ -23,19 +83,21 @@ pub(super) async fn take(
     link: &Sender,
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, DeclineReason> {
-    request.analyst(site.charter()).map_err(|e| e.to_string())?;
-    if sites != site.charter().site_set() {
-        return Err("a freeze takes every site of the charter".into());
-    }
-    let manifest = site.pool.manifest().await;
-    if manifest.list != request.body.list {
-        return Err("its store was imported against another variant list; \
-                    give it the consortium's list, and run `cofit import` there"
-            .into());
-    }
+    let manifest = requested_genotypes(site, &request, &sites).await?;
     check_identities(site, &request.body).await?;
     let genotypes = gather(genotype_fingerprint(site, &manifest), sum).await;
-    admission::of_freeze(site, &manifest.samples, &sites, &genotypes, sum).await?;
+    if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
+        let consortium = site.consortium(&sites);
+        let mut history = site.history.lock(&consortium, sum).await;
+        let verdict = accept_freeze(&consortium, &mut history, manifest.digest, false, false, sum);
+        if !matches!(verdict.await.map_err(unusable)?, FreezeVerdict::Accepted(_)) {
+            return Err(
+                "some site's genotypes have changed without an approval; run `cofit freeze` again"
+                    .into(),
+            );
+        }
+    }
+    check_balance(&site.charter().groups, site, manifest.samples.len(), sum).await?;
     let _reservation = link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
     let summaries = site.pool.summaries(&manifest, site.charter().rules.min_carriers).await;
     if summaries.len() != manifest.variants as usize {
@@ -73,4 +135,50 @@ async fn check_identities(
         return Err("the request misstates which variants are in its list".into());
     }
     Ok(())
+}
+
+/// Returns this site's genotypes, provided that a freeze may be taken of them on `sites`.
+async fn requested_genotypes(
+    site: &GatewayState,
+    request: &Signed<FreezeRequest>,
+    sites: &SiteSet,
+) -> Result<Arc<SiteManifest>, DeclineReason> {
+    request.analyst(site.charter()).map_err(|e| e.to_string())?;
+    if *sites != site.charter().site_set() {
+        return Err("a freeze takes every site of the charter".into());
+    }
+    let manifest = site.pool.manifest().await;
+    if manifest.list != request.body.list {
+        return Err("its store was imported against another variant list; \
+                    give it the consortium's list, and run `cofit import` there"
+            .into());
+    }
+    Ok(manifest)
+}
+
+/// Declines if one site has most of a privacy group's people, since that group's sums would be
+/// nearly its own. Only each group's total is opened, and each site then judges its own part.
+async fn check_balance(
+    groups: &[SiteSet],
+    site: &GatewayState,
+    people: usize,
+    sum: &mut impl SecureSum,
+) -> Result<(), DeclineReason> {
+    if groups.len() < 2 || !Defence::BalancedGroups.is_enabled() {
+        return Ok(());
+    }
+    let mine: Vec<_> =
+        groups.iter().map(|group| i64::from(group.contains(&site.name)) * people as i64).collect();
+    let totals = sum.sum_i64(mine.clone()).await;
+    let votes =
+        mine.into_iter().zip(totals).map(|(own, all)| dominates(own as u64, all as u128).into());
+    let votes = sum.sum_i64(votes.collect()).await;
+    match groups.iter().zip(votes).find(|&(_, votes)| votes > 0) {
+        Some((group, _)) => Err(format!(
+            "one site has over 80% of the people in [{group}], so that privacy group does not hide \
+             it; regroup the sites in the charter"
+        )
+        .into()),
+        None => Ok(()),
+    }
 }

@@ -1,17 +1,19 @@
-//! The three kinds of job: taking a freeze, planning a scan, and fitting a batch of variants.
+//! The jobs: taking a freeze, checking scans against the history or rebuilding it, planning a scan,
+//! and fitting a batch of variants.
 //!
 //! Every site runs the same code on its own data, and sees the same totals. All sites therefore
 //! arrive at the same record, which each of them signs.
 
-mod admission;
+mod admit;
 mod admitted_columns;
 mod batch;
-mod conditioning;
+mod columns;
 mod freeze;
-mod gaps;
+mod history;
 mod notices;
 mod plan;
-mod separation;
+mod rebuild;
+mod recipe;
 mod traits;
 
 use std::collections::BTreeSet;
@@ -19,14 +21,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
-use cofit_disclosure::GenotypeFingerprint;
+use cofit_protocol::history::{HistoryJob, HistoryTask, HistoryUpdate};
 use cofit_protocol::site::{Job, Reply, record_sender};
-use cofit_protocol::{FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
+use cofit_protocol::{Certified, FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
 use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::history::HistoryRun;
 use super::GatewayState;
+use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
 use super::decline::DeclineReason;
 use super::rounds::RemoteSum;
@@ -37,8 +41,10 @@ use crate::gateway::worker_pool::SiteManifest;
 pub(super) enum ResolvedJob {
     /// Pins every site's genotypes, and finds which variants are eligible.
     Freeze(Box<Signed<FreezeRequest>>),
-    /// Applies the disclosure rules to a scan, and fits its null model.
-    Plan(Arc<VerifiedScan>),
+    /// Uses the history of scans. An admission has the verified request of each candidate.
+    History(Box<HistoryJob>, Vec<Arc<VerifiedScan>>),
+    /// Fits the null model of a scan, which this update has admitted.
+    Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>),
     /// Fits these variants under an admitted plan.
     Batch(Arc<VerifiedPlan>, Vec<VariantIndex>, IterationBudget),
     /// Lists the columns that the sites can scan.
@@ -47,11 +53,30 @@ pub(super) enum ResolvedJob {
 
 impl ResolvedJob {
     /// Looks up the context that `job` names. Fails if it is missing or was rejected.
-    pub(super) fn new(contexts: &ContextCache, job: Job) -> Result<Self, String> {
+    pub(super) fn new(
+        contexts: &ContextCache,
+        sender: &AuditedSender,
+        job: Job,
+    ) -> Result<Self, String> {
         Ok(match job {
             Job::Traits(request) => Self::Traits(request),
             Job::Freeze(request) => Self::Freeze(request),
-            Job::Plan { scan } => Self::Plan(contexts.scan(scan)?),
+            Job::History(job) => {
+                let mut scans = Vec::new();
+                if let HistoryTask::Admit { freeze, candidates } = &job.task {
+                    for candidate in candidates {
+                        let reservation = sender.link.reserve(candidate.request.body.size_bytes());
+                        scans.push(contexts.verify_scan(
+                            sender,
+                            *freeze,
+                            candidate.request.clone(),
+                            reservation,
+                        )?);
+                    }
+                }
+                Self::History(job, scans)
+            }
+            Job::Plan { scan, admission } => Self::Plan(contexts.scan(scan)?, admission),
             Job::Batch { plan, variants, budget } => {
                 Self::Batch(contexts.plan(plan)?, variants, budget)
             }
@@ -65,7 +90,8 @@ impl ResolvedJob {
         match self {
             Self::Traits(request) => request.digest(),
             Self::Freeze(request) => request.body.digest(),
-            Self::Plan(scan) => scan.digest,
+            Self::History(job, _) => Digest::of("cofit history job", job),
+            Self::Plan(scan, admission) => Digest::of("cofit plan job", &(scan.digest, admission)),
             Self::Batch(plan, variants, budget) => {
                 Digest::of("cofit batch job", &(plan.digest, variants, budget))
             }
@@ -97,13 +123,15 @@ impl ResolvedJob {
 
     /// Returns the chunks of the store that the job reads, or `None` if it may read any.
     fn chunks(&self) -> Option<BTreeSet<u32>> {
-        let (scan, variants) = match self {
-            Self::Batch(plan, variants, _) => (&plan.scan, &variants[..]),
-            Self::Plan(scan) => (scan, &[][..]),
+        let (scans, variants) = match self {
+            Self::Batch(plan, variants, _) => (std::slice::from_ref(&plan.scan), &variants[..]),
+            Self::Plan(scan, _) => (std::slice::from_ref(scan), &[][..]),
+            Self::History(_, scans) if !scans.is_empty() => (&scans[..], &[][..]),
             _ => return None,
         };
-        let conditioning = scan.request.analysis.conditioning.iter().map(|named| &named.variant);
-        Some(conditioning.chain(variants).map(|v| v / cofit_core::CHUNK_VARIANTS).collect())
+        let conditioning = scans.iter().flat_map(|scan| &scan.request.analysis.conditioning);
+        let variants = conditioning.map(|named| &named.variant).chain(variants);
+        Some(variants.map(|variant| variant / cofit_core::CHUNK_VARIANTS).collect())
     }
 
     async fn run_to_end(self, sites: SiteSet, mut sum: RemoteSum) {
@@ -121,8 +149,16 @@ impl ResolvedJob {
                         .await;
                 finish(&sum, record);
             }
-            Self::Plan(scan) => {
-                let record = block_in_place_future(plan::make(&site, &scan, sites, &mut sum)).await;
+            Self::History(job, scans) => {
+                let sender = sum.sender.clone();
+                let run = HistoryRun { site: &site, sender: &sender, sites: &sites, job: &job };
+                let record = block_in_place_future(run.run(&scans, &mut sum)).await;
+                finish(&sum, record);
+            }
+            Self::Plan(scan, admission) => {
+                let record =
+                    block_in_place_future(plan::make(&site, &scan, admission, sites, &mut sum))
+                        .await;
                 if let Ok(Plan { verdict, .. }) = &record {
                     sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
                 }
@@ -141,7 +177,12 @@ impl fmt::Display for ResolvedJob {
         match self {
             Self::Traits(_) => write!(f, "the list of traits"),
             Self::Freeze(_) => write!(f, "a freeze"),
-            Self::Plan(scan) => write!(f, "the admission and null fit of scan {:.12}", scan.digest),
+            Self::History(job, scans) => match job.task {
+                HistoryTask::Admit { .. } => write!(f, "the admission of {} scans", scans.len()),
+                HistoryTask::Rebuild { .. } => write!(f, "a rebuild of the history"),
+                HistoryTask::Freeze(_) => write!(f, "the acceptance of a freeze"),
+            },
+            Self::Plan(scan, _) => write!(f, "the null fit of scan {:.12}", scan.digest),
             Self::Batch(plan, variants, _) => {
                 let (count, first) = (variants.len(), variants.first().unwrap_or(&0));
                 write!(f, "{count} variants of scan {:.12}, from number {first}", plan.scan.digest)
@@ -169,12 +210,8 @@ fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
 
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
 /// nobody else can test a guess at the genotypes against it.
-fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> GenotypeFingerprint {
-    let keyed = |domain, bytes: &[u8]| site.identity().keyed_digest(domain, bytes);
-    GenotypeFingerprint {
-        key: keyed("cofit seal", &[]),
-        store: keyed("cofit genotypes", &manifest.digest.0),
-    }
+fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> Digest {
+    site.identity().keyed_digest("cofit genotypes", &manifest.digest.0)
 }
 
 /// Returns the site's manifest, or declines if its genotypes are no longer those of `freeze`.

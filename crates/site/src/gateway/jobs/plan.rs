@@ -1,162 +1,172 @@
-//! The planning job, which runs once for each scan and site set. It resolves the scan's columns,
-//! applies the disclosure rules to them, and fits the null model.
+//! The planning job, which fits the null model of an admitted scan on one site set.
+//!
+//! It is the first to open exact totals of the scan's columns, so under a policy with checks it
+//! runs only on columns that every site has signed into the history.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Columns, Digest, NamedVariant, SecureSum, SiteSet};
-use cofit_disclosure::Withdrawals;
-use cofit_phenotypes::ResolvedModel;
-use cofit_protocol::{Admissions, Admitted, Plan, SeparatedFit, Verdict};
+use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet};
+use cofit_disclosure::checks::{ColumnSource, fingerprint};
+use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
+use cofit_protocol::{Admitted, Certified, Plan, SeparatedFit, Verdict};
 use cofit_regression::{
-    NullFitError, NullModel, fit_null, fit_null_if_shared, leave_out_separated,
+    NullFitError, NullModel, fit_null, fit_null_if_shared, mean_if_enough_carriers,
 };
 
-use super::{
-    DeclineReason, GatewayState, VerifiedScan, admission, conditioning, frozen_genotypes, gather,
-    notices,
-};
+use super::columns::SiteData;
+use super::recipe::{self, Rejection};
+use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
 use crate::gateway::kept_columns;
-use crate::gateway::worker_pool::SiteManifest;
-
-/// The copies of a scan's columns for which planning reserves memory: the columns themselves,
-/// admission's weights, and the copy for the history.
-const COPIES_OF_COLUMNS: usize = 3;
 
 /// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
 /// verdict says so.
 ///
 /// # Errors
 ///
-/// Declines if the analyst did not request this site set, or if this site's own files are
-/// unreadable or no longer match the freeze.
+/// Declines if the analyst did not request this site set, if the scan was not admitted on it, or if
+/// this site's own files are unreadable or no longer match the freeze.
 pub(super) async fn make(
     site: &GatewayState,
     scan: &VerifiedScan,
+    admission: Option<Certified<HistoryUpdate>>,
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Plan, DeclineReason> {
     if !scan.request.may_run_on(&sites) && Defence::AsRequested.is_enabled() {
         return Err("the analyst did not ask for this site set".into());
     }
-    let manifest = frozen_genotypes(site, &scan.freeze).await?;
-    let verdict = evaluate_request(site, scan, &manifest, &sites, sum).await?;
+    let has_checks = site.charter().rules.policy.has_checks() && Defence::Admission.is_enabled();
+    let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
+    let mut data = SiteData::read(site, frozen_genotypes(site, &scan.freeze).await?)?;
+    let verdict = match admitted {
+        Some(checked) => fit(site, scan, &mut data, checked, &sites, sum).await?,
+        None => match recipe::for_scan(site, &data, scan, &sites, sum).await {
+            Ok(recipe) => fit(site, scan, &mut data, CheckedScan::new(recipe), &sites, sum).await?,
+            Err(Rejection::Refused(reason)) => Verdict::Refused(reason),
+            Err(Rejection::Failed(reason)) => Verdict::Failed(reason),
+        },
+    };
     Ok(Plan { scan: scan.digest, sites, verdict })
 }
 
-/// Reaches the verdict on a scan together with the other sites.
-async fn evaluate_request(
+/// Returns what the checks established, provided that `admission` admits this scan on these sites.
+fn admitted_scan(
     site: &GatewayState,
     scan: &VerifiedScan,
-    manifest: &SiteManifest,
+    admission: Option<Certified<HistoryUpdate>>,
+    sites: &SiteSet,
+) -> Result<CheckedScan, String> {
+    let update = admission.ok_or("the scan has not been admitted")?;
+    let update = update.verify_published(site.charter()).map_err(|e| e.to_string())?;
+    match update.into_decision(scan.digest) {
+        Some(Decision { ruling: Ruling::Admitted(checked), sites: on, .. }) if on == *sites => {
+            Ok(*checked)
+        }
+        _ => Err("the scan has not been admitted on these sites".into()),
+    }
+}
+
+/// Fits the null models. If the fit leaves out more people and the scan was checked, the verdict
+/// sends it back to admission.
+async fn fit(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &mut SiteData,
+    mut checked: CheckedScan,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Verdict, DeclineReason> {
-    let analysis = &scan.request.analysis;
-    let refusals = sum.all_gather(disallowed_column(site, analysis).into_bytes()).await;
-    if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
-        return Ok(Verdict::Refused(String::from_utf8_lossy(refusal).into()));
+    let (analysis, was_checked) = (&scan.request.analysis, !checked.fingerprints.is_empty());
+    let warnings = data.inputs.warnings(&data.manifest);
+    let mut notices = notices::gather(site, scan, &data.manifest, warnings, sum).await;
+    data.inputs.log_left_out(&scan.request.id(), &data.manifest, &checked.recipe.model);
+    if scan.request.dry_run {
+        return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
-
-    let inputs = site.inputs(manifest)?;
-    let (table, withdrawn) = (&*inputs.table, &inputs.withdrawn.flags);
-    let resolved =
-        cofit_phenotypes::resolve_model(table, &site.name, &manifest.samples, analysis, sum);
-    let mut model = match resolved.await {
-        Ok(model) => model,
-        Err(error) => return Ok(Verdict::Failed(error.to_string())),
-    };
-    let columns = cofit_phenotypes::columns(table, &manifest.samples, &model, withdrawn);
-    let mut columns = columns.map_err(|e| e.to_string())?;
-    let _reservation = scan.link.reserve(COPIES_OF_COLUMNS * columns.size_bytes());
-
-    model.add_notices(notices::gather(site, scan, manifest, inputs.warnings(manifest), sum).await);
-    inputs.log_left_out(&scan.request.id(), manifest, &model);
-    let (mut separations, covariates) = (Vec::new(), columns.covariates.len());
-    leave_out_separated(&mut columns);
-    // A null fit that leaves more people out is followed by new checks and a new fit.
-    let ((withdrawals, admissions, conditioning_means), (null_model, segment_models)) = loop {
-        let admitted = match admit(site, scan, manifest, sites, &model, &mut columns, sum).await? {
-            Ok(_) if scan.request.dry_run => {
-                return Ok(Verdict::Admissible(model.notices().into()));
-            }
-            Ok(admitted) => admitted,
+    data.fetch_dosages(site, &checked.recipe).await;
+    let mut columns = data.columns(&checked.recipe);
+    let is_outdated = was_checked && !is_unchanged(site, scan, data, &checked, columns.clone());
+    if sum.sum_i64(vec![is_outdated.into()]).await != [0] {
+        return Ok(Verdict::Outdated);
+    }
+    loop {
+        let mut fitted = columns?;
+        let _reservation = scan.link.reserve(fitted.size_bytes());
+        let conditioning_means = match pool_means(site, scan, data, &checked, &fitted, sum).await? {
+            Ok(means) => means,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
-        leave_out_separated(&mut columns);
-        match fit_nulls(site, analysis, &columns, sum).await {
-            Ok(models) => break (admitted, models),
+        data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
+        let (null_model, segment_models) = match fit_nulls(site, analysis, &fitted, sum).await {
+            Ok(models) => models,
             Err(NullFitError::Separated(separation)) => {
-                separation.leave_out(&mut columns);
-                columns.covariates.truncate(covariates);
-                separations.push(SeparatedFit { conditioning_means: admitted.2, separation });
+                checked.recipe.separations.push(SeparatedFit { conditioning_means, separation });
+                if was_checked {
+                    return Ok(Verdict::Separated(Box::new(checked)));
+                }
+                columns = data.columns(&checked.recipe);
+                continue;
             }
             Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
-        }
-    };
-    let mine = (columns_digest(site, scan, &columns), columns.analysed_count() > 0);
-    kept_columns::keep(site, scan.digest, mine.0, &columns)?;
-    let (digests, analyses_anybody): (Vec<_>, Vec<_>) = gather(mine, sum).await.into_iter().unzip();
-    let contributing = sites.iter().zip(analyses_anybody);
-    Ok(Verdict::Admitted(Box::new(Admitted {
-        model,
-        contributing: contributing.filter(|&(_, does)| does).map(|(s, _)| s.clone()).collect(),
-        columns: digests,
-        withdrawals,
-        admissions,
-        separations,
-        conditioning_means,
-        null_model,
-        segment_models,
-    })))
+        };
+        let mine = (columns_digest(site, scan, &fitted), fitted.analysed_count() > 0);
+        kept_columns::keep(site, scan.digest, mine.0, &fitted)?;
+        let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
+            gather(mine, sum).await.into_iter().unzip();
+        let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
+        let CheckedScan { mut recipe, voters, approvals, .. } = checked;
+        notices.extend(approvals);
+        recipe.model.add_notices(notices);
+        return Ok(Verdict::Admitted(Box::new(Admitted {
+            recipe,
+            contributing: contributing.map(|(site, _)| site.clone()).collect(),
+            columns: digests,
+            voters,
+            conditioning_means,
+            null_model,
+            segment_models,
+        })));
+    }
 }
 
-/// Applies the disclosure rules, and returns the withdrawals, the admissions and the means of the
-/// conditioning variants. The inner error is a refusal on which all sites agree.
-///
-/// A conditioned scan is admitted twice: first without its conditioning variants, which allows
-/// their means to be revealed, and then with them among the `columns`. A dry run must not reveal
-/// those means, so it stops after the first.
-async fn admit(
+/// Returns whether this site's `columns` are those that passed the checks, and are still allowed.
+fn is_unchanged(
     site: &GatewayState,
     scan: &VerifiedScan,
-    manifest: &SiteManifest,
-    sites: &SiteSet,
-    model: &ResolvedModel,
-    columns: &mut Columns,
+    data: &SiteData,
+    checked: &CheckedScan,
+    columns: Result<Columns, String>,
+) -> bool {
+    let (analysis, id) = (&scan.request.analysis, scan.request.id());
+    let now = columns.and_then(|columns| data.to_checked(analysis, columns));
+    let now =
+        now.map(|columns| fingerprint(&site.history_secret(), &id.0, data.people(), &columns));
+    now.is_ok_and(|now| checked.fingerprints.get(&site.name) == Some(&now))
+        && recipe::disallowed_column(site, analysis).is_empty()
+}
+
+/// Returns the pooled mean dosage of each conditioning variant, for mean imputation of its missing
+/// calls. The inner error is the refusal of a variant that the scan would withhold.
+async fn pool_means(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &SiteData,
+    checked: &CheckedScan,
+    columns: &Columns,
     sum: &mut impl SecureSum,
-) -> Result<Result<(Withdrawals, Admissions, Vec<f64>), String>, DeclineReason> {
-    let (analysis, samples) = (&scan.request.analysis, &manifest.samples);
-    let (withdrawals, admissions) =
-        match admission::of_scan(site, scan, samples, sites, model, columns, sum).await? {
-            Ok(admitted) => admitted,
-            Err(refusal) => return Ok(Err(refusal.to_string())),
-        };
-    if analysis.conditioning.is_empty() || scan.request.dry_run {
-        return Ok(Ok((withdrawals, admissions, Vec::new())));
-    }
-    let is_withheld = |&&NamedVariant { variant, .. }: &&NamedVariant| {
-        !admission::allows(site, scan, sites, &admissions, variant)
-            || admissions.scan.has_wide_gaps(&scan.freeze.record.eligibility, variant)
-    };
-    let means = match analysis.conditioning.iter().find(is_withheld) {
-        Some(withheld) => Err(withheld),
-        None => conditioning::pool_means(site, manifest, analysis, columns, sum).await,
-    };
-    let means = match means {
-        Ok(means) => means,
-        Err(NamedVariant { name, .. }) => {
-            return Ok(Err(format!(
-                "variant {name} has too few carriers or too many missing calls to be a covariate; \
-                 condition on a more common one that is linked to it"
-            )));
+) -> Result<Result<Vec<f64>, String>, DeclineReason> {
+    let (analysis, freeze) = (&scan.request.analysis, &scan.freeze.record);
+    let mut means = Vec::new();
+    for named in &analysis.conditioning {
+        let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
+        let mut mean = None;
+        if checked.voters.allow(&freeze.eligibility, &freeze.sites, named.variant) {
+            mean = mean_if_enough_carriers(data.dosages(named)?, halved, columns, rules, sum).await;
         }
-    };
-    conditioning::add_covariates(site, manifest, analysis, &means, columns).await;
-    Ok(match admission::of_scan(site, scan, samples, sites, model, columns, sum).await? {
-        Ok((again, admissions)) if again == withdrawals => Ok((withdrawals, admissions, means)),
-        Ok(_) => Err("somebody withdrew while the scan was being admitted; submit it again".into()),
-        Err(refusal) => Err(refusal.to_string()),
-    })
+        let Some(mean) = mean else { return Ok(Err(recipe::unusable_for_conditioning(named))) };
+        means.push(mean);
+    }
+    Ok(Ok(means))
 }
 
 /// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has
@@ -177,19 +187,6 @@ async fn fit_nulls(
         segments.push(whole.for_segment(segment, columns, sum).await?);
     }
     Ok((whole, segments))
-}
-
-/// Returns a refusal that names the first column of `analysis` that this site does not allow, or an
-/// empty string if it allows them all.
-pub(super) fn disallowed_column(site: &GatewayState, analysis: &Analysis) -> String {
-    let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
-    let mut used = analysis.columns().chain(analysis.offsets.as_deref());
-    used.find(|column| !allowed.iter().any(|name| name == column)).map_or_else(String::new, |column| {
-        format!(
-            "site {} does not allow column {column}; ask it to, or leave its group out with --sites",
-            site.name
-        )
-    })
 }
 
 /// Returns the digest by which a plan pins this site's columns. It is keyed and specific to the

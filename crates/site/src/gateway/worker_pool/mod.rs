@@ -17,7 +17,6 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
-use cofit_disclosure::Uncalled;
 use cofit_genotypes::VariantSummary;
 use cofit_regression::{Partials, SiteModel, Task, Workers};
 use cofit_transport::{Frame, Link};
@@ -158,23 +157,6 @@ impl WorkerPool {
             }
         }
         summaries
-    }
-
-    /// Returns the samples with a missing call at each of `variants`, which must be ascending.
-    pub(super) async fn uncalled(
-        &self,
-        manifest: &SiteManifest,
-        variants: &[VariantIndex],
-    ) -> Vec<Uncalled> {
-        let by_chunk = variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS);
-        let tasks = by_chunk.map(|variants| {
-            (
-                manifest.chunk(variants[0] / CHUNK_VARIANTS),
-                TaskKind::Describe(ChunkQuery::Uncalled(variants.into())),
-            )
-        });
-        let sets = |output| if let TaskOutput::Uncalled(sets) = output { sets } else { Vec::new() };
-        self.submit(self.next_serial(), tasks.collect()).await.into_iter().flat_map(sets).collect()
     }
 
     /// Returns every sample's dosage of `variant`, with NaN for a missing call.

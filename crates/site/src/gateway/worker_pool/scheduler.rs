@@ -375,10 +375,6 @@ impl Scheduler {
             | (Some(TaskKind::Describe(ChunkQuery::Summary { .. })), &TaskOutput::Summary(_)) => {
                 true
             }
-            (
-                Some(TaskKind::Describe(ChunkQuery::Uncalled(variants))),
-                TaskOutput::Uncalled(sets),
-            ) => sets.len() == variants.len(),
             (Some(TaskKind::Describe(ChunkQuery::Dosages(_))), TaskOutput::Dosages(dosages)) => {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
                     && self

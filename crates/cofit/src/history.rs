@@ -1,0 +1,133 @@
+//! `cofit history`, with which an approver accepts changed data and a site's operator consents.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::Subcommand;
+use cofit_protocol::analyst::Response;
+use cofit_protocol::history::{ConsentGiven, RebuildReport};
+use cofit_protocol::{Coordinator, HealthReport};
+use cofit_site::Consents;
+use cofit_site::gateway::Gateway;
+use cofit_transport::{Dial, TlsDialer, handshake};
+use serde_json::json;
+
+use crate::config::{AnalystProfile, GatewayConfig, Loaded};
+use crate::output::Printer;
+
+/// The name by which an operator consents to the site's present files.
+const CHANGES: &str = "changes";
+
+/// The subcommands of `cofit history`.
+#[derive(Subcommand)]
+pub(crate) enum HistoryCommand {
+    /// As an approver, accept the corrections and withdrawals of the sites that consent, and check
+    /// the held scans again
+    Rebuild,
+    /// As a site's operator, consent to what could single out your site, or list what is asked
+    Consent {
+        /// The gateway's settings
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// A held scan's id; `changes` for the next rebuild to accept your files as they are now;
+        /// or `freeze` for your present genotypes
+        #[arg(value_name = "ID|changes|freeze")]
+        subject: Option<String>,
+    },
+}
+
+/// Runs a subcommand of `cofit history`.
+pub(crate) async fn run(
+    command: HistoryCommand,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
+    match command {
+        HistoryCommand::Rebuild => {
+            let report = profile.analyst()?.rebuild_history().await?;
+            output.print(&describe(&report), &report)
+        }
+        HistoryCommand::Consent { config, subject } => {
+            let gateway =
+                crate::node::configured_gateway(&Loaded::<GatewayConfig>::read(&config)?)?;
+            match subject {
+                Some(subject) => consent(&gateway, &subject, output).await,
+                None => list_requests(&gateway, output),
+            }
+        }
+    }
+}
+
+fn describe(RebuildReport { accepted, without_consent, absent }: &RebuildReport) -> String {
+    let mut text =
+        "The history is rebuilt, and the held scans are being checked again.\n".to_owned();
+    let lines = [
+        (accepted, "Changes were accepted at", "."),
+        (
+            without_consent,
+            "Changes were not accepted at",
+            ". Their operators can consent with `cofit history consent --config FILE changes`; then rebuild again.",
+        ),
+        (absent, "These sites were away, or in a group with one that was:", "."),
+    ];
+    for (sites, start, end) in lines.into_iter().filter(|(sites, ..)| !sites.is_empty()) {
+        text += &format!("{start} {sites}{end}\n");
+    }
+    text
+}
+
+fn list_requests(gateway: &Gateway, output: &Printer) -> Result<()> {
+    let pending = Consents::new(&gateway.history_dir).pending()?;
+    let mut text: String =
+        pending.iter().map(|r| format!("{}: {}\n", r.name, r.description)).collect();
+    if pending.is_empty() {
+        text += "Nothing waits for this site's consent.";
+    }
+    let names = pending.iter().map(|r| json!({ "name": r.name, "description": r.description }));
+    output.print(&text, &json!({ "requests": Vec::from_iter(names) }))
+}
+
+async fn consent(gateway: &Gateway, name: &str, output: &Printer) -> Result<()> {
+    let consents = Consents::new(&gateway.history_dir);
+    let (subject, description) = if name == CHANGES {
+        let description = "the next `cofit history rebuild` accepting this site's phenotypes and \
+                           withdrawals as they are now. Scans from before and after a change could \
+                           expose the participants whom it concerns";
+        (gateway.data_digest().context("cannot read the site's files")?, description.to_owned())
+    } else {
+        let request = consents.requests()?.into_iter().find(|request| request.name == name);
+        let request = request.with_context(|| {
+            format!(
+                "nothing called {name} asks for this site's consent; leave it out to see what does"
+            )
+        })?;
+        (request.subject, request.description)
+    };
+    consents.give(subject).context("cannot write to `history_dir`")?;
+    if ![CHANGES, "freeze"].contains(&name) {
+        announce(gateway).await.with_context(|| {
+            format!("the consent is saved, but no coordinator knows; run this again, or `cofit scan resume {name}`")
+        })?;
+    }
+    output.print(&format!("You have consented to {description}."), &json!({ "consented": name }))
+}
+
+/// Has the first coordinator that answers check the approved scans again.
+async fn announce(gateway: &Gateway) -> Result<()> {
+    let dialer = TlsDialer::new(gateway.membership.identity.clone());
+    let mut errors = Vec::new();
+    for Coordinator { name, address, key, .. } in &gateway.membership.charter.get().coordinators {
+        let attempt = async {
+            let mut link = dialer.dial(address, *key).await?;
+            handshake(&mut link, None).await?;
+            link.receiver.recv::<HealthReport>().await?;
+            link.sender.send(&ConsentGiven);
+            anyhow::Ok(link.receiver.recv::<Response>().await??)
+        };
+        match attempt.await {
+            Ok(_) => return Ok(()),
+            Err(error) => errors.push(format!("{name}: {error}")),
+        }
+    }
+    bail!(errors.join("; "))
+}

@@ -1,0 +1,163 @@
+//! Serves the requests that release held scans: approvals, rebuilds and sites' consents.
+
+use std::time::Duration;
+
+use cofit_core::SiteSet;
+use cofit_ledger::Entry;
+use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
+use cofit_protocol::history::{
+    Approval, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildReport, RebuildRequest, Ruling,
+};
+use cofit_protocol::{Certified, FreezeRequest, Plan, ScanRequest, Signed, keys};
+
+use super::AdmissionEvent;
+use super::job::entries;
+use crate::Coordinator;
+use crate::api::{rejected, request_error};
+use crate::ledger_view::{LedgerEvent, RegisteredScan};
+use crate::scan::RunError;
+use crate::sites::{CertifiedOutput, UploadedBytes};
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Coordinator {
+    /// Records an approval, which moves every held scan back to the queue.
+    pub(crate) async fn approve(
+        &self,
+        scan: RegisteredScan,
+        approval: Signed<Approval>,
+    ) -> Response {
+        approval.approver_of(&scan.request, &self.charter()).map_err(rejected)?;
+        let (id, state) = (&scan.id, scan.state());
+        let hold = self.history_update(&approval.body.hold).await.map_err(request_failure)?;
+        let decision = hold
+            .verify_published(&self.charter())
+            .map_err(rejected)?
+            .into_decision(approval.body.scan);
+        if !decision.is_some_and(|d| matches!(d.ruling, Ruling::Held(..))) {
+            return Err(rejected(format!("the approval does not name a hold of scan {id}")));
+        }
+        if state.has_ended() && state != ScanState::Held && scan.admission.hold.is_some() {
+            return Err(rejected(format!("scan {id} is {state}, and not held")));
+        }
+        // A scan that has been admitted meanwhile needs no approval, and a retry finds it so.
+        if scan.admission.hold.is_some() {
+            let event = LedgerEvent::Admission(AdmissionEvent::Approved(scan.id, approval));
+            self.record(vec![event.entry(None)]).await?;
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Has the approved scans that wait for a site's consent checked again.
+    pub(crate) async fn note_consent(&self) -> Response {
+        self.view.catch_up().await.map_err(request_error)?;
+        let is_needed =
+            self.view.registry.borrow().scans.values().any(|scan| {
+                scan.admission.approval.is_some() && scan.state() != ScanState::Cancelled
+            });
+        if is_needed {
+            self.record(vec![LedgerEvent::Admission(AdmissionEvent::Consented).entry(None)])
+                .await?;
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Rebuilds the history at every whole privacy group that is present, and moves every held scan
+    /// back to the queue.
+    pub(crate) async fn rebuild(&self, request: Signed<RebuildRequest>) -> Response {
+        request.approver(&self.charter()).map_err(rejected)?;
+        if !self.charter().rules.policy.has_checks() {
+            return Ok(Reply::Rebuilt(RebuildReport::default()));
+        }
+        let (all, earlier) = (self.charter().site_set(), self.earlier_plans().await?);
+        let is_away = |site: &_| !self.site_connections.health(site).is_ready();
+        let sites = self.charter().whole_groups(&all, is_away);
+        if sites.is_empty() || (sites != all && !earlier.is_empty()) {
+            let away: SiteSet = all.iter().filter(|site| is_away(site)).cloned().collect();
+            let reason = format!("this rebuild needs sites that are not ready: {away}");
+            return Err(RequestError::Unavailable(reason));
+        }
+        let output =
+            self.run_while_ready(&sites, HistoryTask::Rebuild { request, earlier }).await?;
+        let HistoryOutcome::Rebuilt(report) = &output.record.outcome else {
+            return Err(rejected("the sites did not rebuild their histories"));
+        };
+        self.record(entries(&output, [AdmissionEvent::Rebuilt])).await?;
+        Ok(Reply::Rebuilt(report.clone()))
+    }
+
+    /// Has the sites accept their present genotypes, which needs an approver and their consent if
+    /// those have changed.
+    pub(crate) async fn accept_freeze(
+        &self,
+        request: &Signed<FreezeRequest>,
+    ) -> Result<(), RequestError> {
+        if !self.charter().rules.policy.has_checks() {
+            return Ok(());
+        }
+        let task = HistoryTask::Freeze(request.clone());
+        let output = self.run_while_ready(&self.charter().site_set(), task).await?;
+        match &output.record.outcome {
+            HistoryOutcome::Freeze(Ok(())) => self.record(entries(&output, [])).await,
+            HistoryOutcome::Freeze(Err(reason)) => Err(rejected(reason)),
+            _ => Err(rejected("the sites did not decide on the freeze")),
+        }
+    }
+
+    /// Returns the plans of each scan of release 0.1.0, unless a rebuild has carried them over.
+    async fn earlier_plans(
+        &self,
+    ) -> Result<Vec<(Signed<ScanRequest>, Certified<Plan>)>, RequestError> {
+        let scans: Vec<_> = {
+            let registry = self.view.registry.borrow();
+            registry.earlier_scans().filter(|_| !registry.history.was_rebuilt).cloned().collect()
+        };
+        let mut plans = Vec::new();
+        for scan in scans {
+            for sites in &scan.site_sets {
+                let plan =
+                    self.document(&keys::plan(&scan.id, sites)).await.map_err(request_error)?;
+                plans.push((
+                    (*scan.request).clone(),
+                    Certified::from_bytes(&plan).map_err(rejected)?,
+                ));
+            }
+        }
+        Ok(plans)
+    }
+
+    /// Runs a job for a waiting client, and gives up as soon as one of its sites is lost.
+    async fn run_while_ready(
+        &self,
+        sites: &SiteSet,
+        task: HistoryTask,
+    ) -> Result<CertifiedOutput<HistoryUpdate>, RequestError> {
+        let lost = async {
+            loop {
+                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+                let mut healths = sites.iter().map(|site| self.site_connections.health(site));
+                if let Some(lost) = healths.find(|health| health.worker_threads == 0) {
+                    return RequestError::Unavailable(format!("site {} was lost", lost.name));
+                }
+            }
+        };
+        let uploaded = UploadedBytes::default();
+        tokio::select! {
+            biased;
+            output = self.run_history_job(sites, task, None, &uploaded) => output.map_err(request_failure),
+            error = lost => Err(error),
+        }
+    }
+
+    async fn record(&self, entries: Vec<Entry>) -> Result<(), RequestError> {
+        let position = self.view.append(None, entries).await.map_err(request_error)?;
+        self.view.wait_until_witnessed(position.sequence).await.map_err(request_error)
+    }
+}
+
+fn request_failure(error: RunError) -> RequestError {
+    match error {
+        RunError::Ledger(error) => request_error(error),
+        RunError::Job(failure) => rejected(failure),
+    }
+}

@@ -1,0 +1,205 @@
+//! The admission job, which applies the disclosure checks to several scans at once.
+
+use std::sync::Arc;
+
+use cofit_core::defence::Defence;
+use cofit_core::format::Stored;
+use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
+use cofit_disclosure::checks::{self, Cause, Hold, ScanDefinition, Submission, Verdict};
+use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
+
+use super::columns::SiteData;
+use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::recipe::{self, Rejection};
+use super::{DeclineReason, VerifiedScan, frozen_genotypes};
+use crate::ConsentRequest;
+
+const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
+    nothing is admitted until it has been carried over. An approver does that with \
+    `cofit history rebuild`, which also checks this scan again";
+
+/// A candidate whose signatures have been verified.
+struct Applicant<'a> {
+    scan: &'a VerifiedScan,
+    /// The sites on which the scan would run. An approved scan's job may have more.
+    sites: SiteSet,
+    /// What an earlier job established, if the recipe comes from one.
+    earlier: Option<CheckedScan>,
+    is_approved: bool,
+}
+
+/// Decides on each of `candidates`, whose verified requests are `scans`.
+pub(super) async fn decide(
+    run: &HistoryRun<'_>,
+    candidates: &[Candidate],
+    scans: &[Arc<VerifiedScan>],
+    sum: &mut impl SecureSum,
+) -> Result<Outcome, Interruption> {
+    let site = run.site;
+    let applicants =
+        candidates.iter().zip(scans).map(|(candidate, scan)| verify(run, candidate, scan));
+    let applicants: Vec<Applicant> = applicants.collect::<Result<_, _>>()?;
+    let freeze = &scans.first().ok_or("an admission needs a scan")?.freeze;
+    run.audit(&format!("checking {} scans against the history", scans.len()))?;
+    let mut data = SiteData::read(site, frozen_genotypes(site, freeze).await?)?;
+
+    let shared = &data;
+    let prepared = in_lockstep(&applicants, sum, |applicant, mut sum| async move {
+        match &applicant.earlier {
+            Some(earlier) => Ok(earlier.clone()),
+            None => recipe::for_scan(site, shared, applicant.scan, run.sites, &mut sum)
+                .await
+                .map(CheckedScan::new),
+        }
+    })
+    .await;
+    let mut submissions = Vec::new();
+    for (applicant, checked) in applicants.iter().zip(&prepared) {
+        let Ok(checked) = checked else { continue };
+        data.fetch_dosages(site, &checked.recipe).await;
+        submissions.push(submission(run, applicant, checked));
+    }
+    // The lock is taken only once every site has read its files.
+    sum.sum_i64(vec![0]).await;
+
+    let mut history = run.history(sum).await?;
+    let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
+    let must_wait =
+        sum.sum_i64(vec![(has_earlier_scans && !history.carried_over()).into()]).await != [0];
+    let (mut verdicts, mut record) = (Vec::new().into_iter(), None);
+    if !must_wait && !submissions.is_empty() {
+        let consortium = site.consortium(run.sites);
+        let admissions = checks::admit(&consortium, &mut history, &data, &submissions, sum).await;
+        let admissions = admissions.map_err(unusable)?;
+        (verdicts, record) = (admissions.decisions.into_iter(), admissions.record);
+    }
+
+    let mut decisions = Vec::new();
+    for (applicant, checked) in applicants.into_iter().zip(prepared) {
+        let ruling = match checked.map(|checked| (checked, verdicts.next())) {
+            Err(Rejection::Refused(reason)) => Ruling::Refused(reason),
+            Err(Rejection::Failed(reason)) => Ruling::Failed(reason),
+            Ok((_, None)) => Ruling::Waiting(NEEDS_CARRYING_OVER.into()),
+            Ok((checked, Some(decision))) => ruling(run, &applicant, checked, decision)?,
+        };
+        run.sender.audit(&format!("checks of {}: {ruling}", applicant.scan.request.id()));
+        decisions.push(Decision { scan: applicant.scan.digest, sites: applicant.sites, ruling });
+    }
+    Ok((record, HistoryOutcome::Decided(decisions)))
+}
+
+/// Verifies what a candidate is based on, and writes its request and any approval to the audit log.
+fn verify<'a>(
+    run: &HistoryRun,
+    candidate: &Candidate,
+    scan: &'a VerifiedScan,
+) -> Result<Applicant<'a>, DeclineReason> {
+    let (charter, id) = (run.site.charter(), scan.request.id());
+    let (sites, earlier) = match &candidate.basis {
+        Basis::Request => (run.sites.clone(), None),
+        Basis::Separation(plan) => {
+            let plan = plan.verify(charter).map_err(|e| e.to_string())?;
+            match plan.verdict {
+                cofit_protocol::Verdict::Separated(checked) if plan.scan == scan.digest => {
+                    (plan.sites, Some(*checked))
+                }
+                _ => return Err("the plan leaves nobody out of this scan".into()),
+            }
+        }
+        Basis::Approval(approval, hold) => {
+            let approver = match approval.approver_of(&candidate.request, charter) {
+                Err(_) if !Defence::Approvers.is_enabled() => "nobody",
+                approver => approver?,
+            };
+            let update = hold.verify_published(charter).map_err(|e| e.to_string())?;
+            let decision =
+                update.into_decision(scan.digest).filter(|_| hold.digest() == approval.body.hold);
+            let Some(Decision { ruling: Ruling::Held(cause, mut checked), sites, .. }) = decision
+            else {
+                return Err("the approval does not name a hold of this scan".into());
+            };
+            // The rest of a hold's text says what can be done about it.
+            let cause = cause.split(", so ").next().unwrap_or_default();
+            let notice = format!(
+                "approved by {approver} for the reason {:?}, after it was {cause}",
+                approval.body.reason
+            );
+            run.sender.audit(&format!("scan {id} was {notice}"));
+            checked.approvals.push(format!("the scan was {notice}"));
+            (sites, Some(*checked))
+        }
+    };
+    let is_requested = scan.request.may_run_on(&sites) && sites.is_subset(run.sites);
+    if !is_requested && Defence::AsRequested.is_enabled() {
+        return Err("the analyst did not ask for this site set".into());
+    }
+    run.sender.audit(&format!("admission of {}", scan.description));
+    Ok(Applicant {
+        scan,
+        sites,
+        earlier,
+        is_approved: matches!(candidate.basis, Basis::Approval(..)),
+    })
+}
+
+/// Identifies what a site consents to: one scan, on the data on which it was approved.
+fn consent_subject(checked: &CheckedScan) -> Digest {
+    Digest::of("cofit consent to a scan", &checked.fingerprints)
+}
+
+fn submission(run: &HistoryRun, applicant: &Applicant, checked: &CheckedScan) -> Submission {
+    let request = &applicant.scan.request;
+    let approval = applicant.is_approved.then(|| checks::Approval {
+        fingerprints: checked.fingerprints.clone(),
+        consent: run.site.consents_to(consent_subject(checked)),
+    });
+    let (recipe, sites) = (checked.recipe.to_stored(), applicant.sites.clone());
+    let scan = ScanDefinition { id: request.id().0, recipe, sites };
+    Submission { scan, dry_run: request.dry_run, approval }
+}
+
+/// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
+fn ruling(
+    run: &HistoryRun,
+    applicant: &Applicant,
+    mut checked: CheckedScan,
+    checks::Decision { verdict, fingerprints }: checks::Decision,
+) -> Result<Ruling, DeclineReason> {
+    if applicant.is_approved && fingerprints != checked.fingerprints {
+        return Ok(Ruling::ApprovalLapsed);
+    }
+    checked.fingerprints = fingerprints;
+    let id = applicant.scan.request.id();
+    Ok(match verdict {
+        Verdict::Admitted(voters) => Ruling::Admitted(Box::new(CheckedScan { voters, ..checked })),
+        Verdict::Deferred => Ruling::Deferred,
+        Verdict::Failed(reason) => Ruling::Failed(reason),
+        Verdict::Held(hold) => match &hold {
+            Hold { cause: Cause::Consent { sites, absent }, .. } => {
+                if sites.contains(&run.site.name) {
+                    let (scan, approvals) =
+                        (&applicant.scan.description, checked.approvals.join("; "));
+                    let description = format!(
+                        "{scan}; {approvals}. Its results could expose this site's own sums, or one of its participants"
+                    );
+                    let request = ConsentRequest {
+                        name: id.0.clone(),
+                        subject: consent_subject(&checked),
+                        description,
+                    };
+                    run.site.ask_for_consent(&request)?;
+                }
+                let remedy = match absent.is_empty() {
+                    true => format!(
+                        "Each one's operator does so with `cofit history consent --config FILE {id}`"
+                    ),
+                    false => {
+                        format!("Once all sites are ready, `cofit scan resume {id}` asks them")
+                    }
+                };
+                Ruling::Waiting(format!("{hold}. {remedy}"))
+            }
+            _ => Ruling::Held(hold.to_string(), Box::new(checked)),
+        },
+    })
+}

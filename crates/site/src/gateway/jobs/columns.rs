@@ -1,0 +1,161 @@
+//! Computes a scan's columns from its recipe and this site's present files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cofit_core::format::Stored;
+use cofit_core::{Analysis, Columns, Covariate, Expression, NamedVariant, VariantIndex};
+use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
+use cofit_protocol::SeparatedFit;
+use cofit_protocol::history::Recipe;
+use cofit_regression::leave_out_separated;
+
+use super::{DeclineReason, GatewayState};
+use crate::gateway::inputs::Inputs;
+use crate::gateway::worker_pool::SiteManifest;
+
+/// All that this site's columns are computed from, as it was at one moment.
+pub(super) struct SiteData {
+    pub manifest: Arc<SiteManifest>,
+    pub inputs: Inputs,
+    registered: Vec<String>,
+    /// The dosages of the conditioning variants that have been fetched, with NaN for missing calls.
+    dosages: BTreeMap<VariantIndex, Vec<f64>>,
+}
+
+impl SiteData {
+    /// Reads the phenotype files and the list of withdrawals.
+    pub(super) fn read(
+        site: &GatewayState,
+        manifest: Arc<SiteManifest>,
+    ) -> Result<Self, DeclineReason> {
+        let inputs = site.inputs(&manifest)?;
+        let registered = site.charter().registered.clone();
+        Ok(Self { manifest, inputs, registered, dosages: BTreeMap::new() })
+    }
+
+    /// Has the workers read the recipe's conditioning variants, which [`Self::columns`] needs. It
+    /// reads none if the recipe counts them in another variant list.
+    pub(super) async fn fetch_dosages(&mut self, site: &GatewayState, recipe: &Recipe) {
+        for &NamedVariant { variant, .. } in &recipe.model.analysis().conditioning {
+            let exists =
+                recipe.list == Some(self.manifest.list) && variant < self.manifest.variants;
+            if exists && !self.dosages.contains_key(&variant) {
+                self.dosages.insert(variant, site.pool.dosages(&self.manifest, variant).await);
+            }
+        }
+    }
+
+    /// Returns the fetched dosages of a conditioning variant.
+    pub(super) fn dosages(&self, named: &NamedVariant) -> Result<&[f64], String> {
+        let dosages = self.dosages.get(&named.variant).map(Vec::as_slice);
+        dosages.ok_or_else(|| format!("variant {} is not in its genotypes", named.name))
+    }
+
+    /// Returns the scan's columns without its conditioning variants, and without anybody who has
+    /// withdrawn or whose case status the covariates predict exactly.
+    pub(super) fn columns(&self, recipe: &Recipe) -> Result<Columns, String> {
+        self.columns_without(recipe, self.withdrawn())
+    }
+
+    /// Does what [`Self::columns`] does, as if exactly the people in `left_out` had withdrawn.
+    pub(super) fn columns_without(
+        &self,
+        recipe: &Recipe,
+        left_out: &[bool],
+    ) -> Result<Columns, String> {
+        if recipe.list.is_some_and(|list| list != self.manifest.list) {
+            return Err("the conditioning variants are those of another variant list".into());
+        }
+        let columns =
+            cofit_phenotypes::columns(&self.inputs.table, self.people(), &recipe.model, left_out);
+        let mut columns = columns.map_err(|e| e.to_string())?;
+        leave_out_separated(&mut columns);
+        let covariates = columns.covariates.len();
+        for SeparatedFit { conditioning_means, separation } in &recipe.separations {
+            self.add_conditioning(recipe.model.analysis(), conditioning_means, &mut columns)?;
+            separation.leave_out(&mut columns);
+            columns.covariates.truncate(covariates);
+        }
+        Ok(columns)
+    }
+
+    /// Appends each conditioning variant's dosages to the covariates. Missing calls get the variant's
+    /// entry in `means`, and males' dosages are halved where they are hemizygous.
+    pub(super) fn add_conditioning(
+        &self,
+        analysis: &Analysis,
+        means: &[f64],
+        columns: &mut Columns,
+    ) -> Result<(), String> {
+        for (named, &mean) in analysis.conditioning.iter().zip(means) {
+            let mut values = self.dosages(named)?.to_vec();
+            values.iter_mut().filter(|dosage| dosage.is_nan()).for_each(|dosage| *dosage = mean);
+            let male = columns.male.as_ref().filter(|_| analysis.is_hemizygous(named.variant));
+            for (dosage, male) in values.iter_mut().zip(male.into_iter().flatten()) {
+                *dosage *= 1.0 - 0.5 * male;
+            }
+            columns.covariates.push(Covariate { name: named.name.clone(), values });
+        }
+        columns.restore_invariants();
+        Ok(())
+    }
+
+    /// Converts the result of [`Self::columns`] to the form that the disclosure checks examine.
+    pub(super) fn to_checked(
+        &self,
+        analysis: &Analysis,
+        mut columns: Columns,
+    ) -> Result<Vec<Column>, String> {
+        // Missing calls stay NaN, because a pooled mean would change with any site's data.
+        let first = columns.covariates.len();
+        self.add_conditioning(
+            analysis,
+            &vec![f64::NAN; analysis.conditioning.len()],
+            &mut columns,
+        )?;
+        // The analyst chooses a variant's name, so it must not pass for a registered covariate's.
+        for variant in &mut columns.covariates[first..] {
+            variant.name = format!("(variant {})", variant.name);
+        }
+        let is_registered = |column: &str| {
+            let level_of = column.split_once('=').map(|(name, _)| name);
+            let level_of = level_of.filter(|name| analysis.categorical.iter().any(|c| c == name));
+            is_registered(&self.registered, level_of.unwrap_or(column))
+        };
+        Ok(checked_columns(columns, analysis, is_registered))
+    }
+}
+
+/// Returns whether `covariate` is among the `registered` ones. Ranks depend on who is analysed, so
+/// they cannot be checked once for all scans.
+pub(super) fn is_registered(registered: &[String], covariate: &str) -> bool {
+    registered.iter().any(|name| name == covariate)
+        && !Expression::parse(covariate).is_ok_and(|expression| expression.has_rint())
+}
+
+impl ColumnSource for SiteData {
+    fn people(&self) -> &[String] {
+        &self.manifest.samples
+    }
+
+    fn withdrawn(&self) -> &[bool] {
+        &self.inputs.withdrawn.flags
+    }
+
+    fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String> {
+        let recipe = Recipe::from_stored(recipe).map_err(|e| e.to_string())?;
+        self.to_checked(recipe.model.analysis(), self.columns_without(&recipe, left_out)?)
+    }
+
+    fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {
+        let (table, people) = (&*self.inputs.table, self.people());
+        let level = name.split_once('=').filter(|_| !self.registered.iter().any(|r| r == name));
+        let values = match (role, level) {
+            (Role::SiteCategorical, _) => cofit_phenotypes::levels(table, people, name),
+            (_, Some((column, level))) => cofit_phenotypes::has_level(table, people, column, level),
+            (_, None) => cofit_phenotypes::values(table, people, name),
+        };
+        values.map_err(|e| e.to_string())
+    }
+}

@@ -1,0 +1,107 @@
+//! What the jobs on the history of scans have in common: they lock it, restore its lost records from
+//! the ledger, and end in a signed update.
+
+use std::sync::Arc;
+
+use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_disclosure::checks::{History, HistoryError, Record, agree};
+use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
+use tokio::sync::MutexGuard;
+
+use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
+use crate::gateway::audit::AuditedSender;
+
+/// The new record of the history, if there is one, and what the sites decided.
+pub(super) type Outcome = (Option<Record>, HistoryOutcome);
+
+/// Why a job on the history ends before it has decided anything.
+pub(super) enum Interruption {
+    /// This site declines.
+    Declined(DeclineReason),
+    /// All sites lack these records of the ledger.
+    Lacking(Vec<Digest>),
+}
+
+impl<T: Into<DeclineReason>> From<T> for Interruption {
+    fn from(reason: T) -> Self {
+        Self::Declined(reason.into())
+    }
+}
+
+/// One site's view of a job on the history.
+pub(super) struct HistoryRun<'a> {
+    pub site: &'a GatewayState,
+    pub sender: &'a AuditedSender,
+    pub sites: &'a SiteSet,
+    pub job: &'a HistoryJob,
+}
+
+impl<'a> HistoryRun<'a> {
+    /// Runs the job. `scans` are the verified requests of an admission's candidates.
+    pub(super) async fn run(
+        &self,
+        scans: &[Arc<VerifiedScan>],
+        sum: &mut impl SecureSum,
+    ) -> Result<HistoryUpdate, DeclineReason> {
+        let work = async {
+            match &self.job.task {
+                HistoryTask::Admit { candidates, .. } => {
+                    admit::decide(self, candidates, scans, sum).await
+                }
+                HistoryTask::Rebuild { request, earlier } => {
+                    rebuild::run(self, request, earlier, sum).await
+                }
+                HistoryTask::Freeze(request) => freeze::accept(self, request, sum).await,
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = self.site.history.is_wanted_without(self.sites) => Err(
+                "another site is slow to check its history, so a scan without that site goes first".into()
+            ),
+        };
+        let (record, outcome) = match outcome {
+            Ok(outcome) => outcome,
+            Err(Interruption::Lacking(ids)) => (None, HistoryOutcome::Lacking(ids)),
+            Err(Interruption::Declined(reason)) => return Err(reason),
+        };
+        Ok(HistoryUpdate { sites: self.sites.clone(), record, outcome })
+    }
+
+    /// Locks the history, and completes it from the other sites and the ledger.
+    ///
+    /// A job should read its files first, so that a read that hangs blocks no other job.
+    pub(super) async fn history(
+        &self,
+        sum: &mut impl SecureSum,
+    ) -> Result<MutexGuard<'a, History>, Interruption> {
+        let mut history = self.site.history.lock(&self.site.consortium(self.sites), sum).await;
+        for update in &self.job.restored {
+            let update = update.verify_published(self.site.charter()).map_err(|e| e.to_string())?;
+            update.record.map(|record| history.insert(record)).transpose().map_err(unusable)?;
+        }
+        agree(&mut history, sum).await.map_err(unusable)?;
+        let mut lacking = Vec::new();
+        for &id in &self.job.ledger_records {
+            if !history.note_in_ledger(id).map_err(unusable)? {
+                lacking.push(id);
+            }
+        }
+        if lacking.is_empty() { Ok(history) } else { Err(Interruption::Lacking(lacking)) }
+    }
+
+    /// Writes a line to the audit log and syncs it, or declines.
+    pub(super) fn audit(&self, line: &str) -> Result<(), DeclineReason> {
+        match self.sender.audit_durably(line) {
+            true => Ok(()),
+            false => Err("it cannot write its audit log".into()),
+        }
+    }
+}
+
+/// Logs why this site cannot use its history, and returns that as a reason to decline.
+pub(super) fn unusable(error: HistoryError) -> DeclineReason {
+    tracing::error!("{error}");
+    error.to_string().into()
+}

@@ -1,0 +1,98 @@
+//! The rebuild job, by which the sites that consent accept their corrections and withdrawals.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use cofit_core::format::Stored;
+use cofit_core::{SecureSum, SiteSet, in_lockstep};
+use cofit_disclosure::checks::{self, Rebuilt, ScanDefinition};
+use cofit_protocol::history::{HistoryOutcome, RebuildReport, RebuildRequest, Recipe};
+use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
+
+use super::columns::SiteData;
+use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::{DeclineReason, recipe};
+
+/// Recomputes the history from this site's present files, and enters the `earlier` scans that
+/// release 0.1.0 admitted.
+pub(super) async fn run(
+    run: &HistoryRun<'_>,
+    request: &Signed<RebuildRequest>,
+    earlier: &[(Signed<ScanRequest>, Certified<Plan>)],
+    sum: &mut impl SecureSum,
+) -> Result<Outcome, Interruption> {
+    let site = run.site;
+    let approver = request.approver(site.charter())?;
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    if now.as_secs() > request.body.expires {
+        return Err(
+            "the request for a rebuild has expired by its clock; check the clocks, and run \
+                    `cofit history rebuild` again"
+                .into(),
+        );
+    }
+    run.audit(&format!(
+        "rebuild {:.12} of the history, requested by {approver}",
+        request.digest()
+    ))?;
+    // The consent must hold both before and after the files are read, or they may be others.
+    let consented = site.consents_to_present_data();
+    let mut data = SiteData::read(site, site.pool.manifest().await)?;
+    let consent = consented && site.consents_to_present_data();
+    let carried_over = carry_over(run, &data, earlier, sum).await?;
+    sum.sum_i64(vec![0]).await;
+
+    let mut history = run.history(sum).await?;
+    let recipes = history.recipes().chain(carried_over.iter().map(|scan| &scan.recipe[..]));
+    let recipes: Vec<_> = recipes.filter_map(|bytes| Recipe::from_stored(bytes).ok()).collect();
+    for recipe in recipes {
+        data.fetch_dosages(site, &recipe).await;
+    }
+    let consortium = site.consortium(run.sites);
+    let rebuilt = checks::rebuild(
+        &consortium,
+        &mut history,
+        &data,
+        request.digest(),
+        consent,
+        &carried_over,
+        sum,
+    );
+    let Rebuilt { record, accepted, without_consent, changed_here } =
+        rebuilt.await.map_err(unusable)?;
+    if !changed_here.is_empty() {
+        let effect = if consent { "accepted" } else { "not accepted, for want of consent" };
+        let line =
+            format!("the changes to these columns were {effect}: {}", changed_here.join(", "));
+        tracing::warn!("{line}");
+        run.audit(&line)?;
+    }
+    let absent = site.charter().site_set().difference(run.sites).cloned().collect();
+    Ok((Some(record), HistoryOutcome::Rebuilt(RebuildReport { accepted, without_consent, absent })))
+}
+
+/// Returns the definitions of those `earlier` scans that were admitted, and whose columns the sites
+/// still have.
+async fn carry_over(
+    run: &HistoryRun<'_>,
+    data: &SiteData,
+    earlier: &[(Signed<ScanRequest>, Certified<Plan>)],
+    sum: &mut impl SecureSum,
+) -> Result<Vec<ScanDefinition>, DeclineReason> {
+    let mut admitted = Vec::new();
+    for (request, plan) in earlier {
+        let plan = plan.verify_outline(run.site.charter()).map_err(|e| e.to_string())?;
+        if !request.is_from_earlier_release() || plan.scan != request.digest() {
+            return Err("a scan to carry over is not one of an earlier release".into());
+        }
+        let sites: SiteSet = plan.sites.intersection(run.sites).cloned().collect();
+        admitted.extend((plan.cohort.is_some() && !sites.is_empty()).then_some((request, sites)));
+    }
+    let definitions = in_lockstep(admitted, sum, |(request, sites), mut sum| async move {
+        let recipe = recipe::resolve(run.site, data, &request.body.analysis, &mut sum).await;
+        let id = request.id().0;
+        let recipe =
+            recipe.inspect_err(|error| tracing::warn!(scan = id, "not carried over: {error}"));
+        Some(ScanDefinition { recipe: recipe.ok()?.to_stored(), id, sites })
+    });
+    Ok(definitions.await.into_iter().flatten().collect())
+}

@@ -1,0 +1,102 @@
+//! Turns a request into a recipe for its columns, or refuses it. Nothing here depends on whom the
+//! request's filters keep, so it can precede the disclosure checks.
+
+use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_protocol::history::Recipe;
+
+use super::columns::{SiteData, is_registered};
+use super::{GatewayState, VerifiedScan};
+
+/// Why a request gets no recipe. All sites agree on it.
+pub(super) enum Rejection {
+    /// The charter or a site's settings forbid the scan, for this reason.
+    Refused(String),
+    /// The model does not suit the sites' columns, for this reason.
+    Failed(String),
+}
+
+/// Agrees with the other `sites` on the recipe of `scan`.
+pub(super) async fn for_scan(
+    site: &GatewayState,
+    data: &SiteData,
+    scan: &VerifiedScan,
+    sites: &SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<Recipe, Rejection> {
+    let analysis = &scan.request.analysis;
+    check_charter(site, analysis).map_err(Rejection::Refused)?;
+    let mut conditioning = analysis.conditioning.iter();
+    if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
+        return Err(Rejection::Refused(unusable_for_conditioning(withheld)));
+    }
+    let refusals = sum.all_gather(disallowed_column(site, analysis).into_bytes()).await;
+    if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
+        return Err(Rejection::Refused(String::from_utf8_lossy(refusal).into()));
+    }
+    resolve(site, data, analysis, sum).await.map_err(Rejection::Failed)
+}
+
+/// Agrees with the other sites on the family and the levels of `analysis`.
+pub(super) async fn resolve(
+    site: &GatewayState,
+    data: &SiteData,
+    analysis: &Analysis,
+    sum: &mut impl SecureSum,
+) -> Result<Recipe, String> {
+    let samples = &data.manifest.samples;
+    let model =
+        cofit_phenotypes::resolve_model(&data.inputs.table, &site.name, samples, analysis, sum);
+    let list = (!analysis.conditioning.is_empty()).then_some(data.manifest.list);
+    Ok(Recipe { model: model.await.map_err(|e| e.to_string())?, separations: Vec::new(), list })
+}
+
+fn check_charter(site: &GatewayState, analysis: &Analysis) -> Result<(), String> {
+    let (charter, rules) = (site.charter(), site.charter().rules);
+    if rules.policy.has_checks() && rules.require_site_intercepts && !analysis.site_intercepts {
+        return Err(
+            "the charter's rule require_site_intercepts is on; add --site-intercepts".into()
+        );
+    }
+    let mut own = analysis.site_covariates.iter().chain(&analysis.site_categorical);
+    match own.find(|name| !is_registered(&charter.registered, name)) {
+        Some(name) if rules.policy == Policy::Strict => Err(format!(
+            "under the strict policy a site covariate must be registered, and {name} is not; drop \
+             it, or have the consortium run `cofit charter add --register {name}`"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether the freeze lets sums of `variant` over `sites` be revealed.
+pub(super) fn is_eligible(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    sites: &SiteSet,
+    variant: VariantIndex,
+) -> bool {
+    let census = &scan.freeze.record.eligibility;
+    variant < census.variants()
+        && census.carried_widely(variant)
+        && (!site.consortium(sites).is_reduced() || census.reducible(variant))
+}
+
+/// Returns the refusal of a conditioning variant that would be withheld.
+pub(super) fn unusable_for_conditioning(NamedVariant { name, .. }: &NamedVariant) -> String {
+    format!(
+        "variant {name} has too few carriers, or is at too few sites, to be a covariate; \
+         condition on a more common one that is linked to it"
+    )
+}
+
+/// Returns a refusal that names the first column of `analysis` that this site does not allow, or an
+/// empty string if it allows them all.
+pub(super) fn disallowed_column(site: &GatewayState, analysis: &Analysis) -> String {
+    let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
+    let mut used = analysis.columns().chain(analysis.offsets.as_deref());
+    used.find(|column| !allowed.iter().any(|name| name == column)).map_or_else(String::new, |column| {
+        format!(
+            "site {} does not allow column {column}; ask it to, or leave its group out with --sites",
+            site.name
+        )
+    })
+}
