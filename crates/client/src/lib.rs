@@ -20,6 +20,7 @@
 
 mod approver;
 mod connection;
+mod evidence;
 mod provenance;
 mod reader;
 mod results;
@@ -35,9 +36,11 @@ use cofit_protocol::{
 };
 use cofit_transport::{Dial, Link};
 
+pub use evidence::{Evidence, EvidenceError, ProvenExport, prove};
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };
+pub use results::read_results;
 
 /// The largest part in which a variant list is uploaded. It is well under the limit on a request,
 /// and takes a few seconds on a slow link.

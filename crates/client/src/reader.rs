@@ -10,9 +10,13 @@ use std::sync::Arc;
 use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
-use cofit_protocol::{Batch, Certified, CharterChain, Freeze, FreezeOutline, Plan, ScanId, keys};
+use cofit_protocol::{
+    Batch, Certified, CharterChain, Cohort, Freeze, FreezeOutline, Plan, ScanId, ScanRequest,
+    Signed, keys,
+};
 use cofit_report::{Results, SiteSetId};
 use rayon::prelude::*;
+use serde_bytes::ByteBuf;
 
 use crate::provenance::provenance;
 use crate::{Error, ask, untrusted};
@@ -50,8 +54,9 @@ pub struct FrozenVariants {
 /// Reads and verifies a scan's rows up to a snapshot, and can then continue to a newer one.
 pub struct ScanReader {
     snapshot: Snapshot,
-    /// For each plan's digest, the sites that sign its batches and its entry in the results.
-    plans: BTreeMap<Digest, (SiteSet, SiteSetId)>,
+    /// For each plan's digest, the sites that sign its batches, its people, and its entry in the
+    /// results.
+    plans: BTreeMap<Digest, (SiteSet, Cohort, SiteSetId)>,
     /// How many of the snapshot's site sets have had their plans read.
     planned: usize,
     /// The ledger sequence number of the last batch that was read.
@@ -63,6 +68,8 @@ pub struct CheckedBatch {
     cohort: SiteSetId,
     /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
+    /// The batch with its signatures, as the ledger stores it.
+    pub certified: ByteBuf,
 }
 
 /// Fetches a scan's request and status, with the ledger position up to which its rows can be read.
@@ -180,6 +187,15 @@ impl ScanReader {
         &self.snapshot.status
     }
 
+    pub(crate) fn request(&self) -> &Signed<ScanRequest> {
+        &self.snapshot.request
+    }
+
+    /// Returns the digest and the people of each plan that has been read.
+    pub(crate) fn cohorts(&self) -> impl Iterator<Item = (Digest, Cohort)> {
+        self.plans.iter().map(|(plan, (_, cohort, _))| (*plan, cohort.clone()))
+    }
+
     /// Returns whether the snapshot has more published rows than `results`.
     pub fn is_behind(&self, results: &Results) -> bool {
         results.published() < self.status().published
@@ -208,17 +224,16 @@ impl ScanReader {
         let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
         let last = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
         let charter = source.charter();
-        let check = |(_, bytes): &(u64, _)| {
-            let batch = Certified::<Batch>::from_bytes(AsRef::<[u8]>::as_ref(bytes))?
-                .verify_outline(charter)?;
-            let plan = self.plans.get(&batch.plan).filter(|(sites, _)| *sites == batch.sites);
-            let &(_, cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
+        let check = |(_, certified): (u64, ByteBuf)| {
+            let batch = Certified::<Batch>::from_bytes(&certified)?.verify_outline(charter)?;
+            let plan = self.plans.get(&batch.plan).filter(|(sites, ..)| *sites == batch.sites);
+            let &(.., cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
                 return Err(untrusted("a row is of a variant that was not asked for"));
             }
-            Ok(CheckedBatch { cohort, rows: batch.rows })
+            Ok(CheckedBatch { cohort, rows: batch.rows, certified })
         };
-        let batches = page.par_iter().map(check).collect::<Result<_, _>>()?;
+        let batches = page.into_par_iter().map(check).collect::<Result<_, _>>()?;
         self.after = last;
         Ok(batches)
     }
@@ -270,8 +285,9 @@ impl ScanReader {
                     fields.push(("model".into(), family));
                 }
                 results.notices.extend(plan.notices);
-                let cohort = results.add_site_set(cohort.contributing, cohort.people, cohort.cases);
-                self.plans.insert(certified.digest(), (plan.sites, cohort));
+                let id =
+                    results.add_site_set(cohort.contributing.clone(), cohort.people, cohort.cases);
+                self.plans.insert(certified.digest(), (plan.sites, cohort, id));
             }
             self.planned += 1;
         }

@@ -320,12 +320,21 @@ pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
 pub(crate) struct AnalystProfile(pub Option<PathBuf>);
 
 impl AnalystProfile {
+    fn read(&self) -> Result<Loaded<AnalystConfig>> {
+        Loaded::read(self.0.as_deref().context(
+            "no profile: pass --profile FILE or set COFIT_PROFILE (`cofit local up` writes analyst.toml)",
+        )?)
+    }
+
+    /// Reads the profile's charter, which takes neither a key nor a connection.
+    pub(crate) fn charter(&self) -> Result<CharterChain> {
+        let profile = self.read()?;
+        read_charter(&profile.path(&profile.settings.charter))
+    }
+
     /// Builds a client from the profile. It fails if the charter lists no analyst with that key.
     pub(crate) fn analyst(&self) -> Result<Analyst> {
-        let path = self.0.as_deref().context(
-            "no profile: pass --profile FILE or set COFIT_PROFILE (`cofit local up` writes analyst.toml)",
-        )?;
-        let profile = Loaded::<AnalystConfig>::read(path)?;
+        let profile = self.read()?;
         let charter = profile.charter(&profile.settings.charter)?;
         let identity = profile.identity(&profile.settings.key)?;
         ensure!(

@@ -36,8 +36,8 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Mismatch, compare, read_provenance, stream_bgzipped_tsv, write_parquet, write_ssf,
-    write_tsv,
+    Checked, Mismatch, Sidecar, compare, read_provenance, read_sidecar, sidecar_path,
+    stream_bgzipped_tsv, write_parquet, write_sidecar, write_ssf, write_tsv,
 };
 pub use page::Report;
 pub use plot::Figure;

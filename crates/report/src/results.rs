@@ -331,11 +331,11 @@ impl<'a> VariantStatus<'a> {
 
 impl Results {
     /// Returns the provenance as JSON, together with the row counts and the site sets.
-    pub(crate) fn provenance_json(&self) -> String {
+    pub(crate) fn description(&self) -> serde_json::Value {
         let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
             serde_json::json!({"sites": site_set.sites, "people": site_set.people, "cases": site_set.cases, "rows": site_set.rows})
         });
-        let json = serde_json::json!({
+        serde_json::json!({
             "program": PROGRAM,
             "scan": self.provenance.scan,
             "fields": self.provenance.fields,
@@ -346,7 +346,6 @@ impl Results {
             "withheld": self.counts.withheld,
             "refused": self.refused(),
             "site_sets": site_sets.collect::<Vec<_>>(),
-        });
-        format!("{json:#}\n")
+        })
     }
 }

@@ -3,7 +3,11 @@
 use std::fs;
 use std::sync::LazyLock;
 
-use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
+use cofit_client::{CoordinatorApi, Evidence, prove};
+use cofit_report::{
+    Results, compare, read_provenance, read_sidecar, write_parquet, write_sidecar, write_ssf,
+    write_tsv,
+};
 
 use crate::consortium::{BASELINE, in_virtual_time};
 use crate::edits::{apply, overwrite};
@@ -17,11 +21,13 @@ struct Export {
     provenance: Vec<u8>,
 }
 
+fn scanned() -> (Results, Evidence) {
+    let scanned = in_virtual_time(recorded_analyst(None).results_with_evidence(&BASELINE.scan));
+    scanned.expect("the recorded responses are valid")
+}
+
 /// One set of results with an INFO column, and one without.
-static RESULTS: LazyLock<[Results; 2]> = LazyLock::new(|| {
-    let scanned = in_virtual_time(recorded_analyst(None).results(&BASELINE.scan));
-    [scanned.expect("the recorded responses are valid"), plain_results()]
-});
+static RESULTS: LazyLock<[Results; 2]> = LazyLock::new(|| [scanned().0, plain_results()]);
 
 /// A valid export of each set of results in each format.
 static VALID: LazyLock<Vec<Export>> = LazyLock::new(|| {
@@ -34,6 +40,9 @@ static VALID: LazyLock<Vec<Export>> = LazyLock::new(|| {
             _ => write_tsv(results, &path),
         };
         written.expect("the temporary folder is writable");
+        let (_, evidence) = scanned();
+        let sign = |description| recorded_analyst(None).sign_evidence(evidence, description);
+        write_sidecar(results, &path, sign).expect("the temporary folder is writable");
         compare(results, &path).expect("an export passes");
         let provenance = fs::read(folder.path().join(format!("{name}.provenance.json")));
         Export {
@@ -72,4 +81,7 @@ fn verify(results: &Results, export: &[u8], provenance: &[u8]) {
     fs::write(path.with_extension("provenance.json"), provenance)
         .expect("the temporary folder is writable");
     let _ = (read_provenance(&path), compare(results, &path));
+    if let Ok(Some(sidecar)) = read_sidecar(&path) {
+        let _ = prove(&sidecar, recorded_analyst(None).charter());
+    }
 }

@@ -9,7 +9,7 @@ use cofit_client::Analyst;
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Report, Results, write_parquet, write_ssf, write_tsv};
+use cofit_report::{Report, Results, write_parquet, write_sidecar, write_ssf, write_tsv};
 use serde_json::json;
 
 use super::{ScanIdArg, full_id};
@@ -91,7 +91,7 @@ pub(crate) async fn results(
     let ResultsArgs { scan, out, format, assembly } = args;
     let id = full_id(analyst, &scan.id).await?;
     require_rows(analyst, &id).await?;
-    let mut results = analyst.results(&id).await?;
+    let (mut results, evidence) = analyst.results_with_evidence(&id).await?;
     print_notices(&results, &id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
@@ -103,6 +103,7 @@ pub(crate) async fn results(
         ExportFormat::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
         ExportFormat::Ssf => write_ssf(&results, &out)?,
     };
+    write_sidecar(&results, &out, |description| analyst.sign_evidence(evidence, description))?;
     let RowCounts { estimates, withheld, .. } = results.counts();
     let mut text = format!(
         "{published} published rows ({estimates} with estimates, {withheld} withheld) and {refused} \

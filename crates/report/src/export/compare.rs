@@ -35,6 +35,8 @@ pub struct Checked {
     /// The number of published rows that the file omits although its format could hold them. The
     /// file was then filtered, or exported while the scan ran.
     pub lacking: u64,
+    /// Whether the file's format has rows without an estimate, which GWAS-SSF does not.
+    pub has_every_status: bool,
 }
 
 /// The reason why an export failed [`compare()`].
@@ -247,6 +249,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
             let status = self.results.get(index);
             status.site_set().is_some() && L::includes(&self.results.list.get(index), &status)
         });
+        self.checked.has_every_status = L::COLUMNS.contains(&"STATUS");
         self.checked.lacking = exportable.count() as u64 - self.checked.rows;
     }
 }

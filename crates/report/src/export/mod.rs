@@ -9,6 +9,7 @@ mod layout;
 mod output;
 mod pages;
 mod parquet;
+mod sidecar;
 mod ssf;
 mod tabix;
 mod text;
@@ -16,22 +17,18 @@ mod text;
 use std::io::{self, Write};
 use std::path::Path;
 
-use cofit_core::durable::is_stream;
-
 pub use compare::{Checked, Mismatch, compare};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
-use output::with_suffix;
 pub(crate) use output::write_atomically;
 pub use parquet::write_parquet;
+pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path, write_sidecar};
 pub(crate) use ssf::p_value;
 pub use ssf::write_ssf;
 
-use crate::{Provenance, Results};
+use crate::Results;
 
-const PROVENANCE_SUFFIX: &str = ".provenance.json";
-
-/// Writes every published or refused variant as TSV, and the provenance to `FILE.provenance.json`.
+/// Writes every published or refused variant as TSV.
 ///
 /// If the name ends in `.gz`, the file is bgzipped and gets a tabix index.
 ///
@@ -59,32 +56,13 @@ pub fn stream_bgzipped_tsv(results: &Results, out: &mut impl Write) -> io::Resul
 
 fn write_text<L: Layout>(results: &Results, path: &Path) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == "gz") {
-        tabix::write::<L>(results, path)?;
-    } else {
-        write_atomically(path, |file| {
-            file.write_all(text::header::<L>().as_bytes())?;
-            let variants = 0..results.list.len();
-            text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))
-        })?;
+        return tabix::write::<L>(results, path).map(drop);
     }
-    write_sidecar(results, path)
-}
-
-fn write_sidecar(results: &Results, path: &Path) -> io::Result<()> {
-    if is_stream(path) {
-        return Ok(());
-    }
-    let json = results.provenance_json();
-    write_atomically(&with_suffix(path, PROVENANCE_SUFFIX), |file| file.write_all(json.as_bytes()))
-}
-
-/// Reads an export's provenance from its Parquet footer or its sidecar file, or returns `None` if
-/// there is none.
-///
-/// The provenance is not signed. It only says which scan to check the file against.
-pub fn read_provenance(path: &Path) -> Option<Provenance> {
-    let sidecar = || std::fs::read_to_string(with_suffix(path, PROVENANCE_SUFFIX)).ok();
-    serde_json::from_str(&parquet::provenance(path).or_else(sidecar)?).ok()
+    write_atomically(path, |file| {
+        file.write_all(text::header::<L>().as_bytes())?;
+        let variants = 0..results.list.len();
+        text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))
+    })
 }
 
 fn unreadable(error: impl std::fmt::Display) -> String {

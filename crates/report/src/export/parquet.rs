@@ -135,7 +135,7 @@ pub fn write_parquet(results: &Results, path: &Path) -> io::Result<()> {
 }
 
 fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
-    let provenance = KeyValue::new(PROVENANCE_KEY.into(), results.provenance_json());
+    let provenance = KeyValue::new(PROVENANCE_KEY.into(), format!("{:#}\n", results.description()));
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_key_value_metadata(Some(vec![provenance]));

@@ -9,12 +9,12 @@ use serde_json::{Value, json};
 
 use super::layout::{Cell, Layout, ListedVariant};
 use super::output::{with_suffix, write_atomically};
-use super::{tabix, write_sidecar};
+use super::tabix;
 use crate::{Results, SiteSetInfo, VariantStatus};
 
 /// Writes a bgzipped GWAS-SSF file, and returns its number of rows.
 ///
-/// Beside it go the tabix index `FILE.tbi`, the metadata `FILE-meta.yaml` and the provenance. The
+/// Beside it go the tabix index `FILE.tbi` and the metadata `FILE-meta.yaml`. The
 /// format cannot hold rows without an estimate, symbolic alleles or unplaced contigs, so those are
 /// omitted. The provenance's field `assembly` names the genome build.
 ///
@@ -27,7 +27,6 @@ pub fn write_ssf(results: &Results, path: &Path) -> io::Result<u64> {
         let yaml = metadata(results, path, &written.md5);
         write_atomically(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
     }
-    write_sidecar(results, path)?;
     Ok(written.rows)
 }
 

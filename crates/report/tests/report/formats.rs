@@ -5,7 +5,9 @@ use std::path::Path;
 use std::process::Command;
 
 use cofit_core::{Outcome, Row};
-use cofit_report::{Results, compare, read_provenance, write_parquet, write_ssf, write_tsv};
+use cofit_report::{
+    Results, compare, read_provenance, write_parquet, write_sidecar, write_ssf, write_tsv,
+};
 
 use crate::synthetic;
 
@@ -46,6 +48,7 @@ fn each_format_verifies_and_a_one_bit_change_fails() {
     for (number, write) in WRITERS.iter().enumerate() {
         let path = folder.path().join(number.to_string());
         write(&results, &path);
+        write_sidecar(&results, &path, |_| Vec::new()).unwrap();
         assert_eq!(read_provenance(&path).as_ref(), Some(&results.provenance));
         assert_eq!(compare(&results, &path).unwrap().lacking, 0);
         assert!(compare(&altered, &path).unwrap_err().problem.contains("but the sites signed"));

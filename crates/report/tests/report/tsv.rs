@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::{
-    Checked, DuplicateRow, Provenance, Results, compare, read_provenance, write_tsv,
+    Checked, DuplicateRow, Provenance, Results, compare, read_provenance, write_sidecar, write_tsv,
 };
 
 const EXPECTED: &str = "\
@@ -73,9 +73,13 @@ fn every_status_has_its_documented_row() {
     let path = directory.path().join("out.tsv");
     write_tsv(&results(), &path).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), EXPECTED.replace(' ', "\t"));
+    write_sidecar(&results(), &path, |_| Vec::new()).unwrap();
     assert_eq!(read_provenance(&path), Some(results().provenance));
     let checked = compare(&results(), &path).unwrap();
-    assert_eq!(checked, Checked { rows: 5, refused: 1, superseded: 0, lacking: 0 });
+    assert_eq!(
+        checked,
+        Checked { rows: 5, refused: 1, superseded: 0, lacking: 0, has_every_status: true }
+    );
 }
 
 #[test]
@@ -116,7 +120,10 @@ fn an_earlier_export_passes_and_says_what_it_lacks() {
     let lines: Vec<&str> = EXPECTED.lines().collect();
     let refused_then = "X 7 rs6 T C NA NA NA NA NA NA NA NA NA NA NA REFUSED NA";
     let checked = check(&[lines[0], lines[3], refused_then]);
-    assert_eq!(checked, Ok(Checked { rows: 1, refused: 1, superseded: 1, lacking: 4 }));
+    assert_eq!(
+        checked,
+        Ok(Checked { rows: 1, refused: 1, superseded: 1, lacking: 4, has_every_status: true })
+    );
 }
 
 #[test]

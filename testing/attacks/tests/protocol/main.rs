@@ -14,6 +14,7 @@ mod forgeries;
 mod keys;
 mod memory;
 mod oracles;
+mod readers;
 mod scope;
 mod totals;
 

@@ -1,0 +1,203 @@
+//! Gathers the signatures that accompany an export, and checks them without the consortium.
+//!
+//! The sites' batches vouch for every cell of every published row. The analyst who exports signs
+//! the whole, and so vouches for the rest: which rows there were at the time, which were refused,
+//! and the description. Release 0.1.0's batches hold only the numbers from `N_CALLED` to `STATUS`,
+//! so for those the analyst also vouches for the scan, the variants' names, the people and `SITES`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cofit_core::decode::decode_within;
+use cofit_core::format::{self, FormatError, Stored};
+use cofit_core::{Digest, Row, VariantIndex};
+use cofit_genotypes::{IdentityProof, VariantList};
+use cofit_protocol::{
+    Batch, BatchOutline, Certified, CharterChain, Cohort, ScanRequest, Selection, Signable, Signed,
+    VerificationError,
+};
+use cofit_report::{Provenance, Results, Sidecar, VariantStatus};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{Analyst, ScanReader};
+
+/// The number of batches that are decoded at a time, which bounds the memory for their rows.
+const BATCHES_PER_STEP: usize = 256;
+
+/// All that is needed to rebuild an export's rows. Of a plan or a freeze, it has only the digest.
+#[derive(Serialize, Deserialize)]
+pub struct Evidence {
+    /// The digest of the sidecar's readable part.
+    pub description: Digest,
+    /// The text of the charter, if it was ever amended, for a reader who trusts an earlier edition.
+    pub charter: Option<String>,
+    /// The scan's request.
+    pub request: Signed<ScanRequest>,
+    /// The variants that have a row. Those that are in no batch were refused.
+    pub indices: Selection,
+    /// The encoded list of those variants.
+    pub variants: ByteBuf,
+    /// Shows that they are the frozen list's variants at those indices.
+    pub proof: IdentityProof,
+    /// The certified batches, as the ledger stores them.
+    pub batches: Vec<ByteBuf>,
+    /// The people of each plan of release 0.1.0, by the plan's digest.
+    pub earlier_cohorts: BTreeMap<Digest, Cohort>,
+}
+
+impl Stored for Evidence {
+    const NAME: &'static str = "an export's evidence";
+    const FORMAT: u8 = 1;
+}
+
+impl Signable for Evidence {
+    const DOMAIN: &'static str = "cofit export";
+}
+
+/// The reason why an export's evidence was not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum EvidenceError {
+    /// It cannot be decoded.
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    /// A batch does not verify.
+    #[error(transparent)]
+    Batch(#[from] VerificationError),
+    /// It is not what an analyst of the trusted charter signed.
+    #[error("it was altered, or its signature is of no analyst in the charter that you trust")]
+    Unsigned,
+    /// Its parts contradict each other in this way.
+    #[error("{0}")]
+    Inconsistent(&'static str),
+}
+
+/// The rows that an export's evidence proves.
+pub struct ProvenExport {
+    /// The rows, over a list of only those variants that have one.
+    pub results: Results,
+    /// The scan's request.
+    pub request: Signed<ScanRequest>,
+    /// The name of the analyst who exported.
+    pub exporter: String,
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), EvidenceError> {
+    if holds { Ok(()) } else { Err(EvidenceError::Inconsistent(otherwise)) }
+}
+
+impl Evidence {
+    /// Gathers the evidence for `results`, which `reader` has read from these batches.
+    pub(crate) fn gather(
+        charter: &CharterChain,
+        reader: &ScanReader,
+        results: &Results,
+        batches: Vec<ByteBuf>,
+    ) -> Self {
+        let has_row = |&variant: &VariantIndex| {
+            !matches!(results.get(variant), VariantStatus::Unasked | VariantStatus::Pending)
+        };
+        let indices: Vec<_> = (0..results.list.len()).filter(has_row).collect();
+        let (variants, proof) = results.list.excerpt(&indices);
+        let request = reader.request().clone();
+        Self {
+            description: Digest::default(),
+            charter: (charter.editions().len() > 1).then(|| charter.to_toml()),
+            earlier_cohorts: reader
+                .cohorts()
+                .filter(|_| request.is_from_earlier_release())
+                .collect(),
+            request,
+            indices: indices.into_iter().collect(),
+            variants: variants.to_bytes().into(),
+            proof,
+            batches,
+        }
+    }
+
+    /// Rebuilds the rows from the batches, each of which must be signed by its sites.
+    fn rebuild(&self, charter: &CharterChain) -> Result<Results, EvidenceError> {
+        let (request, scan) = (&self.request.body, self.request.digest());
+        let list = VariantList::from_bytes(&self.variants);
+        let list = list.map_err(|_| FormatError::Damaged("an export's list of variants"))?;
+        let fits =
+            self.indices.is_within(u32::MAX) && self.indices.count() == u64::from(list.len());
+        require(fits, "it does not list one variant for each row")?;
+        let indices: Vec<_> = self.indices.iter().collect();
+        let is_asked = indices.iter().all(|&variant| request.variants.contains(variant));
+        require(is_asked, "a row is of a variant that was not asked for")?;
+        let identities = list.proven_identities(&indices, &self.proof);
+
+        let mut results = Results::new(Arc::new(list), Provenance::default());
+        if request.analysis.info {
+            results.keep_info();
+        }
+        let verify =
+            |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
+        for step in self.batches.chunks(BATCHES_PER_STEP) {
+            let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
+            for BatchOutline { plan, sites, header, rows } in batches? {
+                let cohort = match header {
+                    Some(header) => {
+                        let is_named = Some(header.identities) == identities;
+                        require(is_named, "its variants are not those that the sites signed")?;
+                        (header.scan == scan).then_some(header.cohort)
+                    }
+                    None if self.request.is_from_earlier_release() => {
+                        self.earlier_cohorts.get(&plan).cloned()
+                    }
+                    None => None,
+                };
+                let Cohort { contributing, people, cases } = cohort
+                    .filter(|_| request.may_run_on(&sites))
+                    .ok_or(EvidenceError::Inconsistent("a batch belongs to another scan"))?;
+                let site_set = results.add_site_set(contributing, people, cases);
+                for Row { variant, outcome } in rows {
+                    let is_new = indices.binary_search(&variant).is_ok_and(|place| {
+                        results.insert(site_set, Row { variant: place as u32, outcome }).is_ok()
+                    });
+                    require(is_new, "a row is repeated, or is of a variant that it does not list")?;
+                }
+            }
+        }
+        (0..results.list.len()).for_each(|variant| results.mark_refused(variant));
+        Ok(results)
+    }
+}
+
+impl Analyst {
+    /// Signs `evidence` together with the sidecar's `description`, and encodes it.
+    pub fn sign_evidence(&self, evidence: Evidence, description: Digest) -> Vec<u8> {
+        let signed = Signed::new(Evidence { description, ..evidence }, &self.identity);
+        format::encode(Evidence::FORMAT, &signed)
+    }
+}
+
+/// Checks a sidecar against a `trusted` charter, which may be older or newer than the export, and
+/// returns the rows that the export must have.
+///
+/// # Errors
+///
+/// Fails if any part of the sidecar was altered, or is not signed by members of that charter.
+pub fn prove(sidecar: &Sidecar, trusted: &CharterChain) -> Result<ProvenExport, EvidenceError> {
+    let (version, body) = format::split(&sidecar.evidence);
+    if version > Evidence::FORMAT {
+        return Err(FormatError::Newer(Evidence::NAME, version).into());
+    }
+    // Evidence grows with the scan, so its limit on memory does too.
+    let signed: Signed<Evidence> = decode_within(body, 2 * body.len() + (16 << 20))
+        .ok_or(FormatError::Damaged(Evidence::NAME))?;
+    let evidence = &signed.body;
+    let offered = evidence.charter.as_deref().and_then(|text| CharterChain::from_toml(text).ok());
+    let charter = offered.map_or_else(|| trusted.clone(), |chain| trusted.following_sites(&chain));
+    let exporter = signed.past_analyst(&charter).map_err(|_| EvidenceError::Unsigned)?.to_owned();
+    let (described, request) = (&sidecar.provenance, &evidence.request);
+    require(
+        evidence.description == sidecar.description
+            && described.scan == request.id().0
+            && described.field("phenotype") == Some(&request.body.analysis.phenotype),
+        "its description of the scan was altered",
+    )?;
+    Ok(ProvenExport { results: evidence.rebuild(&charter)?, request: request.clone(), exporter })
+}

@@ -1,0 +1,114 @@
+//! A coordinator lies to an analyst who reads results, and an analyst lies to whoever verifies an
+//! export. Everything that they show was really signed by the sites.
+
+use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, prove, read_results};
+use cofit_genotypes::{Variant, VariantList};
+use cofit_protocol::analyst::{Reply, Request};
+use cofit_protocol::{CharterChain, ScanId};
+use cofit_report::Sidecar;
+
+use crate::run;
+use crate::testbed::Testbed;
+
+/// Passes requests on to an honest coordinator, but alters them and its replies.
+struct Lying<'a, A, R>(&'a mut Analyst, A, R);
+
+impl<A: Fn(&mut Request) + Send, R: Fn(&mut Reply) + Send> CoordinatorApi for Lying<'_, A, R> {
+    fn charter(&self) -> &CharterChain {
+        self.0.charter()
+    }
+
+    async fn ask(&mut self, mut request: Request) -> Result<Reply, Error> {
+        self.1(&mut request);
+        let mut reply = self.0.ask(request).await?;
+        self.2(&mut reply);
+        Ok(reply)
+    }
+}
+
+/// Runs `attack` once scans of two traits are complete.
+fn with_two_scans(attack: impl AsyncFnOnce(&mut Analyst, [ScanId; 2])) {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        testbed.start_sites();
+        let (_coordinator, mut analyst) =
+            (testbed.honest_coordinator(), testbed.analyst("analyst"));
+        let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+        let mut ids = Vec::new();
+        for phenotype in ["disease", "height"] {
+            let id = analyst.submit(testbed.request(freeze, phenotype)).await.unwrap();
+            analyst.wait(&id, |_| {}).await.unwrap();
+            ids.push(id);
+        }
+        attack(&mut analyst, ids.try_into().unwrap()).await;
+    });
+}
+
+async fn rejection(source: &mut impl CoordinatorApi, id: &ScanId) -> String {
+    read_results(source, id, |_| false).await.err().expect("the lie was believed").to_string()
+}
+
+#[test]
+fn another_scans_plan_and_batches() {
+    with_two_scans(async |analyst, [ours, theirs]| {
+        for swaps_plan in [false, true] {
+            let swap = |request: &mut Request| match request {
+                Request::Document(key) if swaps_plan => *key = key.replace(&ours.0, &theirs.0),
+                Request::Batches { scan, .. } => *scan = theirs.clone(),
+                _ => {}
+            };
+            let reason = rejection(&mut Lying(analyst, swap, |_: &mut Reply| {}), &ours).await;
+            let part = if swaps_plan { "plan" } else { "batch" };
+            assert!(reason.contains(&format!("a {part} belongs to another scan")), "{reason}");
+        }
+    });
+}
+
+#[test]
+fn a_complete_scan_that_lacks_rows() {
+    with_two_scans(async |analyst, [id, _]| {
+        let hide = |reply: &mut Reply| {
+            if let Reply::Snapshot(snapshot) = reply {
+                snapshot.status.published = 0;
+            }
+        };
+        let reason = rejection(&mut Lying(analyst, |_: &mut Request| {}, hide), &id).await;
+        assert!(reason.contains("complete that lacks rows"), "{reason}");
+    });
+}
+
+/// Exports a scan with evidence that the analyst has altered and signed, and verifies it.
+async fn verify_forged(
+    analyst: &mut Analyst,
+    id: &ScanId,
+    forge: impl FnOnce(&mut Evidence),
+) -> Result<(), String> {
+    let (results, mut evidence) = analyst.results_with_evidence(id).await.unwrap();
+    forge(&mut evidence);
+    let description = Default::default();
+    let evidence = analyst.sign_evidence(evidence, description);
+    let sidecar = Sidecar { provenance: results.provenance, description, evidence };
+    prove(&sidecar, analyst.charter()).map(drop).map_err(|error| error.to_string())
+}
+
+#[test]
+fn an_exporter_cannot_relabel_rows() {
+    with_two_scans(async |analyst, [ours, theirs]| {
+        assert_eq!(verify_forged(analyst, &ours, |_| {}).await, Ok(()));
+
+        let (_, other) = analyst.results_with_evidence(&theirs).await.unwrap();
+        let reason = verify_forged(analyst, &ours, |ours| ours.batches = other.batches).await;
+        assert!(reason.unwrap_err().contains("belongs to another scan"));
+
+        let rename = |evidence: &mut Evidence| {
+            let list = VariantList::from_bytes(&evidence.variants).unwrap();
+            let renamed = list.iter().map(|variant| Variant { id: "rs429358", ..variant });
+            evidence.variants = renamed.collect::<VariantList>().to_bytes().into();
+        };
+        let reason = verify_forged(analyst, &ours, rename).await;
+        assert!(reason.unwrap_err().contains("not those that the sites signed"));
+
+        let flip = |evidence: &mut Evidence| evidence.batches[0][120] ^= 1;
+        assert!(verify_forged(analyst, &ours, flip).await.unwrap_err().contains("was altered"));
+    });
+}
