@@ -74,7 +74,8 @@ pub async fn admit(
         None => None,
     };
     evidence.distances = distances.as_ref();
-    let outliers = find_outliers(&job, &pairs, passing_columns(&job, evidence), sum).await;
+    let columns = passing_columns(&job, evidence);
+    let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
     let outcome = decide(&job, Evidence { outliers: Some(&outliers), ..evidence });
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);

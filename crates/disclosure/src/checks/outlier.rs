@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use cofit_core::SecureSum;
 
 use super::column::Role;
-use super::job::Job;
+use super::distance::Values;
+use super::job::{Candidate, Job};
 use super::pair::Pairs;
 use super::rounds::count_sites;
 
@@ -17,6 +18,9 @@ use super::rounds::count_sites;
 const MAX_VARIANCE_SHARE: f64 = 0.25;
 /// Under the strict policy, the most standard deviations that a person may lie from the mean.
 const MAX_DEVIATIONS: f64 = 12.0;
+/// How many of their site's standard deviations a person must have lain from its mean in a column
+/// whose outliers were approved, to count as one of those outliers in a later scan.
+const MIN_APPROVED_DEVIATIONS: f64 = MAX_DEVIATIONS / 2.0;
 /// The fewest people that a level of a site covariate may have.
 const MIN_LEVEL_PEOPLE: usize = 5;
 /// The fewest people whose moments a site contributes. A smaller site still tests its people.
@@ -117,6 +121,7 @@ pub(crate) async fn find_outliers(
     job: &Job<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
+    values: Option<&Values<'_>>,
     sum: &mut impl SecureSum,
 ) -> BTreeMap<usize, bool> {
     let spread = |column: usize| &job.columns[column].summary.spread;
@@ -130,12 +135,10 @@ pub(crate) async fn find_outliers(
     let has_outlier = |&column: &usize| match moments.get(&column) {
         Some(&&[people, total, squares]) => {
             let mean = total / people;
-            spread(column).has_outlier(
-                people,
-                mean,
-                squares / people - mean * mean,
-                job.is_strict(),
-            )
+            let variance = squares / people - mean * mean;
+            let fails = |is_strict| spread(column).has_outlier(people, mean, variance, is_strict);
+            let are_approved = |values| are_approved_outliers(job, column, mean, variance, values);
+            fails(false) || fails(job.is_strict()) && !values.is_some_and(are_approved)
         }
         None => {
             job.columns[column].spec.role.is_local()
@@ -144,6 +147,32 @@ pub(crate) async fn find_outliers(
     };
     let sites = count_sites(columns.iter().map(has_outlier).collect(), sum).await;
     columns.into_iter().zip(sites).map(|(column, sites)| (column, sites > 0)).collect()
+}
+
+/// Returns whether everyone here who lies beyond [`MAX_DEVIATIONS`] in a column was already far out,
+/// with the same value, in a column whose outliers were approved. A skewed trait then needs one
+/// approval, and not another for each stratum and each set of covariates.
+fn are_approved_outliers(
+    job: &Job,
+    column: usize,
+    mean: f64,
+    variance: f64,
+    values: &Values,
+) -> bool {
+    let Candidate { spec, summary, .. } = &job.columns[column];
+    let read = |digest| Some(values.read(digest).ok()?.to_vec(values.people));
+    let is_far = |x: f64| (x - mean).powi(2) > MAX_DEVIATIONS.powi(2) * variance;
+    // The stored values do not tell an analysed zero from a person who is left out.
+    let may_have_far_zero = is_far(0.0) && (summary.spread.min..=summary.spread.max).contains(&0.0);
+    let Some(new) = read(summary.digests.used).filter(|_| !may_have_far_zero) else { return false };
+    let approved = job.view.entries.iter().filter(|known| {
+        known.entry.standing.outliers_approved && known.entry.spec.name == spec.name
+    });
+    approved.filter_map(|known| read(known.current?)).any(|old| {
+        let then = Spread::of(spec.role, &old, &old);
+        let was_far = |x: f64| (x - then.mean).abs() > MIN_APPROVED_DEVIATIONS * then.deviation;
+        new.iter().zip(&old).all(|(&x, &old)| x == 0.0 || !is_far(x) || x == old && was_far(x))
+    })
 }
 
 #[cfg(test)]

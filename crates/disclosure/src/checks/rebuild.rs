@@ -122,7 +122,8 @@ async fn enter_scans(
     for (index, scan) in evaluator.scans(scans, sum).await?.into_iter().enumerate() {
         body.scans.push(scans[index].clone());
         for (position, spec) in scan.specs.into_iter().enumerate() {
-            part.digests.push(scan.summaries.as_ref().map(|summaries| summaries[position].digests));
+            part.digests
+                .push(scan.summaries.as_ref().and_then(|all| Some(all.get(position)?.digests)));
             let standing = Standing::exempt(&spec);
             body.entries.push(Entry { scan: Some(index), spec, nonzero: Vec::new(), standing });
         }

@@ -9,6 +9,9 @@ use super::HistoryError;
 
 /// The most that one round carries. Anything longer takes several rounds.
 const MAX_ROUND_BYTES: usize = 16 << 20;
+/// The most that the messages of one [`gather`] may add up to, encoded or decoded, so that a peer
+/// cannot make this site allocate without limit.
+const MAX_GATHERED_BYTES: usize = 1 << 30;
 /// The bits of a word that hold counts, so that no total overflows an `i64`.
 const WORD_BITS: usize = 62;
 /// How many times larger than its encoding a decoded message may be.
@@ -63,7 +66,7 @@ pub(crate) async fn count_sites(flags: Vec<bool>, sum: &mut impl SecureSum) -> V
     (0..flags.len()).map(|index| totals.get(index)).collect()
 }
 
-/// Gives every site each site's message, in site order, however long the messages are.
+/// Gives every site each site's message, in site order, in as many rounds as their length needs.
 pub(crate) async fn gather<T: Serialize + DeserializeOwned + Send>(
     mine: T,
     sum: &mut impl SecureSum,
@@ -81,6 +84,9 @@ pub(crate) async fn gather<T: Serialize + DeserializeOwned + Send>(
             any_has_more |= has_more != 0;
             message.extend(piece);
         }
+        if messages.iter().map(Vec::len).sum::<usize>() > MAX_GATHERED_BYTES {
+            return Err(HistoryError::Peer);
+        }
     }
     messages.iter().map(|message| decode(message).ok_or(HistoryError::Peer)).collect()
 }
@@ -90,7 +96,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    decode_within(bytes, MAX_DECODED_RATIO * bytes.len())
+    decode_within(bytes, MAX_GATHERED_BYTES.min(MAX_DECODED_RATIO * bytes.len()))
 }
 
 #[cfg(test)]

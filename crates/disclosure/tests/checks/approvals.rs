@@ -74,6 +74,19 @@ fn approved_outliers_stay_approved_in_repeats_and_in_a_rerun_without_a_group() {
 }
 
 #[test]
+fn under_strict_an_approved_outlier_needs_no_second_approval_in_a_stratum_but_a_new_one_does() {
+    let mut network = six_sites(Strict);
+    network.add("score", |r, _, _| r.normal());
+    network.add("half", |_, _, person| (person % 2) as f64);
+    network.column(0, "score")[0] = 20.0;
+    assert_eq!(network.approve(&Model::of("score")), "admitted");
+    assert_eq!(network.check(&Model::of("score").keep("half", 0.0..1.0)), "admitted");
+    network.add("third", |_, _, person| (person % 3) as f64);
+    network.column(1, "score")[0] = 20.0;
+    assert_eq!(network.check(&Model::of("score").keep("third", 0.0..1.0)), "outlier score");
+}
+
+#[test]
 fn a_scan_on_one_group_needs_the_consent_of_two_absent_sites_that_it_singles_out() {
     let mut network = two_groups();
     network.column(5, "height").fill(f64::NAN);
