@@ -125,11 +125,11 @@ fn a_moved_total_steers_the_next_step() {
         take_plaintexts();
         attacker.run(epoch, plan.batch(COMMON)).await?;
         let honest = plaintexts_of(&take_plaintexts(), 0, false);
-        // The last round is evaluated where the total before it leads.
+        // The last round is evaluated where the total before its range check leads.
         let last = honest.len() - 1;
-        for word in 0..honest[last - 1].len() {
+        for word in 0..honest[last - 2].len() {
             let id = attacker.start(epoch, plan.batch(COMMON));
-            attacker.relay(&SITES, id, shift_in(last - 1, word, 1 << 44)).await?;
+            attacker.relay(&SITES, id, shift_in(last - 2, word, 1 << 44)).await?;
             let steered = plaintexts_of(&take_plaintexts(), 0, false);
             if steered
                 .get(last)
