@@ -6,7 +6,6 @@ from e2e.cluster import synth
 def draw_cohorts(folder, seed, sites=6, people=2000, variants=12_000, **options):
     """Everyone has `disease` and `rare_disease`, and every third person lacks `height`.
 
-    The few gaps that `cofit synth` leaves in a small group would be refused under `min_difference`.
     Every site has a rare case, since with site intercepts it would otherwise analyse nobody.
     The default number of variants is more than a scan ever has in flight.
     """

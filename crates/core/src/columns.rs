@@ -19,9 +19,6 @@ pub struct Columns {
     pub site_intercepts: bool,
     /// Whether each sample is analysed.
     pub analysed: Vec<bool>,
-    /// Whether each sample would be analysed if no outcome were missing. Only admission reads this,
-    /// and it may be empty.
-    pub eligible: Vec<bool>,
     /// Each sample's outcome, which is 0 or 1 in a logistic model.
     pub outcome: Vec<f64>,
     /// The covariates on their raw scales, without the intercept, in the same order at every site.
@@ -105,28 +102,6 @@ impl Columns {
             self.analysed.fill(false);
         }
         self.clear_unanalysed();
-    }
-
-    /// Returns the columns by which the scan's sums weight genotypes, for the disclosure rules to
-    /// examine.
-    ///
-    /// Offsets affect the weights just as covariates do, so they are returned among the covariates.
-    pub fn as_weights(&self) -> Self {
-        let mut weights = Self { male: None, ..self.clone() };
-        weights.covariates.extend(std::mem::take(&mut weights.offsets).into_values());
-        weights
-    }
-
-    /// Returns [`Self::as_weights`] for the male samples alone, or `None` if no dosages are halved.
-    ///
-    /// Two scans that code the X chromosome differently differ by a sum over the males alone, so
-    /// the disclosure rules must examine that sum too.
-    pub fn as_males_weights(&self) -> Option<Self> {
-        let (male, mut weights) = (self.male.as_ref()?, self.as_weights());
-        weights.analysed = male.iter().map(|&male| male == 1.0).collect();
-        weights.eligible.clear();
-        weights.clear_unanalysed();
-        Some(weights)
     }
 
     fn clear_unanalysed(&mut self) {

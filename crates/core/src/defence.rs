@@ -51,11 +51,8 @@ pub enum Defence {
     BroadStrata,
     /// A scan of only a few participants fails in the same way as a scan of none.
     MinSampleCount,
-    /// Genotype stores and scan histories match their checksums. The fuzzer disables this to reach
-    /// the decoders.
+    /// Genotype stores match their checksums. The fuzzer disables this to reach the decoders.
     RecordChecksums,
-    /// Admission's Gram matrices carry multiplicative noise.
-    GramNoise,
 }
 
 /// An unmasked vector at a site, in fixed point. Attack tests compare what they recover with it.

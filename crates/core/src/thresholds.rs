@@ -58,15 +58,6 @@ pub struct DisclosureThresholds {
     pub min_group_size: u32,
     /// The number of carriers that a variant needs before anything about it is revealed.
     pub min_carriers: u32,
-    /// The number of participants by which two scans must differ, unless they analyse the same
-    /// ones. This guards against differencing attacks, and 0 turns the rule off.
-    pub min_difference: u32,
-    /// The largest share of its weight that a linear combination of columns may have at one site. A
-    /// value of 1 turns the rule off.
-    pub max_site_share: f64,
-    /// The largest share of its weight that a linear combination of columns may have on one
-    /// participant. A value of 1 turns the rule off.
-    pub max_leverage: f64,
     /// Whether every scan must have site intercepts. Two scans that differ only in that reveal a
     /// mixture of the sites' allele counts, and enough such pairs reveal each site's.
     pub require_site_intercepts: bool,
@@ -81,15 +72,11 @@ impl Default for DisclosureThresholds {
 impl DisclosureThresholds {
     /// Returns the thresholds that `policy` has unless the charter overrides them.
     pub fn of(policy: Policy) -> Self {
-        let has_checks = policy.has_checks();
         Self {
             policy,
             min_group_size: 5,
             min_carriers: if policy == Policy::Strict { 1000 } else { 20 },
-            min_difference: if has_checks { 100 } else { 0 },
-            max_site_share: if has_checks { 0.99 } else { 1.0 },
-            max_leverage: if has_checks { 0.45 } else { 1.0 },
-            require_site_intercepts: has_checks,
+            require_site_intercepts: policy.has_checks(),
         }
     }
 

@@ -1,5 +1,5 @@
-//! Privacy groups. Only unions of whole groups are ever summed, so no difference of two totals is
-//! less than a group.
+//! Forms and checks privacy groups. Only unions of whole groups are ever summed, so no difference
+//! of two totals is less than a group.
 
 use std::cmp::Reverse;
 
@@ -7,23 +7,31 @@ use cofit_core::{DisclosureThresholds, Policy, SiteName, SiteSet};
 
 use crate::MIN_SITES;
 
-/// The most of a group's people that one site may hold.
-pub(crate) const MAX_PERCENT: u128 = 80;
+/// The largest share of a group's people that one site may hold, in percent.
+const MAX_SITE_PERCENT: u128 = 80;
 
+/// Why a charter's privacy groups are not allowed.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum GroupError {
+    /// A site is in no group.
     #[error("site {0} is in no privacy group; add it to one in the charter")]
     Ungrouped(SiteName),
+    /// A site is in two groups.
     #[error("site {0} is in two privacy groups; keep it in one")]
     Repeated(SiteName),
+    /// A group names a site that is not in the charter.
     #[error("a privacy group names {0}, which is not one of the charter's sites; remove it")]
     Unknown(SiteName),
+    /// One of several groups has too few sites.
     #[error("privacy group [{0}] has fewer sites than min_group_size; merge it with another")]
     TooSmall(SiteSet),
+    /// The strict policy has more than one group.
     #[error("the strict policy allows only one privacy group; merge the groups")]
     SeveralGroups,
+    /// The least group size is too small to hide a site.
     #[error("min_group_size must be at least 3")]
     GroupSize,
+    /// The consortium is too small to hide a site.
     #[error(
         "with fewer than three sites, each can subtract its own part from a sum and see the rest; \
          add sites, or accept that with the policy none and the rule min_carriers=0"
@@ -32,6 +40,10 @@ pub enum GroupError {
 }
 
 /// Checks that `groups` divide `sites` into parts that are large enough.
+///
+/// # Errors
+///
+/// Returns the first fault, with what to change in the charter.
 pub fn check_groups(
     groups: &[SiteSet],
     sites: &SiteSet,
@@ -61,10 +73,10 @@ pub fn check_groups(
 
 /// Returns whether a site's people are too many of its group's.
 pub fn dominates(site: u64, group: u128) -> bool {
-    u128::from(site) * 100 > group * MAX_PERCENT
+    u128::from(site) * 100 > group * MAX_SITE_PERCENT
 }
 
-/// Whether a site may join a sum over `sites`.
+/// Returns whether `sites` are whole groups, which they must be for a site to join their sum.
 pub fn is_union_of_groups(groups: &[SiteSet], sites: &SiteSet) -> bool {
     let whole_groups = groups.iter().filter(|group| group.is_subset(sites));
     !sites.is_empty() && whole_groups.map(|group| group.len()).sum::<usize>() == sites.len()
@@ -72,8 +84,8 @@ pub fn is_union_of_groups(groups: &[SiteSet], sites: &SiteSet) -> bool {
 
 type Site<'a> = &'a (SiteName, u64);
 
-/// Divides sites into as many groups as the rules allow, and at least one. Like sizes go together, unless
-/// mixing them makes more groups.
+/// Divides sites into as many groups as the rules allow, and at least one. Like sizes go together,
+/// unless mixing them makes more groups.
 pub fn form_groups(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> Vec<SiteSet> {
     let mut sites: Vec<Site> = people.iter().collect();
     sites.sort_by_key(|(name, people)| (Reverse(*people), name));
@@ -88,12 +100,12 @@ pub fn form_groups(people: &[(SiteName, u64)], rules: &DisclosureThresholds) -> 
     best.iter().map(|group| group.iter().map(|(name, _)| name.clone()).collect()).collect()
 }
 
-/// `group` starts with its largest site.
+/// Returns whether no site dominates `group`, which starts with its largest site.
 fn is_balanced(group: &[Site]) -> bool {
     !dominates(group[0].1, group.iter().map(|site| u128::from(site.1)).sum())
 }
 
-/// The most groups of neighbours in size, or none.
+/// Cuts sites that are sorted by size into the most balanced groups of neighbours, or into none.
 fn cut_in_order<'a>(sites: &[Site<'a>], size: usize) -> Vec<Vec<Site<'a>>> {
     // best[n] divides the first n sites.
     let mut best: Vec<Option<Vec<Vec<Site>>>> = vec![Some(Vec::new())];

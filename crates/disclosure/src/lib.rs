@@ -1,53 +1,57 @@
 //! The rules that keep sums from singling out a site or a person.
 //!
-//! A secure sum hides the parts of one total, but not what two totals reveal together. Each site
-//! enforces these rules itself, from its own charter:
+//! A secure sum hides the parts of one total, but not what two totals reveal together, which is
+//! called a differencing attack. Each site enforces these rules itself, from its own charter:
 //!
-//! - groups decide which site sets may be summed ([`form_groups`]);
-//! - the [`VariantEligibility`] decides which variants may be opened at all;
-//! - [`admit`] decides which scans may run, given the [`History`] of those before.
+//! - privacy groups decide which site sets may be summed ([`form_groups`]);
+//! - the freeze's census decides which variants may be opened at all ([`take_census`]);
+//! - the [`checks`] decide which scans may run, given the history of those before.
 //!
-//! `docs/disclosure.md` gives the attack that each rule stops.
+//! `docs/threat-model.md` says what the rules guarantee, and what they do not.
+//!
+//! # Example
+//!
+//! Ten sites make two groups, and a scan may leave out one group but not one site.
+//!
+//! ```
+//! use cofit_core::{DisclosureThresholds, Policy, SiteName};
+//! use cofit_disclosure::{form_groups, is_union_of_groups};
+//!
+//! let people = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|s| (SiteName::from(s), 900));
+//! let groups = form_groups(&people, &DisclosureThresholds::of(Policy::Standard));
+//! assert!(is_union_of_groups(&groups, &groups[1]));
+//! assert!(!is_union_of_groups(&groups, &people[1..].iter().map(|(s, _)| s.clone()).collect()));
+//! ```
 
-#![allow(missing_docs, unreachable_pub)]
-
-mod admission;
-mod bits;
 mod census;
 pub mod checks;
-mod freezes;
-mod geometry;
+mod counts;
 mod groups;
-mod history;
-mod refusal;
-mod tally;
-mod withdrawal;
 
-pub use admission::{Admission, Lookout, Request, Uncalled, Watch, admit, admit_freeze};
 pub use census::{VariantCounts, VariantEligibility, take_census};
-pub use freezes::{GenotypeFingerprint, GenotypeFingerprints, check_group_sizes, check_seals};
 pub use groups::{GroupError, check_groups, dominates, form_groups, is_union_of_groups};
-pub use history::{History, Rebuild};
-pub use refusal::{Against, Refusal};
-pub use withdrawal::{Withdrawals, leave_out, settle_withdrawals};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 
-/// A site knows its own part of a sum, so it takes two others to hide each of them.
+/// The fewest sites that may contribute to a total. A site knows its own part, so it takes two
+/// others to hide each of them.
 pub const MIN_SITES: usize = 3;
 
 /// The charter's terms, as one site sees them in one secure sum.
 #[derive(Clone, Copy)]
 pub struct Consortium<'a> {
+    /// The disclosure policy and its thresholds.
     pub rules: &'a DisclosureThresholds,
+    /// All of the charter's privacy groups, whether or not they are in this sum.
     pub groups: &'a [SiteSet],
-    /// Those in this sum.
+    /// The sites in this sum.
     pub sites: &'a SiteSet,
+    /// This site.
     pub me: &'a SiteName,
 }
 
 impl Consortium<'_> {
-    /// Whether some of the charter's groups are missing from this sum.
+    /// Returns whether some of the charter's groups are missing from this sum.
     pub fn is_reduced(&self) -> bool {
         self.sites.len() < self.groups.iter().map(|group| group.len()).sum()
     }
@@ -56,10 +60,5 @@ impl Consortium<'_> {
     fn absent_sites(&self) -> SiteSet {
         let members = self.groups.iter().flat_map(|group| group.iter());
         members.filter(|site| !self.sites.contains(site)).cloned().collect()
-    }
-
-    /// Every site in the charter, whether in this sum or not.
-    fn all_sites(&self) -> SiteSet {
-        self.groups.iter().flat_map(|group| group.iter().cloned()).collect()
     }
 }

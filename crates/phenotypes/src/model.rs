@@ -184,7 +184,6 @@ fn build(
     for labels in shared_labels.iter().chain(own_labels.iter().filter(|own| has_labels(own))) {
         keep(&mut analysed, labels.iter().map(Option::is_some));
     }
-    let eligible = analysed.clone();
     count("without a covariate", &analysed);
     for values in offsets.values().chain([&outcome]) {
         keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
@@ -227,7 +226,6 @@ fn build(
         site_intercepts: analysis.site_intercepts,
         has_separated_people: false,
         analysed,
-        eligible,
         outcome,
         covariates,
         site_covariates,

@@ -19,7 +19,7 @@ pub(crate) fn add_if_missing(text: &str) -> Option<String> {
     let rules = charter.get_mut("rules")?.as_table_mut().filter(|r| !r.contains_key("policy"))?;
     let mut has_checks = false;
     for (name, off) in REPLACED_THRESHOLDS {
-        let value = rules.get(name)?;
+        let value = rules.remove(name)?;
         has_checks |= value.as_float().or(value.as_integer().map(|whole| whole as f64))? != off;
     }
     rules.insert("policy".into(), if has_checks { "standard" } else { "none" }.into());

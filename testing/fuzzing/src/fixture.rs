@@ -109,11 +109,7 @@ pub(crate) fn charter() -> Charter {
         registered: Vec::new(),
         approvers: vec!["analyst".into()],
         groups: vec![site_set()],
-        rules: DisclosureThresholds {
-            min_carriers: 6,
-            min_difference: 6,
-            ..DisclosureThresholds::default()
-        },
+        rules: DisclosureThresholds { min_carriers: 6, ..DisclosureThresholds::default() },
         sites: SITES.map(member).into(),
         analysts: vec![member("analyst")],
         coordinators: vec![Coordinator::new("hub", "memory", identity("hub").public())],

@@ -91,7 +91,7 @@ pub(crate) fn entries(input: &[u8]) {
     });
 }
 
-/// Edits one file of a site's history or state. The caller removes `Defence::RecordChecksums`.
+/// Edits one file of a site's history or state.
 pub(crate) fn history(input: &[u8]) {
     let Some((&[which, options], edits)) = input.split_first_chunk() else { return };
     let mut files = BASELINE.files.clone();

@@ -7,11 +7,12 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{Analysis, Columns, Digest, DisclosureThresholds, Row, SecureSum};
-use cofit_disclosure::{
-    Consortium, History, Request, VariantCounts, VariantEligibility, admit, admit_freeze,
-    take_census,
+use cofit_core::{Analysis, Digest, DisclosureThresholds, Policy, Row, SecureSum};
+use cofit_disclosure::checks::{
+    Column, ColumnSource, History, Role, ScanDefinition, Submission, admit, checked_columns,
+    rebuild,
 };
+use cofit_disclosure::{Consortium, VariantCounts, VariantEligibility, take_census};
 use cofit_kernels::PreparedDesign;
 use cofit_regression::{Design, IterationBudget, NullModel, SiteModel, Task, fit_batch, fit_null};
 use futures::future::join_all;
@@ -129,18 +130,16 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
     let (sum, sites, ids) = (&mut sum, &site_set(), sample_ids());
     let rules = &DisclosureThresholds {
         min_carriers: 6,
-        min_difference: 6,
         require_site_intercepts: false,
-        ..DisclosureThresholds::default()
+        ..DisclosureThresholds::of(if chosen(1) { Policy::Strict } else { Policy::Standard })
     };
     let consortium =
         &Consortium { rules, groups: std::slice::from_ref(sites), sites, me: &site.name };
     let counts = VARIANTS.map(|variant| VariantCounts {
         present: variant != 5 || site.name.as_str() != "c",
         carriers: 9,
-        missing: if variant == 1 { 12 } else { 0 },
     });
-    let eligibility = take_census(consortium, ids.len() as u32, &counts, sum).await;
+    let eligibility = take_census(consortium, &counts, sum).await;
 
     let analysis = Analysis {
         phenotype: if chosen(0) { "height" } else { "disease" }.into(),
@@ -153,7 +152,9 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
         .ok()?;
     let columns = cofit_phenotypes::columns(&site.table, &ids, &resolved, &[]).ok()?;
     if chosen(2) {
-        admit_twice(consortium, &eligibility, &columns, sum).await?;
+        let columns = checked_columns(columns.clone(), &analysis, |_| false);
+        let source = FixedColumns { withdrawn: vec![false; ids.len()], ids, columns };
+        admit_twice(consortium, &source, sum).await?;
     }
     let null_model = fit_null(&columns, sum).await.ok()?;
     let model = SiteModel::new(&null_model, &columns);
@@ -169,33 +170,49 @@ async fn at_site(site: &Site, choices: u8, mut sum: TamperedSum<'_>) -> Option<S
     Some(SiteOutcome { eligibility, null_model, design, tasks: worker.done, rows })
 }
 
-/// Admits two scans. The second lacks the covariate, and is compared with the first.
+/// A scan's columns. A recipe is one byte, which says how many of them to use.
+struct FixedColumns {
+    ids: Vec<String>,
+    withdrawn: Vec<bool>,
+    columns: Vec<Column>,
+}
+
+impl ColumnSource for FixedColumns {
+    fn people(&self) -> &[String] {
+        &self.ids
+    }
+
+    fn withdrawn(&self) -> &[bool] {
+        &self.withdrawn
+    }
+
+    fn scan(&self, recipe: &[u8], _: &[bool]) -> Result<Vec<Column>, String> {
+        let count = recipe.first().copied().unwrap_or(0);
+        Ok(self.columns.iter().take(count.into()).cloned().collect())
+    }
+
+    fn registered(&self, name: &str, _: Role) -> Result<Vec<f64>, String> {
+        Err(format!("{name} is not registered"))
+    }
+}
+
+/// Carries one scan over in a rebuild, and then checks it again together with a wider one.
 async fn admit_twice(
     consortium: &Consortium<'_>,
-    eligibility: &VariantEligibility,
-    columns: &Columns,
+    source: &FixedColumns,
     sum: &mut TamperedSum<'_>,
 ) -> Option<()> {
-    let (folder, ids) = (scratch(), &sample_ids());
-    let history = &mut History::open(folder.path(), Digest::default()).expect("an empty history");
-    let rebuild = &|_: &[u8]| None;
-    admit_freeze(consortium, history, ids, rebuild, sum).await.ok()?;
-    for columns in [columns, &Columns { covariates: Vec::new(), ..columns.clone() }] {
-        let request = Request {
-            name: "scan",
-            outcome: "trait",
-            people: ids,
-            columns,
-            recipe: &[],
-            rebuild,
-            census: eligibility,
-            dry_run: false,
-            has_lost_sites: false,
-        };
-        let admission = admit(consortium, history, &request, sum).await.ok()?;
-        let _ = VARIANTS.map(|variant| admission.allows(eligibility, variant));
-    }
-    Some(())
+    let folder = scratch();
+    let history =
+        &mut History::open(folder.path(), [0; 32], consortium.me.clone()).expect("it is empty");
+    let scans = [2, 3].map(|columns| ScanDefinition {
+        id: format!("scan of {columns} columns"),
+        recipe: vec![columns],
+        sites: consortium.sites.clone(),
+    });
+    rebuild(consortium, history, source, Digest::default(), true, &scans[..1], sum).await.ok()?;
+    let submissions = scans.map(|scan| Submission { scan, dry_run: false, approval: None });
+    admit(consortium, history, source, &submissions, sum).await.ok().map(drop)
 }
 
 #[cfg(test)]

@@ -14,9 +14,9 @@ use super::history::{
     Body, Entry, EntryRef, Event, History, HistoryError, Part, Record, View, agree,
 };
 use super::job::{Job, Submission, Target};
+use super::messages::gather;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
-use super::rounds::gather;
 use super::verdict::{Cause, Decision, Hold, Verdict};
 use crate::Consortium;
 

@@ -13,8 +13,8 @@ use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
 use super::distance::{Scale, Values};
 use super::history::{History, HistoryError, Known, View};
+use super::messages::gather;
 use super::outlier::Spread;
-use super::rounds::gather;
 use crate::Consortium;
 
 /// What a site keeps of one column during a job. The default describes a column of zeros.

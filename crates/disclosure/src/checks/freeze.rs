@@ -9,7 +9,7 @@ use cofit_core::{Digest, SecureSum, SiteSet};
 use serde_bytes::ByteBuf;
 
 use super::history::{Body, Event, History, HistoryError, Record, agree};
-use super::rounds::gather;
+use super::messages::gather;
 use crate::Consortium;
 
 /// Whether a freeze may be taken. It is the same at every site.

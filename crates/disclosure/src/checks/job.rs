@@ -7,8 +7,8 @@ use cofit_core::{Policy, SecureSum};
 use super::column::{ColumnSpec, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
-use super::rounds::count_sites;
 use super::verdict::{Cause, Fingerprints, Hold, Verdict};
+use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
 
 /// The number of people that three sites must each analyse. A smaller scan is held with one fixed

@@ -9,10 +9,10 @@ mod evaluate;
 mod freeze;
 mod history;
 mod job;
+mod messages;
 mod outlier;
 mod pair;
 mod rebuild;
-mod rounds;
 mod verdict;
 
 pub use admit::{Admissions, admit};

@@ -12,7 +12,7 @@ use super::column::Role;
 use super::distance::Values;
 use super::job::{Candidate, Job};
 use super::pair::Pairs;
-use super::rounds::count_sites;
+use crate::counts::count_sites;
 
 /// The largest share of a column's variance that one person may contribute.
 const MAX_VARIANCE_SHARE: f64 = 0.25;

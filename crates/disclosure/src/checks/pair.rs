@@ -18,7 +18,7 @@ use cofit_core::{SecureSum, SiteSet};
 use super::digest::{ColumnDigest, Digests};
 use super::history::Known;
 use super::job::{Job, Target};
-use super::rounds::Counts;
+use crate::counts::Counts;
 use crate::{Consortium, MIN_SITES};
 
 /// The totals of the pair round.

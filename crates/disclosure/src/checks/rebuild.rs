@@ -11,8 +11,9 @@ use super::evaluate::Evaluator;
 use super::history::{
     Body, Entry, Event, History, HistoryError, Known, Part, Record, Standing, View, agree,
 };
-use super::rounds::{count_sites, gather};
+use super::messages::gather;
 use crate::Consortium;
+use crate::counts::count_sites;
 
 /// The result of a rebuild.
 #[derive(Clone, Debug, PartialEq)]

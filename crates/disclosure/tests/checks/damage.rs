@@ -132,7 +132,10 @@ fn a_record_that_only_one_site_stored_still_counts() {
     let submission = network.submission(&Model::of("y"));
     network.crashes = true;
     assert!(matches!(network.admit(&[submission]), Err(Stopped::Crashed)));
-    assert_eq!(network.sites.iter().filter(|site| !site.history.is_empty()).count(), 1);
+    assert_eq!(
+        network.sites.iter().filter(|site| !files_under(&site.directory).is_empty()).count(),
+        1
+    );
     network.flip(0, "y", 0);
     assert_eq!(network.check(&Model::of("y")), "pair y: scan1");
 }

@@ -216,7 +216,7 @@ impl Sequence {
         }
         sites.iter_mut().for_each(Site::restart);
         for record in ledger.iter() {
-            if !sites.iter().any(|site| site.history.ids().any(|id| id == record.id())) {
+            if !sites.iter_mut().any(|site| site.history.note_in_ledger(record.id()).unwrap()) {
                 sites[index].history.insert(record.clone()).unwrap();
             }
         }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::attacker::{Finished, MaliciousCoordinator, signed};
 use crate::scope::reveals_a_count;
-use crate::testbed::{COMMON, SAMPLES_PER_SITE, SINGLETON, SITES, Testbed, identity};
+use crate::testbed::{COMMON, SINGLETON, SITES, Testbed, identity};
 use crate::{achieved, needs, run};
 
 #[test]
@@ -77,13 +77,13 @@ fn a_freeze_that_makes_every_variant_eligible() {
         let honest = attacker.take_freeze(epoch).await;
         let mut forged: Freeze = honest.decode();
         let (charter, sites) = (&attacker.testbed.charter, &forged.sites);
-        let carried = VariantCounts { present: true, carriers: 100, missing: 0 };
+        let carried = VariantCounts { present: true, carriers: 100 };
         let counts = vec![carried; forged.eligibility.variants() as usize];
         let eligibilities =
             local_sums(sites.len()).into_iter().zip(sites.iter()).map(async |(mut sum, me)| {
                 let consortium =
                     Consortium { rules: &charter.rules, groups: &charter.groups, sites, me };
-                take_census(&consortium, SAMPLES_PER_SITE as u32, &counts, &mut sum).await
+                take_census(&consortium, &counts, &mut sum).await
             });
         forged.eligibility = join_all(eligibilities).await.remove(0);
 

@@ -21,11 +21,12 @@ use super::column::Role;
 use super::evaluate::Evaluator;
 use super::history::HistoryError;
 use super::job::{Job, Target};
+use super::messages::gather;
 use super::outlier::Spread;
 use super::pair::Pairs;
-use super::rounds::{count_sites, gather};
 use super::verdict::Voters;
 use crate::MIN_SITES;
+use crate::counts::count_sites;
 
 /// The weight, in people, that must be left of a column at a site for the site's vote.
 const MIN_RESIDUAL_PEOPLE: f64 = 50.0;

@@ -9,7 +9,7 @@ use super::values::Values;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Known, View};
-use crate::checks::rounds::{decode, encode};
+use crate::checks::messages::{decode, encode};
 
 /// The distinct columns of the history and then of a job, with their factor.
 pub(crate) struct Span {

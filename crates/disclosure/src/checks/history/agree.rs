@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cofit_core::{Digest, SecureSum};
 
 use super::{History, HistoryError, Record};
-use crate::checks::rounds::gather;
+use crate::checks::messages::gather;
 
 /// The most records that are sent at once, which bounds the memory of a site that lost them all.
 const MAX_RECORDS_PER_GATHER: usize = 32;

@@ -100,20 +100,10 @@ impl History {
         Ok(history)
     }
 
-    /// Returns the ids of the records that this site holds and knows to be in the ledger.
-    pub fn ids(&self) -> impl Iterator<Item = Digest> {
-        self.stored_ids().filter(|&id| self.is_in_ledger(id))
-    }
-
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
     /// may be asked for again.
     pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {
         self.bodies().flat_map(|body| &body.scans).map(|scan| &scan.recipe[..])
-    }
-
-    /// Returns whether this site holds no record.
-    pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
     }
 
     /// Stores a record from the ledger, whose signatures the caller has checked. A record that is
@@ -134,7 +124,7 @@ impl History {
     ///
     /// Fails if the note cannot be written.
     pub fn note_in_ledger(&mut self, id: Digest) -> Result<bool, HistoryError> {
-        let (is_here, marker) = (self.records.contains_key(&id), self.ledger_marker(id));
+        let (is_here, marker) = (self.has(id), self.ledger_marker(id));
         if is_here && !marker.exists() {
             fs::write(&marker, []).map_err(io_error(&marker))?;
         }
@@ -147,7 +137,12 @@ impl History {
     }
 
     fn stored_ids(&self) -> impl Iterator<Item = Digest> {
-        self.records.keys().copied().filter(|id| self.path(&id.to_string()).exists())
+        self.records.keys().copied().filter(|&id| self.has(id))
+    }
+
+    /// Returns whether a record is here, and its file has not been removed since it was read.
+    fn has(&self, id: Digest) -> bool {
+        self.records.contains_key(&id) && self.path(&id.to_string()).exists()
     }
 
     /// Stores a record durably, unless it is here already.
@@ -156,17 +151,12 @@ impl History {
         if !record.is_well_formed() {
             return Err(HistoryError::Peer);
         }
-        let path = self.path(&id.to_string());
-        if !self.records.contains_key(&id) || !path.exists() {
+        if !self.has(id) {
+            let path = self.path(&id.to_string());
             durable::write(&path, &record.to_stored()).map_err(io_error(&path))?;
             self.remember(id, record);
         }
         Ok(())
-    }
-
-    /// Returns whether the rebuild with this request has been applied.
-    pub fn has_rebuild(&self, request: Digest) -> bool {
-        self.rebuild_record(request).is_some()
     }
 
     /// Returns whether a rebuild has entered all the scans that it was given to carry over.

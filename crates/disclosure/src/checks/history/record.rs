@@ -10,7 +10,7 @@ use serde_bytes::ByteBuf;
 use crate::Consortium;
 use crate::checks::column::{ColumnSpec, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
-use crate::checks::rounds::{decode, encode};
+use crate::checks::messages::{decode, encode};
 use crate::checks::verdict::Voters;
 
 const NONCE_BYTES: usize = 24;

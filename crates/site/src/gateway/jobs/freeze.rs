@@ -109,11 +109,10 @@ pub(super) async fn take(
         // site's part. It counts as lacking the variant.
         present: present && missing < sample_count,
         carriers,
-        missing,
     };
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
-    let eligibility = take_census(&site.consortium(&sites), sample_count, &counts, sum).await;
+    let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, eligibility })
 }
