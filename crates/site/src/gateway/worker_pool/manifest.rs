@@ -14,7 +14,6 @@ pub(crate) struct SiteManifest {
     /// The sample ids, in the order of the genotypes: see [`Inventory::sample_ids`].
     pub samples: Vec<String>,
     /// The samples' FIDs: see [`Inventory::family_ids`].
-    #[allow(dead_code)]
     pub family_ids: Vec<String>,
     /// The warnings that the stores keep, with one for each check.
     pub warnings: Vec<SiteWarning>,

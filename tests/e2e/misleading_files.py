@@ -1,0 +1,240 @@
+"""Writes genotype files that are well formed but easy to misread.
+
+Each case writes one site, with its fault or without, and returns the dosages that a scan must use.
+"""
+
+import gzip
+import shutil
+
+import numpy as np
+import pandas as pd
+
+from .awkward_cohort import VARIANTS, People, is_mirrored, write_list, write_records
+from .cohorts import plink2, tool
+
+COMPLEMENT = str.maketrans("ACGT", "TGCA")
+CASES = {}
+
+
+def case(warning=None, chromosomes="1X"):
+    """`warning` is part of the notice that the fault must give scans of these chromosomes."""
+
+    def register(write):
+        CASES[write.__name__] = (write, warning, chromosomes)
+        return write
+
+    return register
+
+
+def write(site, people, records, name="genotypes.vcf"):
+    return write_records(site / name, people.ids, records)
+
+
+def without(dosages, is_lost):
+    return {variant: row for variant, row in dosages.items() if not is_lost(variant)}
+
+
+def through_plink2(site, people, dosages, *output):
+    source = write(site, people, people.records_of(dosages), "source.vcf")
+    sexes = [f"{id_} {2 - male}\n" for id_, male in zip(people.ids, people.is_male)]
+    (site / "source.psam").write_text("#IID SEX\n" + "".join(sexes))
+    reading = ["--vcf", source, "dosage=DS", "--psam", site / "source.psam"]
+    plink2(*reading, *output, "--out", site / "genotypes")
+
+
+@case()
+def ref_last(site, people, fault):
+    through_plink2(
+        site, people, people.dosages(), "--export", "bgen-1.2", *["ref-first"] * (not fault)
+    )
+    return people.dosages()
+
+
+@case("mirrored indels")
+def minor_allele_first(site, people, fault):
+    dosages = people.dosages()
+    turned = {v: fault and row.mean() > 1 and not is_mirrored(v) for v, row in dosages.items()}
+    held = {
+        (*v[:2], v[3], v[2]) if turned[v] else v: 2 - d if turned[v] else d
+        for v, d in dosages.items()
+    }
+    write(site, people, people.records_of(held))
+    return without(dosages, lambda variant: fault and is_mirrored(variant))
+
+
+@case()
+def only_the_mirror(site, people, fault):
+    """The site has the insertion C>CAG where the list has the deletion CAG>C."""
+    records = people.records_of(people.dosages())
+    mirrored = [r.where(alleles=("C", "CAG")) if r.alleles[0] == "CAG" else r for r in records]
+    write(site, people, mirrored if fault else records)
+    return without(people.dosages(), lambda variant: fault and variant[2] == "CAG")
+
+
+@case()
+def unsplit(site, people, fault):
+    write(site, people, people.calls() if fault else people.records_of(people.dosages()))
+    return people.dosages()
+
+
+@case()
+def allele_zero(site, people, fault):
+    dosages = people.dosages()
+    dosages[VARIANTS[0]][:], dosages[VARIANTS[1]][:] = 0, 2
+    through_plink2(site, people, dosages, "--make-bed")
+    if fault:
+        stem = site / "genotypes"
+        rows = [line.split() for line in stem.with_suffix(".bim").read_text().splitlines()]
+        rows[0][4] = rows[1][5] = "0"
+        stem.with_suffix(".bim").write_text("".join("\t".join(row) + "\n" for row in rows))
+    return dosages
+
+
+@case("unplaced variants")
+def unplaced(site, people, fault):
+    records = people.records_of(people.dosages())
+    lost = [r.where(chromosome="0", position=0, alleles=("A", "G")) for r in records[:9]]
+    write(site, people, lost * fault + records)
+    return people.dosages()
+
+
+@case("several records", chromosomes="1")
+def duplicates(site, people, fault):
+    records = people.records_of(people.dosages())
+    second = records[0].where(id="other", cells=records[40 if fault else 0].cells)
+    write(site, people, [second, *records])
+    return without(people.dosages(), lambda variant: fault and variant == VARIANTS[0])
+
+
+@case()
+def uncalled_males(site, people, fault):
+    dosages = people.uncertain_dosages() if fault else people.dosages()
+    through_plink2(site, people, dosages, "--export", "vcf-4.2", "vcf-dosage=DS")
+    assert ("\t.:0.8" in (site / "genotypes.vcf").read_text()) == fault
+    return dosages
+
+
+def halved(people, dosages):
+    return {variant: row * people.ploidies(variant[0]) / 2 for variant, row in dosages.items()}
+
+
+@case("no GT shows their ploidy", chromosomes="X")
+def no_gt(site, people, fault):
+    dosages = halved(people, people.dosages()) if fault else people.dosages()
+    people.write_expected(site, dosages)
+    return dosages
+
+
+@case("DS has the haploid scale", chromosomes="X")
+def fixploidy(site, people, fault):
+    source = write(site, people, people.records_of(people.dosages()), "source.vcf")
+    command, options = ("+fixploidy", ["--", "-f", 2]) if fault else ("view", [])
+    tool("bcftools", command, source, "-Ob", "-o", site / "genotypes.bcf", *options)
+    return halved(people, people.dosages()) if fault else people.dosages()
+
+
+@case()
+def file_per_sex(site, people, fault):
+    records = people.calls()
+    write(site, people, [r for r in records if r.chromosome == "1" or not fault])
+    for name, is_here in [("males", people.is_male), ("females", ~people.is_male)] * fault:
+        own = [r.where(cells=np.array(r.cells)[is_here]) for r in records if r.chromosome == "X"]
+        write_records(site / f"genotypes.{name}.vcf", np.array(people.ids)[is_here], own)
+    return people.dosages()
+
+
+@case("many of its people", chromosomes="X")
+def batches(site, people, fault):
+    """With the fault, the second batch has no chromosome X."""
+    for name, batch in [("a", slice(0, 60)), ("b", slice(60, None))]:
+        kept = [r for r in people.calls() if r.chromosome == "1" or name == "a" or not fault]
+        own = [r.where(cells=r.cells[batch]) for r in kept]
+        write_records(site / f"genotypes.{name}.vcf", people.ids[batch], own)
+    dosages = people.dosages()
+    for variant, row in dosages.items():
+        row[60:] = np.nan if fault and variant[0] == "X" else row[60:]
+    return dosages
+
+
+def flipped(record):
+    is_snp = len("".join(record.alleles)) == 2
+    return (
+        record.where(alleles=[a.translate(COMPLEMENT) for a in record.alleles])
+        if is_snp
+        else record
+    )
+
+
+@case("wholly on the other strand")
+def other_strand(site, people, fault):
+    write(site, people, [flipped(r) if fault else r for r in people.records_of(people.dosages())])
+    return people.dosages()
+
+
+@case("cannot be checked", chromosomes="1")
+def partly_other_strand(site, people, fault):
+    lost = [v for v in VARIANTS[:30] if fault and v[2:] in [("A", "C"), ("C", "T")]]
+    records = zip(VARIANTS, people.records_of(people.dosages()))
+    write(site, people, [flipped(r) if variant in lost else r for variant, r in records])
+    return without(people.dosages(), lambda variant: variant in lost)
+
+
+@case("another genome build", chromosomes="X")
+def other_build(site, people, fault):
+    shifts = {"1": 0, "X": 17 * fault}
+    write(
+        site, people, [r.where(position=r.position + shifts[r.chromosome]) for r in people.calls()]
+    )
+    return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
+@case("lack much of the variant list on", chromosomes="X")
+def forgotten_file(site, people, fault):
+    write(site, people, [r for r in people.calls() if r.chromosome == "1" or not fault])
+    return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
+@case()
+def odd_records(site, people, fault):
+    """The file also has a byte-order mark, and no line break at its end."""
+    records = people.records_of(people.dosages())
+    if fault:
+        records[0].cells[3] = "0/0/1:1"
+        records[1] = records[1].where(format="DP", cells=["7"] * len(people.ids))
+        records[2].position = -records[2].position
+    text = write(site, people, records, "source.vcf").read_text()
+    text = "\ufeff" + text.rstrip() if fault else text
+    (site / "genotypes.vcf.gz").write_bytes(gzip.compress(text.encode()))
+    return without(people.dosages(), lambda variant: fault and variant in VARIANTS[:3])
+
+
+@case()
+def excluded(site, people, fault):
+    write(site, people, people.calls())
+    if fault:
+        (site / "exclude.txt").write_text("chr%s:%s:%s:%s\n" % VARIANTS[5])
+    return without(people.dosages(), lambda variant: fault and variant == VARIANTS[5])
+
+
+@case()
+def repeated_iids(site, people, fault):
+    through_plink2(site, people, people.dosages(), "--make-bed")
+    table = pd.read_csv(site / "phenotypes.tsv", sep="\t", dtype=str)
+    table.insert(0, "FID", [f"family{k // 3}" for k in range(len(table))])
+    table["IID"] = [str(k % 3 + 1) for k in range(len(table))] if fault else table["IID"]
+    table[::-1].to_csv(site / "phenotypes.tsv", sep="\t", index=False)
+    lines = [f"{family} {id_} 0 0 0 -9\n" for family, id_ in zip(table["FID"], table["IID"])]
+    (site / "genotypes.fam").write_text("".join(lines))
+    return people.dosages()
+
+
+def write_sites(folder, fault, names=CASES):
+    data, expected = folder / "data", folder / "expected"
+    write_list(expected)
+    write_list(data)
+    for seed, name in enumerate(names):
+        people, site = People(name, seed), data / "sites" / name
+        people.write_phenotypes(site)
+        shutil.copytree(site, expected / "sites" / name)
+        people.write_expected(expected / "sites" / name, CASES[name][0](site, people, fault))
+    return data, expected
