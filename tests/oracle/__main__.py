@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 sys.path[0] = str(Path(__file__).resolve().parents[1])
@@ -22,6 +23,8 @@ def main():
     add("--model", choices=["logistic", "linear"])
     add("--test", choices=["lrt", "wald"])
     add("--site-intercepts", action="store_true")
+    add("--site-covar", type=names, default=())
+    add("--site-cat-covar", type=names, default=())
     add("--sites", type=names)
     add("--min-carriers", type=int, default=20)
     add("--group", type=names, action="append", default=[], help="each privacy group's sites")
@@ -35,6 +38,7 @@ def main():
     scan = Scan(
         a.pheno, a.covar, a.model, a.site_intercepts, a.sites, a.min_carriers, a.group, a.test
     )
+    scan = replace(scan, site_covar=a.site_covar, site_cat_covar=a.site_cat_covar)
     options = {"engine": a.engine, "partial": a.partial, "sample": a.sample, "jobs": a.jobs}
     report = compare(
         Data(a.data), scan, a.results, site_sets="any" if a.any_sites else (), **options

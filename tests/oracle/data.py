@@ -42,6 +42,9 @@ class Site:
         }
         self._opened = {}
 
+    def has(self, name):
+        return name in pd.read_csv(self.folder / "phenotypes.tsv", sep="\t", nrows=0)
+
     def phenotypes(self, names):
         """These columns, in the order of the genotypes."""
         table = pd.read_csv(

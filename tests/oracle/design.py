@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 
 from . import tails
+from .separation import separated
 
 COLLINEAR_BELOW = 1e-10
 ML_BOUND = 5
@@ -25,11 +26,21 @@ class Scan:
     # The privacy groups, from `local status`. They bear only on fits that leave some sites out.
     groups: Sequence[Sequence[str]] = ()
     test: Optional[str] = None
+    site_covar: Sequence[str] = ()
+    site_cat_covar: Sequence[str] = ()
+    # Whether the policy has checks, so that a variant needs three of each shared column's voters.
+    needs_voters: bool = False
+
+    @property
+    def own(self):
+        return [*self.site_covar, *self.site_cat_covar]
 
     def arguments(self):
         """The same scan, as `cofit scan submit` takes it."""
         words = ["--pheno", self.pheno]
         words += ["--covar", ",".join(self.covar)] if self.covar else []
+        words += ["--site-covar", ",".join(self.site_covar)] if self.site_covar else []
+        words += ["--site-cat-covar", ",".join(self.site_cat_covar)] if self.site_cat_covar else []
         words += ["--model", self.model] if self.model else []
         words += ["--test", self.test] if self.test else []
         words += ["--sites", ",".join(self.sites)] if self.sites else []
@@ -52,9 +63,13 @@ class Design:
     offset     added to their log odds; zero unless a model option sets it
     x          one row for each intercept and each covariate that was kept, standardised
     basis      orthonormal rows that span the same space
+    own        for each site that has site covariates, their columns, with a row for each person
+    voters     if the scan needs them, the sites at which each shared column is not aliased
+
+    `more_columns` gives further shared columns for the people in a design.
     """
 
-    def __init__(self, data, scan: Scan, sites):
+    def __init__(self, data, scan: Scan, sites, more_columns=lambda design: []):
         self.sites = sorted(sites)
         names = list(dict.fromkeys([scan.pheno, *scan.covar]))
         tables = {site: data.sites[site].phenotypes(names) for site in self.sites}
@@ -63,23 +78,53 @@ class Design:
 
         self.tests_by_ratio = self.logistic and scan.test != "wald"
 
-        self.analysed = {}
+        self.own, chosen = {}, {}
         for site, table in tables.items():
-            complete = table.notna().all(axis=1).to_numpy()
-            outcomes_needed = 2 if self.logistic and scan.site_intercepts else 1
-            if table[scan.pheno][complete].nunique() >= outcomes_needed:
-                self.analysed[site] = complete
+            own = _site_covariates(data.sites[site], scan)
+            chosen[site] = table.notna().all(axis=1).to_numpy()
+            if own is not None:
+                self.own[site] = own
+                chosen[site] = chosen[site] & ~np.isnan(own).any(axis=1)
+        while True:
+            self.analysed = {site: people for site, people in chosen.items() if people.any()}
+            self._build(scan, tables, more_columns)
+            if not (self.logistic and (left_out := separated(self.x, self.y)).any()):
+                break
+            for site, part in self._by_site(left_out).items():
+                chosen[site] = chosen[site].copy()
+                chosen[site][np.flatnonzero(chosen[site])[part]] = False
+
+    def _build(self, scan, tables, more_columns):
         pooled = pd.concat([tables[site][chosen] for site, chosen in self.analysed.items()])
         self.y = pooled[scan.pheno].to_numpy(float)
         self.offset = np.zeros(len(self.y))
 
         sizes = [chosen.sum() for chosen in self.analysed.values()]
-        groups = sizes if scan.site_intercepts else [len(self.y)]
+        has_own_columns = scan.site_intercepts or bool(scan.own)
+        groups = sizes if has_own_columns else [len(self.y)]
         self.x = np.repeat(np.eye(len(groups)), groups, axis=1)
         self.basis = self.x / np.sqrt(groups)[:, None]
-        for name in scan.covar:
-            for column in _numeric(pooled[name]):
+        for site, places in self._by_site(np.arange(len(self.y))).items():
+            for values in self.own[site][self.analysed[site]].T if site in self.own else ():
+                column = np.zeros(len(self.y))
+                column[places] = values - values[0]
                 self._add(column)
+
+        own_basis = self.basis[: len(self.basis) * has_own_columns]
+        levels = [_numeric(pooled[name]) for name in scan.covar]
+        shared = [*(column for columns in levels for column in columns), *more_columns(self)]
+        for column in shared:
+            self._add(column)
+        voters = (self._voters(column, own_basis) for column in shared if scan.needs_voters)
+        self.voters = [sites for sites in voters if sites]
+
+    def _by_site(self, values):
+        ends = np.cumsum([chosen.sum() for chosen in self.analysed.values()])
+        return dict(zip(self.analysed, np.split(values, ends[:-1])))
+
+    def _voters(self, column, own_basis):
+        whole, left = self._by_site(column), self._by_site(column - own_basis @ column @ own_basis)
+        return [s for s in whole if left[s] @ left[s] > COLLINEAR_BELOW * (whole[s] @ whole[s])]
 
     def _add(self, column):
         residual = self.residual(column)
@@ -110,7 +155,18 @@ class Design:
 
 
 def _numeric(column: pd.Series):
-    """A column of numbers as it is, and one of labels as indicators."""
+    """A column of numbers as it is, and one of labels as an indicator for each."""
     if pd.api.types.is_numeric_dtype(column):
         return [column.to_numpy(float)]
-    return pd.get_dummies(column.astype(str)).to_numpy(float).T[1:]
+    return pd.get_dummies(column.astype(str)).to_numpy(float).T
+
+
+def _site_covariates(site, scan):
+    """The columns of those that the site has values for, NaN where missing; or None."""
+    names = [name for name in scan.own if site.has(name)]
+    table = site.phenotypes(names).dropna(axis=1, how="all") if names else pd.DataFrame()
+    columns = []
+    for name, values in table.items():
+        each = _numeric(values.astype(str) if name in scan.site_cat_covar else values)
+        columns += [np.where(values.isna(), np.nan, column) for column in each]
+    return np.array(columns).T if columns else None

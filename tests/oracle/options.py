@@ -43,7 +43,7 @@ class Model(Scan):
 
 
 def compare_model(data, model: Model, results, every=1):
-    """Like `compare`, for a complete scan on all sites. Refits one row in `every`."""
+    """Like `compare`, for a complete scan. Refits one row in `every`."""
     rows = results if isinstance(results, list) else read_results(results)
     report = Report(problems=list(_list_problems(data, rows, partial=False)))
     fit = _PooledFit(data, model, {row["ID"]: _variant(row) for row in rows})
@@ -63,6 +63,9 @@ class _Site:
     def __init__(self, table):
         self.table = table
 
+    def has(self, name):
+        return name in self.table
+
     def phenotypes(self, names):
         return self.table[names]
 
@@ -72,13 +75,17 @@ class _PooledFit:
         self.data, self.model = data, model
         self.sites = {name: _Site(self._table(site)) for name, site in data.sites.items()}
         scan = replace(model, covar=[*model.covar, *model.cat_covar])
-        self.design = Design(self, scan, data.sites)
-        for id_ in model.condition:
-            self.design._add(self._genotype(variants_by_id[id_]))
+
+        def conditioning(design):
+            self.design = design
+            return [self._genotype(variants_by_id[id_]) for id_ in model.condition]
+
+        self.design = Design(self, scan, model.sites or data.sites, conditioning)
 
     def _table(self, site):
         model = self.model
-        table = site.phenotypes([model.pheno, *model.covar, *model.cat_covar])
+        own = [name for name in model.own if site.has(name)]
+        table = site.phenotypes([model.pheno, *model.covar, *model.cat_covar, *own])
         for name in model.cat_covar:
             table[name] = table[name].map("level {}".format, na_action="ignore")
         extra = pd.DataFrame(index=table.index)
@@ -126,7 +133,8 @@ class _PooledFit:
             }
             parts.append({site: analysed[site] & is_sex[site] for site in analysed})
         parts = [part for part in parts if any(chosen.any() for chosen in part.values())]
-        return all(passes_carrier_filter(dosages, part, self.model.min_carriers) for part in parts)
+        least, own = self.model.min_carriers, self.design.own
+        return all(passes_carrier_filter(dosages, part, least, own) for part in parts)
 
     def rows(self, design, variants):
         """Each variant's `Expected` and INFO."""

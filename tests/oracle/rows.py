@@ -55,7 +55,8 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
         if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups, min_carriers):
             rows.append(Expected("CLOSED"))
             continue
-        if not passes_carrier_filter(dosages, design.analysed, min_carriers):
+        passes = passes_carrier_filter(dosages, design.analysed, min_carriers, design.own)
+        if not (passes and _has_enough_voters(dosages, design)):
             rows.append(Expected("WITHHELD"))
             continue
         pooled = np.concatenate([dosages[site][chosen] for site, chosen in design.analysed.items()])
@@ -84,6 +85,15 @@ def passes_carrier_filter(dosages, analysed, min_carriers, site_covariates=None)
         count = _counted_carriers(dosages[site][chosen], None if own is None else own[chosen])
         counted += min(count, -(-min_carriers // 3))
     return counted >= min_carriers and sum(_counted_carriers(d) > 0 for d in dosages.values()) >= 3
+
+
+def _has_enough_voters(dosages, design):
+    """Whether three of each shared column's voters count in the carrier filter."""
+
+    def counts(site):
+        return passes_carrier_filter(dosages, {site: design.analysed[site]}, 1, design.own)
+
+    return all(sum(map(counts, sites)) >= 3 for sites in design.voters)
 
 
 def _exposes_a_group(dosages, groups, min_carriers):

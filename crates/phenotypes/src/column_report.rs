@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
 use crate::evaluate::{evaluate, meets};
-use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
+use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
 use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError, offsets};
@@ -59,6 +59,14 @@ impl ColumnReport {
             let distinct = label_counts(table, samples, &selector.column)?.len();
             if distinct > MAX_LEVELS && Defence::BroadStrata.is_enabled() {
                 return Err(table.error(TableErrorKind::Identifying(selector.column.clone())));
+            }
+        }
+        let mut site_levels = 0;
+        for name in &analysis.site_categorical {
+            site_levels += label_counts(table, samples, name)?.len();
+            if site_levels > MAX_SITE_LEVELS || site_levels * samples.len() > MAX_SITE_LEVEL_VALUES
+            {
+                return Err(table.error(TableErrorKind::ManySiteLevels(name.clone())));
             }
         }
         let mut private = PrivateCounts::default();

@@ -122,6 +122,13 @@ fn exactly_the_separated_people_are_left_out() {
             cohort.covariates.push(people.clone().map(|i| f64::from(in_level(i))).collect());
             expect(&cohort, &in_level, &["x2"]);
         }
+        // The level without cases is the reference, and holds most people.
+        let in_reference = |i: usize| !i.is_multiple_of(10) && is_control(cohort, i);
+        let mut mostly = cohort.clone();
+        mostly.covariates.push(people.clone().map(|i| f64::from(!in_reference(i))).collect());
+        if cohort.site_levels.is_empty() {
+            expect(&mostly, &in_reference, &["x2"]);
+        }
         // A dose that only controls have, over several orders of magnitude and far from zero.
         let is_dosed = |i: usize| i.is_multiple_of(20) && is_control(cohort, i);
         let dose = |i: usize| 1e4 + f64::from(is_dosed(i)) * 1.1f64.powi((i / 20) as i32);

@@ -61,6 +61,11 @@ pub(crate) enum TableErrorKind {
     RecordUnreadable(String),
     #[error("cannot be written: {0}. Free some space on that disk, or check its permissions")]
     RecordUnwritable(String),
+    #[error(
+        "column {0} has too many levels for a site covariate at a site of this size. Merge some \
+         levels, or pass it to --site-covar if it holds measurements"
+    )]
+    ManySiteLevels(String),
     #[error("{0}")]
     Expression(String),
     #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]

@@ -159,12 +159,13 @@ impl Basis {
     }
 
     /// Returns the indices of the covariates that contribute most to a combination of the shared
-    /// columns. There are none if it is mostly the intercept.
+    /// columns. There are none if it is the intercept alone.
     pub(crate) fn covariates_along(&self, direction: &[f64]) -> Vec<usize> {
-        let parts = self.mix.transposed_times(direction);
-        let largest = parts.iter().fold(0.0, |largest, part| part.abs().max(largest));
-        let large = self.sources.iter().zip(parts).filter(|(_, part)| part.abs() >= 0.25 * largest);
-        large.filter_map(|(source, _)| source.place()).collect()
+        let parts = self.sources.iter().zip(self.mix.transposed_times(direction));
+        let parts: Vec<(usize, f64)> =
+            parts.filter_map(|(source, part)| Some((source.place()?, part.abs()))).collect();
+        let largest = parts.iter().map(|&(_, part)| part).fold(0.0, f64::max);
+        parts.iter().filter(|&&(_, part)| part > 0.25 * largest).map(|&(place, _)| place).collect()
     }
 
     /// Writes a combination of the shared columns as an intercept, followed by a coefficient for
