@@ -1,0 +1,162 @@
+"""Files that people edit while the gateways run fail closed, and are waited for."""
+
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+
+import pytest
+from oracle import read_results
+
+from .cluster import NO_ADMISSION, Cluster, synth, until
+from .cohorts import read_phenotypes, write_phenotypes
+
+GATEWAY, WORKER = "site01-gateway", "site01-worker-1"
+QUICK = ["--pheno", "height", "--region", "1:1-3000000"]
+LONG = ["--pheno", "disease", "--covar", "age,sex,PC1-PC9", "--full-newton"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("edited")
+    synth(folder / "data", sites=3, people=6000, variants=12000)
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION, workers=1) as cluster:
+        cluster.folder = cluster.data / "sites/site01"
+        cluster.state_dir = Path(cluster.node(name=GATEWAY)["state_dir"])
+        table = read_phenotypes(cluster.folder).dropna()
+        cluster.complete_people = iter(table["IID"])
+        yield cluster
+
+
+def people(cluster, scan=None):
+    scan = scan or cluster.submit(*QUICK)
+    cluster.wait(scan)
+    return int(read_results(cluster.results(scan))[0]["N"])
+
+
+def waits(cluster, scan, phrase):
+    """Returns the scan's status once it gives this reason for waiting."""
+    until(lambda: phrase in (cluster.scan_status(scan)["reason"] or ""), phrase, 60)
+    status = cluster.scan_status(scan)
+    assert status["state"] in ("queued", "running") and "site01" in status["reason"], status
+    return status
+
+
+@contextmanager
+def half_done(cluster):
+    cluster.signal(WORKER, SIGSTOP)
+    try:
+        scan = cluster.submit(*LONG)
+        cluster.hold_midway(scan, WORKER, burst_s=0.01)
+        yield scan
+    finally:
+        cluster.signal(WORKER, SIGCONT)
+
+
+def restart(cluster, forgetting=False):
+    """Restarts the gateway. If it is `forgetting`, it keeps only the store that its worker uses."""
+    cluster.kill(GATEWAY)
+    for path in cluster.state_dir.iterdir() if forgetting else ():
+        if path.name != "store":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    cluster.start(GATEWAY)
+
+
+@pytest.mark.parametrize(
+    "spoil, phrase",
+    [
+        (lambda path, whole: path.unlink(), "cannot be read"),
+        (lambda path, whole: path.write_text(""), "no IID column"),
+        (lambda path, whole: path.write_text(whole[: whole.index("\t", 9000)]), "file is whole"),
+        (lambda path, whole: path.write_text(whole[: whole.index("\n", 9000)]), "lost rows"),
+    ],
+)
+def test_a_phenotype_file_that_is_not_whole_is_waited_for(cluster, spoil, phrase):
+    path, everyone = cluster.folder / "phenotypes.tsv", people(cluster)
+    whole = path.read_text()
+    try:
+        spoil(path, whole)
+        scan = cluster.submit(*QUICK)
+        assert waits(cluster, scan, phrase)["published"] == 0
+    finally:
+        path.write_text(whole)
+    assert people(cluster, scan) == everyone
+
+
+def test_lost_rows_are_remembered_until_the_operator_confirms_them(cluster):
+    table, everyone = read_phenotypes(cluster.folder), people(cluster)
+    write_phenotypes(cluster.folder, table.drop(table.dropna().index[-2:]))
+    restart(cluster, forgetting=True)
+    scan = cluster.submit(*QUICK)
+    waits(cluster, scan, "cofit phenotypes confirm")
+    assert "lost rows" in cluster.run("doctor", cluster.config(GATEWAY), check=False).stdout
+    cluster.run("phenotypes", "confirm", "--gateway", cluster.config(GATEWAY))
+    assert people(cluster, scan) == everyone - 2
+
+
+def test_an_edit_and_a_restart_do_not_disturb_an_admitted_scan(cluster):
+    path, undisturbed = cluster.folder / "phenotypes.tsv", cluster.scan(*LONG).read_text()
+    whole, table = path.read_text(), read_phenotypes(cluster.folder)
+    try:
+        with half_done(cluster) as scan:
+            write_phenotypes(cluster.folder, table.assign(disease=1 - table["disease"]))
+            restart(cluster)
+        cluster.wait(scan)
+    finally:
+        path.write_text(whole)
+    assert cluster.results(scan).read_text() == undisturbed
+    until(lambda: not any((cluster.state_dir / "columns").iterdir()), "the columns' deletion", 60)
+
+    with half_done(cluster) as scan:
+        restart(cluster, forgetting=True)
+    cluster.wait(scan)
+    assert cluster.results(scan).read_text() == undisturbed
+
+
+@pytest.mark.parametrize(
+    "written",
+    [
+        lambda id_: f"# Müller\n{id_}".encode("latin-1"),
+        lambda id_: f"{id_}\r\n".encode("utf-16"),
+        lambda id_: f"FID IID\nfamily7\t{id_}\n".encode(),
+    ],
+)
+def test_a_withdrawal_stops_a_scan_and_is_remembered(cluster, written):
+    path, before = cluster.folder / "withdrawn.txt", people(cluster)
+    with half_done(cluster) as scan:
+        published = cluster.scan_status(scan)["published"]
+        path.write_bytes(written(next(cluster.complete_people)))
+    assert "submit it again" in cluster.wait(scan, check=False).stderr
+    status = cluster.scan_status(scan)
+    assert status["state"] == "failed" and "withdrawn" in status["reason"]
+    assert published <= len(read_results(cluster.results(scan))) < status["variants"]
+    path.write_text("")
+    assert people(cluster) == before - 1
+
+
+def test_a_withdrawal_outlives_the_list_and_the_state_directory(cluster):
+    path, before = cluster.folder / "withdrawn.txt", people(cluster)
+    with half_done(cluster) as scan:
+        path.write_text(withdrawn := next(cluster.complete_people))
+        record = cluster.state_dir / "inputs/withdrawn"
+        until(lambda: record.exists() and withdrawn.encode() in record.read_bytes(), "the record")
+        path.write_text("")
+        restart(cluster, forgetting=True)
+    assert "withdrawn since" in cluster.wait(scan, check=False).stderr
+    assert people(cluster) == before - 1
+
+
+def test_an_unreadable_list_stops_uploads_and_a_mistyped_entry_is_reported(cluster):
+    path = cluster.folder / "withdrawn.txt"
+    path.write_text("")
+    with half_done(cluster) as scan:
+        path.write_bytes(b"PK\x03\x04\x00\x00 a workbook, saved under the wrong name")
+    status = waits(cluster, scan, "withdrawal list cannot be read")
+    assert status["published"] < status["variants"]
+    path.unlink()
+    later = cluster.submit(*QUICK)
+    waits(cluster, later, "withdrawal list cannot be read")
+    path.write_text("s1q17\n")
+    cluster.wait(scan), cluster.wait(later)
+    (notice,) = [one for one in cluster.scan_status(later)["notices"] if "withdrawal" in one]
+    assert "site01" in notice and "s1q17" not in notice

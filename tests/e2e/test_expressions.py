@@ -1,0 +1,111 @@
+"""Expressions and filters match the pooled fit, and `cofit traits` lists what can be scanned."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+from operating.support import amend
+from oracle import Data, Derived, Model, compare_model
+
+from .cluster import NO_ADMISSION, Cluster, synth
+from .cohorts import edit_phenotypes, read_phenotypes
+
+WITHDRAWN = ["s1p3", "s1p4", "s1p5"]
+
+
+def add_columns(site, table):
+    random, people = np.random.default_rng(int(site[-2:])), len(table)
+    table["lipid"] = np.exp(random.normal(size=people)).round(1)  # has ties, and a few zeros
+    table["weight"] = np.where(random.random(people) < 0.05, np.nan, random.normal(75, 9, people))
+    table["smoker"] = random.choice(["never", "former", "current", None], people)
+    table["private"] = random.normal(size=people)
+    table["visit"] = [f"2020-{site}-{number}" for number in range(people)]
+    if site == "site02":
+        table["local"] = (random.random(people) < 0.3).astype(int)
+    return table
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("expressions")
+    edit_phenotypes(synth(folder / "data", sites=4, people=4000, variants=60), add_columns)
+    (folder / "data/sites/site01/withdrawn.txt").write_text("\n".join(WITHDRAWN))
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION) as cluster:
+        allowed = list(read_phenotypes(cluster.data / "sites/site03").columns.drop("private"))
+        cluster.kill("site03-gateway")
+        amend(cluster.config("site03-gateway"), allowed_columns=allowed)
+        cluster.start("site03-gateway")
+        yield cluster
+
+
+def filters(conditions):
+    return [word for condition in conditions for word in ("--keep-if", condition)]
+
+
+@pytest.mark.parametrize(
+    "model, keep_if",
+    [
+        (Model("rint(lipid)", ["age", "age^2", "age*sex", "weight"]), ["age<60", "smoker!=never"]),
+        (Model("log(lipid)", ["log(weight)^2", "weight*height^-2"]), []),
+        (Model("disease", ["rint(log(lipid))*sex"], cat_covar=["smoker"]), ["weight>=70"]),
+        (Model("disease", ["age"], cat_covar=["smoker"]), ["sex=1", "smoker!=current", "age>45"]),
+        (Model("height", ["sex"], site_covar=["rint(weight)", "age^2", "local"]), ["age<=62"]),
+    ],
+)
+def test_a_plan_matches_the_pooled_fit(cluster, model, keep_if):
+    scan = cluster.submit(*model.arguments(), *filters(keep_if))
+    cluster.wait(scan)
+    model = replace(model, site_intercepts="rint" in str(model) or bool(model.site_covar))
+    data, results = Data(cluster.data), cluster.results(scan)
+    compare_model(Derived(data, model, keep_if, WITHDRAWN), model, results).require()
+    assert compare_model(Derived(data, model, keep_if), model, results, every=9).problems or keep_if
+    is_noted = any("logarithm" in notice for notice in cluster.scan_status(scan)["notices"])
+    assert is_noted == ("log(lipid)" in str(model))
+
+
+@pytest.mark.parametrize(
+    "arguments, phrase",
+    [
+        (["--pheno", "height+age"], "never a sum"),
+        (["--pheno", "log(height*age)"], "sum of columns"),
+        (["--pheno", "height", "--keep-if", "age"], "age<50"),
+        (["--pheno", "rint(private)"], "site03 does not allow column private"),
+        (["--pheno", "height", "--site-covar", "age*private"], "does not allow column private"),
+        (["--pheno", "height", "--keep-if", "private>0"], "does not allow column private"),
+    ],
+)
+def test_what_is_not_allowed(cluster, arguments, phrase):
+    done = cluster.run("scan", "submit", *arguments, "--dry-run", check=False)
+    assert done.returncode != 0 and phrase in done.stderr, done.stderr
+
+
+def test_nothing_said_before_admission_depends_on_the_filter(cluster):
+    """With no checks to hold them, dry runs of nobody, one person and everyone read alike."""
+    weights = pd.concat(map(read_phenotypes, (cluster.data / "sites").iterdir()))["weight"]
+    answers = set()
+    for bound in (weights.max() + 1, weights.nlargest(2).mean(), 0):
+        model = Model("log(lipid)", ["age"], cat_covar=["smoker"])
+        arguments = [*model.arguments(), "--keep-if", f"weight>{bound}", "--dry-run", "--json"]
+        status = json.loads(cluster.run("scan", "submit", *arguments, check=False).stdout)
+        answers.add((status["state"], status["reason"], *status["notices"]))
+    assert len(answers) == 1 and "logarithm" in str(answers), answers
+
+
+def test_traits(cluster):
+    tables = {site.name: read_phenotypes(site) for site in (cluster.data / "sites").iterdir()}
+    traits = {one["name"]: one for one in json.loads(cluster.run("traits", "--json").stdout)["traits"]}
+    assert not {"IID", "visit"} & set(traits)
+    for name, kind, sites in [
+        ("disease", "binary", sorted(tables)),
+        ("weight", "quantitative", sorted(tables)),
+        ("smoker", "categorical", sorted(tables)),
+        ("local", "binary", ["site02"]),
+        ("private", "quantitative", ["site01", "site02", "site04"]),
+    ]:
+        values = pd.concat(tables[site][name] for site in sites)
+        cases = (int(values.sum()) + 5) // 10 * 10 if kind == "binary" else None
+        people = (values.count() + 5) // 10 * 10
+        assert traits[name] == dict(name=name, kind=kind, sites=sites, people=people, cases=cases)
+    assert "smoker" in cluster.run("traits").stdout
