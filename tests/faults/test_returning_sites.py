@@ -108,7 +108,7 @@ class TestDisks:
 
 
 class TestChangedFile:
-    """A site declines a scan while its phenotypes are not those that were admitted."""
+    """A site that has lost its disk declines a scan until its phenotypes are those admitted."""
 
     @pytest.fixture
     def data(self, tmp_path):
@@ -119,8 +119,9 @@ class TestChangedFile:
         path = rig.data / "sites" / site / "phenotypes.tsv"
         lines = path.read_text().splitlines(keepends=True)
         with rig.fault(f"changed phenotypes: {site}", [site]):
-            with half_done(rig, site, *LOGISTIC, *arguments) as scan, rig.dead(f"{site}-gateway"):
-                path.write_text("".join(lines[:-20]))
+            with half_done(rig, site, *LOGISTIC, *arguments) as scan:
+                with rig.dead(f"{site}-gateway", disk="empty"):
+                    path.write_text("".join(lines[:-20]))
             until(lambda: " declined: " in (status(rig, scan)["reason"] or ""), "the site's reason")
             yield scan
             path.write_text("".join(lines))

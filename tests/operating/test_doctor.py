@@ -111,7 +111,7 @@ def test_phenotypes_of_other_people(cluster, examine, tmp_path):
     assert says(findings["allowed_columns"], "warn", "no Height")
     table.write_text(text.replace("\ns1p1", "\ns1p01"))
     assert says(examine(GATEWAY, phenotypes=table)["people"], "warn", "leading zeros")
-    table.write_text(text.replace("\t", ","))
+    table.write_text(text.replace("IID", "ID"))
     assert says(examine(GATEWAY, phenotypes=table)["phenotypes"], "fail", "IID")
 
 
