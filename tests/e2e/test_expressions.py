@@ -6,11 +6,11 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from operating.support import amend
 from oracle import Data, Derived, Model, compare_model
 
 from .cluster import NO_ADMISSION, Cluster, synth
 from .cohorts import edit_phenotypes, read_phenotypes
+from .settings import amend
 
 WITHDRAWN = ["s1p3", "s1p4", "s1p5"]
 
@@ -34,6 +34,7 @@ def cluster(tmp_path_factory):
     (folder / "data/sites/site01/withdrawn.txt").write_text("\n".join(WITHDRAWN))
     with Cluster(folder / "data", folder / "state", NO_ADMISSION) as cluster:
         allowed = list(read_phenotypes(cluster.data / "sites/site03").columns.drop("private"))
+        allowed += ["local", "height+age"]  # It has neither, but would otherwise refuse them first.
         cluster.kill("site03-gateway")
         amend(cluster.config("site03-gateway"), allowed_columns=allowed)
         cluster.start("site03-gateway")
@@ -95,7 +96,9 @@ def test_nothing_said_before_admission_depends_on_the_filter(cluster):
 
 def test_traits(cluster):
     tables = {site.name: read_phenotypes(site) for site in (cluster.data / "sites").iterdir()}
-    traits = {one["name"]: one for one in json.loads(cluster.run("traits", "--json").stdout)["traits"]}
+    traits = {
+        one["name"]: one for one in json.loads(cluster.run("traits", "--json").stdout)["traits"]
+    }
     assert not {"IID", "visit"} & set(traits)
     for name, kind, sites in [
         ("disease", "binary", sorted(tables)),

@@ -28,7 +28,7 @@ def add_columns(site, table):
 
 def with_codes(table):
     table = table.fillna({"score": -9, "bmi": -999, "asked": -1})
-    table.loc[:9, "asked"] = 9
+    table.loc[table.index[table["asked"] == -1][:10], "asked"] = 9
     return table.assign(one_two=table["one_two"] + 1)
 
 
@@ -114,6 +114,9 @@ def test_other_codes_warn_or_stop_until_they_are_declared(cluster, truth):
         assert done.returncode != 0 and CODED in done.stderr and remedy in done.stderr
         assert "site01" not in done.stderr
     notices(cluster, Scan("asked", model="linear"))
+
+    findings = cluster.run("doctor", cluster.config(f"{CODED}-gateway"), check=False).stdout
+    assert "bmi -999=NA" in findings and "bmi -999=NA" in cluster.log(f"{CODED}-gateway")
 
     declared = "one_two 1=0 2=1 0=NA\nasked -1=NA 9=NA\nbmi -999=NA\n"
     (cluster.data / "sites" / CODED / "recode.txt").write_text(declared)

@@ -82,7 +82,10 @@ impl ColumnReport {
             levels.push(counts.iter().filter(is_named).map(|(label, _)| label.clone()).collect());
             private.levels.push(counts.into_keys().collect());
         }
-        let mut notices = notices_of_codes(table, analysis)?;
+        let mut notices = Vec::new();
+        for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
+            notices.extend(table.missing_codes(name)?.notices(name));
+        }
         for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
             let is_missing = values(table, samples, name)?.into_iter().map(f64::is_nan);
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
@@ -102,31 +105,6 @@ impl ColumnReport {
         let (lacking, coding) = (lacking(table, analysis), TraitCoding::of(&outcome));
         Ok((Self { lacking, coding, levels, notices }, private))
     }
-}
-
-/// Returns a notice for each numeric column that seems to hold codes for missing values.
-fn notices_of_codes(
-    table: &PhenotypeTable,
-    analysis: &Analysis,
-) -> Result<Vec<String>, TableError> {
-    let mut notices = Vec::new();
-    for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
-        let codes = table.missing_codes(name)?;
-        if codes.has_plink_code {
-            notices.push(format!(
-                "has -9 in column {name}, which was read as PLINK's code for a missing value. The \
-                 line `{name} -9=NA` in its recode.txt confirms that, and `{name} -9=-9` denies it"
-            ));
-        }
-        if codes.has_other_code {
-            notices.push(format!(
-                "has a number in column {name} that looks like a code for a missing value, such as \
-                 -999, but was read as a value. The site should write NA, or add a line like \
-                 `{name} -999=NA` to its recode.txt"
-            ));
-        }
-    }
-    Ok(notices)
 }
 
 /// Returns a notice if the site has the covariate `name`, but not for many who have the outcome.

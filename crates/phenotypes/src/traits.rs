@@ -63,7 +63,8 @@ pub async fn list_traits(
     sum: &mut impl SecureSum,
 ) -> Result<Vec<TraitSummary>, ModelError> {
     let mut own = BTreeMap::new();
-    table.for_each_column(samples, |name, values| {
+    table.for_each_column(samples, |name, numbers| {
+        let values = numbers.map(|(values, _)| values);
         let summary = is_allowed(name).then(|| summarise(table, samples, name, values)).flatten();
         own.extend(
             summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)),

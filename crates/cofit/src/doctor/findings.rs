@@ -65,7 +65,9 @@ impl Findings {
         subject: &'static str,
         warnings: &[cofit_core::SiteWarning],
     ) {
-        warnings.iter().for_each(|warning| self.add(Severity::Warn, subject, warning, None));
+        for warning in warnings {
+            self.warn(subject, warning, "docs/preparing-data.md explains this warning");
+        }
     }
 
     /// Returns the value in `result`, or records its error as a failure and returns `None`.

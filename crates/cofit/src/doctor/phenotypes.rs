@@ -48,6 +48,7 @@ pub(super) fn check(
         let (people, columns) = (table.sample_count(), table.names().len());
         findings.ok("phenotypes", format!("{people} people, {columns} columns"));
     }
+    findings.site_warnings("codes", &table.code_warnings(cohort.samples));
     let allowed = settings.allowed_columns.iter().flatten();
     let lacking: Vec<_> = allowed.filter(|name| !table.has(name)).map(String::as_str).collect();
     if !lacking.is_empty() {

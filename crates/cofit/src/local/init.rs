@@ -204,9 +204,9 @@ impl LocalCluster {
         let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
         let withdrawn = list.inspect(cohort)?;
         let table = PhenotypeFiles::parse(&site.phenotypes, cohort.families)?;
-        for warning in
-            table.warnings(cohort.samples, &withdrawn.flags).iter().chain(&withdrawn.warning)
-        {
+        let mut warnings = table.warnings(cohort.samples, &withdrawn.flags);
+        warnings.extend(withdrawn.warning.into_iter().chain(table.code_warnings(cohort.samples)));
+        for warning in warnings {
             eprintln!("warning: site {}: {warning}", site.name);
         }
         Ok(())

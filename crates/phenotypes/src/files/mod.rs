@@ -125,6 +125,10 @@ impl PhenotypeFiles {
             None => Arc::new(PhenotypeTable::new(tables, recode, cohort.families.into())?),
         };
         *cache = is_small.then(|| (key, table.clone()));
+        if table.check_ids().is_err() {
+            // No column can be read, so the scan fails and names the line. Copying never causes this.
+            return Ok(table);
+        }
         let seen = whole::Seen::new(&table, cohort.samples, has_recode);
         if whole::check(&self.path, &self.memory_dir, digest, &seen, withdrawn)? && remembers {
             whole::remember(&self.memory_dir, &seen)?;
@@ -179,5 +183,18 @@ impl PhenotypeTable {
         let matches = self.matches(samples);
         let files = matches.by_file.iter().zip(ROLES);
         files.flat_map(|(matches, role)| matches.warnings(role, withdrawn)).collect()
+    }
+
+    /// Returns the warnings about codes for missing values in all columns, for the site's operator. A
+    /// scan gives the same ones for the columns that it uses.
+    pub fn code_warnings(&self, samples: &[String]) -> Vec<SiteWarning> {
+        let mut warnings = Vec::new();
+        self.for_each_column(samples, |name, numbers| {
+            let notices = numbers.into_iter().flat_map(|(_, codes)| codes.notices(name));
+            warnings.extend(
+                notices.map(|notice| SiteWarning::new("codes", format!("it {notice}"), "")),
+            );
+        });
+        warnings
     }
 }

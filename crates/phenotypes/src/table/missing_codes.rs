@@ -17,6 +17,36 @@ const MIN_SPIKE_COUNT: usize = 10;
 /// A spike must also be this many times as frequent as each of the nearest values.
 const MIN_SPIKE_RATIO: usize = 5;
 
+/// The undeclared codes for a missing value that a column seems to hold.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MissingCodes {
+    /// Whether -9 was read as missing.
+    pub has_plink_code: bool,
+    /// Whether a number such as -999 stands out. It was read as a value.
+    pub has_other_code: bool,
+}
+
+impl MissingCodes {
+    /// Returns a warning for each kind of code in the column `name`. Each continues a sentence that
+    /// starts with the site.
+    pub(crate) fn notices(self, name: &str) -> impl Iterator<Item = String> + use<> {
+        let plink = self.has_plink_code.then(|| {
+            format!(
+                "has -9 in column {name}, which was read as PLINK's code for a missing value. The \
+                 line `{name} -9=NA` in its recode.txt confirms that, and `{name} -9=-9` denies it"
+            )
+        });
+        let other = self.has_other_code.then(|| {
+            format!(
+                "has a number in column {name} that looks like a code for a missing value, such as \
+                 -999, but was read as a value. The site should write NA, or add a line like \
+                 `{name} -999=NA` to its recode.txt"
+            )
+        });
+        plink.into_iter().chain(other)
+    }
+}
+
 /// Returns whether -9 occurs in `values`, and is plainly a code: nothing else is negative, it lies
 /// far below everything else, or it is a spike.
 pub(super) fn has_plink_code(values: &[f64]) -> bool {

@@ -18,7 +18,7 @@ pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 use self::file::TableFile;
 use self::matching::Matches;
-use self::missing_codes::{PLINK_MISSING, has_other_code, has_plink_code};
+use self::missing_codes::{MissingCodes, PLINK_MISSING, has_other_code, has_plink_code};
 use self::recode::Replacements;
 use crate::text;
 
@@ -45,15 +45,6 @@ pub struct PhenotypeTable {
 struct NumericColumn {
     values: Vec<f64>,
     codes: MissingCodes,
-}
-
-/// The undeclared codes for a missing value that a column seems to hold.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct MissingCodes {
-    /// Whether -9 was read as missing.
-    pub has_plink_code: bool,
-    /// Whether a number such as -999 stands out. It was read as a value.
-    pub has_other_code: bool,
 }
 
 /// A list of samples, and their lines in each of the table's files.
@@ -240,12 +231,12 @@ impl PhenotypeTable {
         Ok(())
     }
 
-    /// Calls `visit` with each column's name and its numbers in the order of `samples`, or with `None`
+    /// Calls `visit` with each column's name, codes and numbers in the order of `samples`, or with `None`
     /// if it does not hold numbers. Nothing is cached, because a file can have thousands of columns.
     pub(crate) fn for_each_column(
         &self,
         samples: &[String],
-        mut visit: impl FnMut(&str, Option<&[f64]>),
+        mut visit: impl FnMut(&str, Option<(&[f64], MissingCodes)>),
     ) {
         /// The number of columns that are parsed in one pass over a file, which bounds the memory.
         const PASS_COLUMNS: usize = 64;
@@ -254,11 +245,13 @@ impl PhenotypeTable {
             let columns = (0..file.names.len()).filter(|&at| unvisited.remove(&file.names[at]));
             for columns in columns.collect::<Vec<_>>().chunks(PASS_COLUMNS) {
                 for (&column, parsed) in columns.iter().zip(self.parse_columns(file, columns)) {
-                    let in_order = |parsed: NumericColumn| -> Vec<f64> {
+                    let in_order = |parsed: &NumericColumn| -> Vec<f64> {
                         let value = |line: &Option<usize>| line.map(|line| parsed.values[line]);
                         matches.lines.iter().map(|line| value(line).unwrap_or(f64::NAN)).collect()
                     };
-                    visit(&file.names[column], parsed.ok().map(in_order).as_deref());
+                    let values = parsed.as_ref().ok().map(in_order);
+                    let codes = parsed.ok().map(|parsed| parsed.codes);
+                    visit(&file.names[column], values.as_deref().zip(codes));
                 }
             }
         }

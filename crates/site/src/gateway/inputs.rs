@@ -101,13 +101,15 @@ impl Inputs {
         warnings
     }
 
-    /// Writes to the gateway's log how many samples a scan leaves out, for each reason.
+    /// Writes to the gateway's log how many samples a scan leaves out for each reason, and the
+    /// notices that its analyst gets.
     pub(super) fn log_left_out(
         &self,
         scan: &ScanId,
         manifest: &SiteManifest,
         model: &ResolvedModel,
     ) {
+        model.notices().iter().for_each(|notice| tracing::info!(%scan, "notice: {notice}"));
         let (samples, withdrawn) = (&manifest.samples, &self.withdrawn.flags);
         let counts = cofit_phenotypes::count_left_out(&self.table, samples, model, withdrawn);
         let counts = counts.into_iter().flatten().filter(|&(_, count)| count > 0);

@@ -1,0 +1,48 @@
+# Files that people edit, and what their values mean
+
+**The problem.** Release 0.1.0 trusted the phenotype file and the withdrawal list to be whole and plain at every moment. One Latin-1
+byte made the list unreadable, and an unreadable list counted as unchanged. A half-copied phenotype file was scanned in silence, and
+one that was away for two seconds failed every queued scan. It also read -9 as a value, and fitted a 0/1 trait with a few codes by
+least squares.
+
+## Noticing a file that is not whole
+
+| option | why not |
+|---|---|
+| Wait until the file's modification time is old enough. | A copy that was interrupted stays short for ever. |
+| Remember the number of lines. | Lines that were added hide lines that were lost. |
+| Remember every line's id. | Correcting `600` to `0600` would count as a loss, and need a confirmation. |
+| Remember which genotyped samples have a line. | **Chosen.** It is one flag for each sample, and a correction only gains. |
+
+The record is in `history_dir`, so it outlives an emptied state directory. A confirmation names the digest of the files' bytes, so it
+cannot confirm a later accident, and the command needs neither the store nor a running gateway. A file that was short from the start
+has no record to be compared with, and gets a warning instead.
+
+My first version also waited on a duplicate id, because a person with two lines matched neither. Two existing tests then hung.
+Copying cannot cause a duplicate, so it fails the scan, as before.
+
+## Withdrawals
+
+The site remembers the list's entries rather than the samples that they matched, so an entry still applies after a new import. It
+numbers them by the edit that added them. A site that has lost its copy of a scan's columns can then try the earlier states of the
+list, and tell a withdrawal, which ends the scan, from an edit, which can be undone. An entry that was read while half written is
+remembered too. That errs towards leaving somebody out, and the guide says how to undo it.
+
+## Declaring codes
+
+An analyst's option for 1/2 coding fails when sites differ: a site that has only 1s could mean either. A gateway setting needs a
+restart, and covers only that case. `recode.txt` is each site's own, is read with the phenotypes, and is the one remedy for 1/2
+coding, for other codes, and for a -9 that is a value.
+
+-9 is corrected because PLINK defines it, and other codes only warn. The thresholds in `missing_codes.rs` and `coding.rs` were chosen
+by judgement, and checked on the synthetic distributions in their tests. They were not measured on real cohorts.
+
+## Expressions and filters
+
+`--keep-if` lets an analyst narrow a scan to one person, so any error or notice before admission would read that person's record.
+The family, the levels and the notices are therefore settled on all genotyped people. The price is that a rare level fails a scan even
+if the filter would have removed it. `log(x*y)` is rejected although each part is allowed, because it is a sum of columns.
+
+`cofit traits` sums exact counts and rounds the total, because rounding at each of 14 sites first could be off by 70. The sites see the
+exact total, so a column at fewer than three sites is rounded first. The counts ignore withdrawals, or two lists would show the sites
+every binary trait of a person who withdrew between them.
