@@ -1,5 +1,6 @@
 """`cofit synth` writes what outside tools read, and cohorts as awkward as it promises."""
 
+import hashlib
 import shutil
 
 import numpy as np
@@ -109,3 +110,41 @@ def test_true_loci_are_found(borealis):
     rows = expected_rows(borealis, design, [by_id[id_] for id_ in loci["ID"]], 20, jobs=1)
     assert max(abs(row.fit.beta / row.fit.se) for row in rows) > 6
     assert all(abs(row.fit.beta - true) < 5 * row.fit.se for row, true in zip(rows, loci["EFFECT"]))
+
+
+def test_borealis_is_byte_for_byte_what_release_0_1_0_wrote(borealis):
+    files = contents(borealis.folder)
+    digest = hashlib.sha256(b"".join(files[path] for path in sorted(files))).hexdigest()
+    assert digest.startswith("42cfaf108c3cc9587494ae1efe83d255")
+
+
+@pytest.fixture(scope="module")
+def diverse(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("diverse")
+    return Data(synth(folder, preset="diverse", sites=4, people=12_000, variants=600))
+
+
+@pytest.mark.filterwarnings("ignore:Mean of empty slice")
+def test_diverse_has_distant_sites_and_wholly_fractional_dosages(diverse):
+    dosages = [diverse.dosages(variant) for variant in diverse.listed]
+    first, second = (np.array([d[site] for d in dosages]) for site in ("site01", "site02"))
+    p, q = np.nanmean(first, axis=1) / 2, np.nanmean(second, axis=1) / 2
+    hudson_fst = np.nansum((p - q) ** 2) / np.nansum(p * (1 - q) + q * (1 - p))
+    assert hudson_fst > 0.1
+    assert (first != first.round()).all(axis=1).mean() > 0.85
+
+
+def test_diverse_has_each_site_s_own_components_and_batches(diverse):
+    for site in diverse.sites.values():
+        table = read_phenotypes(site.folder)
+        own = table[[f"sitePC{k}" for k in range(1, 11)]].to_numpy()
+        np.testing.assert_allclose(own.mean(axis=0), 0, atol=1e-7)
+        np.testing.assert_allclose(own[:, 0] @ own, np.eye(10)[0], atol=0.02)
+        assert table["batch"].nunique() >= 2
+
+
+@pytest.mark.parametrize("preset", ["borealis", "diverse"])
+def test_each_trait_of_the_week_has_its_own_missing_people(preset, request):
+    table = read_phenotypes(request.getfixturevalue(preset).sites["site01"].folder)
+    missing = pd.concat([table.iloc[:, 1:31], table["bmi"]], axis=1).isna()
+    assert missing.any().all() and len(missing.T.drop_duplicates()) == 31

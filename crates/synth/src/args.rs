@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use clap::ValueEnum;
 use cofit_genotypes::Shard;
 
+use crate::site_errors::{self, PlantedError};
+
 /// The options of `cofit synth`, which say what to generate and where to write it.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct SynthArgs {
@@ -17,7 +19,7 @@ pub struct SynthArgs {
     /// How many sites [default: 14]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub sites: Option<u32>,
-    /// How many people, over all sites [default: 20000; borealis: 620000]
+    /// How many people, over all sites [default: 20000; borealis and diverse: 620000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=16_000_000))]
     pub people: Option<u32>,
     /// How many variants [default: 5000; borealis: 20000 of its 9000000, about 5 GB]
@@ -29,6 +31,10 @@ pub struct SynthArgs {
     /// The format of the genotypes
     #[arg(long, value_name = "F", value_enum, default_value_t)]
     pub format: OutputFormat,
+    /// Plant an error in one site's files, such as site02:strand; may be repeated
+    #[arg(long, value_name = "SITE:ERROR", conflicts_with_all = ["arrays", "store"])]
+    #[arg(long_help = format!("Plant an error in one site's files. {}", site_errors::describe_all()))]
+    pub site_error: Vec<PlantedError>,
     /// Give the sites phased array genotypes only, and write a reference panel to impute from
     #[arg(long, conflicts_with_all = ["preset", "format", "only", "site", "no_genotypes"])]
     pub arrays: bool,
@@ -54,6 +60,9 @@ pub struct SynthArgs {
 pub enum Preset {
     /// 14 sites, 620,000 people, and the 30 traits of a week's scans
     Borealis,
+    /// The same sizes and traits, with distant and admixed ancestries, each site's own principal
+    /// components and batches, polygenic traits, and no imputed dosage that is a whole number
+    Diverse,
     /// 100 sites, 5,000,000 people, the same traits, and most variants rare
     Growth,
 }
@@ -87,7 +96,7 @@ impl SynthArgs {
     pub(crate) fn dimensions(&self) -> (u32, u32, u32) {
         let (sites, people, variants) = match self.preset {
             None => (14, 20_000, 5_000),
-            Some(Preset::Borealis) => (14, 620_000, 20_000),
+            Some(Preset::Borealis | Preset::Diverse) => (14, 620_000, 20_000),
             Some(Preset::Growth) => (100, 5_000_000, 2_000),
         };
         (

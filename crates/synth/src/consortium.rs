@@ -7,6 +7,7 @@ use crate::dosages::{self, DosageSampler, ONE};
 use crate::genome::{CarrierPattern, Genome, SyntheticVariant};
 use crate::random::{RandomStream, StreamPurpose};
 use crate::samples::{self, OutputColumn, SiteSamples};
+use crate::site_errors::PlantedError;
 use crate::traits::{self, TraitModel};
 
 /// The parameters that all sites share. It holds no sample's data, so it is cheap to build.
@@ -16,6 +17,7 @@ pub(crate) struct SyntheticConsortium {
     /// The number of samples at each site.
     pub sizes: Vec<u32>,
     pub traits: Vec<TraitModel>,
+    pub errors: Vec<PlantedError>,
 }
 
 /// One site's cohort, from which its dosages and phenotypes are drawn on demand.
@@ -48,11 +50,10 @@ impl SyntheticConsortium {
         variants: u32,
         preset: Option<crate::Preset>,
     ) -> Self {
-        let (mut genome, sizes) =
-            (Genome::new(seed, variants), samples::site_sizes(sites, samples));
-        genome.is_mostly_rare = matches!(preset, Some(crate::Preset::Growth));
-        let traits = traits::choose(seed, &genome, &sizes, preset.is_some());
-        Self { seed, genome, sizes, traits }
+        let genome = Genome::new(seed, variants, preset);
+        let sizes = samples::site_sizes(sites, samples);
+        let traits = traits::choose(seed, &genome, &sizes);
+        Self { seed, genome, sizes, traits, errors: vec![] }
     }
 
     /// Returns `site01`, `site02` and so on, padded so that they sort in order.
@@ -63,7 +64,12 @@ impl SyntheticConsortium {
 
     /// Draws the samples of the site with index `number`.
     pub(crate) fn site(&self, number: u32) -> SyntheticSite<'_> {
-        let samples = SiteSamples::draw(self.seed, number, self.sizes[number as usize]);
+        let samples = SiteSamples::draw(
+            self.seed,
+            number,
+            self.sizes[number as usize],
+            self.genome.is_diverse(),
+        );
         let disease = self.traits[0].values(self.seed, &self.genome, number, &samples);
         let cases = disease.iter().map(|&value| value == 1.0).collect();
         let name = self.site_names().swap_remove(number as usize);
@@ -77,11 +83,19 @@ impl SyntheticSite<'_> {
         (1..=self.samples.count()).map(|rank| format!("s{}p{rank}", self.number + 1)).collect()
     }
 
-    /// Returns every trait's column of the phenotype file, with its missing values.
-    pub(crate) fn trait_columns(&self) -> Vec<OutputColumn> {
+    /// Returns the columns of the phenotype file: the traits, then the covariates.
+    pub(crate) fn columns(&self) -> Vec<OutputColumn> {
         let SyntheticConsortium { seed, genome, traits, .. } = self.consortium;
         let values = |t: &TraitModel| t.values(*seed, genome, self.number, &self.samples);
-        traits.par_iter().map(|t| t.column(*seed, self.number, values(t))).collect()
+        let mut columns: Vec<_> =
+            traits.par_iter().map(|t| t.column(*seed, self.number, values(t))).collect();
+        if genome.is_diverse() {
+            columns.push(traits::null_trait(*seed, self.number, &self.samples));
+        }
+        let trait_count = columns.len();
+        columns.extend(self.samples.covariates.iter().cloned());
+        self.plant_in_phenotypes(&mut columns, trait_count);
+        columns
     }
 
     /// Returns how this site's files list the variant at `index`.
@@ -126,6 +140,7 @@ impl SyntheticSite<'_> {
         if variant.alternate_is_major {
             dosages::flip(codes);
         }
+        self.plant_in_dosages(variant, codes);
     }
 }
 

@@ -38,6 +38,9 @@ pub(crate) struct DosageSampler {
     /// The probability that a non-carrier's dosage has an imputation error.
     non_carrier_error_rate: u16,
     missing: u16,
+    /// The distance from a whole number of a dosage without an imputation error: the least, and a
+    /// mask for the random bits that are added to it.
+    residue: (u16, u16),
 }
 
 impl DosageSampler {
@@ -51,7 +54,13 @@ impl DosageSampler {
         let others = (3.0 * variant.frequency[0]).min(0.3);
         let frequency_shift = if variant.frequency.iter().all(|&f| f < 0.06) { 4 } else { 0 };
         let mut block = RandomStream::new(seed, StreamPurpose::BlockAtSite, &[site, variant.block]);
+        let residue = match variant.is_wholly_fractional && !variant.typed {
+            false => (0, 0),
+            true if frequency_shift > 0 => (9, 15),
+            true => (9, 511),
+        };
         Self {
+            residue,
             streams: std::array::from_fn(
                 |k| if k < 2 { block.counter() } else { random.counter() },
             ),
@@ -67,7 +76,13 @@ impl DosageSampler {
 
     /// Returns a sampler of the same true genotypes, with no imputation errors or missing calls.
     pub(crate) fn without_errors(self) -> Self {
-        Self { carrier_error_rate: 0, non_carrier_error_rate: 0, missing: 0, ..self }
+        Self {
+            carrier_error_rate: 0,
+            non_carrier_error_rate: 0,
+            missing: 0,
+            residue: (0, 0),
+            ..self
+        }
     }
 
     /// Replaces `codes` with each sample's dosage of the minor allele.
@@ -94,7 +109,8 @@ impl DosageSampler {
         let error = 16 + ((((root * root) >> 8) * root) >> 6) * 9 + ((size >> 3) & 31);
         let error_rate =
             if copies == 0 { self.non_carrier_error_rate } else { self.carrier_error_rate };
-        let error = if error_draw < error_rate { error } else { 0 };
+        let residue = self.residue.0 + ((size >> 3) & self.residue.1);
+        let error = if error_draw < error_rate { error } else { residue };
         let upwards = (copies == 0) | ((copies == 1) & (size & 7 < 3));
         let code = if upwards { copies * ONE + error } else { copies * ONE - error };
         if error_draw < self.missing { MISSING } else { code }
@@ -156,7 +172,7 @@ mod tests {
 
     #[test]
     fn vector_code_draws_what_scalar_code_draws() {
-        let (samples, genome) = (SiteSamples::draw(3, 0, 1003), Genome::new(3, 200));
+        let (samples, genome) = (SiteSamples::draw(3, 0, 1003, false), Genome::new(3, 200, None));
         for index in 0..200 {
             let draw = DosageSampler::new(3, 0, &genome.variant(index));
             let (mut vector, mut scalar) = (vec![], vec![0; 1003]);

@@ -1,5 +1,6 @@
 //! Places the variants on the autosomes, and gives each an allele frequency in every ancestry.
 
+use crate::Preset;
 use crate::random::{RandomStream, StreamPurpose};
 
 /// The number of ancestral populations.
@@ -10,6 +11,9 @@ const BLOCK_VARIANTS: u32 = 24;
 
 /// The standard deviation of each ancestry's log odds of an allele, around the shared value.
 const DRIFT_SD: [f64; ANCESTRIES] = [0.15, 0.9, 0.7, 0.45];
+
+/// The same for the diverse preset, in which pairs of ancestries have an Fst of about 0.1 to 0.2.
+const DIVERSE_DRIFT_SD: [f64; ANCESTRIES] = [0.9, 1.5, 1.2, 1.0];
 
 const AUTOSOME_MEGABASES: [u32; 22] = [
     248, 242, 198, 190, 181, 170, 159, 145, 138, 133, 135, 133, 114, 107, 101, 90, 83, 80, 58, 64,
@@ -39,6 +43,12 @@ pub(crate) struct VariantLocus {
     pub alternate: &'static str,
 }
 
+impl VariantLocus {
+    pub(crate) fn is_indel(&self) -> bool {
+        self.reference.len() != self.alternate.len()
+    }
+}
+
 /// The parameters of one variant, which are the same at every site.
 pub(crate) struct SyntheticVariant {
     pub index: u32,
@@ -60,6 +70,8 @@ pub(crate) struct SyntheticVariant {
     pub typed: bool,
     /// The share of heterozygotes whose imputed dosage is fractional, at an average site.
     pub uncertainty: f64,
+    /// Whether even the dosages without an imputation error are slightly off a whole number.
+    pub is_wholly_fractional: bool,
 }
 
 /// The layout of the variants, from which any one can be drawn by its index.
@@ -67,13 +79,12 @@ pub(crate) struct Genome {
     seed: u64,
     /// The index of each autosome's first variant, followed by the number of variants.
     starts: [u32; 23],
-    /// Whether most variants are rare, as in sequenced cohorts. In imputed cohorts most are common.
-    pub is_mostly_rare: bool,
+    pub preset: Option<Preset>,
 }
 
 impl Genome {
     /// Spreads the variants over the autosomes in proportion to their lengths.
-    pub(crate) fn new(seed: u64, variants: u32) -> Self {
+    pub(crate) fn new(seed: u64, variants: u32, preset: Option<Preset>) -> Self {
         let total: u32 = AUTOSOME_MEGABASES.iter().sum();
         let mut starts = [0; 23];
         let mut so_far = 0;
@@ -81,7 +92,11 @@ impl Genome {
             so_far += length;
             *end = (u64::from(variants) * u64::from(so_far) / u64::from(total)) as u32;
         }
-        Self { seed, starts, is_mostly_rare: false }
+        Self { seed, starts, preset }
+    }
+
+    pub(crate) fn is_diverse(&self) -> bool {
+        self.preset == Some(Preset::Diverse)
     }
 
     pub(crate) fn variants(&self) -> u32 {
@@ -103,8 +118,7 @@ impl Genome {
         let mut clade =
             RandomStream::new(self.seed, StreamPurpose::Block, &[block, random.below(3)]);
         let source = if random.chance(0.5) { &mut clade } else { &mut random };
-        let (frequency, arc_start) =
-            (frequencies(source, self.is_mostly_rare), source.bits() as u16);
+        let (frequency, arc_start) = (frequencies(source, self.preset), source.bits() as u16);
         let scale = random.between(0.9, 1.1);
 
         let carriers = match random.below(2000) {
@@ -131,6 +145,7 @@ impl Genome {
             recombined: random.log_between(0.02, 0.5),
             typed: random.chance(0.07),
             uncertainty: random.log_between(0.06, 0.63),
+            is_wholly_fractional: self.is_diverse(),
         }
     }
 }
@@ -147,7 +162,9 @@ pub(crate) fn index_of_id(id: &str) -> Option<u32> {
 }
 
 /// Draws a variant's allele frequency in each ancestry. Some rare alleles are private to one.
-fn frequencies(random: &mut RandomStream, is_mostly_rare: bool) -> [f64; ANCESTRIES] {
+fn frequencies(random: &mut RandomStream, preset: Option<Preset>) -> [f64; ANCESTRIES] {
+    // Most variants are rare in sequenced cohorts, and common in imputed ones.
+    let is_mostly_rare = preset == Some(Preset::Growth);
     let (common, uncommon) = if is_mostly_rare { (15, 60) } else { (68, 94) };
     let shared = match random.below(100) {
         percent if percent < common => random.between(0.055, 0.5),
@@ -159,7 +176,8 @@ fn frequencies(random: &mut RandomStream, is_mostly_rare: bool) -> [f64; ANCESTR
         private[random.below(ANCESTRIES as u32) as usize] = 3.0 * shared;
         return private;
     }
-    DRIFT_SD.map(|drift| {
+    let drift = if preset == Some(Preset::Diverse) { DIVERSE_DRIFT_SD } else { DRIFT_SD };
+    drift.map(|drift| {
         let odds = shared / (1.0 - shared) * libm::exp(drift * random.normal());
         odds / (1.0 + odds)
     })

@@ -6,7 +6,8 @@
 //!
 //! The module `genome` places the variants, `samples` draws ancestry and covariates, `dosages`
 //! draws genotypes from those two, and `traits` adds outcomes. `consortium` joins them, and `write`
-//! turns a site into files or a store.
+//! turns a site into files or a store. `site_columns` adds the covariates that are a site's own, and
+//! `site_errors` plants errors in one site's files.
 //!
 //! # Example
 //!
@@ -28,10 +29,13 @@ mod dosages;
 mod genome;
 mod random;
 mod samples;
+mod site_columns;
+mod site_errors;
 mod traits;
 mod write;
 
 pub use args::{OutputFormat, Preset, SynthArgs};
+pub use site_errors::{PlantedError, SiteError};
 pub use traits::DISEASE;
 pub use write::arrays::{ARRAY_COVARIATES, ARRAY_TRAITS};
 
@@ -60,8 +64,8 @@ pub enum SynthError {
     /// The output folder already holds files, which the generator never overwrites.
     #[error("{} is not empty: give --out a new or empty folder", .0.display())]
     NotEmpty(PathBuf),
-    /// `--site` names no site, or a store was requested without choosing one of several sites.
-    #[error("--site must name one of {first} to {last}")]
+    /// An option names no site, or a store was requested without choosing one of several sites.
+    #[error("--site and --site-error must name one of {first} to {last}")]
     UnknownSite {
         /// The name of the first site.
         first: String,
@@ -155,14 +159,16 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     if people < sites {
         return Err(SynthError::TooFewSamples { people, sites });
     }
-    let consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
+    let mut consortium = SyntheticConsortium::new(args.seed, sites, people, variants, args.preset);
+    consortium.errors = args.site_error;
     let names = consortium.site_names();
     if args.arrays {
         return write_arrays(&consortium, variants, args.out.unwrap_or_default());
     }
     let wanted = |&number: &u32| args.site.as_ref().is_none_or(|s| *s == names[number as usize]);
     let numbers: Vec<u32> = (0..sites).filter(wanted).collect();
-    if numbers.is_empty() || (args.store.is_some() && numbers.len() > 1) {
+    let is_misplaced = consortium.errors.iter().any(|error| !names.contains(&error.site));
+    if numbers.is_empty() || is_misplaced || (args.store.is_some() && numbers.len() > 1) {
         let (first, last) = (names[0].clone(), names[names.len() - 1].clone());
         return Err(SynthError::UnknownSite { first, last });
     }

@@ -16,6 +16,8 @@ pub(crate) enum StreamPurpose {
     Genotypes,
     Trait,
     TraitAtSite,
+    SiteColumns,
+    Error,
 }
 
 /// A SplitMix64 generator (Steele, Lea and Flood, 2014).

@@ -2,6 +2,7 @@
 
 use crate::genome::ANCESTRIES;
 use crate::random::{RandomStream, StreamPurpose};
+use crate::site_columns;
 
 /// The relative sizes of the sites when there are 14. They are the Borealis preset's, in thousands
 /// of samples.
@@ -19,6 +20,7 @@ const CENTRES: [[f64; 3]; ANCESTRIES] =
     [[-0.004, 0.002, 0.001], [0.041, 0.012, 0.0], [0.009, -0.032, 0.008], [0.004, -0.011, -0.021]];
 
 /// A column of a phenotype file.
+#[derive(Clone)]
 pub(crate) struct OutputColumn {
     pub name: String,
     pub decimals: usize,
@@ -30,7 +32,8 @@ pub(crate) struct OutputColumn {
 pub(crate) struct SiteSamples {
     /// For each ancestry, how many of each sample's ancestors had it.
     pub ancestry: [Vec<u16>; ANCESTRIES],
-    /// The columns `age`, `sex`, the principal components and `bmi`, in that order.
+    /// The columns `age`, `sex`, the principal components and `bmi`, in that order. The diverse
+    /// preset then has the site's own components, and last `batch`.
     pub covariates: Vec<OutputColumn>,
 }
 
@@ -49,7 +52,7 @@ pub(crate) fn site_sizes(sites: u32, samples: u32) -> Vec<u32> {
 
 impl SiteSamples {
     /// Draws `count` samples for the site with index `site`.
-    pub(crate) fn draw(seed: u64, site: u32, count: u32) -> Self {
+    pub(crate) fn draw(seed: u64, site: u32, count: u32, is_diverse: bool) -> Self {
         let mut random = RandomStream::new(seed, StreamPurpose::Site, &[site]);
         // Every third site recruits mostly from one of the other ancestries.
         let local = if site % 3 == 2 { 1 + (site / 3) as usize % (ANCESTRIES - 1) } else { 0 };
@@ -66,7 +69,10 @@ impl SiteSamples {
 
         for sample in 0..count {
             let mut random = RandomStream::new(seed, StreamPurpose::Sample, &[site, sample]);
-            let shares = admixture(&mut random, local, migrant_share);
+            let shares = match is_diverse {
+                true => diverse_admixture(&mut random, site, migrant_share),
+                false => admixture(&mut random, local, migrant_share),
+            };
             for (column, share) in ancestry.iter_mut().zip(shares) {
                 column.push((share * ANCESTORS_PER_SAMPLE) as u16);
             }
@@ -76,11 +82,16 @@ impl SiteSamples {
             for k in 0..COMPONENTS {
                 let centres = CENTRES.iter().map(|centre| centre.get(k).unwrap_or(&0.0));
                 let centre: f64 = centres.zip(shares).map(|(c, share)| c * share).sum();
-                row[2 + k] = centre + 0.001 * random.logistic();
+                row[2 + k] = centre + if is_diverse { 0.0003 } else { 0.001 } * random.logistic();
             }
             let bmi = 26.5 * libm::exp(0.17 * random.normal());
             row[COMPONENTS + 2] = if random.chance(0.04) { f64::NAN } else { bmi };
             covariates.iter_mut().zip(row).for_each(|(column, value)| column.values.push(value));
+        }
+        if is_diverse {
+            let own = site_columns::own_components(seed, site, &covariates[2..2 + COMPONENTS]);
+            covariates.extend(own);
+            covariates.push(site_columns::batches(seed, site, count));
         }
         Self { ancestry, covariates }
     }
@@ -88,6 +99,26 @@ impl SiteSamples {
     pub(crate) fn count(&self) -> usize {
         self.ancestry[0].len()
     }
+}
+
+/// Draws one sample's share of each ancestry for the diverse preset. Sites take turns at being
+/// mostly of the first ancestry, wholly of a distant one, admixed throughout, and a mixture of all.
+fn diverse_admixture(random: &mut RandomStream, site: u32, migrants: f64) -> [f64; ANCESTRIES] {
+    let distant = 1 + (site / 4 + site / 2 % 2) as usize % (ANCESTRIES - 1);
+    let mut shares = [0.0; ANCESTRIES];
+    match site % 4 {
+        0 => return admixture(random, 0, migrants),
+        1 => shares[distant] = 1.0,
+        2 => {
+            let distant_share = random.between(0.3, 1.0);
+            for _ in 0..ANCESTORS_PER_SAMPLE as u32 {
+                let ancestry = if random.chance(distant_share) { distant } else { 0 };
+                shares[ancestry] += 1.0 / ANCESTORS_PER_SAMPLE;
+            }
+        }
+        _ => return admixture(random, 0, 0.8),
+    }
+    shares
 }
 
 /// Draws one sample's share of each ancestry. Its main ancestry is `local`, or with probability

@@ -13,6 +13,15 @@ pub const DISEASE: &str = "disease";
 /// The largest number of causal variants of one trait.
 const MAX_CAUSAL_VARIANTS: u32 = 8;
 
+/// The largest number of variants with a small effect on a polygenic trait. Up to this number there
+/// is one for every [`VARIANTS_PER_SMALL_EFFECT`] variants.
+const MAX_SMALL_EFFECTS: u32 = 1_000;
+const VARIANTS_PER_SMALL_EFFECT: u32 = 24;
+
+/// The standard deviation of the small effects, in units of liability. Tuned so that 620,000
+/// samples give about the inflation of published studies of that size.
+const SMALL_EFFECT_SD: f64 = 0.025;
+
 /// The smallest expected number of missing values in a trait that has any. Sites refuse a scan that
 /// leaves out only a few participants, so a trait lacks this many or none.
 const MIN_MISSING_SAMPLES: f64 = 300.0;
@@ -37,21 +46,15 @@ pub(crate) struct TraitModel {
     missing: f64,
 }
 
-/// Returns the three traits of every consortium. With `is_preset` it adds the 27 that the presets
-/// have.
-pub(crate) fn choose(
-    seed: u64,
-    genome: &Genome,
-    sizes: &[u32],
-    is_preset: bool,
-) -> Vec<TraitModel> {
+/// Returns the three traits of every consortium. The presets have 27 more.
+pub(crate) fn choose(seed: u64, genome: &Genome, sizes: &[u32]) -> Vec<TraitModel> {
     let binary = |prevalence| TraitScale::Binary { prevalence };
     let mut scales = vec![
         (DISEASE.to_string(), binary(0.1)),
         ("rare_disease".to_string(), binary(0.002)),
         ("height".to_string(), TraitScale::Quantitative { mean: 165.0, scale_factor: 4.5 }),
     ];
-    if is_preset {
+    if genome.preset.is_some() {
         let common = |k| binary(0.05 * libm::pow(10.0, f64::from(k - 1) / 16.0));
         let rare = |k| binary(0.002 + 0.0016 * f64::from(k));
         let quantitative = |k| {
@@ -68,9 +71,12 @@ pub(crate) fn choose(
         let mut site_factors: Vec<f64> = sizes.iter().map(|_| random.between(0.7, 1.3)).collect();
         let weighted: f64 = site_factors.iter().zip(sizes).map(|(f, &n)| f * f64::from(n)).sum();
         site_factors.iter_mut().for_each(|factor| *factor *= total / weighted);
-        let loci = true_loci(&mut random, genome);
+        let mut loci = true_loci(&mut random, genome);
         let missing = random.between(0.02, 0.05).max(MIN_MISSING_SAMPLES / total);
         let missing = if missing > 0.15 { 0.0 } else { missing };
+        if genome.is_diverse() {
+            add_small_effects(&mut random, genome, &mut loci);
+        }
         TraitModel { name, loci, number, scale, site_factors, missing }
     });
     traits.collect()
@@ -89,6 +95,30 @@ fn true_loci(random: &mut RandomStream, genome: &Genome) -> Vec<(u32, f64)> {
         }
     }
     loci
+}
+
+/// Makes a trait polygenic, with small effects that are spread evenly over the genome.
+fn add_small_effects(random: &mut RandomStream, genome: &Genome, loci: &mut Vec<(u32, f64)>) {
+    let spacing = VARIANTS_PER_SMALL_EFFECT.max(genome.variants() / MAX_SMALL_EFFECTS);
+    for window in 0..genome.variants() / spacing {
+        let index = window * spacing + random.below(spacing);
+        let is_new = loci.iter().all(|locus| locus.0 != index);
+        if is_new && genome.variant(index).carriers == CarrierPattern::Anyone {
+            loci.push((index, SMALL_EFFECT_SD * random.normal()));
+        }
+    }
+}
+
+/// Draws `null_trait`, a quantitative trait that depends on ancestry and on no variant.
+pub(crate) fn null_trait(seed: u64, site: u32, samples: &SiteSamples) -> OutputColumn {
+    let mut random = RandomStream::new(seed, StreamPurpose::SiteColumns, &[site, 2]);
+    let value = |sample: usize| {
+        let shifts = samples.ancestry.iter().zip([0.0, 1.0, -0.7, 0.5]);
+        let shift: f64 = shifts.map(|(counts, shift)| shift * f64::from(counts[sample])).sum();
+        shift / ANCESTORS_PER_SAMPLE + random.normal()
+    };
+    let values = (0..samples.count()).map(value).collect();
+    OutputColumn { name: "null_trait".into(), decimals: 3, values }
 }
 
 impl TraitModel {
@@ -122,6 +152,10 @@ impl TraitModel {
                 known + 0.5 * f64::from(ancestry[i]) / ANCESTORS_PER_SAMPLE + random.logistic()
             })
             .collect();
+        if let Some(batch) = samples.covariates.iter().find(|column| column.name == "batch") {
+            let shifts: [f64; 16] = std::array::from_fn(|_| 0.2 * random.normal());
+            liability.iter_mut().zip(&batch.values).for_each(|(x, &b)| *x += shifts[b as usize]);
+        }
         let mut codes = vec![];
         for &(index, effect) in &self.loci {
             DosageSampler::new(seed, site, &genome.variant(index))

@@ -12,7 +12,11 @@ const HARD_CALL_TOLERANCE: u16 = 2 * ONE / 5;
 
 pub(super) fn write(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.fam"), |out| {
-        source.site.ids().iter().try_for_each(|id| writeln!(out, "{id}\t{id}\t0\t0\t0\t-9"))
+        source
+            .site
+            .genotype_ids()
+            .iter()
+            .try_for_each(|id| writeln!(out, "{id}\t{id}\t0\t0\t0\t-9"))
     })?;
     create(&dir.join("genotypes.bim"), |out| {
         source.labels().try_for_each(|super::VariantLabel { id, locus: l }| {

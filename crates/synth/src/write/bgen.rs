@@ -23,7 +23,7 @@ enum BgenEncoding {
 pub(super) fn write(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.sample"), |out| {
         writeln!(out, "ID_1 ID_2 missing\n0 0 0")?;
-        source.site.ids().iter().try_for_each(|id| writeln!(out, "{id} {id} 0"))
+        source.site.genotype_ids().iter().try_for_each(|id| writeln!(out, "{id} {id} 0"))
     })?;
     let encoding = [BgenEncoding::Zlib8, BgenEncoding::Zstd16][source.site.number as usize % 2];
     create(&dir.join("genotypes.bgen"), |out| {

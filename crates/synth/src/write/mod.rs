@@ -96,6 +96,7 @@ impl SiteVariants<'_> {
         if self.site.listing(index) == VariantListing::Swapped {
             std::mem::swap(&mut locus.reference, &mut locus.alternate);
         }
+        self.site.plant_in_locus(&mut locus);
         // Real sites use different variant ids, so half of ours use `chromosome:position`.
         let id = match self.site.number % 2 {
             0 => genome::variant_id(index),

@@ -32,7 +32,7 @@ struct PgenRecords {
 pub(super) fn write(source: &SiteVariants, dir: &Path) -> Result<(), SynthError> {
     create(&dir.join("genotypes.psam"), |out| {
         writeln!(out, "#IID\tSEX")?;
-        source.site.ids().iter().try_for_each(|id| writeln!(out, "{id}\tNA"))
+        source.site.genotype_ids().iter().try_for_each(|id| writeln!(out, "{id}\tNA"))
     })?;
     create(&dir.join("genotypes.pvar"), |out| {
         writeln!(out, "#CHROM\tPOS\tID\tREF\tALT")?;

@@ -17,7 +17,8 @@ pub(crate) fn store(site: &SyntheticSite, shard: Shard, dir: &Path) -> Result<()
     let consortium = site.consortium;
     let (genome, variants) = (&consortium.genome, consortium.genome.variants());
     let source = (env!("CARGO_PKG_VERSION"), consortium.seed, &consortium.sizes, site.number);
-    let source = Digest::of("cofit synthetic site", &(source, genome.is_mostly_rare));
+    let source =
+        Digest::of("cofit synthetic site", &(source, genome.preset.map(|preset| preset as u8)));
     let writer =
         StoreWriter::resume(dir, list_digest(genome), variants, site.ids(), shard, source)?;
     // Chunks are taken in order, so that they lie on the disk nearly as a scan will read them.

@@ -40,8 +40,7 @@ pub(crate) fn true_loci(consortium: &SyntheticConsortium, path: &Path) -> Result
 
 /// Writes one site's traits and covariates.
 pub(crate) fn phenotypes(site: &SyntheticSite, path: &Path) -> Result<(), SynthError> {
-    let (ids, traits) = (site.ids(), site.trait_columns());
-    let columns: Vec<_> = traits.iter().chain(&site.samples.covariates).collect();
+    let (ids, columns) = (site.ids(), site.columns());
     let mut order: Vec<usize> = (0..ids.len()).collect();
     // Half of the sites keep their phenotypes in another order than their genotypes.
     if site.number % 2 == 1 {

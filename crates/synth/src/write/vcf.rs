@@ -51,7 +51,7 @@ fn header(source: &SiteVariants) -> Vec<u8> {
         r#"##FORMAT=<ID=DS,Number=A,Type=Float,Description="Dosage of ALT">"#.into(),
     ];
     lines.extend((1..=22).map(|autosome| format!("##contig=<ID=chr{autosome}>")));
-    let ids = source.site.ids().join("\t");
+    let ids = source.site.genotype_ids().join("\t");
     lines.push(format!("#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{ids}\n"));
     lines.join("\n").into_bytes()
 }
