@@ -47,6 +47,8 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
 | [witnesses](witnesses.md) | Who notices a ledger that has gone back in time? |
 | [exports](exports.md) | How are nine million rows exported, verified and plotted? |
+| [formats](formats.md) | How do signed records outlive the release that wrote them? |
+| [standalone-exports](standalone-exports.md) | What must an export carry to verify alone, and which digits does it show? |
 | [web-page](web-page.md) | How does a browser follow nine million rows, and who gets in? |
 | **Imputation** | |
 | [imputation-split](imputation-split.md) | Who computes what, when neither side may see the other's haplotypes? |

@@ -15,6 +15,7 @@ mod init;
 mod panel;
 mod ports;
 mod process;
+mod upgrade;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -158,6 +159,7 @@ pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
             let found = cluster.node_list.nodes.iter().find(|candidate| candidate.name == node);
             let found = found
                 .with_context(|| format!("there is no node {node}; see `cofit local status`"))?;
+            cluster.upgrade_files()?;
             let pid = cluster.restart(found)?;
             output.print(
                 &format!("{node} runs as process {pid}"),
@@ -185,6 +187,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
             "{state} holds a cluster over {other}; choose another --state"
         );
         eprintln!("starting the cluster in {state} again, with the settings that it has");
+        cluster.upgrade_files()?;
         cluster
     } else {
         init::init(directory, data, args)?

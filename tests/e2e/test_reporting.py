@@ -1,0 +1,128 @@
+"""A scan's status, exports and report say what a paper needs, and warn of what would mislead."""
+
+import gzip
+import json
+import math
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from oracle.comparison import COLUMNS, read_results
+
+from .cluster import NO_ADMISSION, Cluster
+
+PEOPLE, VARIANTS = 600, 400
+PARTS_OF_X = [name for name in ("PAR1", "X", "PAR2") for _ in range(10)]
+CHROMOSOMES = ["1"] * (VARIANTS - len(PARTS_OF_X)) + PARTS_OF_X
+
+
+def write_site(folder, site, rng):
+    """Frequencies differ between the sites, and so does the trait `drifted`. The last site lacks
+    the first variant, and the second variant has no carriers."""
+    frequencies = rng.uniform(0.1, 0.5, (VARIANTS, 1))
+    frequencies[1] = 0
+    dosages = rng.binomial(2, frequencies, (VARIANTS, PEOPLE))
+    ids = [f"{site}_{person}" for person in range(PEOPLE)]
+    lines = ["##fileformat=VCFv4.2", '##FORMAT=<ID=GT,Number=1,Type=String,Description="">']
+    lines.append("\t".join([*"#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT".split(), *ids]))
+    for index in range(site == 3, VARIANTS):
+        calls = np.array(["0/0", "0/1", "1/1"])[dosages[index]]
+        variant = f"{CHROMOSOMES[index]} {1000 * index + 1} v{index} A G . . . GT".split()
+        lines.append("\t".join([*variant, *calls]))
+    folder.mkdir(parents=True)
+    (folder / "genotypes.vcf.gz").write_bytes(gzip.compress("\n".join([*lines, ""]).encode()))
+    noise = rng.normal(size=PEOPLE)
+    traits = {"disease": rng.binomial(1, 0.3, PEOPLE), "drifted": site + noise}
+    traits |= {"tiny": 1e-6 * (dosages[2] + 0.2 * noise), "few": np.arange(PEOPLE) < 20}
+    table = pd.DataFrame({"IID": ids, **traits}).astype({"few": int})
+    table.to_csv(folder / "phenotypes.tsv", sep="\t", index=False)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder, rng = tmp_path_factory.mktemp("reporting"), np.random.default_rng(1)
+    for site in range(4):
+        write_site(folder / f"data/sites/s{site}", site, rng)
+    rules = NO_ADMISSION | {"min_carriers": 150}
+    with Cluster(folder / "data", folder / "state", rules=rules) as cluster:
+        yield cluster
+
+
+def finish(cluster, *words):
+    scan_id = cluster.submit(*words)
+    cluster.wait(scan_id)
+    return scan_id, cluster.scan_status(scan_id)
+
+
+def report(cluster, scan_id, tmp_path):
+    cluster.run("scan", "report", scan_id, "--out", tmp_path / "report.html")
+    return (tmp_path / "report.html").read_text()
+
+
+def test_cases_controls_and_withheld_rows_are_counted_everywhere(cluster, tmp_path):
+    scan_id, status = finish(cluster, "--pheno", "disease")
+    tables = [pd.read_csv(path, sep="\t") for path in cluster.data.glob("sites/*/phenotypes.tsv")]
+    cases = int(pd.concat(tables).disease.sum())
+    controls = 4 * PEOPLE - cases
+    counts = {"people": 4 * PEOPLE, "cases": cases, "estimates": VARIANTS - 1, "withheld": 1}
+    assert counts.items() <= status.items()
+    assert not any("inflation" in notice for notice in status["notices"])
+    text = cluster.run("scan", "status", scan_id).stdout
+    assert f"{cases} cases and {controls} controls" in text and "min_carriers" in text
+    assert f" {cases} " in cluster.run("scan", "list").stdout
+    assert f"<b>{controls:,}</b>controls" in report(cluster, scan_id, tmp_path)
+
+    rows = read_results(cluster.results(scan_id))
+    assert list(rows[0]) == COLUMNS and {row["N_CASES"] for row in rows} == {str(cases)}
+    assert [row["CHROM"] for row in rows] == CHROMOSOMES
+
+    ssf = tmp_path / "ssf.tsv.gz"
+    cluster.run("scan", "results", scan_id, "--format", "ssf", "--out", ssf)
+    first = pd.read_csv(ssf, sep="\t", keep_default_na=False).iloc[0]
+    assert (first.n, first.ref_allele) == (3 * PEOPLE, "#NA")
+    (samples,) = (line for line in Path(f"{ssf}-meta.yaml").open() if line.startswith("samples"))
+    (sample,) = json.loads(samples.partition(":")[2])
+    assert (sample["case_count"], sample["control_count"]) == (cases, controls)
+    cluster.run("verify", ssf)
+
+
+def test_rows_show_only_the_published_digits_and_p_never_underflows(cluster):
+    for trait in ("disease", "tiny"):
+        export = cluster.results(finish(cluster, "--pheno", trait)[0])
+        rows = [row for row in read_results(export) if row["STATUS"] == "OK"]
+        for row in rows:
+            beta, se, frequency, chisq = (
+                Decimal(row[name]).normalize() for name in ("BETA", "SE", "ALT_FREQ", "CHISQ")
+            )
+            step = Decimal(10) ** min(-7, se.adjusted() - 4)
+            assert beta % step == se % step == frequency % Decimal("1e-6") == 0
+            assert len(chisq.as_tuple().digits) <= 6
+            assert math.isclose(-Decimal(row["P"]).log10(), float(row["LOG10P"]), abs_tol=1e-9)
+        cluster.run("verify", export)
+    assert max(float(row["LOG10P"]) for row in rows) > 400 and rows[0]["N_CASES"] == "NA"
+
+
+def test_extreme_inflation_gets_a_notice(cluster, tmp_path):
+    for options, is_confounded in (([], True), (["--site-intercepts"], False)):
+        scan_id, status = finish(cluster, "--pheno", "drifted", *options)
+        for text in (" ".join(status["notices"]), report(cluster, scan_id, tmp_path)):
+            assert ("inflation is extreme" in text) == is_confounded
+
+
+def test_a_scan_with_only_withheld_rows_says_so(cluster, tmp_path):
+    scan_id, status = finish(cluster, "--pheno", "drifted", "--keep-if", "few=1")
+    assert (status["estimates"], status["withheld"]) == (0, VARIANTS)
+    assert any("has no estimate" in notice for notice in status["notices"])
+    html = report(cluster, scan_id, tmp_path)
+    assert "has no estimate" in html and "reaches genome-wide" not in html
+
+
+def test_a_scan_that_never_ran_cannot_be_exported(cluster, tmp_path):
+    scan_id = cluster.submit("--pheno", "absent")
+    cluster.wait(scan_id, check=False)
+    for verb, name in (("results", "none.tsv"), ("report", "none.html")):
+        done = cluster.run("scan", verb, scan_id, "--out", tmp_path / name, check=False)
+        assert done.returncode != 0 and "never ran" in done.stderr
+    assert not list(tmp_path.iterdir())
