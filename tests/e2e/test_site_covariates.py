@@ -217,6 +217,15 @@ def test_a_variant_needs_carriers_at_three_sites_where_each_covariate_varies(dat
     assert compare(data, replace(scan, needs_voters=False), rows, jobs=1).problems
 
 
+def test_a_scan_that_loses_separated_people_is_checked_again_and_runs(data, tmp_path):
+    model = Model("disease", ["age"], cat_covar=["band"], site_covar=["PC1"])
+    with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
+        status = outcome(guarded, *model.arguments())
+        assert status["state"] == "complete", status["reason"]
+        compare_model(data, model, guarded.results(status["id"]), every=4).require()
+    assert notices_with(status, "follows exactly from band=(its first level), as in")
+
+
 def test_own_principal_components_adjust_only_as_site_covariates(tmp_path):
     """Three ancestries, in other proportions at each site, and a trait that only follows them."""
     random, variants = np.random.default_rng(1), 1500

@@ -80,6 +80,16 @@ fn site_covariates_give_the_pooled_fit_on_every_path() {
 }
 
 #[test]
+fn sites_with_hardly_more_cases_than_own_columns() {
+    let rng = &mut rng();
+    let shape = CohortShape { sizes: &[700, 300, 120, 60, 30, 12], case_rate: Some(0.06), ..SHAPE };
+    let mut cohort = with_site_covariates(shape, 7, rng);
+    leave_out(&mut cohort);
+    cohort.add_hostile_variants(27, rng);
+    assert!(count(&check(&cohort, 0), Method::Firth) > 5);
+}
+
+#[test]
 fn profile_rounds_end_most_fits_with_site_covariates() {
     let rng = &mut rng();
     let shape = CohortShape { sizes: &[14000, 6000, 2500], case_rate: Some(0.1), ..SHAPE };
