@@ -34,6 +34,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [firth](firth.md) | When and how is Firth's penalty applied? |
 | [likelihood-ratio](likelihood-ratio.md) | Which test gives calibrated p-values, and what does it cost? |
 | [numerics-review](numerics-review.md) | What did new generators, and a reader who wrote none of it, find wrong? |
+| [site-covariates](site-covariates.md) | How do covariates get a coefficient at each site, and who is separated? |
 | [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
 | [kernels](kernels.md) | Where does a worker's time go? |
 | [sittings](sittings.md) | What can scans, and chunks, share at a worker? |

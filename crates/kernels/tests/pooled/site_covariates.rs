@@ -90,6 +90,23 @@ fn sites_with_hardly_more_cases_than_own_columns() {
 }
 
 #[test]
+fn a_covariate_with_a_huge_outlier_at_a_small_site() {
+    let rng = &mut rng();
+    for (outlier, is_shared) in [(-1e4, true), (-1e6, true), (-1e4, false)] {
+        let mut cohort = with_site_covariates(SHAPE, 3, rng);
+        leave_out(&mut cohort);
+        let is_control = |&i: &usize| cohort.analysed[i] && cohort.outcome[i] == 0.0;
+        let control = cohort.samples_at(3).into_iter().find(is_control).unwrap();
+        let columns = if is_shared { &mut cohort.covariates } else { &mut cohort.site_covariates };
+        columns[0][control] = outlier;
+        let analysed = cohort.analysed.clone();
+        assert!(leave_out(&mut cohort).is_empty() && cohort.analysed == analysed);
+        cohort.variants.push(cohort.site.iter().map(|_| f64::from(rng.u8(..3))).collect());
+        check(&cohort, 0);
+    }
+}
+
+#[test]
 fn profile_rounds_end_most_fits_with_site_covariates() {
     let rng = &mut rng();
     let shape = CohortShape { sizes: &[14000, 6000, 2500], case_rate: Some(0.1), ..SHAPE };

@@ -2,13 +2,16 @@
 
 use cofit_core::{Columns, Family};
 
-use super::own_columns::OwnColumns;
+use super::own_columns::{OwnColumns, largest};
 use super::segments::ChromosomeOffset;
 use crate::linalg::{add_scaled, total};
 
 /// The squared Newton decrement at which a fit of the own columns takes its last step. Derived:
 /// that step leaves only rounding error.
 const OWN_FIT_TOLERANCE: f64 = 1e-16;
+/// A fit of the own columns starts from log odds of at most this size. Tuned: the weights then keep
+/// enough digits for a first step.
+const MAX_STARTING_LOG_ODDS: f64 = 10.0;
 
 /// The outcome and covariates of one site's analysed samples, on their original scales.
 pub(crate) struct AnalysedData {
@@ -58,15 +61,27 @@ impl AnalysedData {
 
     /// Returns each sample's linear predictor: the `shared` columns' part, the offset, and the
     /// combination of the own columns that fits best with those.
+    ///
+    /// One outlier can shift everybody's shared part so far that all weights vanish. So a large part
+    /// is first halved several times, and the fit is then doubled back step by step (a continuation
+    /// method).
     pub(crate) fn logistic_predictor(&self, mut shared: Vec<f64>) -> Vec<f64> {
         add_scaled(&mut shared, 1.0, &self.offset);
-        if self.site_intercepts {
-            let cases = total(&self.outcome);
-            let start = libm::log((cases + 0.5) / (self.outcome.len() as f64 - cases + 0.5));
-            shared.iter_mut().for_each(|value| *value += start);
+        if !self.site_intercepts {
+            return shared;
         }
-        self.fit_own_columns(&mut shared);
-        shared
+        let excess = libm::log2(largest(&shared) / MAX_STARTING_LOG_ODDS);
+        let halvings = excess.ceil().clamp(0.0, 64.0) as i32;
+        let cases = total(&self.outcome);
+        let intercept = libm::log((cases + 0.5) / (self.outcome.len() as f64 - cases + 0.5));
+        let mut predictor: Vec<f64> =
+            shared.iter().map(|&part| libm::ldexp(part, -halvings) + intercept).collect();
+        self.fit_own_columns(&mut predictor);
+        for _ in 0..halvings {
+            predictor.iter_mut().for_each(|value| *value *= 2.0);
+            self.fit_own_columns(&mut predictor);
+        }
+        predictor
     }
 
     /// Adds the combination of the own columns to `predictor` that maximises the likelihood.

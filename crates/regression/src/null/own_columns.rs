@@ -228,7 +228,8 @@ pub(super) fn standardise(values: &mut [f64]) -> f64 {
     dot(values, values)
 }
 
-fn largest(values: &[f64]) -> f64 {
+/// Returns the largest absolute value.
+pub(super) fn largest(values: &[f64]) -> f64 {
     values.iter().fold(0.0, |largest, value| value.abs().max(largest))
 }
 
