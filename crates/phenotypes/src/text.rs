@@ -51,8 +51,12 @@ pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
 fn utf16(bytes: &[u8], unit: fn([u8; 2]) -> u16) -> io::Result<String> {
     let (pairs, rest) = bytes.as_chunks();
     let text = char::decode_utf16(pairs.iter().copied().map(unit)).collect::<Result<String, _>>();
-    let whole = text.ok().filter(|_| rest.is_empty());
-    whole.ok_or_else(|| io::Error::other("it is in UTF-16, but is cut short or damaged"))
+    // A line that was appended in another encoding would read as other characters, without an error.
+    let is_mixed = matches!(bytes, [.., 1..=0xff, b'\n']);
+    let whole = text.ok().filter(|_| rest.is_empty() && !is_mixed);
+    whole.ok_or_else(|| {
+        io::Error::other("it is in UTF-16, but is cut short or partly in another encoding")
+    })
 }
 
 /// Reads each byte that is not valid UTF-8 as Latin-1, since one file can mix the two.
@@ -83,7 +87,9 @@ mod tests {
         ] {
             assert_eq!(decode(bytes).unwrap(), "a\nü\n");
         }
-        for bytes in [&b"\xff\xfea\0b"[..], b"PK\x03\x04\0\0", b"\x1f\x8b\x08"] {
+        for bytes in
+            [&b"\xff\xfea\0b"[..], b"\xff\xfea\0\n\0p17\n", b"PK\x03\x04\0\0", b"\x1f\x8b\x08"]
+        {
             assert!(decode(bytes.into()).is_err());
         }
     }

@@ -4,6 +4,7 @@
 //! them can be away, half copied or saved wrongly at the moment when a scan needs it. The site
 //! therefore remembers what it has seen, and an error from this module means "wait until it is fixed".
 
+mod entries;
 mod remembered;
 mod whole;
 mod withdrawals;

@@ -1,7 +1,7 @@
 //! Reads a site's list of the participants who have withdrawn their consent, and remembers every
 //! entry for good.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -9,9 +9,9 @@ use cofit_core::format::Stored;
 use cofit_core::{Digest, SiteWarning};
 use serde::{Deserialize, Serialize};
 
+use super::entries::{SampleIndex, entries};
 use super::{Cohort, is_there, remembered};
 use crate::table::TableErrorKind;
-use crate::table::matching::{as_number, split_id};
 use crate::{TableError, text};
 
 /// A site's withdrawal list, together with all that it has ever said.
@@ -50,7 +50,7 @@ impl Stored for Record {
 pub struct Withdrawn {
     /// Whether each sample has withdrawn.
     pub flags: Vec<bool>,
-    /// A warning, if entries of the present list name nobody.
+    /// A warning, if entries of the present list name nobody, or several people.
     pub warning: Option<SiteWarning>,
     /// The number of the edit in which each sample withdrew, if it has.
     edits: Vec<Option<u32>>,
@@ -167,23 +167,6 @@ impl WithdrawalList {
     }
 }
 
-/// Returns the lines that are not blank, comments or a header, with their numbers. Returns `None` if
-/// there are control characters, as in a damaged file.
-fn entries(text: &str) -> Option<Vec<(usize, String)>> {
-    let is_header =
-        |line: &str| matches!(&fields(&line.to_uppercase())[..], ["IID"] | ["FID", "IID", ..]);
-    let lines = (1..).zip(text.lines().map(str::trim));
-    let lines =
-        lines.filter(|(_, line)| !(line.is_empty() || line.starts_with('#') || is_header(line)));
-    let is_text = !text.contains(|c: char| c.is_ascii_control() && !c.is_ascii_whitespace());
-    is_text.then(|| lines.map(|(number, line)| (number, line.to_owned())).collect())
-}
-
-fn fields(entry: &str) -> Vec<&str> {
-    let fields = entry.split(|c: char| c.is_whitespace() || ",;\"".contains(c));
-    fields.filter(|field| !field.is_empty()).take_while(|field| !field.starts_with('#')).collect()
-}
-
 impl Withdrawn {
     fn new(state: &State, cohort: Cohort) -> Self {
         let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
@@ -197,12 +180,13 @@ impl Withdrawn {
                 }
             }
             let lines =
-                state.last_read.1.iter().filter(|(_, entry)| index.named_by(entry).is_empty());
+                state.last_read.1.iter().filter(|(_, entry)| index.named_by(entry).len() != 1);
             unmatched.extend(lines.map(|(number, _)| number));
         }
         let warning = unmatched.first().map(|first| {
-            let verdict = "its withdrawal list has entries that match no genotyped sample, so a \
-                           mistyped person may still be analysed; correct or remove those entries";
+            let verdict = "its withdrawal list has entries that match no genotyped sample, or \
+                           several, so the wrong people may be analysed or left out; correct or \
+                           remove those entries";
             let (count, all) = (unmatched.len(), state.last_read.1.len());
             let detail = format!("{count} of its {all} entries, the first on line {first}");
             SiteWarning::new("withdrawals", verdict, detail)
@@ -218,51 +202,58 @@ impl Withdrawn {
     }
 }
 
-/// Finds the samples that an entry names. Where it is in doubt, it errs towards withdrawing.
-struct SampleIndex<'a> {
-    cohort: Cohort<'a>,
-    by_id: HashMap<&'a str, Vec<usize>>,
-    /// The samples by the other forms of their IID: as a number, and without the FID of `FID_IID`.
-    by_alias: HashMap<&'a str, Vec<usize>>,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl<'a> SampleIndex<'a> {
-    fn new(cohort: Cohort<'a>) -> Self {
-        let mut index = Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new() };
-        for (sample, id) in cohort.samples.iter().map(|id| split_id(id, None).1).enumerate() {
-            index.by_id.entry(id).or_default().push(sample);
-            for alias in id.match_indices('_').map(|(at, _)| &id[at + 1..]).chain(as_number(id)) {
-                index.by_alias.entry(alias).or_default().push(sample);
-            }
+    fn withdrawn(list: &WithdrawalList) -> Result<(Vec<usize>, bool), TableError> {
+        let samples = ["a", "f\t1", "g\t1", "h_b", "0600"].map(String::from);
+        let withdrawn =
+            list.read(Cohort { digest: Digest::default(), samples: &samples, families: &[] })?;
+        let flagged = (0..samples.len()).filter(|&sample| withdrawn.flags[sample]);
+        Ok((flagged.collect(), withdrawn.warning.is_some()))
+    }
+
+    fn open(folder: &Path) -> WithdrawalList {
+        WithdrawalList::new(
+            None,
+            &folder.join("p.tsv"),
+            &folder.join("history"),
+            &folder.join("state"),
+        )
+    }
+
+    #[test]
+    fn an_entry_names_one_person_or_causes_a_warning() {
+        for (text, samples, has_warning) in [
+            ("IID\n a # by letter\n", &[0][..], false),
+            ("0 a\ng,1\n", &[0, 2], false),
+            ("h b\n600\na (M\u{fc}ller)", &[0, 3, 4], false),
+            ("1", &[1, 2], true),
+            ("other 1\nA", &[], true),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            std::fs::write(folder.path().join("withdrawn.txt"), text).unwrap();
+            assert_eq!(
+                withdrawn(&open(folder.path())),
+                Ok((samples.into(), has_warning)),
+                "{text}"
+            );
         }
-        index
     }
 
-    fn named_by(&self, entry: &str) -> Vec<usize> {
-        let exact = |id: &str| self.by_id.get(id).cloned();
-        let loose = |id: &str| {
-            let alias = |id| self.by_alias.get(id).cloned();
-            exact(id).or_else(|| alias(id)).or_else(|| alias(as_number(id)?))
-        };
-        let is_note = |field: &str| {
-            field.contains(|c: char| !c.is_ascii_alphanumeric() && !"_-.".contains(c))
-        };
-        let found = exact(entry).or_else(|| match fields(entry)[..] {
-            [] => None,
-            [id] => loose(id),
-            [family, id, ..] => exact(&format!("{family}_{id}"))
-                .or_else(|| Some(self.of_family(loose(id)?, family)))
-                .or_else(|| loose(family).filter(|_| is_note(id))),
-        });
-        found.unwrap_or_default()
-    }
-
-    /// Returns those of the `namesakes` that are in `family`, or all of them if none is.
-    fn of_family(&self, namesakes: Vec<usize>, family: &str) -> Vec<usize> {
-        let Cohort { samples, families, .. } = self.cohort;
-        let is_member =
-            |&sample: &usize| split_id(&samples[sample], families.get(sample)).0 == family;
-        let members: Vec<_> = namesakes.iter().copied().filter(is_member).collect();
-        if members.is_empty() { namesakes } else { members }
+    #[test]
+    fn one_sound_copy_is_enough_and_none_is_not_taken_for_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let list = open(folder.path());
+        std::fs::write(&list.path, "a").unwrap();
+        list.refresh().unwrap();
+        std::fs::write(&list.path, "").unwrap();
+        for copy in &list.copies {
+            std::fs::write(copy, "damaged").unwrap();
+            assert_eq!(withdrawn(&open(folder.path())), Ok((vec![0], false)));
+        }
+        list.copies.iter().for_each(|copy| std::fs::write(copy, "damaged").unwrap());
+        assert!(withdrawn(&open(folder.path())).is_err());
     }
 }
