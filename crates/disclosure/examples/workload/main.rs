@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! cargo run --release -p cofit-disclosure --example workload -- \
-//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved]
+//!     standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild]
 //! ```
 //!
 //! Fourteen sites submit thirty scans a week. `awkward` adds nearly complete traits and strata by
-//! age. Each week's holds are approved and consented to, unless `unapproved` is given. The histories
+//! age. Each week's holds are approved and consented to, unless `unapproved` is given. One approval
+//! may release several scans, so the shares held and approved are both printed. `rebuild` ends
+//! with a withdrawal at the largest site and a rebuild, and repeats the last week. The histories
 //! go under `$TMPDIR`, and `RAYON_NUM_THREADS` limits the cores.
 
 mod analyst;
@@ -21,7 +23,7 @@ mod network;
 use std::collections::BTreeMap;
 use std::error::Error;
 
-use cofit_disclosure::checks::{Cause, Hold, Verdict};
+use cofit_disclosure::checks::{Cause, Decision, Submission, Verdict};
 
 use self::analyst::{Analyst, SHARES, add_columns};
 use self::network::{Cost, Network, approved};
@@ -32,7 +34,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let [policy, people, scans, seed, options @ ..] = &words[..] else {
         return Err(
-            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved]".into()
+            "usage: workload standard|strict PEOPLE SCANS SEED [awkward] [unapproved] [rebuild]"
+                .into(),
         );
     };
     let (people, scans, seed): (usize, usize, u64) =
@@ -44,6 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut analyst = Analyst::new(seed, has_option("awkward"));
 
     let mut held = BTreeMap::<&str, usize>::new();
+    let (mut approvals, mut last_week) = (0, Vec::new());
     let weeks = scans.div_ceil(SCANS_PER_WEEK);
     for week in 1..=weeks {
         let submissions: Vec<_> =
@@ -51,34 +55,73 @@ fn main() -> Result<(), Box<dyn Error>> {
         network.cost = Cost::default();
         let decisions = network.decide(&submissions);
         let Cost { first_site_time, rounds, bytes, jobs } = network.cost;
-        let mut approvals = Vec::new();
-        for (submission, decision) in submissions.iter().zip(&decisions) {
-            if let Verdict::Held(hold) = &decision.verdict {
-                *held.entry(check_name(hold)).or_default() += 1;
-                approvals.push(approved(submission, decision));
-            }
-        }
-        if !approvals.is_empty() && !has_option("unapproved") {
-            let decisions = network.decide(&approvals);
-            assert!(
-                decisions.iter().all(|decision| matches!(decision.verdict, Verdict::Admitted(_)))
-            );
+        last_week = submissions.clone();
+        let holds = holds(submissions, decisions);
+        holds.iter().for_each(|(_, _, cause)| *held.entry(check_name(cause)).or_default() += 1);
+        if !has_option("unapproved") {
+            approvals += approve_all(&mut network, holds);
         }
         if week == 1 || week % 10 == 0 || week == weeks {
-            let (scans, total) = (week * SCANS_PER_WEEK, held.values().sum::<usize>());
+            let scans = week * SCANS_PER_WEEK;
+            let percent = |count: usize| 100.0 * count as f64 / scans as f64;
             println!(
-                "{scans} scans: {:.1}% held {held:?}; the last thirty took {first_site_time:.1?} at the \
-                 largest site, in {jobs} jobs, {rounds} rounds and {:.1} MB",
-                100.0 * total as f64 / scans as f64,
+                "{scans} scans: {:.1}% held {held:?}, {:.1}% approved; the last thirty took \
+                 {first_site_time:.1?} at the largest site, in {jobs} jobs, {rounds} rounds and {:.1} MB",
+                percent(held.values().sum()),
+                percent(approvals),
                 bytes as f64 / 1e6,
             );
         }
     }
+    if has_option("rebuild") {
+        (network.sites[0].files.withdrawn[0], network.cost) = (true, Cost::default());
+        network.rebuild(&[]);
+        let time = network.cost.first_site_time;
+        let held = holds(last_week.clone(), network.decide(&last_week)).len();
+        println!(
+            "a rebuild took {time:.1?} at the largest site; {held} of the last thirty were then held"
+        );
+    }
     Ok(())
 }
 
-fn check_name(hold: &Hold) -> &'static str {
-    match hold.cause {
+/// A held scan, the same scan with an approval, and the cause of the hold.
+type HeldScan = (Submission, Submission, Cause);
+
+fn holds(submissions: Vec<Submission>, decisions: Vec<Decision>) -> Vec<HeldScan> {
+    let hold = |(submission, decision): (Submission, Decision)| match &decision.verdict {
+        Verdict::Held(hold) => {
+            Some((submission.clone(), approved(&submission, &decision), hold.cause.clone()))
+        }
+        _ => None,
+    };
+    submissions.into_iter().zip(decisions).filter_map(hold).collect()
+}
+
+/// Approves the first scan that each cause holds and checks the others again, until all have run.
+/// Returns the number of approvals.
+fn approve_all(network: &mut Network, held: Vec<HeldScan>) -> usize {
+    let (mut causes, mut approved, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    for (submission, with_approval, cause) in held {
+        if causes.contains(&cause) {
+            others.push(submission);
+        } else {
+            causes.push(cause);
+            approved.push(with_approval);
+        }
+    }
+    if approved.is_empty() {
+        return 0;
+    }
+    let submissions = [approved, others].concat();
+    let decisions = network.decide(&submissions);
+    let is_admitted = |decision: &Decision| matches!(decision.verdict, Verdict::Admitted(_));
+    assert!(decisions[..causes.len()].iter().all(is_admitted), "an approved scan was held");
+    causes.len() + approve_all(network, holds(submissions, decisions))
+}
+
+fn check_name(cause: &Cause) -> &'static str {
+    match cause {
         Cause::TooFewPeople => "size",
         Cause::Pair { .. } | Cause::Consent { .. } => "pair",
         Cause::Distance { .. } => "distance",

@@ -70,9 +70,10 @@ impl<'a> Evaluator<'a> {
                 accepted[*position] = accepted[*position] && withdrawals.contains(pseudonym);
             }
         }
-        let values = (consortium.rules.policy == Policy::Strict)
-            .then(|| history.values.open(digester.people_digest(), accepted.len()))
-            .transpose()?;
+        let values = match consortium.rules.policy {
+            Policy::Strict => Some(history.values.open(digester.people_digest(), accepted.len())?),
+            _ => history.values.clear().map(|()| None)?,
+        };
         Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
     }
 

@@ -127,6 +127,24 @@ fn a_rebuild_erases_a_withdrawn_persons_values() {
 }
 
 #[test]
+fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
+    let mut network = six_sites(Standard);
+    network.copy("y", "near");
+    (0..6).for_each(|site| network.flip(site, "near", 0));
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    network.rules.policy = Strict;
+    assert_eq!(
+        network.check_all(&[Model::of("near"), Model::of("y")]),
+        ["distance near", "admitted"]
+    );
+    let values = network.sites[0].directory.join("values");
+    assert!(values.exists());
+    network.rules.policy = Standard;
+    assert_eq!(network.check(&Model::of("near")), "admitted");
+    assert!(!values.exists());
+}
+
+#[test]
 fn a_record_that_only_one_site_stored_still_counts() {
     let mut network = six_sites(Standard);
     let submission = network.submission(&Model::of("y"));

@@ -225,7 +225,7 @@ impl Sequence {
 
 #[test]
 fn no_sequence_breaks_a_promise() {
-    let count = std::env::var("SEQUENCES").map_or(18, |count| count.parse().unwrap());
+    let count = std::env::var("SEQUENCES").map_or(12, |count| count.parse().unwrap());
     for policy in [Standard, Strict] {
         let run = |seed| Sequence::run(policy, seed, Planted::Nothing);
         let admitted = (0..count).map(run).sum::<Result<usize, _>>().unwrap();

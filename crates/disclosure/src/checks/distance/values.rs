@@ -68,6 +68,15 @@ impl ValueCache {
         Self { root, verified: Mutex::default() }
     }
 
+    /// Deletes all values, which a consortium that has left the strict policy must not keep.
+    pub(crate) fn clear(&self) -> Result<(), HistoryError> {
+        if self.root.exists() {
+            fs::remove_dir_all(&self.root).map_err(io_error(&self.root))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Opens the values over the given list of people, and deletes those over any other.
     pub(crate) fn open(
         &self,
