@@ -46,6 +46,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | **Results** | |
 | [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
+| [ledger damage](ledger-damage.md) | How is a damaged or rolled-back ledger found, repaired or given up? |
 | [witnesses](witnesses.md) | Who notices a ledger that has gone back in time? |
 | [exports](exports.md) | How are nine million rows exported, verified and plotted? |
 | [formats](formats.md) | How do signed records outlive the release that wrote them? |

@@ -32,7 +32,8 @@ use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    CharterChain, FreezeRequest, ScanId, ScanRequest, Signed, VerificationError, keys,
+    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed, VerificationError,
+    keys,
 };
 use cofit_transport::{Dial, Link};
 
@@ -79,6 +80,12 @@ pub enum Error {
         "the consortium has made no freeze under its present charter and this release of cofit; run `cofit freeze`"
     )]
     NoFreeze,
+    /// The coordinator counts published rows that it does not send.
+    #[error(
+        "the coordinator counts rows that it does not have, as when a ledger entry does not match \
+         its hash; ask its operator to run `cofit ledger check`"
+    )]
+    MissingRows,
     /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]
     Untrusted(String),
@@ -199,6 +206,15 @@ impl Analyst {
     pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
         let request = Box::new(Signed::new(request, &self.identity));
         Ok(ask!(self, Request::Submit(request), Submitted))
+    }
+
+    /// Signs and records an approver's decision to carry on with a ledger that was rolled back.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] if this analyst is no approver, or the ledger lacks nothing.
+    pub async fn accept_loss(&mut self, loss: LossAcceptance) -> Result<(), Error> {
+        self.ask_for_done(Request::AcceptLoss(Signed::new(loss, &self.identity))).await
     }
 
     /// Returns a scan's state and progress.

@@ -22,6 +22,8 @@ pub(crate) fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provena
     let approvals = &snapshot.status.approvals;
     let fields =
         fields.chain((!approvals.is_empty()).then(|| ("approved_by", approvals.join("; "))));
+    let losses = snapshot.accepted_losses.iter().map(|loss| ("ledger_loss", loss.clone()));
+    let fields = fields.chain(losses);
     Provenance {
         scan: snapshot.request.id().0,
         fields: fields.map(|(name, value)| (name.into(), value)).collect(),

@@ -206,7 +206,8 @@ impl ScanReader {
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Untrusted`] if there are no more batches, or one does not verify.
+    /// Returns [`Error::MissingRows`] if there are no more batches, and [`Error::Untrusted`] if one
+    /// does not verify.
     ///
     /// # Cancel safety
     ///
@@ -222,7 +223,7 @@ impl ScanReader {
             Batches
         );
         let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
-        let last = last.ok_or_else(|| untrusted("it counts rows that it does not have"))?;
+        let last = last.ok_or(Error::MissingRows)?;
         let charter = source.charter();
         let check = |(_, certified): (u64, ByteBuf)| {
             let batch = Certified::<Batch>::from_bytes(&certified)?.verify_outline(charter)?;

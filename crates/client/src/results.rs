@@ -33,21 +33,25 @@ impl Analyst {
     /// Fetches results as [`Analyst::results`] does, together with the evidence that lets an export
     /// of them be verified without the consortium.
     ///
+    /// If the ledger has a damaged batch, this returns all other rows. The last value is the number
+    /// of published rows that are missing.
+    ///
     /// # Errors
     ///
     /// Fails as [`Analyst::results`] does.
     pub async fn results_with_evidence(
         &mut self,
         id: &ScanId,
-    ) -> Result<(Results, Evidence), Error> {
+    ) -> Result<(Results, Evidence, u64), Error> {
         let mut batches = Vec::new();
         let keep = |batch: CheckedBatch| {
             batches.push(batch.certified);
             false
         };
-        let (results, reader) = read_results(self, id, keep).await?;
+        let (results, reader) = read_available(self, id, keep).await?;
+        let missing = reader.status().published.saturating_sub(results.published());
         let evidence = Evidence::gather(self.charter(), &reader, &results, batches);
-        Ok((results, evidence))
+        Ok((results, evidence, missing))
     }
 }
 
@@ -62,11 +66,33 @@ pub async fn read_results(
     id: &ScanId,
     mut is_enough: impl FnMut(CheckedBatch) -> bool,
 ) -> Result<(Results, ScanReader), Error> {
+    let mut had_enough = false;
+    let note_enough = |batch| {
+        had_enough = is_enough(batch);
+        had_enough
+    };
+    let (results, reader) = read_available(source, id, note_enough).await?;
+    if reader.is_behind(&results) && !had_enough {
+        return Err(Error::MissingRows);
+    }
+    Ok((results, reader))
+}
+
+/// Does what [`read_results`] does, but returns the other rows if some are missing.
+async fn read_available(
+    source: &mut impl CoordinatorApi,
+    id: &ScanId,
+    mut is_enough: impl FnMut(CheckedBatch) -> bool,
+) -> Result<(Results, ScanReader), Error> {
     let snapshot = snapshot(source, id).await?;
     let frozen = frozen(source, snapshot.request.body.freeze).await?;
     let (mut reader, mut results) = ScanReader::open(source, snapshot, &frozen).await?;
     while reader.is_behind(&results) {
-        for batch in reader.next_batches(source).await? {
+        let batches = match reader.next_batches(source).await {
+            Err(Error::MissingRows) => return Ok((results, reader)),
+            batches => batches?,
+        };
+        for batch in batches {
             batch.add_to(&mut results)?;
             if is_enough(batch) {
                 return Ok((results, reader));

@@ -1,45 +1,110 @@
-//! `cofit ledger` backs up and restores the ledger.
+//! `cofit ledger` checks, backs up, restores and repairs the ledger, and accepts a loss.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use cofit_core::LedgerPosition;
+use cofit_ledger::maintenance::{self, CheckReport, LedgerCopy};
+use cofit_protocol::{LedgerGeneration, LossAcceptance};
 use serde_json::json;
 
+use crate::config::AnalystProfile;
 use crate::output::Printer;
 
 /// The subcommands of `cofit ledger`.
 #[derive(clap::Subcommand)]
 pub(crate) enum LedgerCommand {
-    /// Copy the ledger, while it is in use, checking every hash. Run it again to add what is new
-    Backup(LedgerArgs),
+    /// Check every entry of a ledger or a backup, without writing to it
+    Check(LedgerArg),
+    /// Copy the ledger, while it is in use, and read the copy back. Run it again to add what is new
+    Backup(CopyArgs),
     /// Copy a backup into an empty or older ledger of either kind, with its coordinators stopped
-    Restore(LedgerArgs),
+    Restore(CopyArgs),
+    /// Replace the ledger's damaged entries with those of a backup or a replica
+    Repair {
+        /// The backup's directory, or the replica's postgres:// URL
+        #[arg(value_name = "BACKUP")]
+        source: String,
+        #[command(flatten)]
+        ledger: LedgerArg,
+    },
+    /// As an approver, carry on with a ledger whose newest entries are lost for good
+    AcceptLoss {
+        /// Why no newer copy exists. It is kept in the ledger, and shown in every export
+        #[arg(long, value_name = "TEXT")]
+        reason: String,
+    },
 }
 
-/// The options of both subcommands of `cofit ledger`.
+/// The option that names a ledger.
 #[derive(clap::Args)]
-pub(crate) struct LedgerArgs {
+pub(crate) struct LedgerArg {
+    /// The ledger's directory, or its postgres:// URL
+    #[arg(long = "ledger", env = "COFIT_LEDGER", hide_env_values = true, value_name = "URL")]
+    url: String,
+}
+
+/// The options of `cofit ledger backup` and `cofit ledger restore`.
+#[derive(clap::Args)]
+pub(crate) struct CopyArgs {
     /// The backup's directory, which is itself an embedded ledger
     backup: PathBuf,
-    /// The ledger's directory, or its postgres:// URL
-    #[arg(long, env = "COFIT_LEDGER", hide_env_values = true, value_name = "URL")]
-    ledger: String,
+    #[command(flatten)]
+    ledger: LedgerArg,
 }
 
-/// Copies the ledger to or from a backup, and prints the position that the copy has reached.
-pub(crate) async fn run(command: LedgerCommand, output: &Printer) -> Result<()> {
-    let (head, holder) = match command {
-        LedgerCommand::Backup(LedgerArgs { backup, ledger }) => {
-            let ledger = cofit_ledger::open_existing(&ledger).await?;
-            (cofit_ledger::backup(&*ledger, &backup).await?, backup.display().to_string())
+/// Runs one subcommand. Only `accept-loss` needs a profile and a running coordinator.
+pub(crate) async fn run(
+    command: LedgerCommand,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
+    match command {
+        LedgerCommand::Check(ledger) => {
+            let report = maintenance::check(&LedgerCopy::open(&ledger.url).await?).await?;
+            print_report(&report, None, output)
         }
-        LedgerCommand::Restore(LedgerArgs { backup, ledger }) => {
-            let ledger = cofit_ledger::open(&ledger).await?;
-            (cofit_ledger::restore(&backup, &*ledger).await?, "the ledger".into())
+        LedgerCommand::Backup(CopyArgs { backup, ledger }) => {
+            let head = maintenance::backup(&LedgerCopy::open(&ledger.url).await?, &backup).await?;
+            print_head(&backup.display().to_string(), head, output)
         }
-    };
+        LedgerCommand::Restore(CopyArgs { backup, ledger }) => {
+            let backup = LedgerCopy::open_directory(&backup)?;
+            let ledger = cofit_ledger::open(&ledger.url).await?;
+            print_head("the ledger", maintenance::restore(&backup, &*ledger).await?, output)
+        }
+        LedgerCommand::Repair { source, ledger } => {
+            let source = LedgerCopy::open(&source).await?;
+            let (replaced, report) = maintenance::repair(&ledger.url, &source).await?;
+            print_report(&report, Some(replaced), output)
+        }
+        LedgerCommand::AcceptLoss { reason } => {
+            let generation = LedgerGeneration(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+            let mut approver = profile.analyst()?;
+            approver.accept_loss(LossAcceptance { generation, reason }).await?;
+            let text = "the loss is recorded; scans that were unfinished must be submitted again";
+            output.print(&text, &json!({ "accepted": true }))
+        }
+    }
+}
+
+fn print_head(holder: &str, head: LedgerPosition, output: &Printer) -> Result<()> {
     output.print(
         &format!("{holder} holds {} entries, ending in {:.16}", head.sequence, head.hash),
         &json!({ "entries": head.sequence, "hash": head.hash.to_string() }),
     )
+}
+
+/// Prints the outcome of a check or a repair, and fails unless the ledger is sound.
+fn print_report(report: &CheckReport, replaced: Option<usize>, output: &Printer) -> Result<()> {
+    let (problems, LedgerPosition { sequence, hash }) = (report.problems(), report.head);
+    let mut text =
+        replaced.map(|count| format!("{count} entries were replaced\n")).unwrap_or_default();
+    text += &format!("{sequence} entries were checked, ending in {hash:.16}");
+    let object = json!({ "entries": sequence, "hash": hash.to_string(), "sound": problems.is_empty(),
+        "damaged_entries": report.damaged_entries, "problems": problems, "replaced": replaced });
+    output.print(&text, &object)?;
+    ensure!(problems.is_empty(), "the ledger is not sound: {}", problems.join("; "));
+    Ok(())
 }

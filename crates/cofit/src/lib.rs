@@ -172,7 +172,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Impute(args) => output.print_value(&args.run()?),
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
         Command::History(command) => block_on(history::run(command, profile, output)),
-        Command::Ledger(command) => block_on(ledger::run(command, output)),
+        Command::Ledger(command) => block_on(ledger::run(command, profile, output)),
         Command::Audit(command) => audit::run(command, output),
         Command::Coordinator(args) => node::coordinator(&args),
         Command::Gateway(args) => node::gateway(&args),

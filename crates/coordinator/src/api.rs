@@ -39,6 +39,12 @@ pub(crate) async fn answer(
     let unknown = || rejected("your key is no analyst's key in the newest charter");
     let analyst = charter.analyst_with_key(analyst).ok_or_else(unknown)?;
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
+    let request = match request {
+        Request::AcceptLoss(acceptance) => {
+            return crate::loss::accept(coordinator, acceptance).await;
+        }
+        request => request,
+    };
     let answer = async {
         handler.check_ledger_status()?;
         coordinator
@@ -96,6 +102,7 @@ impl RequestHandler<'_> {
                     .map_err(request_error)?;
                 Reply::Done
             }
+            Request::AcceptLoss(_) => unreachable!("it is answered whatever the ledger's status"),
             Request::Freeze(request) => self.freeze(request).await?,
             Request::Traits(request) => self.traits(request).await?,
             Request::Submit(request) => self.submit(request).await?,
@@ -323,6 +330,9 @@ impl RequestHandler<'_> {
             _ => is_owner,
         };
         match (control, scan.state()) {
+            (ScanControl::Resume, _) if scan.is_closed_by_loss => Err(rejected(format!(
+                "scan {id} may have published rows that the ledger has lost; submit a new one"
+            ))),
             (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
                 Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
             }
@@ -363,7 +373,8 @@ impl RequestHandler<'_> {
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
         let status = self.status(scan, upto).await.map_err(request_error)?;
-        Ok(Snapshot { request, site_sets, status, upto, has_had_refusals })
+        let accepted_losses = view.registry.borrow().accepted_losses.clone();
+        Ok(Snapshot { accepted_losses, request, site_sets, status, upto, has_had_refusals })
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {

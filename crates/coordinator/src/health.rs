@@ -28,6 +28,8 @@ impl Coordinator {
             sites: shown.map(|site| self.site_connections.health(site)).collect(),
             freeze,
             ledger_error: self.ledger_error(),
+            is_ledger_invalid: matches!(*self.view.status.borrow(), LedgerStatus::Invalid(_))
+                || crate::lock(&self.view.damaged_event).is_some(),
         }
     }
 

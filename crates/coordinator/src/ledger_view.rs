@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteSet};
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
+use cofit_ledger::maintenance::note_rollback;
+use cofit_ledger::{Entry, Lease, Ledger, LedgerError, RecordFilter};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{
-    Charter, CharterChain, Cohort, Endorsement, OnSiteLoss, ScanId, ScanRequest, Signed,
+    Charter, CharterChain, Cohort, Endorsement, LedgerGeneration, OnSiteLoss, ScanId, ScanRequest,
+    Signed, WitnessedPosition,
 };
 use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,7 @@ use tokio::sync::watch;
 use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
 use crate::lock;
+use crate::loss::AcceptedLoss;
 use crate::scan::SiteWait;
 
 /// The longest wait for the sites to witness a write. It is short because most of them may be
@@ -51,6 +54,8 @@ pub(crate) enum LedgerEvent {
     CharterEndorsed(Endorsement),
     /// The history of scans grew, or a scan came further through admission.
     Admission(AdmissionEvent),
+    /// An approver accepted that the entries before this one are all that survive.
+    LossAccepted(Box<AcceptedLoss>),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -87,6 +92,8 @@ pub(crate) struct RegisteredScan {
     pub waits: Vec<SiteWait>,
     /// Whether the scan has ever ended as incomplete, even if it was resumed since.
     pub has_had_refusals: bool,
+    /// Whether the scan was unfinished when a loss was accepted. It can then never run again.
+    pub is_closed_by_loss: bool,
     pub admission: ScanAdmission,
 }
 
@@ -96,6 +103,9 @@ pub(crate) struct ScanRegistry {
     pub freeze: Option<FreezeSummary>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
     pub history: HistoryIndex,
+    pub generation: LedgerGeneration,
+    /// A description of each accepted loss, oldest first.
+    pub accepted_losses: Vec<String>,
 }
 
 /// Whether the ledger is known to contain everything that the sites have witnessed.
@@ -106,7 +116,7 @@ pub(crate) enum LedgerStatus {
     Unverified,
     /// Enough sites have reported, and the ledger contains all their positions.
     Verified,
-    /// The ledger is damaged or was rolled back. This lasts until the coordinator restarts.
+    /// The ledger is damaged or was rolled back. This lasts until [`LedgerView::recover`] succeeds.
     Invalid(String),
 }
 
@@ -122,6 +132,13 @@ pub(crate) struct LedgerView {
     pub witnessed: watch::Sender<u64>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
+    /// The newest position that the ledger must have before an invalid ledger is used again.
+    required: Mutex<WitnessedPosition>,
+    /// That position, while the ledger can be read and lacks it.
+    pub confirmed_loss: Mutex<Option<WitnessedPosition>>,
+    /// The first event that was skipped because it is damaged. Results are still served, but
+    /// nothing is written until it is repaired, since the event could have said anything.
+    pub damaged_event: Mutex<Option<u64>>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
@@ -134,6 +151,9 @@ impl LedgerView {
             ledger,
             charter,
             recorded_charter: Mutex::default(),
+            required: Mutex::default(),
+            confirmed_loss: Mutex::default(),
+            damaged_event: Mutex::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
             head: watch::Sender::default(),
@@ -148,7 +168,8 @@ impl LedgerView {
     }
 
     pub(crate) fn write_error(&self) -> Option<String> {
-        lock(&self.write_error).clone()
+        let damaged = lock(&self.damaged_event).map(|sequence| damaged_event(sequence).to_string());
+        damaged.or(lock(&self.write_error).clone())
     }
 
     /// Appends entries, unless the ledger is not verified.
@@ -161,6 +182,9 @@ impl LedgerView {
             return Err(LedgerError::Unavailable(
                 "the sites have not confirmed its position yet".into(),
             ));
+        }
+        if let Some(sequence) = *lock(&self.damaged_event) {
+            return Err(damaged_event(sequence));
         }
         self.record_write_error(self.ledger.append(fence, entries).await)
     }
@@ -215,12 +239,22 @@ impl LedgerView {
         let known = *self.head.borrow();
         let confirmed = self.ledger.confirm(witnessed).await?;
         if confirmed.head != known {
-            self.require_position(known, "this coordinator").await?;
+            self.require_position(self.witnessed_form(known), "this coordinator").await?;
             let mut events = Vec::new();
-            for (sequence, body) in
-                self.ledger.events(known.sequence, confirmed.head.sequence).await?
+            let (after, upto) = (known.sequence, confirmed.head.sequence);
+            for record in self.ledger.records(RecordFilter::Events, after, upto, usize::MAX).await?
             {
-                let unreadable = |error| LedgerError::Corrupt(format!("entry {sequence}: {error}"));
+                let sequence = record.position.sequence;
+                let Some(body) = record.into_body() else {
+                    tracing::error!("{}", damaged_event(sequence));
+                    lock(&self.damaged_event).get_or_insert(sequence);
+                    continue;
+                };
+                let unreadable = |error| {
+                    let reason = format!("cannot read ledger entry {sequence}: {error}");
+                    self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
+                    LedgerError::Unavailable(reason)
+                };
                 events.push((sequence, LedgerEvent::from_stored(&body).map_err(unreadable)?));
             }
             if let Err(reason) = lock(&self.recorded_charter).read(&events, &self.charter) {
@@ -243,9 +277,10 @@ impl LedgerView {
     /// ledger becomes [`LedgerStatus::Invalid`].
     pub(crate) async fn require_position(
         &self,
-        position: LedgerPosition,
+        seen: WitnessedPosition,
         witness: &str,
     ) -> Result<(), LedgerError> {
+        let position = seen.position;
         if self.ledger.contains(position).await? {
             return Ok(());
         }
@@ -254,10 +289,60 @@ impl LedgerView {
         if self.ledger.contains(position).await? {
             return Ok(());
         }
+        self.require(seen);
         Err(self.invalidate_if_corrupt(LedgerError::Corrupt(format!(
             "it was rolled back: {witness} remembers entry {}, which is not among its {} entries",
             position.sequence, head.sequence
         ))))
+    }
+
+    /// Returns `position` as the sites would witness it now.
+    pub(crate) fn witnessed_form(&self, position: LedgerPosition) -> WitnessedPosition {
+        WitnessedPosition { generation: self.registry.borrow().generation, position }
+    }
+
+    fn require(&self, position: WitnessedPosition) {
+        let mut required = lock(&self.required);
+        if position.is_after(&required) {
+            *required = position;
+        }
+    }
+
+    /// Reads an invalid ledger afresh, and returns whether it may be used again.
+    ///
+    /// That is so once it has every position that was seen, or records that their loss was
+    /// accepted. Until then the missing position is noted in it, so that backups of it fail.
+    pub(crate) async fn recover(&self) -> Result<bool, LedgerError> {
+        let _guard = self.reading.lock().await;
+        let was_read = lock(&self.confirmed_loss).is_some();
+        let head = *self.head.borrow();
+        if !was_read {
+            self.require(self.witnessed_form(head));
+        }
+        self.ledger.forget_position();
+        if !was_read || self.ledger.head().await? != head {
+            self.head.send_replace(LedgerPosition::default());
+            self.registry.send_replace(ScanRegistry::default());
+            *lock(&self.recorded_charter) = RecordedCharter::default();
+            *lock(&self.damaged_event) = None;
+            self.read_new_events(0).await?;
+        }
+        let required = *lock(&self.required);
+        let is_whole = required.generation < self.registry.borrow().generation
+            || self.ledger.contains(required.position).await?;
+        let loss = (!is_whole).then_some(required);
+        *lock(&self.confirmed_loss) = loss;
+        note_rollback(&*self.ledger, loss.map(|loss| loss.position)).await?;
+        if is_whole {
+            self.status.send_replace(LedgerStatus::Unverified);
+        }
+        Ok(is_whole)
+    }
+
+    /// Returns whether an event was skipped as damaged, and has been repaired since.
+    pub(crate) async fn is_event_repaired(&self) -> bool {
+        let Some(sequence) = *lock(&self.damaged_event) else { return false };
+        self.ledger.events(sequence - 1, sequence).await.is_ok()
     }
 
     fn invalidate_if_corrupt(&self, error: LedgerError) -> LedgerError {
@@ -265,8 +350,8 @@ impl LedgerView {
             && !matches!(*self.status.borrow(), LedgerStatus::Invalid(_))
         {
             let reason = format!(
-                "{error}. Nothing is served from it: put back the newest copy of the ledger, \
-                 and restart the coordinator"
+                "{error}. Nothing is served from it: put back the newest copy of the ledger or, \
+                 if there is none, have an approver run `cofit ledger accept-loss`"
             );
             tracing::error!("{reason}");
             self.status.send_replace(LedgerStatus::Invalid(reason));
@@ -292,6 +377,13 @@ impl LedgerView {
     }
 }
 
+fn damaged_event(sequence: u64) -> LedgerError {
+    LedgerError::Corrupt(format!(
+        "entry {sequence} does not match its hash. Published results are served, but no scan runs \
+         until `cofit ledger repair` has replaced it"
+    ))
+}
+
 impl ScanRegistry {
     /// Returns the scan that this analyst submitted with this request key.
     pub(crate) fn with_request_key(&self, analyst: &str, key: &str) -> Option<&RegisteredScan> {
@@ -305,6 +397,7 @@ impl ScanRegistry {
             LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
+            LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, charter),
             LedgerEvent::Admission(event) => self.apply_admission(event, charter),
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {
@@ -319,6 +412,7 @@ impl ScanRegistry {
                     terminal_status: None,
                     waits: Vec::new(),
                     has_had_refusals: false,
+                    is_closed_by_loss: false,
                     admission: ScanAdmission::default(),
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
@@ -345,7 +439,7 @@ impl ScanRegistry {
     }
 
     fn update(&mut self, id: &ScanId, change: impl FnOnce(&mut RegisteredScan)) {
-        self.scans.get_mut(id).map(change);
+        self.scans.get_mut(id).filter(|scan| !scan.is_closed_by_loss).map(change);
     }
 }
 

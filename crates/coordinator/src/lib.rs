@@ -38,6 +38,7 @@ mod charter;
 mod health;
 mod lease;
 mod ledger_view;
+mod loss;
 mod scan;
 mod sites;
 mod stored_event;

@@ -43,7 +43,8 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     };
     loop {
         let wanted = scans_to_run(&registry.borrow_and_update());
-        if *status.borrow_and_update() != LedgerStatus::Verified {
+        let is_damaged = crate::lock(&supervisor.coordinator.view.damaged_event).is_some();
+        if *status.borrow_and_update() != LedgerStatus::Verified || is_damaged {
             supervisor.drivers.clear();
         } else if let Err(error) = supervisor.reconcile(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");

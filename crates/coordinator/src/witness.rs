@@ -7,15 +7,18 @@
 //! A site that has restarted may be on an old disk, so its report counts towards that majority only
 //! after it has caught up. Without such a majority, the coordinator needs a report from every site
 //! that is not named in `skip_witnesses`.
+//!
+//! Sites report each new position to every coordinator, so one that stays up also finds out when its
+//! database falls behind.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::{LedgerPosition, SiteName, SiteSet};
+use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_protocol::Signed;
 use cofit_protocol::site::{ToSite, WitnessState};
+use cofit_protocol::{Signed, WitnessedPosition};
 use cofit_transport::Sender;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -30,12 +33,16 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The shortest time between announcements of the head, unless a task is waiting for one. Each
 /// announcement costs every site a synchronous disk write.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
+/// How often an invalid ledger is read again, in case it has been restored or repaired.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a coordinator may go without reading the ledger before it asks the sites again.
+const MAX_POLL_GAP: Duration = Duration::from_secs(10);
 
 /// The state that the site connections share with the witness task, [`run`].
 #[derive(Default)]
 pub(crate) struct WitnessTracker {
     /// The position that the sites were last asked to witness.
-    announced: Mutex<Option<Signed<LedgerPosition>>>,
+    announced: Mutex<Option<Signed<WitnessedPosition>>>,
     /// Each site's newest report that has not been compared with the ledger yet.
     unchecked: Mutex<BTreeMap<SiteName, WitnessState>>,
     /// The sites whose report the operator has chosen not to wait for.
@@ -58,17 +65,37 @@ impl WitnessTracker {
     }
 }
 
-/// Checks reports, announces new positions and raises the watermark, until the ledger is invalid.
+/// Checks reports, announces new positions and raises the watermark. It never returns.
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
-    let mut head = coordinator.view.head.subscribe();
+    let view = &coordinator.view;
+    let mut head = view.head.subscribe();
     let mut quorum = WitnessQuorum {
         coordinator: &coordinator,
         witnessed_by: BTreeMap::new(),
         next_announcement: Instant::now(),
     };
-    let mut last_error = String::new();
-    while !matches!(*coordinator.view.status.borrow(), LedgerStatus::Invalid(_)) {
-        let error = quorum.poll().await.err().map_or_else(String::new, |error| error.to_string());
+    let (mut last_error, mut last_poll) = (String::new(), Instant::now());
+    loop {
+        if view.is_event_repaired().await {
+            view.status.send_replace(LedgerStatus::Invalid("it is being read again".into()));
+        }
+        if matches!(*view.status.borrow(), LedgerStatus::Invalid(_)) {
+            while view.recover().await != Ok(true) {
+                sleep(RECOVERY_INTERVAL).await;
+            }
+            quorum.start_again();
+        }
+        let polled = quorum.poll().await;
+        // While this coordinator could not read the ledger, another may have added entries that a
+        // failover then lost. Only the sites can tell.
+        let was_blind = matches!(polled, Err(LedgerError::Unavailable(_)))
+            || std::mem::replace(&mut last_poll, Instant::now()).elapsed() > MAX_POLL_GAP;
+        let is_verified = *view.status.borrow() == LedgerStatus::Verified;
+        if was_blind && is_verified && coordinator.charter().coordinators.len() > 1 {
+            view.status.send_replace(LedgerStatus::Unverified);
+            quorum.start_again();
+        }
+        let error = polled.err().map_or_else(String::new, |error| error.to_string());
         if !error.is_empty() && error != last_error {
             tracing::warn!("{error}");
         }
@@ -92,12 +119,20 @@ struct WitnessQuorum<'a> {
 }
 
 impl WitnessQuorum<'_> {
+    /// Forgets every report, and asks the sites for new ones.
+    fn start_again(&mut self) {
+        let Coordinator { witnesses, site_connections, .. } = self.coordinator;
+        self.witnessed_by.clear();
+        *lock(&witnesses.announced) = None;
+        site_connections.broadcast(&ToSite::ReportPosition);
+    }
+
     async fn poll(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
+        view.catch_up().await?;
         self.check_reports().await?;
         let sites = self.coordinator.charter().site_set();
         self.witnessed_by.retain(|site, _| sites.contains(site));
-        view.catch_up().await?;
         if !self.update_ledger_status() {
             return Ok(());
         }
@@ -120,14 +155,17 @@ impl WitnessQuorum<'_> {
         let Coordinator { view, witnesses, .. } = self.coordinator;
         let charter = &self.coordinator.charter();
         let mut reports = std::mem::take(&mut *lock(&witnesses.unchecked));
-        let mut verified = vec![*view.head.borrow()];
+        let head = *view.head.borrow();
+        let mut verified = vec![view.witnessed_form(head)];
         while let Some((site, WitnessState { position, has_caught_up })) = reports.first_key_value()
         {
             // A position counts only if a coordinator signed it. Otherwise any one site could stop
             // the ledger by inventing one.
             let is_genuine =
                 |p: &&Signed<_>| verified.contains(&p.body) || p.is_from_coordinator(charter);
-            let signed = position.as_ref().filter(is_genuine);
+            let is_current =
+                |p: &&Signed<WitnessedPosition>| p.body.generation >= verified[0].generation;
+            let signed = position.as_ref().filter(is_current).filter(is_genuine);
             let position = signed.map(|signed| signed.body);
             if let Some(signed) = signed.filter(|signed| !verified.contains(&signed.body)) {
                 // A position that a coordinator invented looks like one that was lost, so the error
@@ -145,8 +183,10 @@ impl WitnessQuorum<'_> {
                 }
                 verified.push(position);
             }
-            self.witnessed_by
-                .insert(site.clone(), (position.unwrap_or_default().sequence, *has_caught_up));
+            self.witnessed_by.insert(
+                site.clone(),
+                (position.unwrap_or_default().position.sequence, *has_caught_up),
+            );
             reports.pop_first();
         }
         Ok(())
@@ -175,6 +215,7 @@ impl WitnessQuorum<'_> {
     fn announce(&mut self) {
         let Coordinator { view, witnesses, identity, site_connections, .. } = self.coordinator;
         let head = *view.head.borrow();
+        let head = view.witnessed_form(head);
         let mut announced = lock(&witnesses.announced);
         let is_due = view.has_waiters() || Instant::now() >= self.next_announcement;
         if is_due

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
-use crate::format::{FormatError, Stored, decode};
 
 /// Identifies one ledger entry together with the whole history before it.
 ///
@@ -15,14 +14,4 @@ pub struct LedgerPosition {
     pub sequence: u64,
     /// The hash chain's value at this entry, which covers it and every earlier entry.
     pub hash: Digest,
-}
-
-impl Stored for LedgerPosition {
-    const NAME: &'static str = "a ledger position";
-    const FORMAT: u8 = 2;
-
-    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        let (sequence, hash) = decode(Self::NAME, body)?;
-        Ok(Self { sequence, hash: Digest(hash) })
-    }
 }

@@ -22,6 +22,9 @@ pub enum LedgerError {
     /// or may not have happened.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
+    /// The directory or database that is named has no ledger in it.
+    #[error("{0} holds no ledger")]
+    Absent(String),
     /// The ledger is damaged, was rolled back, or has a format that this release cannot read. A
     /// retry will not help.
     #[error("the ledger cannot be trusted: {0}")]
@@ -52,6 +55,6 @@ impl LedgerError {
     }
 
     pub(crate) fn damaged(what: impl std::fmt::Display) -> Self {
-        Self::Corrupt(format!("{what}; restore a backup with `cofit ledger restore`"))
+        Self::Corrupt(format!("{what}; run `cofit ledger check`, which says how to repair it"))
     }
 }

@@ -23,8 +23,8 @@
 //! # cofit_ledger::Result::<()>::Ok(()) }).unwrap();
 //! ```
 
-mod copy;
 mod error;
+pub mod maintenance;
 mod memory;
 mod postgres;
 mod record;
@@ -38,7 +38,6 @@ use async_trait::async_trait;
 use cofit_core::LedgerPosition;
 use serde::{Deserialize, Serialize};
 
-pub use copy::{backup, restore};
 pub use error::{LedgerError, Result};
 pub use memory::{MemoryLedger, MemorySnapshot};
 pub use postgres::{PostgresLedger, check_url};
@@ -119,7 +118,8 @@ pub trait Ledger: Send + Sync {
     /// Returns whether this ledger has an entry with the sequence number and hash of `position`.
     async fn contains(&self, position: LedgerPosition) -> Result<bool>;
 
-    /// Returns the selected records of a range in order, each verified against its hash.
+    /// Returns the selected records of a range in order. They may be damaged, which
+    /// [`LedgerRecord::into_body`] detects.
     ///
     /// It stops before the bodies would exceed `max_bytes`, but always includes the first record.
     async fn records(
@@ -151,42 +151,55 @@ pub trait Ledger: Send + Sync {
 
     /// Returns the sequence number and body of every event in a range.
     async fn events(&self, after: u64, upto: u64) -> Result<Vec<(u64, Vec<u8>)>> {
-        Ok(bodies(self.records(RecordFilter::Events, after, upto, usize::MAX).await?))
+        self.records(RecordFilter::Events, after, upto, usize::MAX)
+            .await?
+            .into_iter()
+            .map(body)
+            .collect()
     }
 
     /// Returns the body of the document with this key, if there is one.
     async fn document(&self, key: &str) -> Result<Option<Vec<u8>>> {
         let records = self.records(RecordFilter::Document(key.into()), 0, u64::MAX, 0).await?;
-        Ok(bodies(records).pop().map(|(_, body)| body))
+        records.into_iter().next().map(|record| Ok(body(record)?.1)).transpose()
     }
 
     /// Returns the sequence numbers and bodies of a scan's batches in a range, limited to
-    /// `max_bytes` as in [`Ledger::records`].
+    /// `max_bytes` as in [`Ledger::records`]. Damaged batches are left out, so that they cost only
+    /// their own rows.
     async fn batches(
         &self,
         scan: &str,
-        after: u64,
+        mut after: u64,
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        Ok(bodies(self.records(RecordFilter::Batches(scan.into()), after, upto, max_bytes).await?))
+        loop {
+            let page =
+                self.records(RecordFilter::Batches(scan.into()), after, upto, max_bytes).await?;
+            let Some(last) =
+                page.last().map(|last| last.position.sequence).filter(|&at| at > after)
+            else {
+                return Ok(Vec::new());
+            };
+            let sound: Vec<_> = page.into_iter().filter_map(|record| body(record).ok()).collect();
+            if !sound.is_empty() {
+                return Ok(sound);
+            }
+            after = last;
+        }
     }
+
+    /// Forgets the newest position that this handle has seen, so that it can be used on a ledger
+    /// that was rolled back. The caller must then keep track of the missing position itself.
+    fn forget_position(&self) {}
 }
 
-fn bodies(records: Vec<LedgerRecord>) -> Vec<(u64, Vec<u8>)> {
-    records.into_iter().map(|record| (record.position.sequence, record.content.body)).collect()
-}
-
-/// Opens a ledger as [`open`] does, but does not create one in a directory.
-///
-/// # Errors
-///
-/// Fails as [`open`] does, and with [`LedgerError::Unavailable`] if the directory has no ledger.
-pub async fn open_existing(url: &str) -> Result<Arc<dyn Ledger>> {
-    if url.contains("://") {
-        return open(url).await;
-    }
-    Ok(Arc::new(SqliteLedger::open_existing(Path::new(url)).await?))
+/// Returns a record's sequence number and body, unless it is damaged.
+fn body(record: LedgerRecord) -> Result<(u64, Vec<u8>)> {
+    let sequence = record.position.sequence;
+    let damaged = || LedgerError::damaged(format!("entry {sequence} does not match its hash"));
+    Ok((sequence, record.into_body().ok_or_else(damaged)?))
 }
 
 /// Opens or creates the ledger at `url`, which is a directory or has the form
@@ -197,11 +210,26 @@ pub async fn open_existing(url: &str) -> Result<Arc<dyn Ledger>> {
 /// Fails if the URL is invalid, or if the database is unreachable, damaged or has another schema
 /// version.
 pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
-    match url.split_once("://") {
-        None => Ok(Arc::new(SqliteLedger::open(Path::new(url)).await?)),
-        Some(("postgres" | "postgresql", _)) => Ok(Arc::new(PostgresLedger::open(url).await?)),
-        Some((scheme, _)) => Err(LedgerError::Unavailable(format!(
-            "{scheme}:// is not a supported kind of ledger; give a directory or a postgres:// URL"
-        ))),
+    Ok(match Location::parse(url)? {
+        Location::Directory(directory) => Arc::new(SqliteLedger::open(directory).await?),
+        Location::Postgres(url) => Arc::new(PostgresLedger::open(url).await?),
+    })
+}
+
+/// The place that a ledger's URL names.
+enum Location<'a> {
+    Directory(&'a Path),
+    Postgres(&'a str),
+}
+
+impl<'a> Location<'a> {
+    fn parse(url: &'a str) -> Result<Self> {
+        match url.split_once("://") {
+            None => Ok(Self::Directory(Path::new(url))),
+            Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(url)),
+            Some((scheme, _)) => Err(LedgerError::Unavailable(format!(
+                "{scheme}:// is not a supported kind of ledger; give a directory or a postgres:// URL"
+            ))),
+        }
     }
 }

@@ -153,14 +153,21 @@ pub struct LedgerRecord {
 }
 
 impl LedgerRecord {
-    /// Returns the record if its hash matches its content and the preceding hash.
-    pub(crate) fn verified(self) -> Result<Self> {
-        let sequence = self.position.sequence;
-        let before = LedgerPosition { sequence: sequence.saturating_sub(1), hash: self.previous };
-        if before.followed_by(self.content.digest()) != self.position {
-            return Err(LedgerError::damaged(format!("entry {sequence} does not match its hash")));
-        }
-        Ok(self)
+    /// Returns whether the record's hash matches its content and the preceding hash.
+    pub(crate) fn is_sound(&self) -> bool {
+        let sequence = self.position.sequence.saturating_sub(1);
+        let before = LedgerPosition { sequence, hash: self.previous };
+        before.followed_by(self.content.digest()) == self.position
+    }
+
+    /// Returns the entry's body, or `None` if the record is damaged.
+    pub fn into_body(self) -> Option<Vec<u8>> {
+        self.is_sound().then_some(self.content.body)
+    }
+
+    /// Returns a batch's note, which is empty if the record is damaged.
+    pub(crate) fn into_note(self) -> Vec<u8> {
+        if self.is_sound() { self.content.note } else { Vec::new() }
     }
 
     /// Returns the entry that was appended to make this record.
@@ -181,7 +188,7 @@ impl LedgerRecord {
     }
 }
 
-/// Verifies and collects records until their bodies would exceed `max_bytes`. The first record is
+/// Collects records until their bodies would exceed `max_bytes`. The first record is
 /// always included.
 pub(crate) fn take_within_bytes(
     records: impl Iterator<Item = Result<LedgerRecord>>,
@@ -194,7 +201,7 @@ pub(crate) fn take_within_bytes(
         if bytes > max_bytes && !taken.is_empty() {
             break;
         }
-        taken.push(record.verified()?);
+        taken.push(record);
     }
     Ok(taken)
 }
@@ -228,6 +235,10 @@ pub(crate) struct AcknowledgedPosition(Mutex<LedgerPosition>);
 impl AcknowledgedPosition {
     pub(crate) fn get(&self) -> LedgerPosition {
         *self.0.lock().expect("no panic under this lock")
+    }
+
+    pub(crate) fn forget(&self) {
+        *self.0.lock().expect("no panic under this lock") = LedgerPosition::default();
     }
 
     pub(crate) fn raise(&self, position: LedgerPosition) {

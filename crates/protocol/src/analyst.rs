@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, RebuildReport, RebuildRequest};
-use crate::{CharterChain, FreezeRequest, ScanId, ScanRequest, Signed};
+use crate::{CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed};
 
 /// A request from an analyst to a coordinator.
 #[derive(Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub enum Request {
     Approve(ScanId, Signed<Approval>),
     /// Has the sites rebuild their histories, and check every held scan again.
     Rebuild(Signed<RebuildRequest>),
+    /// Accepts that the ledger has lost entries. Only an approver may send this.
+    AcceptLoss(Signed<LossAcceptance>),
 }
 
 /// A change to a scan that was already submitted.
@@ -253,4 +255,6 @@ pub struct Snapshot {
     pub upto: u64,
     /// Whether the scan has ever been incomplete. If not, no export of it has a `REFUSED` row.
     pub has_had_refusals: bool,
+    /// Describes each loss of ledger entries that the consortium has accepted.
+    pub accepted_losses: Vec<String>,
 }

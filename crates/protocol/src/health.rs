@@ -20,4 +20,6 @@ pub struct HealthReport {
     pub freeze: Option<FreezeSummary>,
     /// The reason why the ledger cannot be served or written, if there is one.
     pub ledger_error: Option<String>,
+    /// Whether that error means that the ledger is damaged or was rolled back.
+    pub is_ledger_invalid: bool,
 }

@@ -44,6 +44,7 @@ mod rounding;
 mod signed;
 pub mod site;
 mod traits;
+mod witness;
 
 pub use batch::{Batch, BatchHeader, BatchOutline};
 pub use chain::{CharterChain, Edition, Endorsement};
@@ -54,6 +55,7 @@ pub use records::{Admitted, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};
 pub use signed::{Certified, JobRecord, Signable, Signed, VerificationError};
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
+pub use witness::{LedgerGeneration, LossAcceptance, WitnessedPosition};
 
 /// The number of consecutive variants in a batch, which is four chunks of a genotype store.
 pub const BATCH_VARIANTS: u32 = 4 * cofit_core::CHUNK_VARIANTS;

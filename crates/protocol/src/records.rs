@@ -4,7 +4,7 @@
 use std::fmt;
 
 use cofit_core::format::Stored;
-use cofit_core::{Digest, LedgerPosition, SiteSet};
+use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::VariantEligibility;
 use cofit_disclosure::checks::Voters;
 use cofit_regression::{NullModel, Separation};
@@ -137,10 +137,6 @@ impl Stored for Freeze {
 impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     const FORMAT: u8 = 2;
-}
-
-impl Signable for LedgerPosition {
-    const DOMAIN: &'static str = "cofit ledger position";
 }
 
 /// Builds the keys under which the ledger stores documents.

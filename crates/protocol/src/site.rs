@@ -3,7 +3,6 @@
 //! The coordinator gives an increasing id to everything that it asks a gateway to hold: a job
 //! context, an epoch or a job. The gateway forgets all of them when the link ends.
 
-use cofit_core::LedgerPosition;
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
 use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet, VariantIndex};
 use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
@@ -12,13 +11,15 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{HistoryJob, HistoryUpdate};
-use crate::{Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Signed};
+use crate::{
+    Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Signed, WitnessedPosition,
+};
 
 /// A message from a coordinator to a gateway.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToSite {
     /// Asks the site to remember this ledger position, so that a later rollback can be detected.
-    Witness(Signed<LedgerPosition>),
+    Witness(Signed<WitnessedPosition>),
     /// Gives the site data that several jobs share, so that it is sent only once.
     JobContext(ContextId, Box<JobContext>),
     /// Starts an epoch's key exchange among these sites. Each site replies with [`Reply::Offer`].
@@ -51,6 +52,8 @@ pub enum ToSite {
     ScanEnded(Digest),
     /// Warns that another gateway is connecting with this site's key.
     DuplicateGateway,
+    /// Asks the site to send [`FromSite::Witnessed`] again.
+    ReportPosition,
     /// Shows the charter as the coordinator has it, once it has been amended. The site decides for
     /// itself whether to accept its editions.
     Charter(Box<CharterChain>),
@@ -107,8 +110,8 @@ pub enum Job {
 /// A message from a gateway to a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromSite {
-    /// Reports what the site remembers of the ledger. A gateway sends this when it connects, and
-    /// it also acknowledges [`ToSite::Witness`].
+    /// Reports what the site remembers of the ledger. A gateway sends it when it connects, when it
+    /// is asked, and whenever any coordinator has shown it a newer position.
     Witnessed(WitnessState),
     /// Reports the site's number of worker threads, or zero until its workers can read all of its
     /// genotypes.
@@ -132,7 +135,7 @@ pub struct GatewayInstance(pub [u8; 16]);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WitnessState {
     /// The newest position on the site's disk, if it has one.
-    pub position: Option<Signed<LedgerPosition>>,
+    pub position: Option<Signed<WitnessedPosition>>,
     /// Whether a coordinator has shown the site a ledger position since the site started. Until
     /// then, the site cannot rule out that its disk was restored from an old copy.
     pub has_caught_up: bool,

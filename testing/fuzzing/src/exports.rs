@@ -23,7 +23,8 @@ struct Export {
 
 fn scanned() -> (Results, Evidence) {
     let scanned = in_virtual_time(recorded_analyst(None).results_with_evidence(&BASELINE.scan));
-    scanned.expect("the recorded responses are valid")
+    let (results, evidence, _) = scanned.expect("the recorded responses are valid");
+    (results, evidence)
 }
 
 /// One set of results with an INFO column, and one without.

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use cofit_ledger::maintenance::{LedgerCopy, check, restore};
 use cofit_ledger::{Entry, Ledger, MemoryLedger, Result, SqliteLedger};
 
 use crate::consortium::BASELINE;
@@ -37,11 +38,12 @@ pub(crate) fn file(edits: &[u8]) {
     std::fs::write(folder.path().join(FILE), overwrite(VALID.clone(), edits))
         .expect("the temporary folder is writable");
     let _: Result<()> = block_on(async {
-        let (ledger, scan) = (SqliteLedger::open_existing(folder.path()).await?, &BASELINE.scan.0);
+        let (ledger, scan) = (SqliteLedger::open(folder.path()).await?, &BASELINE.scan.0);
         let _ = (ledger.events(0, u64::MAX).await, ledger.batches(scan, 0, u64::MAX, 1).await);
         let _ = (ledger.progress(scan, u64::MAX).await, ledger.published(scan).await);
         let _ = (ledger.leases().await, ledger.lease("scan", "other", Duration::ZERO).await);
-        let _ = cofit_ledger::restore(folder.path(), &MemoryLedger::new()).await;
+        let copy = LedgerCopy::open_directory(folder.path())?;
+        let _ = (check(&copy).await, restore(&copy, &MemoryLedger::new()).await);
         let (scan, variants) = (scan.clone(), vec![7]);
         let batch = Entry::Batch { scan, variants, body: Vec::new(), note: Vec::new() };
         ledger.append(None, vec![batch]).await.map(drop)

@@ -5,6 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::{self, LedgerCopy};
 use cofit_masking::Identity;
 use indicatif::DecimalBytes;
 
@@ -67,7 +69,7 @@ pub(crate) fn writable(
     }
 }
 
-/// Checks that the ledger can be opened, and reports its length.
+/// Checks every entry of the ledger and its database's settings, without creating anything.
 pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     if !url.contains("://") {
         writable("ledger", Path::new(url), 0, findings);
@@ -76,9 +78,18 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
             return findings.warn("ledger", "it is empty", remedy);
         }
     }
-    let head = async { cofit_ledger::open_existing(url).await?.head().await };
-    let remedy = "check the `ledger` setting, and that a replicated ledger has a primary";
-    if let Some(head) = findings.require("ledger", head.await, remedy) {
-        findings.ok("ledger", format!("it holds {} entries", head.sequence));
+    let remedy =
+        "check the `ledger` setting; a coordinator creates the ledger when it first starts";
+    let copy = match LedgerCopy::open(url).await {
+        Err(error @ LedgerError::Absent(_)) => return findings.warn("ledger", error, remedy),
+        copy => findings.require("ledger", copy, remedy),
+    };
+    let Some(copy) = copy else { return };
+    let checked = async { maintenance::check(&copy).await?.require_sound() };
+    if let Some(head) = findings.require("ledger", checked.await, "see docs/ledger.md") {
+        findings.ok("ledger", format!("it holds {} entries, and all are sound", head.sequence));
+    }
+    for setting in copy.unsafe_settings().await.unwrap_or_default() {
+        findings.fail("durability", setting, "see the PostgreSQL settings in docs/ledger.md");
     }
 }

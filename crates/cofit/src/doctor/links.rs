@@ -169,6 +169,11 @@ async fn check_coordinator(
     match &report.ledger_error {
         None => findings
             .ok("coordinator", format!("{name} at {address} belongs to the same consortium")),
+        Some(error) if report.is_ledger_invalid => findings.fail(
+            "coordinator",
+            format!("{name} takes no scans: {error}"),
+            "see docs/ledger.md",
+        ),
         Some(error) => findings.warn(
             "coordinator",
             format!("{name} belongs to the same consortium, but takes no scans yet: {error}"),

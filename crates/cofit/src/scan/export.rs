@@ -91,7 +91,7 @@ pub(crate) async fn results(
     let ResultsArgs { scan, out, format, assembly } = args;
     let id = full_id(analyst, &scan.id).await?;
     require_rows(analyst, &id).await?;
-    let (mut results, evidence) = analyst.results_with_evidence(&id).await?;
+    let (mut results, evidence, missing) = analyst.results_with_evidence(&id).await?;
     print_notices(&results, &id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
@@ -120,8 +120,15 @@ pub(crate) async fn results(
         }
     }
     let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
-        "withheld": withheld, "refused": refused });
-    output.print(&text, &object)
+        "withheld": withheld, "refused": refused, "missing": missing });
+    output.print(&text, &object)?;
+    anyhow::ensure!(
+        missing == 0,
+        "{} lacks {missing} published rows: {}",
+        out.display(),
+        cofit_client::Error::MissingRows
+    );
+    Ok(())
 }
 
 /// Writes the HTML report or the plots, according to the extension of each output file.

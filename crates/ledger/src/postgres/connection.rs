@@ -26,7 +26,6 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 
 const SETTINGS: &str = "
-    SET synchronous_commit = on;
     SET client_min_messages = warning;
     SET default_transaction_isolation = 'read committed';
     SET lock_timeout = '4s';
@@ -45,8 +44,8 @@ const EVICT_STALLED_WRITERS: &str = "
 
 pub(super) type SqlParameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
-/// A connection to the host that was the primary when the connection was opened.
-pub(super) struct PrimaryConnection {
+/// A connection to one PostgreSQL host.
+pub(super) struct HostConnection {
     host: String,
     client: Client,
     driver: AbortHandle,
@@ -55,7 +54,7 @@ pub(super) struct PrimaryConnection {
     warned: Arc<AtomicBool>,
 }
 
-impl PrimaryConnection {
+impl HostConnection {
     /// Connects to all hosts at once, and keeps the connection to the primary.
     ///
     /// A former primary may not know that it was replaced, so the newest timeline is preferred.
@@ -76,6 +75,13 @@ impl PrimaryConnection {
         failures.sort();
         let none = || LedgerError::Unavailable(format!("no primary ({})", failures.join("; ")));
         best.map(|(_, connection)| connection).ok_or_else(none)
+    }
+
+    /// Connects to every host that answers, whether it is a primary or a replica.
+    pub(super) async fn to_all(hosts: &[PostgresHost]) -> Vec<Self> {
+        let attempts = hosts.iter().map(|host| timeout(CONNECT_TIMEOUT, Self::connect(host)));
+        let answers = futures::future::join_all(attempts).await.into_iter().flatten().flatten();
+        answers.map(|(_, connection)| connection).collect()
     }
 
     async fn attempt(host: &PostgresHost) -> Result<(String, Self), String> {
@@ -141,8 +147,8 @@ impl PrimaryConnection {
     }
 
     /// Runs several statements, sent as one message, in one transaction.
-    pub(super) async fn script(&self, sql: &str) -> Result<()> {
-        self.run(self.client.batch_execute(sql), 0).await
+    pub(super) async fn script(&self, sql: &str, bytes: usize) -> Result<()> {
+        self.run(self.client.batch_execute(sql), bytes).await
     }
 
     async fn run<T>(
@@ -183,7 +189,7 @@ impl PrimaryConnection {
     }
 }
 
-impl Drop for PrimaryConnection {
+impl Drop for HostConnection {
     fn drop(&mut self) {
         self.driver.abort();
     }

@@ -1,6 +1,7 @@
 //! The back end on PostgreSQL, which finds the primary again after a failover.
 
 mod connection;
+mod maintenance;
 mod queries;
 mod tls;
 mod url;
@@ -19,14 +20,15 @@ use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
-use connection::PrimaryConnection;
+use connection::HostConnection;
+pub(crate) use maintenance::{PostgresCopy, correct};
 use queries::Queries;
 
 /// How long [`PostgresLedger::open`] waits for one of several hosts to become the primary.
 const MAX_FAILOVER_WAIT: Duration = Duration::from_secs(60);
 
 /// Holds an idle connection, with the ledger's count of failures when it was opened.
-type ConnectionSlot = Mutex<Option<(PrimaryConnection, u64)>>;
+type ConnectionSlot = Mutex<Option<(HostConnection, u64)>>;
 
 /// A ledger in a PostgreSQL database, which coordinators on several machines can share.
 ///
@@ -46,8 +48,8 @@ pub struct PostgresLedger {
 /// the middle of a statement.
 struct ConnectionGuard<'a> {
     ledger: &'a PostgresLedger,
-    slot: MutexGuard<'a, Option<(PrimaryConnection, u64)>>,
-    connection: PrimaryConnection,
+    slot: MutexGuard<'a, Option<(HostConnection, u64)>>,
+    connection: HostConnection,
     failures: u64,
 }
 
@@ -111,7 +113,7 @@ impl PostgresLedger {
             Some((connection, opened)) if opened == failures && !connection.is_closed() => {
                 connection
             }
-            _ => PrimaryConnection::to_primary(&self.hosts).await?,
+            _ => HostConnection::to_primary(&self.hosts).await?,
         };
         Ok(ConnectionGuard { ledger: self, slot, connection, failures })
     }
@@ -190,6 +192,10 @@ impl Ledger for PostgresLedger {
 
     async fn release(&self, lease: &Lease) -> Result<()> {
         with_connection!(self.writes, release(lease))
+    }
+
+    fn forget_position(&self) {
+        self.acknowledged.forget();
     }
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {

@@ -10,19 +10,20 @@ use cofit_core::{Digest, LedgerPosition};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
-use super::connection::{PrimaryConnection, SqlParameter};
+use super::connection::{HostConnection, SqlParameter};
 use crate::record::{AcknowledgedPosition, EntryColumns, bitmap, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
 
 const SCHEMA_VERSION: i64 = 1;
-const RECORD_COLUMNS: &str = "sequence, hash, previous, kind, name, variants, note, body";
+pub(super) const RECORD_COLUMNS: &str =
+    "sequence, hash, previous, kind, name, variants, note, body";
 /// The most rows that one statement returns. A longer read uses several statements.
 const MAX_PAGE_ROWS: usize = 1000;
 
 /// The ledger's operations on one connection.
 #[derive(Clone, Copy)]
 pub(super) struct Queries<'a> {
-    pub connection: &'a PrimaryConnection,
+    pub connection: &'a HostConnection,
     pub acknowledged: &'a AcknowledgedPosition,
 }
 
@@ -35,12 +36,8 @@ impl Queries<'_> {
             include_str!("schema.sql"),
             "$schema$; END IF; END $create$"
         );
-        self.connection.script(create).await?;
-        let row = self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await?;
-        match column(&row, 0)? {
-            SCHEMA_VERSION => Ok(()),
-            version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
-        }
+        self.connection.script(create, 0).await?;
+        check_version(self.connection).await
     }
 
     pub(super) async fn is_replicated(self) -> Result<bool> {
@@ -62,8 +59,12 @@ impl Queries<'_> {
         parameters.extend_from_slice(arguments);
         let placeholders =
             (1..=parameters.len()).map(|n| format!("${n}")).collect::<Vec<_>>().join(", ");
-        let sql =
-            format!("SELECT sequence, hash, outcome, value FROM cofit.{function}({placeholders})");
+        // The setting is made in the statement's own transaction, because a connection pooler does
+        // not keep a session's settings.
+        let sql = format!(
+            "SELECT sequence, hash, outcome, value, set_config('synchronous_commit', 'on', true)
+             FROM cofit.{function}({placeholders})"
+        );
         let row = self.connection.row(&sql, &parameters, bytes).await?;
         let (head, outcome) = (position(&row)?, column(&row, 2)?);
         let value = column::<Option<i64>>(&row, 3)?.map(|value| value as u64);
@@ -237,7 +238,7 @@ impl Queries<'_> {
             .pop()
         {
             Some(row) => {
-                Ok(PublishedCount { published: count(&row, 8)?, note: record(&row)?.content.note })
+                Ok(PublishedCount { published: count(&row, 8)?, note: record(&row)?.into_note() })
             }
             None => Ok(PublishedCount::default()),
         }
@@ -261,11 +262,18 @@ impl Queries<'_> {
     }
 }
 
-fn column<'a, T: FromSql<'a>>(row: &'a Row, index: usize) -> Result<T> {
+pub(super) async fn check_version(connection: &HostConnection) -> Result<()> {
+    match column(&connection.row("SELECT version FROM cofit.watermark", &[], 0).await?, 0)? {
+        SCHEMA_VERSION => Ok(()),
+        version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
+    }
+}
+
+pub(super) fn column<'a, T: FromSql<'a>>(row: &'a Row, index: usize) -> Result<T> {
     row.try_get(index).map_err(LedgerError::damaged)
 }
 
-fn count(row: &Row, index: usize) -> Result<u64> {
+pub(super) fn count(row: &Row, index: usize) -> Result<u64> {
     column::<i64>(row, index)?.try_into().map_err(LedgerError::damaged)
 }
 
@@ -273,11 +281,11 @@ fn digest(row: &Row, index: usize) -> Result<Digest> {
     column::<&[u8]>(row, index)?.try_into().map(Digest).map_err(LedgerError::damaged)
 }
 
-fn position(row: &Row) -> Result<LedgerPosition> {
+pub(super) fn position(row: &Row) -> Result<LedgerPosition> {
     Ok(LedgerPosition { sequence: count(row, 0)?, hash: digest(row, 1)? })
 }
 
-fn record(row: &Row) -> Result<LedgerRecord> {
+pub(super) fn record(row: &Row) -> Result<LedgerRecord> {
     let content = EntryColumns {
         kind: column(row, 3)?,
         name: column(row, 4)?,
@@ -285,5 +293,5 @@ fn record(row: &Row) -> Result<LedgerRecord> {
         note: column(row, 6)?,
         body: column(row, 7)?,
     };
-    LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content }.verified()
+    Ok(LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content })
 }

@@ -11,7 +11,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
-use super::{SqliteRequest, encode, queries};
+use super::{SqliteRequest, encode, queries, wal};
 use crate::{LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
@@ -88,7 +88,7 @@ impl SqliteDatabase {
         acknowledged: LedgerPosition,
         request: SqliteRequest,
     ) -> Result<Vec<u8>> {
-        let writes = request.writes();
+        let (writes, is_milestone) = (request.writes(), request.is_milestone());
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.
         connection.execute_batch("PRAGMA shrink_memory")?;
@@ -106,6 +106,10 @@ impl SqliteDatabase {
         transaction.commit()?;
         if self.open.as_ref().is_none_or(|(_, opened)| *opened != self.files()) {
             return Err(LedgerError::Unavailable("its files were replaced during a call".into()));
+        }
+        if let Some((connection, _)) = self.open.as_ref().filter(|_| is_milestone) {
+            wal::checkpoint(connection);
+            wait_for_locks(connection)?;
         }
         Ok(answer)
     }
@@ -144,22 +148,31 @@ impl SqliteDatabase {
     }
 }
 
-fn connect(path: &Path) -> Result<Connection> {
+pub(super) fn connect(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
     // Closing must not checkpoint the write-ahead log, because by then its file name may belong to
     // another ledger.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    connection.busy_handler(Some(|attempts| {
-        std::thread::sleep(LOCK_RETRY_INTERVAL);
-        attempts < MAX_LOCK_ATTEMPTS
-    }))?;
+    wait_for_locks(&connection)?;
     connection.execute_batch(
         "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA recursive_triggers = ON;
          PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 67108864",
     )?;
+    check_version(&connection)?;
+    Ok(connection)
+}
+
+fn wait_for_locks(connection: &Connection) -> Result<()> {
+    Ok(connection.busy_handler(Some(|attempts| {
+        std::thread::sleep(LOCK_RETRY_INTERVAL);
+        attempts < MAX_LOCK_ATTEMPTS
+    }))?)
+}
+
+pub(super) fn check_version(connection: &Connection) -> Result<()> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        SCHEMA_VERSION => Ok(connection),
+        SCHEMA_VERSION => Ok(()),
         0 => Err(LedgerError::damaged(format!("{DATABASE_FILE} is not a ledger"))),
         version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
     }
@@ -218,5 +231,22 @@ impl From<io::Error> for LedgerError {
             StorageFull | QuotaExceeded => Self::DiskFull(error.to_string()),
             _ => Self::Unavailable(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No test on one machine can cut the power, so this pins the setting that survives it.
+    #[test]
+    fn every_commit_is_synchronised_to_disk() {
+        const FULL: i64 = 2;
+        let folder = tempfile::tempdir().unwrap();
+        let mut database = SqliteDatabase::new(folder.path().into());
+        database.create().unwrap();
+        let connection = database.connection().unwrap();
+        let level = connection.pragma_query_value(None, "synchronous", |row| row.get::<_, i64>(0));
+        assert_eq!(level.unwrap(), FULL);
     }
 }

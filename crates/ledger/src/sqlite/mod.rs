@@ -5,7 +5,9 @@
 
 mod database;
 mod helper;
+mod maintenance;
 mod queries;
+mod wal;
 
 use cofit_core::LedgerPosition;
 use std::path::{Path, PathBuf};
@@ -15,13 +17,14 @@ use async_trait::async_trait;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{AcknowledgedPosition, EntryColumns};
+use crate::record::{AcknowledgedPosition, BATCH, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
+pub(crate) use maintenance::{SqliteCopy, correct, insert_verbatim};
 
 /// One call to the ledger, in a form that can be sent to a helper process.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +44,11 @@ enum SqliteRequest {
 }
 
 impl SqliteRequest {
+    /// Returns whether this appends anything but batches, as the start and the end of a scan do.
+    fn is_milestone(&self) -> bool {
+        matches!(self, Self::Append { contents, .. } if contents.iter().any(|c| c.kind != BATCH))
+    }
+
     fn writes(&self) -> bool {
         use SqliteRequest::*;
         matches!(self, Create | Append { .. } | Confirm { .. } | Lease { .. } | Release(_))
@@ -67,19 +75,6 @@ impl SqliteLedger {
         let ledger = Self::start(directory)?;
         ledger.call::<()>(SqliteRequest::Create).await?;
         Ok(ledger)
-    }
-
-    /// Opens the ledger in `directory` without creating one.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`SqliteLedger::open`] does, and if the directory holds no ledger.
-    pub async fn open_existing(directory: &Path) -> Result<Self> {
-        if !directory.join(database::DATABASE_FILE).exists() {
-            let directory = directory.display();
-            return Err(LedgerError::Unavailable(format!("{directory} holds no ledger")));
-        }
-        Self::open(directory).await
     }
 
     fn start(directory: &Path) -> Result<Self> {
@@ -150,6 +145,10 @@ impl Ledger for SqliteLedger {
 
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.call(SqliteRequest::Release(lease.clone())).await
+    }
+
+    fn forget_position(&self) {
+        self.acknowledged.forget();
     }
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {

@@ -93,7 +93,7 @@ pub(super) fn progress(db: &Connection, scan: &str, upto: u64) -> Result<Publish
     let Some((record, published)) = newest.optional()? else {
         return Ok(PublishedCount::default());
     };
-    Ok(PublishedCount { published, note: record.verified()?.content.note })
+    Ok(PublishedCount { published, note: record.into_note() })
 }
 
 pub(super) fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
@@ -147,13 +147,19 @@ fn position(row: &Row) -> rusqlite::Result<LedgerPosition> {
     Ok(LedgerPosition { sequence: row.get(0)?, hash: Digest(row.get(1)?) })
 }
 
-fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {
+/// Reads a row of `entries`. A value of the wrong type or length gives a record that fails its hash,
+/// and not an error, so that the rows after it can still be read.
+pub(super) fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {
+    let bytes = |index| Some(row.get_ref(index).ok()?.as_bytes().ok()?.to_vec());
+    let text = |index| bytes(index).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    let digest = |index| Digest(row.get(index).unwrap_or_default());
     let content = EntryColumns {
-        kind: row.get(3)?,
-        name: row.get(4)?,
-        variants: row.get(5)?,
-        note: row.get(6)?,
-        body: row.get(7)?,
+        kind: text(3).unwrap_or_default(),
+        name: text(4),
+        variants: text(5).unwrap_or_default(),
+        note: bytes(6).unwrap_or_default(),
+        body: bytes(7).unwrap_or_default(),
     };
-    Ok(LedgerRecord { position: position(row)?, previous: Digest(row.get(2)?), content })
+    let position = LedgerPosition { sequence: row.get(0)?, hash: digest(1) };
+    Ok(LedgerRecord { position, previous: digest(2), content })
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::LedgerPosition;
+use cofit_ledger::maintenance::{LedgerCopy, backup, restore};
 use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, PublishedCount};
 
 macro_rules! conformance {
@@ -171,16 +172,20 @@ pub(crate) async fn positions_depend_on_the_entries_alone([ledger, _]: Handles) 
 }
 
 pub(crate) async fn a_backup_restores_the_same_chain([ledger, _]: Handles) {
-    let (original, directory) = (MemoryLedger::new(), tempfile::tempdir().unwrap());
-    assert!(cofit_ledger::restore(directory.path(), &*ledger).await.is_err());
+    let [live, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open = |folder: &tempfile::TempDir| LedgerCopy::open_directory(folder.path());
+    assert!(matches!(open(&directory), Err(LedgerError::Absent(_))));
+    let original = cofit_ledger::SqliteLedger::open(live.path()).await.unwrap();
     let head = original.append(None, entries_of_every_kind()).await.unwrap();
     original.confirm(4).await.unwrap();
-    assert_eq!(cofit_ledger::backup(&original, directory.path()).await, Ok(head));
-    assert_eq!(cofit_ledger::restore(directory.path(), &*ledger).await, Ok(head));
+    assert_eq!(backup(&open(&live).unwrap(), directory.path()).await, Ok(head));
+    let copy = open(&directory).unwrap();
+    assert_eq!(restore(&copy, &*ledger).await, Ok(head));
     assert_eq!(ledger.witnessed().await, Ok(4));
     assert_eq!(ledger.published("a").await, original.published("a").await);
 
-    let newer = ledger.append(None, vec![event(None, "new")]).await.unwrap();
-    assert!(cofit_ledger::restore(directory.path(), &*ledger).await.is_err());
-    assert_eq!(cofit_ledger::backup(&*ledger, directory.path()).await, Ok(newer));
+    ledger.append(None, vec![event(None, "new")]).await.unwrap();
+    assert!(restore(&copy, &*ledger).await.is_err());
+    let newer = original.append(None, vec![event(None, "new")]).await.unwrap();
+    assert_eq!(backup(&open(&live).unwrap(), directory.path()).await, Ok(newer));
 }

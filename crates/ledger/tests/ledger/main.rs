@@ -2,6 +2,7 @@
 
 #[macro_use]
 mod conformance;
+mod damage;
 mod failover;
 mod postgres;
 mod server;

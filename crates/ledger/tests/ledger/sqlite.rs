@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use cofit_ledger::maintenance::{LedgerCopy, backup};
 use cofit_ledger::{Ledger, LedgerError};
 use tempfile::TempDir;
 
@@ -47,7 +48,8 @@ async fn an_altered_body_is_not_served() {
     ledger.append(None, vec![batch("a", [0], "rows")]).await.unwrap();
     let db = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
     db.execute_batch("DROP TRIGGER entries_never_change; UPDATE entries SET body = x'00'").unwrap();
-    assert!(matches!(ledger.batches("a", 0, ALL, 0).await, Err(LedgerError::Corrupt(_))));
+    ledger.append(None, vec![batch("a", [1], "sound")]).await.unwrap();
+    assert_eq!(ledger.batches("a", 0, ALL, 0).await, Ok(vec![(2, b"sound".to_vec())]));
 }
 
 #[tokio::test]
@@ -56,7 +58,7 @@ async fn a_directory_swapped_or_emptied_is_noticed() {
     let [live, old, aside] = ["live", "old", "aside"].map(|name| root.path().join(name));
     let ledger = open(&live).await;
     ledger.append(None, vec![event(None, "1")]).await.unwrap();
-    cofit_ledger::backup(&*ledger, &old).await.unwrap();
+    backup(&LedgerCopy::open_directory(&live).unwrap(), &old).await.unwrap();
     let head = ledger.append(None, vec![event(None, "2")]).await.unwrap();
     assert_eq!(ledger.head().await, Ok(head));
 

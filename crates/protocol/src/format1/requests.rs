@@ -1,15 +1,13 @@
 //! Converts the requests, events and ledger positions of format 1.
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_core::{
-    Analysis, ColumnValue, Digest, Family, Firth, LedgerPosition, NamedVariant, Segment, Test,
-};
+use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment, Test};
 use cofit_masking::{PublicKey, Signature};
 use serde::Serialize;
 
 use super::{site_set, types};
 use crate::analyst::{ScanControl, ScanState};
-use crate::{OnSiteLoss, ScanRequest, Selection, Signable, Signed};
+use crate::{OnSiteLoss, ScanRequest, Selection, Signable, Signed, WitnessedPosition};
 
 pub(crate) fn scan_request(body: &[u8]) -> Result<ScanRequest, FormatError> {
     let old: types::ScanRequest = decode(ScanRequest::NAME, body)?;
@@ -59,7 +57,7 @@ fn analysis(old: types::Analysis) -> Analysis {
 }
 
 /// A site keeps the newest ledger position that it has witnessed in a file of this type.
-impl Stored for Signed<LedgerPosition> {
+impl Stored for Signed<WitnessedPosition> {
     const NAME: &'static str = "a witnessed ledger position";
     const FORMAT: u8 = 2;
 

@@ -84,7 +84,8 @@ fn update_metrics(message: &FromSite) {
 fn describe(message: &FromSite) -> String {
     let (id, reply) = match message {
         FromSite::Witnessed(state) => {
-            let sequence = state.position.as_ref().map_or(0, |position| position.body.sequence);
+            let sequence =
+                state.position.as_ref().map_or(0, |position| position.body.position.sequence);
             return format!("sent the ledger position it remembers: {sequence}");
         }
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),

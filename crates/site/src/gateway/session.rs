@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use cofit_core::{LedgerPosition, SiteSet};
+use cofit_core::SiteSet;
 use cofit_masking::{Epoch, KeyExchange, Offer, PairedExchange, SealedGroupKey};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
-use cofit_protocol::{Coordinator, Signed};
+use cofit_protocol::{Coordinator, Signed, WitnessedPosition};
 use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
@@ -55,7 +55,6 @@ pub(super) async fn serve(
     if site.charter().editions().len() > 1 {
         sender.send(&FromSite::Charter(Box::new(site.charter().clone())));
     }
-    sender.send(&FromSite::Witnessed(site.witness.state().await));
 
     let (to_witness, positions) = watch::channel(None);
     let _witnessing = spawn(witness_positions(sender.clone(), positions));
@@ -74,23 +73,32 @@ pub(super) async fn serve(
 }
 
 /// Saves each ledger position that the coordinator shows, and confirms it once it is on disk.
+/// It also reports the positions that other coordinators show, so that a coordinator whose copy of
+/// the ledger lacks them finds out at once.
 ///
 /// This is a task of its own, so that a slow disk does not delay the rounds. Positions that arrive
 /// during a write are skipped, apart from the last.
 async fn witness_positions(
     sender: AuditedSender,
-    mut positions: watch::Receiver<Option<Signed<LedgerPosition>>>,
+    mut positions: watch::Receiver<Option<Signed<WitnessedPosition>>>,
 ) {
     let GatewayState { witness, .. } = &*sender.site;
-    while positions.changed().await.is_ok() {
+    let mut changes = witness.changes();
+    changes.mark_changed();
+    loop {
+        tokio::select! {
+            biased;
+            shown = positions.changed() => if shown.is_err() { return },
+            _ = changes.changed() => {}
+        }
         let position = positions.borrow_and_update().clone();
-        let Some(position) = position.filter(|p| p.is_from_coordinator(sender.site.charter()))
-        else {
-            continue;
-        };
-        if let Err(error) = witness.remember(position).await {
+        let position = position.filter(|p| p.is_from_coordinator(sender.site.charter()));
+        if let Some(position) = position
+            && let Err(error) = witness.remember(position).await
+        {
             return sender.disconnect(&error);
         }
+        changes.mark_unchanged();
         sender.send(&FromSite::Witnessed(witness.state().await));
     }
 }
@@ -108,7 +116,7 @@ async fn report_capacity(sender: AuditedSender) {
 /// Everything that one coordinator has asked the gateway to hold.
 struct CoordinatorSession {
     sender: AuditedSender,
-    to_witness: watch::Sender<Option<Signed<LedgerPosition>>>,
+    to_witness: watch::Sender<Option<Signed<WitnessedPosition>>>,
     contexts: ContextCache,
     epochs: BTreeMap<EpochId, EpochMembership>,
     jobs: BTreeMap<JobId, RunningJob>,
@@ -164,6 +172,7 @@ impl CoordinatorSession {
                     .map_or((), |job| job.pending_total.deliver(round, total));
             }
             ToSite::ScanEnded(scan) => return kept_columns::discard(&self.sender.site, scan),
+            ToSite::ReportPosition => return self.to_witness.send_modify(|_| {}),
             ToSite::DuplicateGateway => {
                 return tracing::error!(
                     coordinator = %self.sender.coordinator,

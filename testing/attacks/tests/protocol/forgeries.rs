@@ -106,7 +106,13 @@ fn a_made_up_ledger_position_stops_the_ledger_until_its_signer_is_revoked() {
         testbed.amend(|charter| charter.coordinators[0].former_keys.push(thief.public()));
         let attacker = MaliciousCoordinator::new(testbed).await;
         let position = LedgerPosition { sequence: u64::MAX, ..LedgerPosition::default() };
-        attacker.send_to(&SITES, &ToSite::Witness(Signed::new(position, &thief)));
+        attacker.send_to(
+            &SITES,
+            &ToSite::Witness(Signed::new(
+                cofit_protocol::WitnessedPosition { position, ..Default::default() },
+                &thief,
+            )),
+        );
         sleep(Duration::from_secs(1)).await;
         let mut testbed = attacker.into_testbed();
 

@@ -83,7 +83,7 @@ async fn verify_forged(
     id: &ScanId,
     forge: impl FnOnce(&mut Evidence),
 ) -> Result<(), String> {
-    let (results, mut evidence) = analyst.results_with_evidence(id).await.unwrap();
+    let (results, mut evidence, _) = analyst.results_with_evidence(id).await.unwrap();
     forge(&mut evidence);
     let description = Default::default();
     let evidence = analyst.sign_evidence(evidence, description);
@@ -96,7 +96,7 @@ fn an_exporter_cannot_relabel_rows() {
     with_two_scans(async |analyst, [ours, theirs]| {
         assert_eq!(verify_forged(analyst, &ours, |_| {}).await, Ok(()));
 
-        let (_, other) = analyst.results_with_evidence(&theirs).await.unwrap();
+        let (_, other, _) = analyst.results_with_evidence(&theirs).await.unwrap();
         let reason = verify_forged(analyst, &ours, |ours| ours.batches = other.batches).await;
         assert!(reason.unwrap_err().contains("belongs to another scan"));
 

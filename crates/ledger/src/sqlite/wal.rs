@@ -1,0 +1,80 @@
+//! Keeps SQLite's write-ahead log short, and finds damage in it.
+//!
+//! SQLite takes the first frame that fails its checksum for the end of the log. One flipped bit
+//! there silently drops every later commit, whereas in the database file it damages one entry.
+//! The format is that of <https://www.sqlite.org/fileformat2.html#the_write_ahead_log>.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::Connection;
+
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// How long a checkpoint waits for readers. Writers are blocked meanwhile.
+const CHECKPOINT_WAIT: Duration = Duration::from_millis(50);
+
+/// Moves the log into the database file and empties it, if no reader is in the way for long. This
+/// replaces the connection's busy handler.
+pub(super) fn checkpoint(connection: &Connection) {
+    // The commits are durable in the log, so a failure here loses nothing.
+    connection.busy_timeout(CHECKPOINT_WAIT).ok();
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").ok();
+}
+
+/// Returns the number of a frame that fails its checksum although a later transaction follows it.
+/// The header counts as frame 0. A crash can tear only the last transaction, so this is damage.
+pub(super) fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
+    let mut header = [0; HEADER_BYTES];
+    let mut log = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => BufReader::new(file?),
+    };
+    if log.read_exact(&mut header).is_err() || header == [0; HEADER_BYTES] {
+        return Ok(None);
+    }
+    let is_big_endian = header[3] & 1 == 1;
+    let page_bytes = u32::from_be_bytes(word(&header[8..])) as usize;
+    let mut previous = stored_checksum(&header[24..]);
+    if checksum([0, 0], &header[..24], is_big_endian) != previous || page_bytes > 1 << 16 {
+        return Ok(Some(0));
+    }
+
+    let mut frame = vec![0; FRAME_HEADER_BYTES + page_bytes];
+    let (mut number, mut first_bad, mut is_committed) = (0, None, false);
+    while log.read_exact(&mut frame).is_ok() {
+        number += 1;
+        let sum = checksum(previous, &frame[..8], is_big_endian);
+        let sum = checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
+        previous = stored_checksum(&frame[16..]);
+        // Frames with other salts are left over from before the log was last restarted.
+        let is_valid = sum == previous && frame[8..16] == header[16..24];
+        if is_valid && is_committed {
+            return Ok(first_bad);
+        } else if !is_valid {
+            first_bad.get_or_insert(number);
+        }
+        is_committed |=
+            first_bad.is_some() && frame[4..8] != [0; 4] && frame[8..16] == header[16..24];
+    }
+    Ok(None)
+}
+
+fn word(bytes: &[u8]) -> [u8; 4] {
+    bytes[..4].try_into().expect("four bytes")
+}
+
+fn stored_checksum(bytes: &[u8]) -> [u32; 2] {
+    [0, 4].map(|at| u32::from_be_bytes(word(&bytes[at..])))
+}
+
+fn checksum([mut first, mut second]: [u32; 2], bytes: &[u8], is_big_endian: bool) -> [u32; 2] {
+    let read = if is_big_endian { u32::from_be_bytes } else { u32::from_le_bytes };
+    for pair in bytes.chunks_exact(8) {
+        first = first.wrapping_add(read(word(pair))).wrapping_add(second);
+        second = second.wrapping_add(read(word(&pair[4..]))).wrapping_add(first);
+    }
+    [first, second]
+}

@@ -1,0 +1,84 @@
+//! Flips bits in an embedded ledger's files, and requires each flip to be harmless or found.
+
+use std::fs;
+use std::path::Path;
+
+use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair};
+use cofit_ledger::{Ledger, RecordFilter, SqliteLedger};
+
+use crate::conformance::{ALL, batch, event};
+
+async fn is_sound(directory: &Path) -> bool {
+    let checked = async { check(&LedgerCopy::open_directory(directory)?).await?.require_sound() };
+    checked.await.is_ok()
+}
+
+/// Returns all that a coordinator could read from the ledger.
+async fn contents(directory: &Path) -> String {
+    let ledger = SqliteLedger::open(directory).await.unwrap();
+    let everything = ledger.records(RecordFilter::Everything, 0, ALL, usize::MAX).await;
+    let scan = (ledger.batches("a", 0, ALL, usize::MAX).await, ledger.published("a").await);
+    let derived = (ledger.events(0, ALL).await, ledger.progress("a", ALL).await);
+    format!("{everything:?} {scan:?} {derived:?}")
+}
+
+/// Copies a ledger's files, with one bit of `file` flipped.
+fn copy_with_flip(from: &Path, file: &str, at: usize) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["ledger.sqlite", "ledger.sqlite-wal"] {
+        let mut bytes = fs::read(from.join(name)).unwrap();
+        if name == file {
+            bytes[at] ^= 1 << (at % 8);
+        }
+        fs::write(copy.path().join(name), bytes).unwrap();
+    }
+    copy
+}
+
+#[tokio::test]
+async fn a_flip_in_the_database_is_harmless_or_found_and_most_are_repaired() {
+    let [live, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let batches = (0..4).map(|n| batch("a", [70 * n, 70 * n + 1], "some rows"));
+    ledger.append(None, batches.chain([event(Some("key"), "ended")]).collect()).await.unwrap();
+    backup(&LedgerCopy::open_directory(live.path()).unwrap(), spare.path()).await.unwrap();
+    let (expected, spare) =
+        (contents(live.path()).await, LedgerCopy::open_directory(spare.path()).unwrap());
+
+    // The first page holds only the schema's text.
+    let bytes = fs::read(live.path().join("ledger.sqlite")).unwrap();
+    let used = (8192..bytes.len()).filter(|&at| bytes[at] != 0);
+    let (mut found, mut repaired) = (0, 0);
+    for at in used.step_by(5) {
+        let copy = copy_with_flip(live.path(), "ledger.sqlite", at);
+        if !is_sound(copy.path()).await {
+            found += 1;
+            let outcome = repair(copy.path().to_str().unwrap(), &spare).await;
+            if !outcome.is_ok_and(|(_, report)| report.problems().is_empty()) {
+                continue;
+            }
+            repaired += 1;
+        }
+        assert_eq!(contents(copy.path()).await, expected, "after a flip in byte {at}");
+    }
+    println!("{found} flips were found, and {repaired} of them repaired in place");
+    assert!(found > 100 && repaired > found / 2);
+}
+
+#[tokio::test]
+async fn a_flip_in_the_log_that_hides_later_commits_is_found() {
+    let live = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let log_bytes = || fs::metadata(live.path().join("ledger.sqlite-wal")).unwrap().len() as usize;
+    ledger.append(None, vec![batch("a", [0], "rows")]).await.unwrap();
+    let first_commit = log_bytes();
+    ledger.append(None, vec![batch("a", [1], "rows")]).await.unwrap();
+    assert!(is_sound(live.path()).await);
+    for at in [9, 100, first_commit / 2, first_commit - 1] {
+        assert!(!is_sound(copy_with_flip(live.path(), "ledger.sqlite-wal", at).path()).await);
+    }
+
+    // The end of a scan is an event, which moves everything out of the log.
+    ledger.append(None, vec![event(None, "ended")]).await.unwrap();
+    assert_eq!(log_bytes(), 0);
+}
