@@ -111,7 +111,8 @@ def test_every_row_matches_the_pooled_fit(data, cluster, name):
 
 
 def test_the_comparison_notices_a_coefficient_that_is_shared(data, cluster):
-    rows, _ = finish(cluster, "--pheno", "height", "--covar", "PC1", "--site-intercepts")
+    rows, status = finish(cluster, "--pheno", "height", "--covar", "PC1", "--site-intercepts")
+    assert not notices_with(status, "--site-covar"), "these PCs were computed jointly"
     assert len(compare(data, Scan("height", site_covar=["PC1"]), rows, jobs=1).problems) > 70
 
 
@@ -170,12 +171,13 @@ def test_a_reduced_site_set(data, cluster):
     lost = f"{groups[1][0]}-gateway"
     cluster.kill(lost)
     try:
-        scan_id = cluster.submit(*scan.arguments(), "--on-site-loss", "reduce", "--site-timeout", "2s")
+        reducing = ["--on-site-loss", "reduce", "--site-timeout", "2s"]
+        scan_id = cluster.submit(*scan.arguments(), *reducing)
         cluster.wait(scan_id, check=False)
     finally:
         cluster.start(lost)
-    rows = cluster.results(scan_id)
-    report = compare(data, scan, rows, engine="reference", site_sets=groups[:1], partial=True, jobs=1)
+    options = {"engine": "reference", "site_sets": groups[:1], "partial": True, "jobs": 1}
+    report = compare(data, scan, cluster.results(scan_id), **options)
     assert report.require().kinds["ML"] > 30, cluster.scan_status(scan_id)["reason"]
 
 
