@@ -52,7 +52,7 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
     rows, genotypes = [], {}
     for variant in variants:
         dosages = data.dosages(variant)
-        if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups, min_carriers):
+        if len(design.sites) < len(data.sites) and _exposes_a_group(dosages, groups):
             rows.append(Expected("CLOSED"))
             continue
         passes = passes_carrier_filter(dosages, design.analysed, min_carriers, design.own)
@@ -96,12 +96,11 @@ def _has_enough_voters(dosages, design):
     return all(sum(map(counts, sites)) >= 3 for sites in design.voters)
 
 
-def _exposes_a_group(dosages, groups, min_carriers):
+def _exposes_a_group(dosages, groups):
     counts = {site: _counted_carriers(d) for site, d in dosages.items()}
     if sum(count > 0 for count in counts.values()) < 3:
         return False  # The carrier filter withholds it from every site set.
-    most = max(min_carriers // 2, 1)
-    return any(sum(min(counts[site], most) for site in group) < min_carriers for group in groups)
+    return any(0 < sum(counts[site] > 0 for site in group) < 3 for group in groups)
 
 
 def _counted_carriers(dosages, covariates=None):
