@@ -5,19 +5,23 @@ Prints docs/protocol-vectors.json, which crates/masking replays.
 
 import json
 from fractions import Fraction
+from functools import cache
 
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from kyber_py.ml_kem import ML_KEM_768
 
 SITE_INDICES = range(3)
 CONTEXT, SUBJECT, GROUP_KEY, TICKET = b"\xc0" * 32, b"\x5b" * 32, b"\x6b" * 32, 300
 IDENTITIES = [Ed25519PrivateKey.from_private_bytes(bytes([0x10 + s]) * 32) for s in SITE_INDICES]
 SECRETS = [bytes([0x20 + s]) * 32 for s in SITE_INDICES]
+KEM_SEEDS = [bytes([0x30 + s]) * 32 for s in SITE_INDICES]
 MASK, PAD, COEFFICIENTS = range(3)
 WORD_BYTES = {"words": 8, "reals": 64}
 ROUNDS = [
@@ -48,27 +52,51 @@ def public(key):
     return key.public_key().public_bytes_raw()
 
 
-def offer(site_index, key, signer=None, context=CONTEXT):
-    statement = digest("offer", context, public(IDENTITIES[site_index]), key)
-    return key + varint(64) + (signer or IDENTITIES[site_index]).sign(statement)
+def sized(data):
+    return varint(len(data)) + data
+
+
+def kem_seed(site_index):
+    return blake3(KEM_SEEDS[site_index], derive_key_context="cofit 1 ML-KEM key").digest(64)
 
 
 FRESH = [X25519PrivateKey.from_private_bytes(secret) for secret in SECRETS]
+KEMS = [MLKEM768PrivateKey.from_seed_bytes(kem_seed(s)) for s in SITE_INDICES]
+
+
+def offer(site_index, key, signer=None, context=CONTEXT, kem_key=None):
+    keys = key + sized(kem_key or public(KEMS[site_index]))
+    statement = digest("offer", context, public(IDENTITIES[site_index]), keys)
+    return keys + sized((signer or IDENTITIES[site_index]).sign(statement))
+
+
 OFFERS = [offer(s, public(FRESH[s])) for s in SITE_INDICES]
-EPOCH = digest(
-    "epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *map(public, FRESH)
-)
+FRESH_KEYS = [public(FRESH[s]) + sized(public(KEMS[s])) for s in SITE_INDICES]
+EPOCH = digest("epoch", CONTEXT, varint(3), *map(public, IDENTITIES), varint(3), *FRESH_KEYS)
+
+
+@cache
+def ciphertext(a, b):
+    """Only kyber-py encapsulates with given randomness. A second library then decapsulates."""
+    message = digest("ML-KEM message", KEM_SEEDS[a], little(b, 4))
+    return ML_KEM_768._encaps_internal(public(KEMS[b]), message)[1]
 
 
 def shared_key(purpose, a, b):
-    info = f"cofit 1 {purpose} key".encode() + little(min(a, b), 4) + little(max(a, b), 4)
-    return HKDF(SHA256(), 32, EPOCH, info).derive(FRESH[a].exchange(FRESH[b].public_key()))
+    a, b = sorted((a, b))
+    info = f"cofit 1 {purpose} key".encode() + little(a, 4) + little(b, 4)
+    secrets = KEMS[b].decapsulate(ciphertext(a, b)) + FRESH[a].exchange(FRESH[b].public_key())
+    return HKDF(SHA256(), 32, EPOCH, info).derive(secrets)
 
 
-def sealed_group_key(site_index):
-    return ChaCha20Poly1305(shared_key("sealing", 0, site_index)).encrypt(
-        bytes(12), GROUP_KEY, EPOCH
-    )
+def share(a, b, signer=None, sealed_for=None):
+    sealed = b"\0"
+    if a == 0:
+        cipher = ChaCha20Poly1305(shared_key("sealing", 0, sealed_for or b))
+        sealed = b"\1" + cipher.encrypt(bytes(12), GROUP_KEY, EPOCH)
+    statement = digest("key share", EPOCH, varint(a), varint(b), sized(ciphertext(a, b)))
+    signature = (signer or IDENTITIES[a]).sign(statement)
+    return (sized(ciphertext(a, b)) + sealed + sized(signature)).hex()
 
 
 def stream(secret, purpose, header, size, first_block=0):
@@ -141,27 +169,30 @@ def run():
 
 
 def corrupt(uploads):
-    """What the site at index 0 must refuse."""
+    """What the site at index 0 must refuse or, for key shares, the site at index 1."""
 
     def offers(what, error, site_index, replacement):
         tampered = [(replacement if s == site_index else OFFERS[s]).hex() for s in SITE_INDICES]
         return {"what": what, "offers": tampered, "error": error}
+
+    def shares(what, error, *received):
+        return {"what": what, "shares": received, "error": error}
 
     def total(what, error, number, *vectors):
         vector = wire(ROUNDS[number][0], add(*vectors))
         return {"what": what, "round": number, "total": vector, "error": error}
 
     key, first = public(FRESH[2]), uploads[0]
-    wrong_group_key = {
-        "what": "another seat's group key",
-        "sealed_group_key": sealed_group_key(1).hex(),
-    }
     return [
         offers("another signer", "ForgedOffer", 2, offer(2, key, signer=IDENTITIES[1])),
         offers("another context", "ForgedOffer", 2, offer(2, key, context=SUBJECT)),
         offers("a key of low order", "WeakOffer", 2, offer(2, bytes(32))),
         offers("our own offer from another epoch", "OwnOfferMissing", 0, offer(0, key)),
-        wrong_group_key | {"error": "ForgedGroupKey"},
+        offers("a malformed ML-KEM key", "WeakOffer", 2, offer(2, key, kem_key=b"\xff" * 1184)),
+        shares("another site's share", "ForgedShare", share(0, 2)),
+        shares("a share by another signer", "ForgedShare", share(0, 1, signer=IDENTITIES[2])),
+        shares("no share", "ForgedShare"),
+        shares("another site's group key", "ForgedGroupKey", share(0, 1, sealed_for=2)),
         total("an upload missing", "MasksRemain", 0, *first[:2]),
         total("an upload twice", "MasksRemain", 0, *first, first[1]),
         total("every upload twice", "Tag", 0, *first, *first),
@@ -181,7 +212,8 @@ def vectors():
             "identity": public(IDENTITIES[s]).hex(),
             "x25519_secret": SECRETS[s].hex(),
             "offer": OFFERS[s].hex(),
-            "sealed_group_key": sealed_group_key(s).hex(),
+            "ml_kem_seed": KEM_SEEDS[s].hex(),
+            "shares_received": [share(earlier, s) for earlier in range(s)],
         }
         for s in SITE_INDICES
     ]

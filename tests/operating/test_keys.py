@@ -108,7 +108,7 @@ def test_a_sites_old_key_is_rejected_everywhere(tmp_path):
         stale, _ = replace_key(cluster, cluster.config(GATEWAY), "site", "site02")
         restart_all(cluster)
 
-        assert "no site's key" in cofit("gateway", "--config", amended(stale), check=False).stderr
+        until(lambda: doctor(stale)["coordinator"].startswith("fail"), "the old key to retire")
         thief = [COFIT, "gateway", "--config", amended(stale, charter=old_charter)]
         with subprocess.Popen(thief, stderr=subprocess.DEVNULL) as process:
             try:
@@ -118,10 +118,14 @@ def test_a_sites_old_key_is_rejected_everywhere(tmp_path):
             finally:
                 process.kill()
 
-        # Once it is removed from `former_keys` too, its signatures no longer count.
+        # Once it is revoked, no scan can use the freeze that it signed. Published results last.
         assert charter(cluster, "revoke", public_key(stale))["needs_freeze"]
         restart_all(cluster)
-        assert "signature" in cluster.run("verify", before, check=False).stderr
+        amend(stale, charter=cluster.state / "charter.toml")
+        assert "no site's key" in cofit("gateway", "--config", stale, check=False).stderr
+        unfrozen = cluster.run("scan", "submit", "--pheno", "height", check=False)
+        assert "cofit freeze" in unfrozen.stderr
+        cluster.run("verify", before)
 
 
 def amended(stale, **settings):

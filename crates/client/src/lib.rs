@@ -26,13 +26,13 @@ mod reader;
 mod results;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed, VerificationError,
+    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signable, Signed, VerificationError,
     keys,
 };
 use cofit_transport::{Dial, Link};
@@ -58,6 +58,8 @@ pub struct Analyst {
     pub charter: Arc<CharterChain>,
     /// How long a request is retried while no coordinator can answer. The default is one minute.
     pub retry_timeout: Duration,
+    /// How long the sites may take up a request after it is signed. By default there is no limit.
+    pub request_lifetime: Option<Duration>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -135,6 +137,7 @@ impl Analyst {
             dialer,
             link: None,
             preferred: 0,
+            request_lifetime: None,
             retry_timeout: Duration::from_secs(60),
         }
     }
@@ -173,7 +176,7 @@ impl Analyst {
             identities: list.identities(),
             parts,
         };
-        self.ask_for_done(Request::Freeze(Signed::new(request, &self.identity))).await?;
+        self.ask_for_done(Request::Freeze(self.sign(request))).await?;
         self.current_freeze().await
     }
 
@@ -184,7 +187,7 @@ impl Analyst {
     /// Fails if no privacy group is whole, or if a site cannot read its phenotypes.
     pub async fn traits(&mut self) -> Result<cofit_protocol::TraitList, Error> {
         let request = cofit_protocol::TraitsRequest { nonce: fresh_nonce() };
-        let request = Signed::new(request, &self.identity);
+        let request = self.sign(request);
         let digest = request.digest();
         let list = ask!(self, Request::Traits(request), Traits).verify(&self.charter)?;
         if list.request != digest {
@@ -204,7 +207,7 @@ impl Analyst {
     ///
     /// Returns [`Error::Rejected`] if the request is invalid or does not name the newest freeze.
     pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
-        let request = Box::new(Signed::new(request, &self.identity));
+        let request = Box::new(self.sign(request));
         Ok(ask!(self, Request::Submit(request), Submitted))
     }
 
@@ -272,6 +275,13 @@ impl Analyst {
                 Err(error) => return Err(error),
             }
             pause = (pause + Duration::from_millis(10)).min(Duration::from_millis(250));
+        }
+    }
+
+    fn sign<T: Signable>(&self, request: T) -> Signed<T> {
+        match self.request_lifetime.and_then(|lifetime| SystemTime::now().checked_add(lifetime)) {
+            Some(deadline) => Signed::expiring(request, &self.identity, deadline),
+            None => Signed::new(request, &self.identity),
         }
     }
 

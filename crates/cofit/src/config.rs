@@ -17,6 +17,10 @@ use cofit_transport::TlsDialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// How long a request that is answered at once, such as a freeze, stays valid. It allows for clocks
+/// that are set to the wrong time zone.
+const REQUEST_LIFETIME: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
+
 /// An analyst's settings, which the command line calls a profile.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -343,7 +347,10 @@ impl AnalystProfile {
             profile.path(&profile.settings.key).display(),
             identity.public()
         );
-        Ok(Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity))))
+        let mut analyst =
+            Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity)));
+        analyst.request_lifetime = Some(REQUEST_LIFETIME);
+        Ok(analyst)
     }
 }
 

@@ -116,9 +116,10 @@ async fn consent(gateway: &Gateway, name: &str, output: &Printer) -> Result<()> 
 async fn announce(gateway: &Gateway) -> Result<()> {
     let dialer = TlsDialer::new(gateway.membership.identity.clone());
     let mut errors = Vec::new();
-    for Coordinator { name, address, key, .. } in &gateway.membership.charter.get().coordinators {
+    let (charter, dialer): (_, &dyn Dial) = (gateway.membership.charter.get(), &dialer);
+    for coordinator @ Coordinator { name, address, .. } in &charter.coordinators {
         let attempt = async {
-            let mut link = dialer.dial(address, *key).await?;
+            let mut link = dialer.dial_any(address, &charter.coordinator_keys(coordinator)).await?;
             handshake(&mut link, None).await?;
             link.receiver.recv::<HealthReport>().await?;
             link.sender.send(&ConsentGiven);

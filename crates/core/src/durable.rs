@@ -38,3 +38,18 @@ pub fn is_stream(path: &Path) -> bool {
         || path.starts_with("/dev/fd")
         || fs::metadata(path).is_ok_and(|file| !file.is_file())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_that_differ_in_extension_share_no_temporary_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        // A directory in the place of its temporary file is the only thing that stops a write.
+        fs::create_dir(path("x.key.partial")).unwrap();
+        assert!(write(&path("x.key"), b"").is_err());
+        assert!(write(&path("x.toml"), b"").is_ok());
+    }
+}

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use cofit_core::{Digest, JobId};
-use cofit_masking::{Contribution, Epoch, Identity, KeyExchange};
+use cofit_masking::{Contribution, Epoch, Identity, KeyExchange, KeyShare};
 
 const SITES: [usize; 5] = [3, 14, 30, 50, 100];
 /// The sizes to measure: a minimal round, then 512 variants at 14 words each and at 104.
@@ -52,10 +52,10 @@ fn epochs(sites: usize) -> Vec<Epoch> {
     let (exchanges, offers): (Vec<_>, Vec<_>) =
         identities.iter().map(|identity| KeyExchange::begin(identity, Digest::default())).unzip();
     let sites = exchanges.into_iter().enumerate();
-    let mut paired: Vec<_> =
+    let paired: Vec<_> =
         sites.map(|(site_index, site)| site.pair(site_index, &members, &offers).unwrap()).collect();
-    let sealed = paired[0].seal_group_key();
-    paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
+    let shares = KeyShare::route(paired.iter().map(|site| site.shares()));
+    paired.into_iter().zip(&shares).map(|(site, shares)| site.finish(shares).unwrap()).collect()
 }
 
 /// Returns one site's time to mask and to unmask, and the coordinator's time to add.

@@ -1,4 +1,5 @@
-//! Agrees an epoch's keys by signed X25519 key exchange between every pair of sites.
+//! Agrees an epoch's keys by a signed, hybrid key exchange between every pair of sites. Each
+//! pair's keys stay secret as long as either X25519 or ML-KEM-768 is unbroken.
 //!
 //! An epoch's secrets live in memory only, so a site that restarts cannot reuse a mask.
 
@@ -8,53 +9,87 @@ use std::sync::Arc;
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, JobId};
-use hkdf::Hkdf;
+use hkdf::HkdfExtract;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use x25519_dalek::StaticSecret;
 
+use crate::kem::KemSecret;
 use crate::keys::{DEALER, EpochKeys};
 use crate::secret::Secret;
 use crate::{Identity, MaskError, MaskingSession, PublicKey, Signature};
 
-/// A site's ephemeral X25519 public key, signed with its identity.
+/// A site's ephemeral public keys, signed with its identity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     key: [u8; 32],
+    #[serde(with = "serde_bytes")]
+    kem_key: Vec<u8>,
     signature: Signature,
 }
 
 impl Offer {
     /// Returns the digest that an offer's signature covers.
-    fn statement(context: Digest, member: PublicKey, key: [u8; 32]) -> Digest {
-        Digest::of("cofit 1 offer", &(context, member, key))
+    fn statement(context: Digest, member: PublicKey, key: [u8; 32], kem_key: &[u8]) -> Digest {
+        Digest::of("cofit 1 offer", &(context, member, key, kem_key))
     }
 
     /// Returns whether `member` signed this offer for this `context`.
     pub fn is_from(&self, member: PublicKey, context: Digest) -> bool {
-        member.verify(&Self::statement(context, member, self.key), &self.signature)
+        member.verify(&Self::statement(context, member, self.key, &self.kem_key), &self.signature)
     }
 }
 
 /// The group key, encrypted with ChaCha20-Poly1305 for one site in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedGroupKey {
+struct SealedGroupKey {
     ciphertext: [u8; 32],
     tag: [u8; 16],
+}
+
+/// What one site sends to a site that comes after it, to complete their keys.
+///
+/// It is signed, or a coordinator could substitute a ciphertext of its own and leave only X25519.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyShare {
+    /// The ML-KEM ciphertext.
+    #[serde(with = "serde_bytes")]
+    ciphertext: Vec<u8>,
+    /// The group key, which only site 0 sends.
+    group_key: Option<SealedGroupKey>,
+    signature: Signature,
+}
+
+impl KeyShare {
+    /// Returns the digest that a share's signature covers.
+    fn statement(epoch: Digest, from: usize, to: usize, ciphertext: &[u8]) -> Digest {
+        Digest::of("cofit 1 key share", &(epoch, from, to, ciphertext))
+    }
+
+    /// Takes what each site sent, in site order, and returns what each site must be given.
+    pub fn route(sent: impl IntoIterator<Item = Vec<Self>>) -> Vec<Vec<Self>> {
+        let sent: Vec<_> = sent.into_iter().collect();
+        let mut received = vec![Vec::new(); sent.len()];
+        for (from, shares) in sent.into_iter().enumerate() {
+            received[from + 1..].iter_mut().zip(shares).for_each(|(to, share)| to.push(share));
+        }
+        received
+    }
 }
 
 /// The first state of a key exchange: this site has made its offer and waits for the others'.
 pub struct KeyExchange {
     context: Digest,
-    me: PublicKey,
+    identity: Identity,
     secret: StaticSecret,
+    kem: KemSecret,
     offer: Offer,
     /// The group key that this site would choose. It is used only if this site is the dealer.
     group_key: Secret,
 }
 
 impl KeyExchange {
-    /// Generates an ephemeral key, and returns the offer to send to the other sites.
+    /// Generates ephemeral keys, and returns the offer to send to the other sites.
     ///
     /// The `context` is a hash of all that the sites must agree on: the charter, the site set and
     /// the protocol version.
@@ -63,7 +98,13 @@ impl KeyExchange {
             true => Secret::random(),
             false => Secret::new(identity.keyed_digest(purpose, &[]).0),
         };
-        Self::begin_with(identity, context, &fresh("pair keys"), fresh("group key"))
+        Self::begin_with(
+            identity,
+            context,
+            &fresh("pair keys"),
+            fresh("ML-KEM"),
+            fresh("group key"),
+        )
     }
 
     /// Begins with the given secrets, so that the test vectors can fix them.
@@ -71,16 +112,30 @@ impl KeyExchange {
         identity: &Identity,
         context: Digest,
         secret: &Secret,
+        kem_seed: Secret,
         group_key: Secret,
     ) -> (Self, Offer) {
         let me = identity.public();
         let secret = StaticSecret::from(*secret.expose());
         let key = x25519_dalek::PublicKey::from(&secret).to_bytes();
-        let offer = Offer { key, signature: identity.sign(&Offer::statement(context, me, key)) };
-        (Self { context, me, secret, offer: offer.clone(), group_key }, offer)
+        let kem = KemSecret::new(kem_seed);
+        let kem_key = kem.public();
+        let signature = identity.sign(&Offer::statement(context, me, key, &kem_key));
+        let offer = Offer { key, kem_key, signature };
+        (
+            Self {
+                context,
+                identity: identity.clone(),
+                secret,
+                kem,
+                offer: offer.clone(),
+                group_key,
+            },
+            offer,
+        )
     }
 
-    /// Derives a key with every site, by Diffie-Hellman and HKDF-SHA256 (RFC 5869).
+    /// Runs Diffie-Hellman with every site, and encapsulates a secret for each later one.
     ///
     /// Both slices are in site order. `members` must come from this site's own charter, while
     /// `offers` need not be trusted.
@@ -88,7 +143,7 @@ impl KeyExchange {
     /// # Errors
     ///
     /// Fails unless there is one offer for each distinct member, each is signed by that member and
-    /// is not of low order, and the one at `site_index` is this site's own.
+    /// has valid keys, and the one at `site_index` is this site's own.
     pub fn pair(
         self,
         site_index: usize,
@@ -98,20 +153,31 @@ impl KeyExchange {
         if Defence::SignedOffers.is_enabled() {
             self.check(site_index, members, offers)?;
         }
-        let fresh_keys: Vec<_> = offers.iter().map(|offer| offer.key).collect();
+        let fresh_keys: Vec<_> = offers.iter().map(|offer| (offer.key, &offer.kem_key)).collect();
         let id = Digest::of("cofit 1 epoch", &(self.context, members, &fresh_keys));
-        let mut pair_keys = Vec::with_capacity(members.len());
-        let mut sealing_keys = Vec::with_capacity(members.len());
-        for (peer, key) in fresh_keys.into_iter().enumerate() {
-            let shared = self.secret.diffie_hellman(&key.into());
-            if !shared.was_contributory() {
-                return Err(MaskError::WeakOffer { site_index: peer });
+        let (mut earlier, mut later_keys, mut shares) = (Vec::new(), Vec::new(), Vec::new());
+        for (peer, (offer, member)) in offers.iter().zip(members).enumerate() {
+            let weak = MaskError::WeakOffer { site_index: peer };
+            let classical = self.secret.diffie_hellman(&offer.key.into());
+            if !classical.was_contributory() {
+                return Err(weak);
             }
-            let hkdf = Hkdf::<Sha256>::new(Some(&id.0), shared.as_bytes());
-            pair_keys.push(expand(&hkdf, "cofit 1 pair key", site_index, peer));
-            sealing_keys.push(expand(&hkdf, "cofit 1 sealing key", site_index, peer));
+            let classical = Secret::new(classical.to_bytes());
+            if peer < site_index {
+                earlier.push((*member, classical));
+            } else if peer > site_index {
+                let (ciphertext, kem) = self.kem.encapsulate(peer, &offer.kem_key).ok_or(weak)?;
+                let [pair_key, sealing_key] = derive(id, [site_index, peer], &classical, &kem);
+                let group_key = (site_index == DEALER)
+                    .then(|| SealedGroupKey::seal(&self.group_key, &sealing_key, id));
+                let signature =
+                    self.identity.sign(&KeyShare::statement(id, site_index, peer, &ciphertext));
+                shares.push(KeyShare { ciphertext, group_key, signature });
+                later_keys.push(pair_key);
+            }
         }
-        Ok(PairedExchange { id, site_index, pair_keys, sealing_keys, group_key: self.group_key })
+        let Self { kem, group_key, .. } = self;
+        Ok(PairedExchange { id, kem, earlier, later_keys, shares, group_key })
     }
 
     fn check(
@@ -124,7 +190,9 @@ impl KeyExchange {
             return Err(MaskError::OfferCount { offers: offers.len(), members: members.len() });
         }
         // The epoch's id covers this site's ephemeral key, so replayed offers cannot repeat a mask.
-        if members.get(site_index) != Some(&self.me) || offers[site_index] != self.offer {
+        if members.get(site_index) != Some(&self.identity.public())
+            || offers[site_index] != self.offer
+        {
             return Err(MaskError::OwnOfferMissing);
         }
         if members.iter().collect::<BTreeSet<_>>().len() != members.len() {
@@ -135,56 +203,87 @@ impl KeyExchange {
     }
 }
 
-/// Derives the key that two sites share for one purpose. Both sites get the same result.
-fn expand(hkdf: &Hkdf<Sha256>, purpose: &str, site_index: usize, peer: usize) -> Secret {
-    let [low, high] = [site_index.min(peer), site_index.max(peer)]
-        .map(|site_index| (site_index as u32).to_le_bytes());
-    let mut key = Secret::new([0; 32]);
-    hkdf.expand_multi_info(&[purpose.as_bytes(), &low, &high], key.expose_mut())
-        .expect("HKDF can give 32 bytes");
-    key
+/// Derives two sites' pair key and sealing key from both of their shared secrets, by HKDF-SHA256
+/// (RFC 5869). `sites` are their indices, in order.
+fn derive(epoch: Digest, sites: [usize; 2], classical: &Secret, kem: &Secret) -> [Secret; 2] {
+    let mut extract = HkdfExtract::<Sha256>::new(Some(&epoch.0));
+    extract.input_ikm(kem.expose());
+    extract.input_ikm(classical.expose());
+    let (_, hkdf) = extract.finalize();
+    let [low, high] = sites.map(|site_index| (site_index as u32).to_le_bytes());
+    ["cofit 1 pair key", "cofit 1 sealing key"].map(|purpose| {
+        let mut key = Secret::new([0; 32]);
+        hkdf.expand_multi_info(&[purpose.as_bytes(), &low, &high], key.expose_mut())
+            .expect("HKDF can give 32 bytes");
+        key
+    })
 }
 
-/// The second state of a key exchange: this site has its pair keys and waits for the group key.
+impl SealedGroupKey {
+    /// Encrypts the group key. Each sealing key seals only this message, so the nonce is fixed.
+    fn seal(group_key: &Secret, sealing_key: &Secret, epoch: Digest) -> Self {
+        let mut ciphertext = *group_key.expose();
+        let tag = ChaCha20Poly1305::new(sealing_key.expose().into())
+            .encrypt_inout_detached(&Nonce::default(), &epoch.0, (&mut ciphertext[..]).into())
+            .expect("32 bytes are not too long to seal");
+        Self { ciphertext, tag: tag.into() }
+    }
+
+    fn open(&self, sealing_key: &Secret, epoch: Digest) -> Option<Secret> {
+        let mut group_key = Secret::new(self.ciphertext);
+        let text = (&mut group_key.expose_mut()[..]).into();
+        ChaCha20Poly1305::new(sealing_key.expose().into())
+            .decrypt_inout_detached(&Nonce::default(), &epoch.0, text, &self.tag.into())
+            .ok()?;
+        Some(group_key)
+    }
+}
+
+/// The second state of a key exchange: this site has its keys with the later sites, and waits for
+/// the shares of the earlier ones.
 pub struct PairedExchange {
     id: Digest,
-    site_index: usize,
-    pair_keys: Vec<Secret>,
-    sealing_keys: Vec<Secret>,
+    kem: KemSecret,
+    /// Each earlier site's identity, and the X25519 secret that this site shares with it.
+    earlier: Vec<(PublicKey, Secret)>,
+    later_keys: Vec<Secret>,
+    shares: Vec<KeyShare>,
     group_key: Secret,
 }
 
 impl PairedExchange {
-    /// Encrypts the group key for each site in site order, this one included.
-    ///
-    /// Only site 0 chooses the group key, so at any other site the result is empty.
-    pub fn seal_group_key(&mut self) -> Vec<SealedGroupKey> {
-        if self.site_index != DEALER {
-            return Vec::new();
-        }
-        let seal = |key: &Secret| {
-            let mut ciphertext = *self.group_key.expose();
-            // Each sealing key only ever seals this one message, so the nonce can be fixed.
-            let tag = ChaCha20Poly1305::new(key.expose().into())
-                .encrypt_inout_detached(&Nonce::default(), &self.id.0, (&mut ciphertext[..]).into())
-                .expect("32 bytes are not too long to seal");
-            SealedGroupKey { ciphertext, tag: tag.into() }
-        };
-        self.sealing_keys.iter().map(seal).collect()
+    /// Returns this site's share for each later site, in site order.
+    pub fn shares(&self) -> Vec<KeyShare> {
+        self.shares.clone()
     }
 
-    /// Decrypts the group key that site 0 encrypted for this site, which completes the exchange.
+    /// Completes the exchange with the share of each earlier site, in site order.
     ///
     /// # Errors
     ///
-    /// Returns [`MaskError::ForgedGroupKey`] if it was altered, or is for another site or epoch.
-    pub fn finish(self, sealed: &SealedGroupKey) -> Result<Epoch, MaskError> {
-        let mut group_key = Secret::new(sealed.ciphertext);
-        let text = (&mut group_key.expose_mut()[..]).into();
-        ChaCha20Poly1305::new(self.sealing_keys[DEALER].expose().into())
-            .decrypt_inout_detached(&Nonce::default(), &self.id.0, text, &sealed.tag.into())
-            .map_err(|_| MaskError::ForgedGroupKey)?;
-        let keys = EpochKeys { site_index: self.site_index, pair_keys: self.pair_keys, group_key };
+    /// Fails if a share is missing, was altered, or is for another site or epoch.
+    pub fn finish(self, shares: &[KeyShare]) -> Result<Epoch, MaskError> {
+        let (site_index, mut group_key, mut pair_keys) =
+            (self.earlier.len(), self.group_key, Vec::new());
+        for (peer, (member, classical)) in self.earlier.iter().enumerate() {
+            let is_signed = |share: &&KeyShare| {
+                let statement = KeyShare::statement(self.id, peer, site_index, &share.ciphertext);
+                member.verify(&statement, &share.signature) || !Defence::SignedOffers.is_enabled()
+            };
+            let share = shares.get(peer).filter(is_signed);
+            let kem = share.and_then(|share| self.kem.decapsulate(&share.ciphertext));
+            let kem = kem.ok_or(MaskError::ForgedShare { site_index: peer })?;
+            let [pair_key, sealing_key] = derive(self.id, [peer, site_index], classical, &kem);
+            if peer == DEALER {
+                let sealed = shares[peer].group_key.as_ref();
+                let opened = sealed.and_then(|sealed| sealed.open(&sealing_key, self.id));
+                group_key = opened.ok_or(MaskError::ForgedGroupKey)?;
+            }
+            pair_keys.push(pair_key);
+        }
+        pair_keys.push(Secret::new([0; 32]));
+        pair_keys.extend(self.later_keys);
+        let keys = EpochKeys { site_index, pair_keys, group_key };
         Ok(Epoch { id: self.id, keys: Arc::new(keys), last_job: None })
     }
 }

@@ -37,6 +37,12 @@ pub enum MaskError {
         /// The index of the site that made the offer.
         site_index: usize,
     },
+    /// A site's key share is missing, or does not carry its signature.
+    #[error("the key share of site index {site_index} is not signed by that site for this epoch")]
+    ForgedShare {
+        /// The index of the site that should have sent it.
+        site_index: usize,
+    },
     /// The encrypted group key failed authentication.
     #[error("the group key was not sealed for this site in this epoch")]
     ForgedGroupKey,

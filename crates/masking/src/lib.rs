@@ -20,10 +20,10 @@
 //! let (a, offer_a) = KeyExchange::begin(&alice, context);
 //! let (b, offer_b) = KeyExchange::begin(&bob, context);
 //! let offers = [offer_a, offer_b];
-//! let (mut a, b) = (a.pair(0, &members, &offers)?, b.pair(1, &members, &offers)?);
-//! let group_keys = a.seal_group_key();
-//! let mut a = a.finish(&group_keys[0])?.start_job(JobId(1), Digest::default())?;
-//! let mut b = b.finish(&group_keys[1])?.start_job(JobId(1), Digest::default())?;
+//! let (a, b) = (a.pair(0, &members, &offers)?, b.pair(1, &members, &offers)?);
+//! let shares = a.shares();
+//! let mut a = a.finish(&[])?.start_job(JobId(1), Digest::default())?;
+//! let mut b = b.finish(&shares)?.start_job(JobId(1), Digest::default())?;
 //!
 //! // The coordinator adds their uploads, and only the sites can read the total.
 //! let mut total = a.mask(Contribution::Words(vec![1, 2]));
@@ -36,6 +36,7 @@ mod epoch;
 mod error;
 mod fixed_point;
 mod identity;
+mod kem;
 mod keys;
 mod limbs;
 mod masked;
@@ -46,7 +47,7 @@ mod tag;
 #[cfg(test)]
 mod vectors;
 
-pub use epoch::{Epoch, KeyExchange, Offer, PairedExchange, SealedGroupKey};
+pub use epoch::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 pub use error::MaskError;
 pub use identity::{Identity, KeyError, PublicKey, Signature};
 pub use masked::Masked;

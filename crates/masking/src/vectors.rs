@@ -48,6 +48,7 @@ fn pair(
         &Identity::from_seed(parse(&site["identity_seed"])),
         parse(&vectors["context"]),
         &Secret::new(parse(&site["x25519_secret"])),
+        Secret::new(parse(&site["ml_kem_seed"])),
         Secret::new(parse(&vectors["group_key"])),
     );
     assert_eq!(wire(&offer), site["offer"]);
@@ -61,8 +62,9 @@ fn pair(
 
 /// Runs one site's job up to its upload in round `last`.
 fn run_to(vectors: &Value, site_index: usize, last: usize) -> MaskingSession {
-    let sealed = parse(&vectors["sites"][site_index]["sealed_group_key"]);
-    let mut epoch = pair(vectors, site_index, None).unwrap().finish(&sealed).unwrap();
+    let shares: Vec<_> =
+        list(&vectors["sites"][site_index]["shares_received"]).map(parse).collect();
+    let mut epoch = pair(vectors, site_index, None).unwrap().finish(&shares).unwrap();
     assert_eq!(epoch.id(), parse::<Digest>(&vectors["epoch"]));
     let job = vectors["ticket"].as_u64().unwrap();
     let mut session = epoch.start_job(JobId(job), parse(&vectors["subject"])).unwrap();
@@ -82,9 +84,10 @@ fn run_to(vectors: &Value, site_index: usize, last: usize) -> MaskingSession {
 #[test]
 fn honest_sites_send_the_frozen_bytes() {
     let vectors = vectors();
-    let sealed = pair(&vectors, 0, None).unwrap().seal_group_key();
+    let sent = (0..3).map(|site_index| pair(&vectors, site_index, None).unwrap().shares());
+    let shares = KeyShare::route(sent);
     for (site_index, site) in list(&vectors["sites"]).enumerate() {
-        assert_eq!(wire(&sealed[site_index]), site["sealed_group_key"]);
+        assert_eq!(Value::from_iter(shares[site_index].iter().map(wire)), site["shares_received"]);
         let session = run_to(&vectors, site_index, list(&vectors["rounds"]).count());
         assert_eq!(wire(&session.transcript()), vectors["transcript"]);
     }
@@ -101,8 +104,8 @@ fn corrupt_messages_give_the_frozen_errors() {
     for case in list(&vectors["corrupt"]) {
         let error = if let Some(offers) = case.get("offers") {
             pair(&vectors, 0, Some(offers)).err()
-        } else if let Some(sealed) = case.get("sealed_group_key") {
-            pair(&vectors, 0, None).unwrap().finish(&parse(sealed)).err()
+        } else if let Some(shares) = case.get("shares") {
+            pair(&vectors, 1, None).unwrap().finish(&Vec::from_iter(list(shares).map(parse))).err()
         } else {
             let round = case["round"].as_u64().unwrap() as usize;
             run_to(&vectors, 0, round).unmask(&parse(&case["total"])).err()

@@ -29,9 +29,9 @@ fn pair(sites: usize) -> Vec<PairedExchange> {
 }
 
 fn epochs(sites: usize) -> Vec<Epoch> {
-    let mut paired = pair(sites);
-    let sealed = paired[0].seal_group_key();
-    paired.into_iter().zip(&sealed).map(|(site, key)| site.finish(key).unwrap()).collect()
+    let paired = pair(sites);
+    let shares = KeyShare::route(paired.iter().map(|site| site.shares()));
+    paired.into_iter().zip(&shares).map(|(site, shares)| site.finish(shares).unwrap()).collect()
 }
 
 fn job(epochs: &mut [Epoch], job_id: u64) -> Vec<MaskingSession> {
@@ -240,11 +240,12 @@ fn a_key_exchange_refuses_offers_that_were_tampered_with() {
 }
 
 #[test]
-fn a_group_key_decrypts_only_at_its_own_site_in_its_own_epoch() {
-    let (mut paired, mut earlier) = (pair(3), pair(3));
-    assert!(paired[1].seal_group_key().is_empty());
-    let sealed = paired[0].seal_group_key();
-    for key in [&earlier[0].seal_group_key()[2], &sealed[2]] {
-        assert_eq!(paired.pop().unwrap().finish(key).err(), Some(MaskError::ForgedGroupKey));
+fn a_key_share_is_accepted_only_at_its_own_site_in_its_own_epoch() {
+    let (mut paired, earlier) = (pair(4), pair(4));
+    let shares = KeyShare::route(paired.iter().map(|site| site.shares()));
+    let replayed = KeyShare::route(earlier.iter().map(|site| site.shares()));
+    for wrong in [&replayed[3], &shares[3], &shares[0]] {
+        let error = paired.pop().unwrap().finish(wrong).err();
+        assert_eq!(error, Some(MaskError::ForgedShare { site_index: 0 }));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use cofit_core::defence::Defence;
 use cofit_core::format::{self, FormatError, Stored};
@@ -73,13 +74,45 @@ pub struct Signed<T> {
     pub signature: Signature,
     /// The format and the bytes that were signed, if `body` was converted from an earlier format.
     original: Option<(u8, ByteBuf)>,
+    /// When the request expires, in seconds since 1970. The signature covers this, but the digest
+    /// does not, so a request that is signed again keeps its id.
+    expires: Option<u64>,
 }
 
 impl<T: Signable> Signed<T> {
     /// Signs `body` as `identity`.
     pub fn new(body: T, identity: &Identity) -> Self {
         let (signature, signer) = (identity.sign(&body.digest()), identity.public());
-        Self { body, signer, signature, original: None }
+        Self { body, signer, signature, original: None, expires: None }
+    }
+
+    /// Signs a request that sites will not take up after `deadline`.
+    pub fn expiring(body: T, identity: &Identity, deadline: SystemTime) -> Self {
+        let seconds = deadline.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let mut signed = Self { expires: Some(seconds), ..Self::new(body, identity) };
+        signed.signature = identity.sign(&signed.statement());
+        signed
+    }
+
+    /// Checks that the request has not expired by this machine's clock.
+    ///
+    /// # Errors
+    ///
+    /// Returns a message that says what to do.
+    pub fn check_expiry(&self) -> Result<(), &'static str> {
+        let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        match self.expires {
+            Some(expires) if now() > expires => Err(
+                "the request expired before the sites took it up; check the clocks, and make it again",
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the digest that the signature is made on.
+    fn statement(&self) -> Digest {
+        let digest = self.digest();
+        self.expires.map_or(digest, |at| Digest::of("cofit expiring request", &(digest, at)))
     }
 
     /// Converts a value that was signed in an earlier format, and keeps the bytes that were signed.
@@ -90,7 +123,7 @@ impl<T: Signable> Signed<T> {
         signature: Signature,
     ) -> Result<Self, FormatError> {
         let body = T::from_format(format, &bytes)?;
-        Ok(Self { body, signer, signature, original: Some((format, bytes.into())) })
+        Ok(Self { body, signer, signature, original: Some((format, bytes.into())), expires: None })
     }
 
     /// Returns the digest that identifies the value, and that the signature covers.
@@ -111,7 +144,7 @@ impl<T: Signable> Signed<T> {
     }
 
     fn is_authentic(&self) -> bool {
-        self.signer.verify(&self.digest(), &self.signature)
+        self.signer.verify(&self.statement(), &self.signature)
     }
 
     /// Verifies the signature, and returns the name of the analyst who made it.

@@ -5,7 +5,7 @@
 
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
 use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet, VariantIndex};
-use cofit_masking::{Masked, Offer, SealedGroupKey, Signature};
+use cofit_masking::{KeyShare, Masked, Offer, Signature};
 pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -24,10 +24,10 @@ pub enum ToSite {
     JobContext(ContextId, Box<JobContext>),
     /// Starts an epoch's key exchange among these sites. Each site replies with [`Reply::Offer`].
     Propose(EpochId, SiteSet),
-    /// Gives every site's offer, in site order. Site 0 replies with [`Reply::GroupKeys`].
+    /// Gives every site's offer, in site order. Each site replies with [`Reply::KeyShares`].
     Offers(EpochId, Vec<Offer>),
-    /// Gives the group key that was encrypted for this site, which completes the key exchange.
-    GroupKey(EpochId, SealedGroupKey),
+    /// Gives the key share of each earlier site, which completes the key exchange.
+    KeyShares(EpochId, Vec<KeyShare>),
     /// Starts a job.
     Start {
         /// The new job's id, which must be above that of the epoch's previous job.
@@ -146,8 +146,8 @@ pub struct WitnessState {
 pub enum Reply {
     /// The site's part of the epoch's key exchange.
     Offer(Offer),
-    /// The group key, encrypted for each site in site order. Only site 0 sends this.
-    GroupKeys(Vec<SealedGroupKey>),
+    /// The site's key share for each later site, in site order.
+    KeyShares(Vec<KeyShare>),
     /// The site's contribution to one round.
     Upload {
         /// The round's number, counted from 0.

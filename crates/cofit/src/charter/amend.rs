@@ -1,22 +1,31 @@
-//! Amends a charter by adding members and by rotating or revoking keys, and compares two charters.
+//! Amends a charter by adding an edition, in which members, keys, groups or rules have changed.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use cofit_masking::PublicKey;
-use cofit_protocol::{Charter, CharterChain, Coordinator, Member};
+use cofit_core::{SiteName, SiteSet};
+use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::{Charter, Coordinator, Member};
 
+use super::groups::change_sites;
+use super::policy::RuleArgs;
+use super::review::{self, Review};
 use super::{fields, public_key};
+use crate::config::{read_charter, write_charter};
+use crate::output::Printer;
 
 /// The options of `cofit charter add`.
 #[derive(clap::Args)]
 pub(crate) struct AddArgs {
-    /// The charter, which is changed in place
-    file: PathBuf,
+    #[command(flatten)]
+    pub target: Target,
     /// A new analyst and their public key
-    #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["coordinator", "approver", "register"])]
+    #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["site", "coordinator", "approver", "register"])]
     analyst: Vec<String>,
+    /// A new site, its public key and roughly how many participants it has. New sites form privacy
+    /// groups of their own if they are enough, and otherwise join the smallest
+    #[arg(long, value_name = "NAME,KEY,PEOPLE")]
+    site: Vec<String>,
     /// A new approver: an analyst's name, or a new name and its public key
     #[arg(long, value_name = "NAME[,KEY]")]
     approver: Vec<String>,
@@ -31,8 +40,8 @@ pub(crate) struct AddArgs {
 /// The options of `cofit charter rotate`.
 #[derive(clap::Args)]
 pub(crate) struct RotateArgs {
-    /// The charter, which is changed in place
-    file: PathBuf,
+    #[command(flatten)]
+    pub target: Target,
     /// A site and its new public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["analyst", "coordinator"])]
     site: Vec<String>,
@@ -47,23 +56,162 @@ pub(crate) struct RotateArgs {
 /// The options of `cofit charter revoke`.
 #[derive(clap::Args)]
 pub(crate) struct RevokeArgs {
-    /// The charter, which is changed in place
-    file: PathBuf,
+    #[command(flatten)]
+    pub target: Target,
     /// An analyst's current public key, or a former key of any member
     key: String,
 }
 
-/// A charter before and after a change.
-type Amendment = (CharterChain, CharterChain);
+/// The options of `cofit charter remove`.
+#[derive(clap::Args)]
+pub(crate) struct RemoveArgs {
+    #[command(flatten)]
+    pub target: Target,
+    /// Sites that leave. A privacy group that becomes too small is merged with another
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    site: Vec<String>,
+    /// Analysts who leave. Their unfinished scans are cancelled
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    analyst: Vec<String>,
+    /// Analysts who may no longer approve
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    approver: Vec<String>,
+    /// Coordinators that are shut down
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    coordinator: Vec<String>,
+}
 
-/// Applies `change` to the charter in `file`, and writes the result back if it is valid.
-fn amend(file: &Path, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Amendment> {
-    let old = crate::config::read_charter(file)?;
-    let mut new = (*old).clone();
-    change(&mut new)?;
-    let new = old.amended(new)?;
-    cofit_core::durable::write(file, new.to_toml().as_bytes())?;
-    Ok((old, new))
+/// The options of `cofit charter amend`.
+#[derive(clap::Args)]
+pub(crate) struct AmendArgs {
+    #[command(flatten)]
+    pub target: Target,
+    /// Take the new edition from this edited copy of the charter
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// Replace all privacy groups. Give the option once for each
+    #[arg(long, value_name = "A,B,C")]
+    group: Vec<String>,
+    #[command(flatten)]
+    rules: RuleArgs,
+}
+
+/// The options of `cofit charter reimpute`.
+#[derive(clap::Args)]
+pub(crate) struct ReimputeArgs {
+    #[command(flatten)]
+    pub target: Target,
+    /// The sites that will replace their genotypes
+    #[arg(long, required = true, value_name = "A,B,C", value_delimiter = ',')]
+    pub site: Vec<String>,
+    /// The digest of the custodian's new model, if it has one
+    #[arg(long, value_name = "DIGEST")]
+    model: Option<String>,
+}
+
+/// The options that every amending command has.
+#[derive(clap::Args)]
+pub(crate) struct Target {
+    /// The charter, which is changed in place
+    file: PathBuf,
+    /// Only say what would change, and what that needs
+    #[arg(long)]
+    dry_run: bool,
+    /// Sign the new edition with this approver's key, for the sites that delegate to approvers
+    #[arg(long, value_name = "KEY_FILE")]
+    sign: Option<PathBuf>,
+}
+
+impl Target {
+    /// Adds the edition that `change` makes, if it is valid and different, and prints its review.
+    pub(crate) fn amend(
+        &self,
+        reimputing: &[String],
+        output: &Printer,
+        change: impl FnOnce(&mut Charter) -> Result<()>,
+    ) -> Result<()> {
+        let old = read_charter(&self.file)?;
+        let mut charter = Charter::clone(&old);
+        change(&mut charter)?;
+        let mut new = if charter == *old { old.clone() } else { old.amended(charter)? };
+        if let Some(path) = &self.sign {
+            let identity = Identity::load(path)?;
+            // Signing an edition that was made earlier needs an approver of the one before it.
+            let before = &new.editions()[new.editions().len().saturating_sub(2)].charter;
+            let signer = before.analyst_with_key(&identity.public());
+            ensure!(
+                signer.is_some_and(|analyst| before.is_approver(&analyst.name)),
+                "{} is not an approver's key; sign with one, or leave out --sign",
+                path.display()
+            );
+            new.endorse(&identity);
+        }
+        if new != old && !self.dry_run {
+            write_charter(&self.file, &new)?;
+        }
+        let review = Review::new(&old, &new, &site_set(reimputing), self.dry_run);
+        review::show(&new, Some(review), output)
+    }
+}
+
+fn site_set(names: &[String]) -> SiteSet {
+    names.iter().map(|name| name.as_str().into()).collect()
+}
+
+/// Fails unless the charter has a member in this role for each of `names`.
+fn require(charter: &mut Charter, role: &str, names: &[String]) -> Result<()> {
+    for name in names {
+        let is_listed = holders(charter).any(|held| (held.role, held.name) == (role, name));
+        ensure!(is_listed, "the charter has no {role} {name}; check the name");
+    }
+    Ok(())
+}
+
+/// Removes members, and repairs the privacy groups.
+pub(crate) fn remove(args: &RemoveArgs, charter: &mut Charter) -> Result<()> {
+    let RemoveArgs { site, analyst, approver, coordinator, .. } = args;
+    for (role, names) in
+        [("site", site), ("analyst", analyst), ("analyst", approver), ("coordinator", coordinator)]
+    {
+        require(charter, role, names)?;
+    }
+    charter.analysts.retain(|member| !analyst.contains(&member.name));
+    charter.approvers.retain(|name| !analyst.contains(name) && !approver.contains(name));
+    charter.coordinators.retain(|member| !coordinator.contains(&member.name));
+    change_sites(charter, Vec::new(), &site_set(site));
+    Ok(())
+}
+
+/// Replaces the groups, the rules or the whole edition.
+pub(crate) fn replace(args: &AmendArgs, charter: &mut Charter) -> Result<()> {
+    if let Some(edited) = &args.from {
+        *charter = Charter::clone(&*read_charter(edited)?);
+    }
+    if !args.group.is_empty() {
+        let group = |names: &String| names.split(',').map(SiteName::from).collect();
+        charter.groups = args.group.iter().map(group).collect();
+    }
+    charter.rules = args.rules.apply(charter.rules)?;
+    charter.registered.extend(args.rules.registered());
+    Ok(())
+}
+
+/// Pins a new imputation model, if there is one. New genotypes alone do not change the charter.
+pub(crate) fn reimpute(args: &ReimputeArgs, charter: &mut Charter) -> Result<()> {
+    require(charter, "site", &args.site)?;
+    if let Some(model) = &args.model {
+        let custodian = charter.custodian.as_mut();
+        custodian.context("the charter has no custodian; leave out --model")?.model = model.clone();
+    }
+    Ok(())
+}
+
+/// Parses the value of `--site NAME,KEY,PEOPLE`.
+pub(crate) fn site(option: &str) -> Result<(Member, u64)> {
+    let [name, key, people] = fields(option, "--site NAME,KEY,PEOPLE")?;
+    let people =
+        people.parse().with_context(|| format!("--site {name}: PEOPLE must be a whole number"))?;
+    Ok((Member::new(name, public_key(key)?), people))
 }
 
 /// Parses the value of `--analyst NAME,KEY`.
@@ -83,18 +231,18 @@ pub(crate) fn coordinator(option: &str) -> Result<Coordinator> {
     Ok(Coordinator::new(name, address, public_key(key)?))
 }
 
-/// Adds analysts and coordinators to a charter file.
-pub(crate) fn add(args: &AddArgs) -> Result<Amendment> {
-    amend(&args.file, |charter| {
-        for option in &args.analyst {
-            charter.analysts.push(analyst(option)?);
-        }
-        for option in &args.coordinator {
-            charter.coordinators.push(coordinator(option)?);
-        }
-        charter.registered.extend(crate::scan::expand_ranges(&args.register));
-        add_approvers(charter, &args.approver)
-    })
+/// Adds members and registered covariates.
+pub(crate) fn add(args: &AddArgs, charter: &mut Charter) -> Result<()> {
+    for option in &args.analyst {
+        charter.analysts.push(analyst(option)?);
+    }
+    for option in &args.coordinator {
+        charter.coordinators.push(coordinator(option)?);
+    }
+    charter.registered.extend(crate::scan::expand_ranges(&args.register));
+    let joining = args.site.iter().map(|option| site(option)).collect::<Result<_>>()?;
+    change_sites(charter, joining, &SiteSet::default());
+    add_approvers(charter, &args.approver)
 }
 
 /// Adds the approvers that `--approver NAME[,KEY]` options name. One with a key is a new analyst.
@@ -112,15 +260,15 @@ pub(crate) fn add_approvers(charter: &mut Charter, options: &[String]) -> Result
 }
 
 /// A mutable view of one member's current and former keys, whatever its role.
-struct KeyHolder<'a> {
-    role: &'static str,
-    name: &'a str,
-    key: &'a mut PublicKey,
-    former_keys: &'a mut Vec<PublicKey>,
+pub(super) struct KeyHolder<'a> {
+    pub role: &'static str,
+    pub name: &'a str,
+    pub key: &'a mut PublicKey,
+    pub former_keys: &'a mut Vec<PublicKey>,
 }
 
 /// Iterates over the sites, analysts and coordinators.
-fn holders(charter: &mut Charter) -> impl Iterator<Item = KeyHolder<'_>> {
+pub(super) fn holders(charter: &mut Charter) -> impl Iterator<Item = KeyHolder<'_>> {
     let sites = charter.sites.iter_mut().map(|member| ("site", member));
     let analysts = charter.analysts.iter_mut().map(|member| ("analyst", member));
     let members = sites.chain(analysts).map(|(role, Member { name, key, former_keys })| {
@@ -137,93 +285,39 @@ fn holders(charter: &mut Charter) -> impl Iterator<Item = KeyHolder<'_>> {
 }
 
 /// Gives members new keys, and keeps each replaced key as a former key.
-pub(crate) fn rotate(args: &RotateArgs) -> Result<Amendment> {
+pub(crate) fn rotate(args: &RotateArgs, charter: &mut Charter) -> Result<()> {
     let roles =
         [("site", &args.site), ("analyst", &args.analyst), ("coordinator", &args.coordinator)];
-    amend(&args.file, |charter| {
-        for (role, options) in roles {
-            for option in options {
-                let [name, key] = fields(option, "NAME,KEY")?;
-                let holder = holders(charter).find(|held| (held.role, held.name) == (role, name));
-                let holder = holder.with_context(|| format!("the charter has no {role} {name}"))?;
-                holder.former_keys.push(std::mem::replace(holder.key, public_key(key)?));
-            }
+    for (role, options) in roles {
+        for option in options {
+            let [name, key] = fields(option, "NAME,KEY")?;
+            let holder = holders(charter).find(|held| (held.role, held.name) == (role, name));
+            let holder = holder.with_context(|| format!("the charter has no {role} {name}"))?;
+            holder.former_keys.push(std::mem::replace(holder.key, public_key(key)?));
         }
-        Ok(())
-    })
+    }
+    Ok(())
 }
 
 /// Removes a former key, or the analyst whose current key it is. The current key of a site or
 /// coordinator cannot be revoked until it has been rotated.
-pub(crate) fn revoke(args: &RevokeArgs) -> Result<Amendment> {
+pub(crate) fn revoke(args: &RevokeArgs, charter: &mut Charter) -> Result<()> {
     let key = public_key(&args.key)?;
-    amend(&args.file, |charter| {
-        let holds = |holder: &KeyHolder| *holder.key == key || holder.former_keys.contains(&key);
-        let holder = holders(charter).find(holds).context("the charter does not list this key")?;
-        match holder {
-            KeyHolder { key: current, former_keys, .. } if *current != key => {
-                former_keys.retain(|former| *former != key)
-            }
-            KeyHolder { role: "analyst", name, .. } => {
-                let name = name.to_owned();
-                charter.approvers.retain(|approver| *approver != name);
-                charter.analysts.retain(|analyst| analyst.key != key)
-            }
-            KeyHolder { role, name, .. } => bail!(
-                "{role} {name} needs a key; first replace this one with \
-                 `cofit charter rotate --{role} {name},NEW_KEY`"
-            ),
+    let holds = |holder: &KeyHolder| *holder.key == key || holder.former_keys.contains(&key);
+    let holder = holders(charter).find(holds).context("the charter does not list this key")?;
+    match holder {
+        KeyHolder { key: current, former_keys, .. } if *current != key => {
+            former_keys.retain(|former| *former != key)
         }
-        Ok(())
-    })
-}
-
-/// Describes a charter with one fact on each line, for [`changes`] to compare. The charter is
-/// destructured in full, so that a new field cannot be left out by accident.
-fn clauses(charter: &Charter) -> BTreeSet<String> {
-    let mut charter = charter.clone();
-    let Charter {
-        name,
-        groups,
-        registered,
-        approvers,
-        rules,
-        coordinators,
-        custodian,
-        sites: _,
-        analysts: _,
-    } = &charter;
-    let mut clauses = BTreeSet::from([format!("consortium {name:?}")]);
-    clauses.extend(groups.iter().map(|group| format!("group {group}")));
-    clauses.extend(registered.iter().map(|covariate| format!("registered covariate {covariate}")));
-    clauses.extend(approvers.iter().map(|approver| format!("approver {approver}")));
-    let rules = toml::to_string(rules).expect("rules are plain data");
-    clauses.extend(rules.lines().map(|rule| format!("rule {rule}")));
-    clauses
-        .extend(coordinators.iter().map(|c| format!("coordinator {} at {:?}", c.name, c.address)));
-    clauses.extend(custodian.iter().map(|c| {
-        format!("custodian {} at {:?}, key {}, model {}", c.name, c.address, c.key, c.model)
-    }));
-    for KeyHolder { role, name, key, former_keys } in holders(&mut charter) {
-        clauses.insert(format!("{role} {name}, key {key}"));
-        clauses.extend(former_keys.iter().map(|key| format!("{role} {name}, former key {key}")));
+        KeyHolder { role: "analyst", name, .. } => {
+            let name = name.to_owned();
+            charter.approvers.retain(|approver| *approver != name);
+            charter.analysts.retain(|analyst| analyst.key != key)
+        }
+        KeyHolder { role, name, .. } => bail!(
+            "{role} {name} needs a key; first replace this one with \
+                 `cofit charter rotate --{role} {name},NEW_KEY`"
+        ),
     }
-    clauses
-}
-
-/// Lists the differences between two charters as lines that start with `-` or `+`.
-pub(crate) fn changes(old: &Charter, new: &Charter) -> Vec<String> {
-    let (old, new) = (clauses(old), clauses(new));
-    let removed = old.difference(&new).map(|clause| format!("- {clause}"));
-    removed.chain(new.difference(&old).map(|clause| format!("+ {clause}"))).collect()
-}
-
-/// Returns whether the change invalidates the current freeze. A freeze stays valid while the
-/// charter's terms and imputation model are unchanged, and every site key is still listed.
-pub(crate) fn needs_freeze(old: &Charter, new: &Charter) -> bool {
-    let still_counts = |site: &Member| {
-        let now = new.site(&site.name.as_str().into());
-        now.is_some_and(|now| site.keys().all(|key| now.keys().any(|kept| kept == key)))
-    };
-    old.terms() != new.terms() || old.model() != new.model() || !old.sites.iter().all(still_counts)
+    Ok(())
 }

@@ -1,18 +1,22 @@
 //! `cofit key` and `cofit charter`, which create and change keys and the consortium's charter.
 
 mod amend;
+pub(crate) mod groups;
 pub(crate) mod policy;
+mod review;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use cofit_core::{DisclosureThresholds, Policy, SiteName};
+use cofit_core::{DisclosureThresholds, Policy, SiteName, SiteSet};
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::{Charter, Custodian, Member};
+use cofit_protocol::{Charter, Custodian};
 use serde_json::json;
 
+use self::review::Review;
+use crate::config::read_charter;
 use crate::output::Printer;
 
 /// The subcommands of `cofit key`.
@@ -50,13 +54,21 @@ pub(crate) enum CharterCommand {
         #[arg(long, value_name = "FILE")]
         against: Option<PathBuf>,
     },
-    /// Add analysts, approvers, coordinators or registered covariates
+    /// Add sites, analysts, approvers, coordinators or registered covariates
     Add(amend::AddArgs),
-    /// Give members new keys. The old keys can no longer connect, but their signatures stay valid
+    /// Give members new keys. A node's old key works until it uses the new one
     Rotate(amend::RotateArgs),
-    /// Remove a key, so that its signatures are invalid. Revoking an analyst's current key removes
-    /// the analyst
+    /// Remove a key, so that nothing new can be signed with it. Revoking an analyst's current key
+    /// removes the analyst
     Revoke(amend::RevokeArgs),
+    /// Remove sites, analysts, approvers or coordinators. Published results stay valid
+    Remove(amend::RemoveArgs),
+    /// Change the privacy groups, the rules, or anything else
+    Amend(amend::AmendArgs),
+    /// Say what new genotypes at some sites need, and pin a new imputation model if there is one
+    Reimpute(amend::ReimputeArgs),
+    /// Read the amendments that await your site, and accept them
+    Accept(review::AcceptArgs),
 }
 
 /// The options of `cofit charter init`.
@@ -112,57 +124,34 @@ pub(crate) fn run_key(command: KeyCommand, output: &Printer) -> Result<()> {
 /// Runs a subcommand of `cofit charter`. It prints the charter's fingerprint, and after a change
 /// also the differences and what the members must do next.
 pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
-    let amended = |(old, new)| (Some(old), new);
-    let (old, charter) = match command {
-        CharterCommand::Init(args) => (None, init(&args)?.into()),
-        CharterCommand::Check { file, against } => (
-            against.as_deref().map(crate::config::read_charter).transpose()?,
-            crate::config::read_charter(&file)?,
-        ),
-        CharterCommand::Add(args) => amended(amend::add(&args)?),
-        CharterCommand::Rotate(args) => amended(amend::rotate(&args)?),
-        CharterCommand::Revoke(args) => amended(amend::revoke(&args)?),
-    };
-    let groups: String =
-        charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
-    let fingerprint = charter.fingerprint().to_string();
-    let mut text = format!("consortium   {}\n{groups}fingerprint  {fingerprint}\n", charter.name);
-    let mut object =
-        json!({ "name": charter.name, "groups": charter.groups, "fingerprint": fingerprint });
-    if let Some(old) = old {
-        let (changes, refreeze) =
-            (amend::changes(&old, &charter), amend::needs_freeze(&old, &charter));
-        text += &format!(
-            "\n{}\n",
-            changes.iter().map(|change| format!("{change}\n")).collect::<String>()
-        );
-        text += match (old == charter, refreeze) {
-            (true, _) => "Nothing has changed.",
-            (_, false) => {
-                "Give every member this file, and restart the nodes. The freeze stays valid."
-            }
-            (_, true) => {
-                "Give every member this file, and restart the nodes. Then run `cofit freeze`."
-            }
-        };
-        (object["changes"], object["needs_freeze"]) = (json!(changes), json!(refreeze));
+    match command {
+        CharterCommand::Init(args) => review::show(&init(&args)?.into(), None, output),
+        CharterCommand::Check { file, against } => {
+            let (new, old) =
+                (read_charter(&file)?, against.as_deref().map(read_charter).transpose()?);
+            let review = old.map(|old| Review::new(&old, &new, &SiteSet::default(), false));
+            review::show(&new, review, output)
+        }
+        CharterCommand::Add(args) => args.target.amend(&[], output, |c| amend::add(&args, c)),
+        CharterCommand::Remove(args) => args.target.amend(&[], output, |c| amend::remove(&args, c)),
+        CharterCommand::Rotate(args) => args.target.amend(&[], output, |c| amend::rotate(&args, c)),
+        CharterCommand::Revoke(args) => args.target.amend(&[], output, |c| amend::revoke(&args, c)),
+        CharterCommand::Amend(args) => args.target.amend(&[], output, |c| amend::replace(&args, c)),
+        CharterCommand::Reimpute(args) => {
+            args.target.amend(&args.site, output, |c| amend::reimpute(&args, c))
+        }
+        CharterCommand::Accept(args) => review::accept(&args, output),
     }
-    output.print(&text, &object)
 }
 
 /// Writes a new charter, with privacy groups formed from the sites' sizes.
 fn init(args: &InitArgs) -> Result<Charter> {
-    ensure!(!args.out.exists(), "{} exists; edit it, or choose another --out", args.out.display());
+    ensure!(!args.out.exists(), "{} exists; amend it, or choose another --out", args.out.display());
     let (mut sites, mut sizes) = (vec![], vec![]);
-    for site in &args.site {
-        let [name, key, people] = fields(site, "--site NAME,KEY,PEOPLE")?;
-        sites.push(Member::new(name, public_key(key)?));
-        sizes.push((
-            SiteName::from(name),
-            people
-                .parse()
-                .with_context(|| format!("--site {name}: PEOPLE must be a whole number"))?,
-        ));
+    for option in &args.site {
+        let (site, people) = amend::site(option)?;
+        sizes.push((SiteName::from(site.name.as_str()), people));
+        sites.push(site);
     }
     let analysts =
         args.analyst.iter().map(|option| amend::analyst(option)).collect::<Result<_>>()?;

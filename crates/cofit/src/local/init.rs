@@ -25,8 +25,8 @@ use crate::config::{
 };
 
 /// The input files of one site.
-struct SiteFiles {
-    name: String,
+pub(super) struct SiteFiles {
+    pub name: String,
     /// The genotype files. There are none at a site that imputes from an array.
     genotypes: Vec<PathBuf>,
     array: Option<PathBuf>,
@@ -103,8 +103,8 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     Ok(cluster)
 }
 
-/// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
-fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
+/// Returns the folders in `data/sites`.
+pub(super) fn site_folders(data: &Path) -> Result<BTreeSet<PathBuf>> {
     let folder = data.join("sites");
     let remedy = || format!("{} must hold a folder for each site", folder.display());
     let entries = std::fs::read_dir(&folder).with_context(remedy)?.flatten();
@@ -112,6 +112,11 @@ fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
     let folders: BTreeSet<_> =
         visible.map(|entry| entry.path()).filter(|path| path.is_dir()).collect();
     ensure!(!folders.is_empty(), remedy());
+    Ok(folders)
+}
+
+/// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
+pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let phenotypes = find_table(&folder, "phenotypes").unwrap_or(folder.join("phenotypes.tsv"));
@@ -124,12 +129,16 @@ fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
         let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
         Ok(SiteFiles { name, genotypes, array, exclude, phenotypes })
     };
-    folders.into_par_iter().map(site).collect()
+    site_folders(data)?.into_par_iter().map(site).collect()
 }
 
 /// Returns `data/variants.tsv` if it exists. Otherwise it returns the union of the sites' variants,
 /// which include the model's if any site imputes.
-fn variant_list(data: &Path, sites: &[SiteFiles], model: Option<&Model>) -> Result<VariantList> {
+pub(super) fn variant_list(
+    data: &Path,
+    sites: &[SiteFiles],
+    model: Option<&Model>,
+) -> Result<VariantList> {
     let given = data.join("variants.tsv");
     if given.exists() {
         return Ok(VariantList::read_tsv(&given)?);
@@ -176,7 +185,7 @@ impl LocalCluster {
     }
 
     /// Imports a site's genotypes, or checks its array. Returns its number of samples.
-    fn import(&self, site: &SiteFiles, model: Option<&Model>) -> Result<u64> {
+    pub(super) fn import(&self, site: &SiteFiles, model: Option<&Model>) -> Result<u64> {
         if let Some(array) = &site.array {
             return self.check_array(&site.name, array, model);
         }
@@ -246,7 +255,7 @@ impl LocalCluster {
 
     /// Writes the keys and settings of a gateway and its workers, and returns the site's entry for
     /// the charter.
-    fn add_site(
+    pub(super) fn add_site(
         &mut self,
         site: &SiteFiles,
         ports: &mut PortAllocator,

@@ -12,6 +12,7 @@
 //! ```
 
 mod init;
+mod members;
 mod panel;
 mod ports;
 mod process;
@@ -26,6 +27,7 @@ use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_core::Policy;
 use cofit_genotypes::VariantList;
+use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -38,7 +40,8 @@ use crate::output::{Printer, table};
 /// The subcommands of `cofit local`.
 #[derive(Subcommand)]
 pub(crate) enum LocalCommand {
-    /// Make keys and a charter, import each site's files, start every node and freeze
+    /// Make keys and a charter, import each site's files, start every node and freeze. Run it again
+    /// after adding or removing a site's folder
     Up(UpArgs),
     /// List the nodes and their processes
     Status(StateArg),
@@ -180,7 +183,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
     let cluster = if directory.join("nodes.toml").exists() {
-        let cluster = LocalCluster::open(&directory)?;
+        let mut cluster = LocalCluster::open(&directory)?;
         let (state, other) = (directory.display(), cluster.node_list.data.display());
         ensure!(
             cluster.node_list.data == data,
@@ -188,6 +191,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         );
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.upgrade_files()?;
+        cluster.update_sites(args)?;
         cluster
     } else {
         init::init(directory, data, args)?
@@ -225,9 +229,15 @@ impl LocalCluster {
         self.start_all()?;
         let mut analyst = self.analyst()?;
         analyst.retry_timeout = Duration::ZERO;
+        // A running coordinator may not have read an amended charter yet.
+        let sites = analyst.charter.site_set();
+        let is_complete = |overview: &Overview| {
+            overview.sites.iter().map(|site| &site.name).eq(&*sites)
+                && overview.sites.iter().all(|site| site.is_ready())
+        };
         let overview = loop {
             match analyst.overview().await {
-                Ok(overview) if overview.sites.iter().all(|site| site.is_ready()) => {
+                Ok(overview) if is_complete(&overview) => {
                     break overview;
                 }
                 Ok(_) | Err(cofit_client::Error::Unavailable(_)) => {}
@@ -238,7 +248,8 @@ impl LocalCluster {
         };
         if overview.freeze.is_none() {
             let list = VariantList::read_tsv(&self.variants_path())?;
-            let freeze = self.analyst()?.freeze(&list).await?;
+            let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
+            let freeze = approver.analyst()?.freeze(&list).await?;
             eprintln!(
                 "freeze {:.12}: {} variants at {} sites",
                 freeze.digest,

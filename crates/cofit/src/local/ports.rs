@@ -42,13 +42,21 @@ fn clear_of(range: RangeInclusive<u16>, outgoing: &RangeInclusive<u16>) -> Range
 pub(crate) struct PortAllocator {
     range: RangeInclusive<u16>,
     held: Vec<TcpListener>,
+    /// The ports of nodes that exist already, which look free while the nodes are down.
+    taken: Vec<u16>,
 }
 
 impl PortAllocator {
     /// Creates an allocator for `range`, which avoids the ephemeral ports if it can.
     pub(crate) fn within(range: RangeInclusive<u16>) -> Self {
         let range = ephemeral_range().map_or(range.clone(), |outgoing| clear_of(range, &outgoing));
-        Self { range, held: Vec::new() }
+        Self { range, held: Vec::new(), taken: Vec::new() }
+    }
+
+    /// Keeps clear of the loopback ports that the text of a settings file names.
+    pub(crate) fn avoid_those_in(&mut self, settings: &str) {
+        let ports = settings.split('"').filter_map(|value| value.strip_prefix("127.0.0.1:"));
+        self.taken.extend(ports.filter_map(|port| port.parse::<u16>().ok()));
     }
 
     /// Reserves a free port, and returns it as `127.0.0.1:PORT`.
@@ -59,6 +67,7 @@ impl PortAllocator {
         let start = first + u16::from_le_bytes([low, high]) % (last - first + 1);
         let listener = (start..=last)
             .chain(first..start)
+            .filter(|port| !self.taken.contains(port))
             .find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok())
             .with_context(|| format!("no port from {first} to {last} is free; widen --ports"))?;
         let address = listener.local_addr()?.to_string();

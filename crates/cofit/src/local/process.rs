@@ -123,7 +123,12 @@ impl LocalCluster {
 
     /// Kills every node, and waits until all have exited.
     pub(crate) fn stop(&self) -> Result<()> {
-        let running = || self.node_list.nodes.iter().filter_map(|node| self.pid_file(node).pid());
+        self.stop_nodes(&self.node_list.nodes)
+    }
+
+    /// Kills these nodes, and waits until all have exited.
+    pub(super) fn stop_nodes(&self, nodes: &[LocalNode]) -> Result<()> {
+        let running = || nodes.iter().filter_map(|node| self.pid_file(node).pid());
         for pid in running().filter_map(|pid| Pid::from_raw(pid as i32)) {
             kill_process(pid, Signal::KILL).ok();
         }

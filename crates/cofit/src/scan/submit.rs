@@ -44,6 +44,9 @@ pub struct SubmitArgs {
     /// How long a site may keep the scan waiting
     #[arg(long, default_value = "6h", value_parser = parse_timeout, value_name = "TIME")]
     site_timeout: Duration,
+    /// How long the request stays valid. A scan that the sites took up in time is not affected
+    #[arg(long, default_value = "30d", value_parser = parse_timeout, value_name = "TIME")]
+    expires_in: Duration,
     /// Ask whether the sites would admit the scan, and run nothing
     #[arg(long)]
     dry_run: bool,
@@ -82,6 +85,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
     let mut scans = Vec::new();
     let key = args.request_key.clone().unwrap_or_else(random_key);
     let requests = requests(analyst, args).await?;
+    analyst.request_lifetime = Some(args.expires_in);
     let is_one_scan = requests.len() == 1;
     for mut request in requests {
         let phenotype = request.analysis.phenotype.clone();
@@ -151,12 +155,12 @@ async fn give_verdicts(
 ///
 /// This function only reads from the coordinator, so cancelling it changes nothing there.
 pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<ScanRequest>> {
+    let freeze = analyst.current_freeze().await?;
     let sites = match &args.sites[..] {
         [] => analyst.charter.site_set(),
         sites => sites.iter().map(|site| site.as_str().into()).collect(),
     };
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
-    let freeze = analyst.current_freeze().await?;
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
     let analysis_of = |phenotype| {

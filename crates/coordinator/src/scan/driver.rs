@@ -10,7 +10,7 @@ use cofit_core::SiteSet;
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, ToSite};
-use cofit_protocol::{CharterChain, OnSiteLoss, ScanId, ScanRequest, Verdict};
+use cofit_protocol::{CharterChain, Member, OnSiteLoss, ScanId, ScanRequest, Verdict};
 
 use super::failure_detector::{FailureDetector, TICK};
 use super::freeze_cache::CachedFreeze;
@@ -135,10 +135,29 @@ impl ScanDriver {
         &self.scan.request.body
     }
 
-    /// Runs the scan until it ends, or until an amendment of the charter rules it out.
+    /// Fails if a site has yet to accept the edition that added the analyst's key. That site would
+    /// reject the scan's admission, and with it the other scans that share the job.
+    fn check_analyst_is_known(&self, sites: &SiteSet) -> Result<(), JobFailure> {
+        let lists_key =
+            |analyst: &Member| analyst.keys().any(|key| *key == self.scan.request.signer);
+        let charter = self.coordinator.charter();
+        let behind = charter.sites_behind(|edition| edition.analysts.iter().any(lists_key));
+        let reason = "it has not accepted the charter that lists the analyst's key; its operator \
+                      decides on that with `cofit charter accept`";
+        let site = behind.intersection(sites).next();
+        site.map_or(Ok(()), |site| Err(JobFailure::Declined(site.clone(), reason.into())))
+    }
+
+    /// Runs the scan until it ends, or until an amendment of the charter rules it out. A request
+    /// that expired while it was queued is not shown to the sites.
     async fn run_while_allowed(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
+        let RegisteredScan { site_sets, admission, request, .. } = &self.scan;
+        let is_new =
+            site_sets.is_empty() && admission.admitted.is_empty() && admission.hold.is_none();
+        if let (true, Err(expired)) = (is_new, request.check_expiry()) {
+            return Ok(ended(ScanState::Failed, expired.into()));
+        }
         let obstacle = |charter: &CharterChain| {
-            let request = &self.scan.request;
             if request.analyst(charter).is_err() && request.past_analyst(charter).is_ok() {
                 let reason =
                     "its key was revoked, so it is not signed by an analyst of the charter";
@@ -225,6 +244,7 @@ impl ScanDriver {
     /// Publishes every row that these sites may compute, and returns `None`. If their plan's
     /// verdict ends the scan instead, it returns that status.
     async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<TerminalStatus>, RunError> {
+        self.check_analyst_is_known(sites)?;
         let scheduler = self.coordinator.schedulers.for_sites(sites);
         let registration = (!self.request().dry_run).then(|| scheduler.reserve(&self.scan.analyst));
         let plan = match self.plan(sites).await? {

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
-use cofit_masking::Masked;
+use cofit_masking::{KeyShare, Masked};
 use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
@@ -155,8 +155,8 @@ impl EpochManager {
         Ok(slot.insert(Arc::new(self.agree_keys(sites).await?)).clone())
     }
 
-    /// Relays the key exchange. Every site gets all the offers, and then the group key that the
-    /// first site encrypted for it.
+    /// Relays the key exchange. Every site gets all the offers, and then the key shares that
+    /// the earlier sites made for it.
     async fn agree_keys(&self, sites: &SiteSet) -> Result<ActiveEpoch, ExchangeError> {
         let connections = self.site_connections.ready_connections(sites).await;
         let mut key_exchange = Exchange::open(&self.site_connections, connections.into());
@@ -171,18 +171,16 @@ impl EpochManager {
         key_exchange.collect(sites.len(), accept_offer).await?;
 
         key_exchange.broadcast(&ToSite::Offers(id, offers.into_values().collect()));
-        let mut sealed_keys = Vec::new();
-        let accept_keys = |_, reply, _| match reply {
-            Reply::GroupKeys(keys) => {
-                sealed_keys = keys;
-                Ok(true)
-            }
+        let mut sent = BTreeMap::new();
+        let accept_shares = |site_index, reply, _| match reply {
+            Reply::KeyShares(shares) => Ok(sent.insert(site_index, shares).is_none()),
             _ => Ok(false),
         };
-        key_exchange.collect(1, accept_keys).await?;
+        key_exchange.collect(sites.len(), accept_shares).await?;
 
-        for (connection, sealed) in key_exchange.connections.iter().zip(sealed_keys) {
-            connection.sender.send(&ToSite::GroupKey(id, sealed));
+        let received = KeyShare::route(sent.into_values());
+        for (connection, shares) in key_exchange.connections.iter().zip(received) {
+            connection.sender.send(&ToSite::KeyShares(id, shares));
         }
         key_exchange.stop_listening();
         tracing::info!(id = id.0, sites = sites.len(), "started a new epoch");

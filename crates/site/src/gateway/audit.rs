@@ -76,7 +76,7 @@ fn update_metrics(message: &FromSite) {
         Reply::Finished { .. } => counter!("cofit_jobs_total", "outcome" => "signed").increment(1),
         Reply::Declined(_) => counter!("cofit_jobs_total", "outcome" => "declined").increment(1),
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
-        Reply::GroupKeys(_) => {}
+        Reply::KeyShares(_) => {}
     }
 }
 
@@ -98,7 +98,7 @@ fn describe(message: &FromSite) -> String {
     };
     let what = match reply {
         Reply::Offer(_) => "a fresh public key".into(),
-        Reply::GroupKeys(_) => "a group key, sealed for each site".into(),
+        Reply::KeyShares(_) => "a key share for each later site".into(),
         Reply::Upload { round, masked } => {
             format!("round {round}: {} masked words", masked.words())
         }

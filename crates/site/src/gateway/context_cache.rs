@@ -70,6 +70,9 @@ pub(super) struct VerifiedFreeze {
 
 /// A scan request that one of the charter's analysts has signed, with the freeze that it pins.
 pub(super) struct VerifiedScan {
+    /// An error if the request expired before this site first saw it. A scan that has been admitted
+    /// or planned goes on regardless.
+    pub timeliness: Result<(), &'static str>,
     pub digest: Digest,
     pub request: ScanRequest,
     /// Says who asks for what, for the audit log.
@@ -89,6 +92,18 @@ pub(super) struct VerifiedPlan {
     pub admitted: Admitted,
     pub models: ModelCache,
     _reservation: Reservation,
+}
+
+/// Checks that a request has not expired, or that this site saw it before it did.
+fn take_up(site: &GatewayState, request: &Signed<ScanRequest>) -> Result<(), &'static str> {
+    let folder = site.settings.state_dir.join("requests");
+    let note = folder.join(request.digest().to_string());
+    if !note.exists() {
+        request.check_expiry()?;
+        // Losing the note can only make the site refuse the request once it has expired.
+        std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(&note, [])).ok();
+    }
+    Ok(())
 }
 
 impl ContextCache {
@@ -156,6 +171,7 @@ impl ContextCache {
         if signed.is_from_earlier_release() {
             return Err("the scan was submitted to an earlier release; submit it again".into());
         }
+        let timeliness = take_up(&sender.site, &signed);
         let request = signed.body;
         let freeze = match self.get(freeze)? {
             VerifiedContext::Freeze(freeze) if freeze.digest == request.freeze => freeze,
@@ -171,6 +187,7 @@ impl ContextCache {
         let description = format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id());
         let (digest, link) = (request.digest(), sender.link.clone());
         Ok(Arc::new(VerifiedScan {
+            timeliness,
             description,
             digest,
             request,

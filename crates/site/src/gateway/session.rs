@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use cofit_core::SiteSet;
-use cofit_masking::{Epoch, KeyExchange, Offer, PairedExchange, SealedGroupKey};
+use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, WitnessedPosition};
 use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
@@ -133,7 +133,7 @@ struct EpochMembership {
 enum KeyAgreement {
     /// This site has sent its ephemeral public key, and is waiting for the others'.
     Offered(KeyExchange),
-    /// This site shares a secret with each other site, and is waiting for the group key.
+    /// This site has sent its key shares, and is waiting for those of the earlier sites.
     Paired(PairedExchange),
     /// The epoch has all its keys, and can run jobs.
     Agreed(Epoch),
@@ -161,7 +161,7 @@ impl CoordinatorSession {
             }
             ToSite::Propose(id, sites) => (AnyId::from(id), self.offer(id, sites)),
             ToSite::Offers(id, offers) => (AnyId::from(id), self.pair(id, &offers)),
-            ToSite::GroupKey(id, sealed) => (AnyId::from(id), self.agree(id, &sealed)),
+            ToSite::KeyShares(id, shares) => (AnyId::from(id), self.agree(id, &shares)),
             ToSite::Start { id, epoch, job } => {
                 (AnyId::from(id), self.start(id, epoch, job, reservation))
             }
@@ -210,8 +210,7 @@ impl CoordinatorSession {
         Ok(())
     }
 
-    /// Verifies all sites' offers and derives the pairwise secrets. The site at index 0 also
-    /// chooses the group key, and replies with a copy encrypted for each site.
+    /// Verifies all sites' offers and replies with a key share for each later site.
     fn pair(&mut self, id: EpochId, offers: &[Offer]) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Offered(exchange) }) =
             self.epochs.remove(&id)
@@ -228,23 +227,21 @@ impl CoordinatorSession {
             Some(signer.unwrap_or(site.key))
         };
         let members: Vec<_> = sites.iter().enumerate().filter_map(key_in_use).collect();
-        let mut paired = exchange.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
-        if site_index == 0 {
-            self.sender.reply(id, Reply::GroupKeys(paired.seal_group_key()));
-        }
+        let paired = exchange.pair(site_index, &members, offers).map_err(|e| e.to_string())?;
+        self.sender.reply(id, Reply::KeyShares(paired.shares()));
         self.epochs
             .insert(id, EpochMembership { sites, site_index, keys: KeyAgreement::Paired(paired) });
         Ok(())
     }
 
-    /// Decrypts the group key, which completes the epoch's key agreement.
-    fn agree(&mut self, id: EpochId, sealed: &SealedGroupKey) -> Result<(), String> {
+    /// Takes the earlier sites' key shares, which completes the epoch's key agreement.
+    fn agree(&mut self, id: EpochId, shares: &[KeyShare]) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Paired(paired) }) =
             self.epochs.remove(&id)
         else {
-            return Err("the group key is for no epoch that is waiting for one".into());
+            return Err("the key shares are for no epoch that is waiting for them".into());
         };
-        let epoch = paired.finish(sealed).map_err(|e| e.to_string())?;
+        let epoch = paired.finish(shares).map_err(|e| e.to_string())?;
         self.epochs
             .insert(id, EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(epoch) });
         Ok(())

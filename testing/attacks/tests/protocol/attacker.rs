@@ -242,13 +242,16 @@ impl MaliciousCoordinator {
             offers.push(self.offer(site, id, sites).await?);
         }
         self.send_to(sites, &ToSite::Offers(id, offers));
-        let Reply::GroupKeys(sealed) = self.receive_reply(sites[0], id).await? else {
-            panic!("the reply is not the group keys")
-        };
-        sites
-            .iter()
-            .zip(sealed)
-            .for_each(|(site, key)| self.send_to(&[site], &ToSite::GroupKey(id, key)));
+        let mut sent = Vec::new();
+        for site in sites {
+            let Reply::KeyShares(shares) = self.receive_reply(site, id).await? else {
+                panic!("the reply is not key shares")
+            };
+            sent.push(shares);
+        }
+        for (site, shares) in sites.iter().zip(cofit_masking::KeyShare::route(sent)) {
+            self.send_to(&[site], &ToSite::KeyShares(id, shares));
+        }
         Ok(Epoch { id, sites })
     }
 

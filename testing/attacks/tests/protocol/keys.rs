@@ -2,7 +2,7 @@
 
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, take_plaintexts};
-use cofit_masking::{Contribution, KeyExchange, Masked};
+use cofit_masking::{Contribution, KeyExchange, KeyShare, Masked};
 use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite, epoch_context};
 
 use crate::attacker::{Epoch, MaliciousCoordinator, add, limbs, signed};
@@ -22,17 +22,16 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
             (0..victim).map(|_| KeyExchange::begin(&identity("coordinator"), context)).unzip();
         offers.push(attacker.offer(SITES[victim], id, &SITES).await?);
         attacker.send_to(&SITES[victim..], &ToSite::Offers(id, offers.clone()));
-        if Defence::SignedOffers.is_enabled() {
-            return attacker.receive_reply(SITES[victim], id).await.map(drop);
-        }
+        attacker.receive_reply(SITES[victim], id).await?;
 
         let members = SITES.map(|site| identity(site).public());
         let pair = |(site_index, impostor): (_, KeyExchange)| {
             impostor.pair(site_index, &members, &offers).unwrap()
         };
-        let mut impostors: Vec<_> = impostors.into_iter().enumerate().map(pair).collect();
-        let sealed = impostors[0].seal_group_key();
-        attacker.send_to(&SITES[victim..], &ToSite::GroupKey(id, sealed[victim].clone()));
+        let impostors: Vec<_> = impostors.into_iter().enumerate().map(pair).collect();
+        let shares =
+            KeyShare::route(impostors.iter().map(|site| site.shares()).chain([Vec::new()]));
+        attacker.send_to(&SITES[victim..], &ToSite::KeyShares(id, shares[victim].clone()));
         take_plaintexts();
         let job = attacker.start(Epoch { id, sites: &SITES[victim..] }, plan.batch(COMMON));
         let Reply::Upload { masked, .. } = attacker.receive_reply(SITES[victim], job).await? else {
@@ -45,7 +44,7 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
             &(plan.digest, vec![COMMON], IterationBudget::UntilConverged),
         );
         let (mut uploads, mut last) = (vec![masked], None);
-        for (impostor, key) in impostors.into_iter().zip(&sealed) {
+        for (impostor, key) in impostors.into_iter().zip(&shares) {
             let rounds =
                 last.insert(impostor.finish(key).unwrap().start_job(job, subject).unwrap());
             uploads.push(rounds.mask(Contribution::Words(vec![0; secret.len()])));
@@ -72,10 +71,11 @@ fn different_site_sets_for_different_sites_make_no_epoch() {
         }
         attacker.send_to(&SITES[..3], &ToSite::Offers(id, offers[..3].to_vec()));
         attacker.send_to(&SITES[3..], &ToSite::Offers(id, offers));
-        let Reply::GroupKeys(sealed) = attacker.receive_reply("a", id).await? else {
-            panic!("the reply is not the group keys")
+        let Reply::KeyShares(shares) = attacker.receive_reply("a", id).await? else {
+            panic!("the reply is not key shares")
         };
-        attacker.send_to(&["d"], &ToSite::GroupKey(id, sealed[0].clone()));
+        attacker.receive_reply("d", id).await?;
+        attacker.send_to(&["d"], &ToSite::KeyShares(id, vec![shares[0].clone(); 3]));
         attacker.receive_reply("d", id).await.map(drop)
     };
     assert!(run(None, attack()).unwrap_err().contains("not signed by that site"));

@@ -111,7 +111,7 @@ async fn stalling_sites(testbed: &Testbed, upload: Option<Masked>) -> Vec<AbortO
                         AnyId::from(id),
                         Reply::Offer(KeyExchange::begin(&identity(site), Digest::default()).1),
                     ),
-                    (ToSite::Offers(id, _), _) => (id.into(), Reply::GroupKeys(Vec::new())),
+                    (ToSite::Offers(id, _), _) => (id.into(), Reply::KeyShares(Vec::new())),
                     (ToSite::Start { id, .. }, Some(masked)) => {
                         (id.into(), Reply::Upload { round: 0, masked: masked.clone() })
                     }

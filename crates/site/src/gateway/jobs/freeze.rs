@@ -143,6 +143,7 @@ async fn requested_genotypes(
     sites: &SiteSet,
 ) -> Result<Arc<SiteManifest>, DeclineReason> {
     request.analyst(site.charter()).map_err(|e| e.to_string())?;
+    request.check_expiry()?;
     if *sites != site.charter().site_set() {
         return Err("a freeze takes every site of the charter".into());
     }

@@ -66,17 +66,26 @@ impl ResolvedJob {
                 if let HistoryTask::Admit { freeze, candidates } = &job.task {
                     for candidate in candidates {
                         let reservation = sender.link.reserve(candidate.request.body.size_bytes());
-                        scans.push(contexts.verify_scan(
+                        let scan = contexts.verify_scan(
                             sender,
                             *freeze,
                             candidate.request.clone(),
                             reservation,
-                        )?);
+                        )?;
+                        scan.timeliness?;
+                        scans.push(scan);
                     }
                 }
                 Self::History(job, scans)
             }
-            Job::Plan { scan, admission } => Self::Plan(contexts.scan(scan)?, admission),
+            Job::Plan { scan, admission } => {
+                let scan = contexts.scan(scan)?;
+                // Without checks there is no admission, and the plan is the scan's first job.
+                if !sender.site.charter().rules.policy.has_checks() {
+                    scan.timeliness?;
+                }
+                Self::Plan(scan, admission)
+            }
             Job::Batch { plan, variants, budget } => {
                 Self::Batch(contexts.plan(plan)?, variants, budget)
             }

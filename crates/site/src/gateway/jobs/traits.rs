@@ -17,6 +17,7 @@ pub(super) async fn list(
     sum: &mut impl SecureSum,
 ) -> Result<TraitList, DeclineReason> {
     request.analyst(site.charter()).map_err(|error| error.to_string())?;
+    request.check_expiry()?;
     let manifest = site.pool.manifest().await;
     let table = site.inputs(&manifest)?.table;
     table.check_ids().map_err(|error| error.to_string())?;

@@ -1,0 +1,191 @@
+//! Says what an amendment changes and what it needs, and lets a site's operator accept it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use cofit_core::SiteSet;
+use cofit_protocol::{Charter, CharterChain, Member};
+use serde::Serialize;
+use serde_json::json;
+
+use super::amend::{KeyHolder, holders};
+use crate::config::{GatewayConfig, Loaded, read_charter, write_charter};
+use crate::output::Printer;
+
+/// The options of `cofit charter accept`.
+#[derive(clap::Args)]
+pub(crate) struct AcceptArgs {
+    /// The settings of this site's gateway
+    #[arg(long, value_name = "FILE")]
+    gateway: PathBuf,
+    /// The amended charter [default: the one that a coordinator has shown the gateway]
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    /// Accept it, provided that it has this fingerprint. Without this, the changes are only shown
+    #[arg(long)]
+    fingerprint: Option<String>,
+}
+
+/// What it takes to get from one charter to another.
+#[derive(Serialize)]
+pub(crate) struct Review {
+    changes: Vec<String>,
+    needs_freeze: bool,
+    /// Whether an approver must request that freeze.
+    needs_approver: bool,
+    /// The sites that must consent to that freeze.
+    needs_consent_of: SiteSet,
+    is_dry_run: bool,
+}
+
+impl Review {
+    /// Compares two charters. `reimputing` are the sites whose genotypes will change as well.
+    pub(crate) fn new(
+        old: &CharterChain,
+        new: &CharterChain,
+        reimputing: &SiteSet,
+        is_dry_run: bool,
+    ) -> Self {
+        // Every edition in between is listed, because readers will trust its keys too.
+        let start = if new.includes(old) { old.editions().len() } else { new.editions().len() - 1 };
+        let later = new.editions()[start..].iter().map(|edition| &edition.charter);
+        let steps: Vec<&Charter> = [&**old].into_iter().chain(later).collect();
+        let (before, after) = (old.site_set(), new.site_set());
+        let changed: SiteSet = after.difference(&before).chain(&**reimputing).cloned().collect();
+        let (changes_data, has_checks) =
+            (before != after || !changed.is_empty(), new.rules.policy.has_checks());
+        Self {
+            changes: steps.windows(2).flat_map(|pair| changes(pair[0], pair[1])).collect(),
+            needs_freeze: changes_data || needs_freeze(old, new),
+            needs_approver: changes_data && has_checks,
+            needs_consent_of: if has_checks { changed } else { SiteSet::default() },
+            is_dry_run,
+        }
+    }
+
+    /// Returns the changes, and then the steps that remain.
+    fn describe(&self) -> String {
+        let mut lines = self.changes.clone();
+        if !lines.is_empty() {
+            lines.push(String::new());
+            lines.push(
+                "Once a coordinator's charter file has this edition, each site accepts it with \
+                 `cofit charter accept`. No node needs a restart."
+                    .into(),
+            );
+        }
+        if !self.needs_consent_of.is_empty() {
+            lines.push(format!(
+                "The operators of {} must consent to the next freeze, with \
+                 `cofit history consent --config FILE freeze` once it has been requested.",
+                self.needs_consent_of
+            ));
+        }
+        let who = if self.needs_approver { "an approver" } else { "an analyst" };
+        lines.push(match (self.needs_freeze, self.changes.is_empty()) {
+            (true, _) => format!(
+                "Then {who} runs `cofit freeze`. Let running scans finish first: the others stop, \
+                 and keep their published rows."
+            ),
+            (false, false) => "The freeze stays valid, and running scans go on.".into(),
+            (false, true) => "Nothing has changed.".into(),
+        });
+        lines.extend(self.is_dry_run.then(|| "This was a dry run, so nothing was written.".into()));
+        lines.join("\n")
+    }
+}
+
+/// Prints a charter's groups and fingerprint, followed by the review if there is one.
+pub(crate) fn show(charter: &CharterChain, review: Option<Review>, output: &Printer) -> Result<()> {
+    let groups: String =
+        charter.groups.iter().map(|group| format!("group        {group}\n")).collect();
+    let (name, edition) = (&charter.name, charter.editions().len());
+    let fingerprint = charter.fingerprint().to_string();
+    let mut text = format!(
+        "consortium   {name}\nedition      {edition}\n{groups}fingerprint  {fingerprint}\n"
+    );
+    let mut object = review.as_ref().map_or(json!({}), |review| json!(review));
+    (object["name"], object["groups"]) = (json!(name), json!(charter.groups));
+    (object["edition"], object["fingerprint"]) = (json!(edition), json!(fingerprint));
+    text.extend(review.map(|review| format!("\n{}", review.describe())));
+    output.print(&text, &object)
+}
+
+/// Shows the amendments that await a site, and accepts them if the operator gave their fingerprint.
+pub(crate) fn accept(args: &AcceptArgs, output: &Printer) -> Result<()> {
+    let config = Loaded::<GatewayConfig>::read(&args.gateway)?;
+    let path = config.path(&config.settings.charter);
+    let accepted = read_charter(&path)?;
+    let source = args.from.clone().unwrap_or_else(|| crate::reload::proposal_path(&config));
+    let proposed = read_charter(&source)
+        .context("no amended charter has arrived; start the gateway, or pass --from FILE")?;
+    ensure!(
+        proposed.includes(&accepted),
+        "{} does not descend from this site's charter; ask the organiser for the newest",
+        source.display()
+    );
+    let found = proposed.fingerprint().to_string();
+    if let Some(wanted) = &args.fingerprint {
+        ensure!(*wanted == found, "the amended charter's fingerprint is {found}; read it again");
+        write_charter(&path, &accepted.merged_with(&proposed))?;
+    }
+    let review = Review::new(&accepted, &proposed, &SiteSet::default(), args.fingerprint.is_none());
+    show(&proposed, Some(review), output)?;
+    if args.fingerprint.is_none() && proposed.extends(&accepted) {
+        eprintln!(
+            "Compare the fingerprint with other members. To accept, add --fingerprint {found}"
+        );
+    }
+    Ok(())
+}
+
+/// Describes a charter with one fact on each line, for [`changes`] to compare. The charter is
+/// destructured in full, so that a new field cannot be left out by accident.
+fn clauses(charter: &Charter) -> BTreeSet<String> {
+    let mut charter = charter.clone();
+    let Charter {
+        name,
+        groups,
+        registered,
+        approvers,
+        rules,
+        coordinators,
+        custodian,
+        sites: _,
+        analysts: _,
+    } = &charter;
+    let mut clauses = BTreeSet::from([format!("consortium {name:?}")]);
+    clauses.extend(groups.iter().map(|group| format!("group {group}")));
+    clauses.extend(registered.iter().map(|covariate| format!("registered covariate {covariate}")));
+    clauses.extend(approvers.iter().map(|approver| format!("approver {approver}")));
+    let rules = toml::to_string(rules).expect("rules are plain data");
+    clauses.extend(rules.lines().map(|rule| format!("rule {rule}")));
+    clauses
+        .extend(coordinators.iter().map(|c| format!("coordinator {} at {:?}", c.name, c.address)));
+    clauses.extend(custodian.iter().map(|c| {
+        format!("custodian {} at {:?}, key {}, model {}", c.name, c.address, c.key, c.model)
+    }));
+    for KeyHolder { role, name, key, former_keys } in holders(&mut charter) {
+        clauses.insert(format!("{role} {name}, key {key}"));
+        clauses.extend(former_keys.iter().map(|key| format!("{role} {name}, former key {key}")));
+    }
+    clauses
+}
+
+/// Lists the differences between two charters as lines that start with `-` or `+`.
+fn changes(old: &Charter, new: &Charter) -> Vec<String> {
+    let (old, new) = (clauses(old), clauses(new));
+    let removed = old.difference(&new).map(|clause| format!("- {clause}"));
+    removed.chain(new.difference(&old).map(|clause| format!("+ {clause}"))).collect()
+}
+
+/// Returns whether the change invalidates the current freeze. A freeze stays valid while the
+/// charter's terms and imputation model are unchanged, and every site key is still listed.
+fn needs_freeze(old: &Charter, new: &Charter) -> bool {
+    let still_counts = |site: &Member| {
+        let now = new.site(&site.name.as_str().into());
+        now.is_some_and(|now| site.keys().all(|key| now.keys().any(|kept| kept == key)))
+    };
+    old.terms() != new.terms() || old.model() != new.model() || !old.sites.iter().all(still_counts)
+}

@@ -1,0 +1,88 @@
+//! Lets sites join and leave a local cluster, as their folders appear in and vanish from its data.
+
+use anyhow::{Context, Result};
+use cofit_core::SiteSet;
+use cofit_genotypes::VariantList;
+use cofit_imputation::model::Model;
+use cofit_protocol::Charter;
+use rayon::prelude::*;
+
+use super::init::{find_sites, site_folders, variant_list};
+use super::ports::PortAllocator;
+use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
+use crate::charter::groups::change_sites;
+use crate::config::{self, read_charter, write_charter};
+
+impl LocalCluster {
+    /// Amends the charter to match the folders in the data, and sets up or stops those sites' nodes.
+    /// The caller must then start the nodes and freeze.
+    pub(super) fn update_sites(&mut self, args: &UpArgs) -> Result<()> {
+        let folders = site_folders(&self.node_list.data)?;
+        let present: SiteSet = folders
+            .iter()
+            .filter_map(|folder| Some(folder.file_name()?.to_str()?.into()))
+            .collect();
+        let nodes = self.node_list.nodes.iter();
+        let known: SiteSet = nodes.filter_map(|node| Some(node.site.as_deref()?.into())).collect();
+        if present != known {
+            self.change_sites(&present, &known, args)?;
+        }
+        // A site that was removed from the charter by command stays down, though its folder remains.
+        let members = read_charter(&self.charter_path())?.site_set();
+        self.retain_sites(&members)
+    }
+
+    fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
+        let (data, chain) = (self.node_list.data.clone(), read_charter(&self.charter_path())?);
+        let sites = find_sites(&data)?;
+        let custodian = self.node_list.nodes.iter().find(|node| node.role == NodeRole::Custodian);
+        let model_path = custodian.map(|node| cofit_custodian::model_path(&self.state_dir(node)));
+        let model = model_path.map(|path| Model::open(&path)).transpose()?;
+        let leaving: SiteSet = known.difference(present).cloned().collect();
+        let new: Vec<_> =
+            sites.iter().filter(|s| !known.contains(&s.name.as_str().into())).collect();
+
+        // The list only grows, so a site's leaving does not make the others import again.
+        let old_list = VariantList::read_tsv(&self.variants_path())?;
+        let mut list = variant_list(&data, &sites, model.as_ref())?;
+        if !data.join("variants.tsv").exists() {
+            list = VariantList::union(&[VariantList::read_tsv(&self.variants_path())?, list]);
+        }
+        if !new.is_empty() && list.digest() != old_list.digest() {
+            eprintln!("the variant list has changed, so every site imports again");
+            self.stop()?;
+            list.write_tsv(&self.variants_path())?;
+        }
+        let people: Vec<u64> =
+            new.par_iter().map(|site| self.import(site, model.as_ref())).collect::<Result<_>>()?;
+
+        let mut ports = PortAllocator::within(args.ports.clone());
+        for node in &self.node_list.nodes {
+            ports.avoid_those_in(&std::fs::read_to_string(self.config_path(&node.name))?);
+        }
+        let threads = args.threads.unwrap_or(crate::cores().div_ceil(present.len()) as u32);
+        let mut joining = Vec::new();
+        for (site, people) in new.into_iter().zip(people) {
+            joining.push((self.add_site(site, &mut ports, args.workers, threads)?, people));
+        }
+        // An attempt that was killed may have amended the charter already.
+        joining.retain(|(site, _)| !chain.sites.iter().any(|listed| listed.name == site.name));
+        let mut charter = Charter::clone(&chain);
+        change_sites(&mut charter, joining, &leaving);
+        if charter != *chain {
+            let amended = chain.amended(charter).context("the sites cannot change in this way")?;
+            write_charter(&self.charter_path(), &amended)?;
+            eprintln!("the charter now has the sites {}", amended.site_set());
+        }
+        self.retain_sites(present)?;
+        config::write(&self.directory.join("nodes.toml"), &self.node_list)
+    }
+
+    /// Stops and forgets the nodes of all other sites.
+    fn retain_sites(&mut self, sites: &SiteSet) -> Result<()> {
+        let is_other =
+            |node: &mut LocalNode| node.site.as_deref().is_some_and(|s| !sites.contains(&s.into()));
+        let others: Vec<_> = self.node_list.nodes.extract_if(.., is_other).collect();
+        self.stop_nodes(&others)
+    }
+}

@@ -1,0 +1,147 @@
+//! Which editions of a charter are trusted, and which signatures count under them.
+
+use std::time::{Duration, SystemTime};
+
+use cofit_core::format::Stored;
+use cofit_core::{DisclosureThresholds, SiteSet};
+use cofit_masking::Identity;
+use cofit_protocol::{
+    Certified, Charter, CharterChain, Coordinator, JobRecord, Member, Signable, Signed,
+};
+use serde::{Deserialize, Serialize};
+
+/// Returns the key of a member, whose name is one letter.
+fn key(name: char) -> Identity {
+    Identity::from_seed([name as u8; 32])
+}
+
+fn members(names: &str) -> Vec<Member> {
+    names.chars().map(|name| Member::new(&name.to_string(), key(name).public())).collect()
+}
+
+fn set(names: &str) -> SiteSet {
+    names.chars().map(|name| name.to_string().as_str().into()).collect()
+}
+
+fn first() -> CharterChain {
+    CharterChain::from(Charter {
+        name: "test".into(),
+        groups: vec![set("abc"), set("def")],
+        registered: Vec::new(),
+        approvers: vec!["y".into()],
+        rules: DisclosureThresholds { min_group_size: 3, ..Default::default() },
+        sites: members("abcdef"),
+        analysts: members("xy"),
+        coordinators: vec![Coordinator::new("h", "hub:1", key('h').public())],
+        custodian: None,
+    })
+}
+
+fn amended(chain: &CharterChain, signers: &str, change: impl FnOnce(&mut Charter)) -> CharterChain {
+    let mut charter = Charter::clone(chain);
+    change(&mut charter);
+    let mut chain = chain.amended(charter).unwrap();
+    signers.chars().for_each(|signer| chain.endorse(&key(signer)));
+    CharterChain::from_toml(&chain.to_toml()).unwrap()
+}
+
+fn only_sites(names: &'static str) -> impl FnOnce(&mut Charter) {
+    move |charter| (charter.sites, charter.groups) = (members(names), vec![set(names)])
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record(SiteSet);
+
+impl Stored for Record {
+    const NAME: &'static str = "a record";
+    const FORMAT: u8 = 2;
+}
+
+impl Signable for Record {
+    const DOMAIN: &'static str = "test record";
+}
+
+impl JobRecord for Record {
+    fn sites(&self) -> &SiteSet {
+        &self.0
+    }
+}
+
+fn signed_by(names: &str) -> Certified<Record> {
+    let record = Record(set(names));
+    let signatures = names.chars().map(|name| key(name).sign(&record.digest())).collect();
+    Certified::new(postcard::to_stdvec(&record).unwrap(), signatures)
+}
+
+#[test]
+fn a_reader_follows_half_of_the_sites_and_nobody_else() {
+    let follows = |signers| {
+        let shown = amended(&first(), signers, only_sites("pqr"));
+        first().following_sites(&shown).extends(&first())
+    };
+    assert!(follows("adf"));
+    assert!(!follows("ab") && !follows("hxy") && !follows("abpqr"));
+}
+
+#[test]
+fn sites_that_have_left_cannot_endorse_a_later_edition() {
+    let second = amended(&first(), "abc", only_sites("abc"));
+    let third = amended(&second, "def", only_sites("pqr"));
+    assert_eq!(first().following_sites(&third).fingerprint(), second.fingerprint());
+}
+
+#[test]
+fn a_delegating_site_follows_only_those_who_were_approvers_before() {
+    let follows = |signers| {
+        let shown = amended(&first(), signers, |charter| charter.approvers.push("x".into()));
+        first().following_approvers(&shown).extends(&first())
+    };
+    assert!(follows("y") && !follows("xhabcdef"));
+}
+
+#[test]
+fn changing_an_earlier_edition_voids_the_later_endorsements() {
+    let second = amended(&first(), "", |charter| charter.name = "second".into());
+    let third = amended(&second, "abcdef", |charter| charter.name = "third".into());
+    assert_eq!(first().following_sites(&third), third);
+    let altered = CharterChain::from_toml(&third.to_toml().replace("second", "other")).unwrap();
+    assert_eq!(first().following_sites(&altered), first());
+}
+
+#[test]
+fn comments_do_not_change_a_fingerprint() {
+    let commented = format!("# Agreed in May.\n{}", first().to_toml());
+    assert_eq!(CharterChain::from_toml(&commented).unwrap(), first());
+}
+
+#[test]
+fn a_published_record_must_fit_one_edition() {
+    let chain = amended(&first(), "", only_sites("abcp"));
+    for (names, is_valid) in [("def", true), ("abcp", true), ("ab", false), ("abcdefp", false)] {
+        assert_eq!(signed_by(names).verify_published(&chain).is_ok(), is_valid, "{names}");
+    }
+    assert!(signed_by("def").verify(&chain).is_err());
+}
+
+#[test]
+fn a_sites_old_key_works_until_its_new_key_has_signed() {
+    let rotate = |charter: &mut Charter| {
+        charter.sites[0].former_keys.push(key('a').public());
+        charter.sites[0].key = key('A').public();
+    };
+    assert!(amended(&first(), "abcdef", rotate).site_using(&key('a').public()).is_some());
+    assert!(amended(&first(), "A", rotate).site_using(&key('a').public()).is_none());
+}
+
+#[test]
+fn a_deadline_is_signed_but_is_no_part_of_the_digest() {
+    let at = |deadline| Signed::expiring(Record(set("a")), &key('x'), deadline);
+    let (past, future) =
+        (at(SystemTime::UNIX_EPOCH), at(SystemTime::now() + Duration::from_secs(999)));
+    assert!(past.check_expiry().is_err() && future.check_expiry().is_ok());
+    assert_eq!(past.digest(), future.digest());
+    let mut extended = future;
+    assert!(extended.analyst(&first()).is_ok());
+    extended.signature = past.signature;
+    assert!(extended.analyst(&first()).is_err());
+}
