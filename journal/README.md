@@ -48,6 +48,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |
 | [ledger damage](ledger-damage.md) | How is a damaged or rolled-back ledger found, repaired or given up? |
 | [witnesses](witnesses.md) | Who notices a ledger that has gone back in time? |
+| [the charter's history](charter-history.md) | Who may amend the charter, and how do results outlive its members? |
 | [exports](exports.md) | How are nine million rows exported, verified and plotted? |
 | [formats](formats.md) | How do signed records outlive the release that wrote them? |
 | [standalone-exports](standalone-exports.md) | What must an export carry to verify alone, and which digits does it show? |

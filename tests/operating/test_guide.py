@@ -12,12 +12,13 @@ from .support import ROOT
 
 
 def test_the_guide_from_keys_to_upgrades(tmp_path):
-    data = synth(tmp_path / "data", sites=3, people=20000, variants=300)
+    data = synth(tmp_path / "data", sites=4, people=24000, variants=300)
     with Machines(tmp_path / "machines", IID="s1p7") as machines:
-        for folder, site in zip(sorted((data / "sites").iterdir()), SITES):
+        for folder, site in zip(sorted((data / "sites").iterdir()), [*SITES, "east"]):
             shutil.copytree(
                 folder.rename(folder.with_name(site)), machines.home(site), dirs_exist_ok=True
             )
+        shutil.rmtree(data / "sites/east")
         printed = [(command, machines.run(machine, command)) for machine, command in steps()]
         ada, ben = machines.home("ada"), machines.home("ben")
 

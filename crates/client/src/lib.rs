@@ -32,8 +32,8 @@ use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signable, Signed, VerificationError,
-    keys,
+    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signable, Signed,
+    VerificationError, keys,
 };
 use cofit_transport::{Dial, Link};
 

@@ -30,6 +30,7 @@ mod output;
 mod phenotypes;
 mod reload;
 pub mod scan;
+mod site;
 mod verify;
 mod web;
 
@@ -84,6 +85,9 @@ enum Command {
     Local(local::LocalCommand),
     /// Write synthetic cohorts
     Synth(cofit_synth::SynthArgs),
+    /// Set up a site that joins a consortium
+    #[command(subcommand)]
+    Site(site::SiteCommand),
     /// Make or rotate a key, or show the public half of one
     #[command(subcommand)]
     Key(charter::KeyCommand),
@@ -163,6 +167,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Verify(args) => block_on(verify::run(args, profile, output)),
         Command::Local(command) => block_on(local::run(command, output)),
         Command::Synth(args) => output.print_value(&cofit_synth::run(args)?),
+        Command::Site(command) => site::run(command, output),
         Command::Key(command) => charter::run_key(command, output),
         Command::Charter(command) => charter::run(command, output),
         Command::Doctor(args) => block_on(doctor::run(args, profile, output)),

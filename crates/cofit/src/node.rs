@@ -75,9 +75,12 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());
-        let listed = charter.clone();
-        let members = move |key: &PublicKey| listed.get().user_of(key).is_some();
-        files.follow();
+        let (listed, read_charter_file) = (charter.clone(), files.follow());
+        // An amendment thus applies to the very next connection.
+        let members = move |key: &PublicKey| {
+            read_charter_file();
+            listed.get().user_of(key).is_some()
+        };
         if let Some(listener) = crate::web::listener(&config)? {
             tokio::spawn(cofit_web::serve(
                 listener,
@@ -102,7 +105,7 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
         MetricsExporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers = listen(&settings.listen, for_workers.clone(), is_worker(settings)).await?;
-        files.follow();
+        drop(files.follow());
         if let Some(imputation) = &settings.imputation {
             gateway.importer =
                 Some(start_imputing(&config, imputation, &gateway, for_workers).await?);
@@ -215,7 +218,7 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     serve(args, 2, async {
         let charter = files.charter.clone();
         let sites = move |key: &PublicKey| charter.get().site_using(key).is_some();
-        files.follow();
+        drop(files.follow());
         let arrivals = listen(&settings.listen, custodian.identity.clone().into(), sites).await?;
         Ok(custodian.run(arrivals).await?)
     })

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -81,11 +81,18 @@ impl NodeFiles {
 
     /// Follows the files for as long as the process runs. It has a thread of its own, so that a
     /// slow disk delays nothing else.
-    pub(crate) fn follow(mut self) {
+    ///
+    /// The returned function reads the charter file at once, unless it is being read already.
+    pub(crate) fn follow(self) -> impl Fn() + Send + Sync + 'static {
+        let files = Arc::new(Mutex::new(self));
+        let shared = files.clone();
         std::thread::spawn(move || {
             let mut last_problems = Vec::new();
             loop {
-                let results = [self.follow_charter(), self.follow_proposal(), self.follow_key()];
+                let results = {
+                    let mut files = shared.lock().expect("no holder panicked");
+                    [files.follow_charter(), files.follow_proposal(), files.follow_key()]
+                };
                 let problems: Vec<_> =
                     results.into_iter().filter_map(Result::err).map(|e| format!("{e:#}")).collect();
                 for problem in problems.iter().filter(|problem| !last_problems.contains(*problem)) {
@@ -95,6 +102,7 @@ impl NodeFiles {
                 std::thread::sleep(POLL_INTERVAL);
             }
         });
+        move || drop(files.try_lock().map(|mut files| files.follow_charter()))
     }
 
     fn follow_charter(&mut self) -> Result<()> {

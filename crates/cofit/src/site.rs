@@ -1,0 +1,91 @@
+//! `cofit site init`, which makes all that a new site needs besides the consortium's own files.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use cofit_core::durable;
+use cofit_genotypes::VariantList;
+use cofit_masking::{Identity, PublicKey};
+use serde_json::json;
+use toml::{Value, toml};
+
+use crate::output::Printer;
+
+/// The subcommands of `cofit site`.
+#[derive(Subcommand)]
+pub(crate) enum SiteCommand {
+    /// Write a site's keys, settings and variant list into the current directory
+    Init {
+        /// The site's genotype files
+        #[arg(required = true)]
+        genotypes: Vec<String>,
+        /// The site's phenotype file
+        #[arg(long, value_name = "FILE", default_value = "phenotypes.tsv")]
+        phenotypes: String,
+        /// The only columns that scans may use [default: all]
+        #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+        allow: Vec<String>,
+        /// The address at which the site's workers reach its gateway
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
+        listen: String,
+    },
+}
+
+/// Runs a subcommand of `cofit site`.
+pub(crate) fn run(command: SiteCommand, output: &Printer) -> Result<()> {
+    let SiteCommand::Init { genotypes, phenotypes, allow, listen } = command;
+    ensure!(!Path::new("gateway.toml").exists(), "gateway.toml exists; use another directory");
+    ensure!(Path::new(&phenotypes).exists(), "there is no {phenotypes}; name it with --phenotypes");
+    let files: Vec<_> = genotypes.iter().map(PathBuf::from).collect();
+    VariantList::of_files(&files)?.write_tsv(Path::new("our-variants.tsv"))?;
+    let (site_key, worker_key) = (key("site.key")?.to_string(), key("worker.key")?.to_string());
+
+    let (gateway_address, gateway_key) = (listen.clone(), site_key.clone());
+    let worker = toml! {
+        key = "worker.key"
+        gateway = gateway_address
+        gateway_key = gateway_key
+        store = "state/store"
+    };
+    let mut gateway = toml! {
+        charter = "charter.toml"
+        key = "site.key"
+        state_dir = "state"
+        history_dir = "history"
+        listen = listen
+        worker_keys = [worker_key]
+        phenotypes = phenotypes
+
+        [genotypes]
+        files = genotypes
+        variants = "variants.tsv"
+    };
+    if !allow.is_empty() {
+        gateway.insert("allowed_columns".into(), Value::from(crate::scan::expand_ranges(&allow)));
+    }
+    // The gateway's settings come last, so that an interrupted run can be repeated.
+    for (name, text) in [
+        ("site.pub", format!("{site_key}\n")),
+        ("worker.toml", worker.to_string()),
+        ("gateway.toml", gateway.to_string()),
+    ] {
+        durable::write(Path::new(name), text.as_bytes())
+            .with_context(|| format!("cannot write {name}"))?;
+    }
+    let text = "Send the organiser site.pub, our-variants.tsv and roughly how many people you have.\n\
+                When you have charter.toml and variants.tsv from them, run:\n  \
+                cofit gateway --config gateway.toml\n  \
+                cofit worker --config worker.toml\n  \
+                cofit doctor gateway.toml";
+    output.print(&text, &json!({ "key": site_key }))
+}
+
+/// Returns the public half of the key in this file, which is first created if it does not exist.
+fn key(name: &str) -> Result<PublicKey> {
+    let path = Path::new(name);
+    if !path.exists() {
+        Identity::generate().save(path)?;
+    }
+    Ok(Identity::load(path)?.public())
+}
