@@ -59,5 +59,6 @@ def test_one_failure_among_several_scans_is_not_missed(cluster):
     assert f"{sound} is complete" in done.stdout
 
     out = cluster.state / "out.tsv"
-    assert "lacks rows" in cluster.run("scan", "results", misspelt, "--out", out).stderr
+    done = cluster.run("scan", "results", misspelt, "--out", out, check=False)
+    assert done.returncode == 1 and "never ran" in done.stderr and not out.exists()
     assert "lacks rows" not in cluster.run("scan", "results", sound, "--out", out).stderr

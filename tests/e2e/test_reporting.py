@@ -3,6 +3,7 @@
 import gzip
 import json
 import math
+import shutil
 from decimal import Decimal
 from pathlib import Path
 
@@ -86,6 +87,18 @@ def test_cases_controls_and_withheld_rows_are_counted_everywhere(cluster, tmp_pa
     (sample,) = json.loads(samples.partition(":")[2])
     assert (sample["case_count"], sample["control_count"]) == (cases, controls)
     cluster.run("verify", ssf)
+
+
+def test_ssf_names_the_reference_allele_only_for_a_list_that_is_declared_aligned(cluster, tmp_path):
+    data = shutil.copytree(cluster.data, tmp_path / "data")
+    variants = (cluster.state / "variants.tsv").read_text()
+    (data / "variants.tsv").write_text("##reference=GRCh38\n" + variants)
+    ssf = tmp_path / "ssf.tsv.gz"
+    with Cluster(data, tmp_path / "state", rules=cluster.rules) as aligned:
+        scan_id, _ = finish(aligned, "--pheno", "disease")
+        aligned.run("scan", "results", scan_id, "--format", "ssf", "--out", ssf)
+        aligned.run("verify", ssf)
+    assert set(pd.read_csv(ssf, sep="\t").ref_allele) == {"OA"}
 
 
 def test_rows_show_only_the_published_digits_and_p_never_underflows(cluster):

@@ -71,6 +71,15 @@ def test_the_overview(page, rows):
     assert "ticket" not in page.driver.current_url
 
 
+def test_a_case_control_scan_shows_both_counts(browser, cluster):
+    scan_id = cluster.submit("--pheno", "disease")
+    cluster.wait(scan_id)
+    status = cluster.scan_status(scan_id)
+    visit(browser, login_link(cluster, scan_id))
+    for name in ("cases", "controls", "estimates", "withheld"):
+        browser.wait_for("#figures", f"{status[name]:,}")
+
+
 def test_the_highest_dot_is_the_strongest_variant_and_the_wheel_zooms_in_on_it(page, rows):
     top = rows.iloc[0]
     x, y = until(page.significant_pixels, "the dots")[0]

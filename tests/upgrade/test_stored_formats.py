@@ -137,6 +137,13 @@ def test_that_scan_is_admitted_without_the_history(cluster, scans):
         cluster.wait(cluster.submit(*scans["forbidden"]))
 
 
+def test_the_sites_still_remember_how_far_the_ledger_had_got(cluster):
+    for path in files_under(cluster.state / "ledger"):
+        path.unlink()
+    with pytest.raises(Failed, match="rolled back"), cluster:
+        cluster.run("scan", "list")
+
+
 def test_an_import_is_noticed(cluster):
     before = store_files(cluster)
     (cluster.data / "sites/a/genotypes.bed").touch()

@@ -64,7 +64,7 @@ async fn require_rows(analyst: &mut Analyst, id: &ScanId) -> Result<()> {
     ensure!(variants > 0, "scan {id} is a dry run, so it has no results");
     ensure!(
         published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running),
-        "scan {id} is {state} and never ran, so it has no results{}",
+        "scan {id} never ran, so it has no results; its state is {state}{}",
         reason.map_or_else(String::new, |reason| format!(": {reason}"))
     );
     Ok(())

@@ -1,8 +1,12 @@
 //! A coordinator lies to an analyst who reads results, and an analyst lies to whoever verifies an
 //! export. Everything that they show was really signed by the sites.
 
+use std::sync::Arc;
+
 use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, prove, read_results};
+use cofit_core::format;
 use cofit_genotypes::{Variant, VariantList};
+use cofit_ledger::{Entry, Ledger, MemoryLedger};
 use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::Sidecar;
@@ -74,6 +78,19 @@ fn a_complete_scan_that_lacks_rows() {
         };
         let reason = rejection(&mut Lying(analyst, |_: &mut Request| {}, hide), &id).await;
         assert!(reason.contains("complete that lacks rows"), "{reason}");
+    });
+}
+
+#[test]
+fn an_event_from_a_newer_release_is_neither_skipped_nor_called_damage() {
+    run(None, async {
+        let (mut testbed, ledger) = (Testbed::without_admission(), Arc::new(MemoryLedger::new()));
+        let event = Entry::Event { key: None, body: format::encode(u8::MAX, &0) };
+        ledger.append(None, vec![event]).await.unwrap();
+        testbed.start_sites();
+        let _coordinator = testbed.honest_coordinator_on(ledger);
+        let reason = testbed.analyst("analyst").list().await.unwrap_err().to_string();
+        assert!(reason.ends_with("newer release of cofit wrote; install that release"), "{reason}");
     });
 }
 

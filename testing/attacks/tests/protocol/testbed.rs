@@ -249,7 +249,12 @@ impl Testbed {
     }
 
     pub(crate) fn honest_coordinator(&self) -> AbortOnDrop<()> {
-        let (identity, ledger) = (identity("coordinator"), Arc::new(MemoryLedger::new()));
+        self.honest_coordinator_on(Arc::new(MemoryLedger::new()))
+    }
+
+    /// Starts such a coordinator on a ledger that may already have entries.
+    pub(crate) fn honest_coordinator_on(&self, ledger: Arc<MemoryLedger>) -> AbortOnDrop<()> {
+        let identity = identity("coordinator");
         let arrivals = self.network.listen(identity.public());
         let coordinator =
             cofit_coordinator::Coordinator::new((*self.charter).clone(), identity, ledger).unwrap();
