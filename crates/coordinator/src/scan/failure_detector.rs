@@ -316,8 +316,9 @@ mod tests {
             let mut fixture = Fixture::new(&[]);
             fixture.a.health.pending_rounds = 9;
             while fixture.losses() == [0, 0] {
-                fixture.advance(15);
+                fixture.advance(14);
                 fixture.interrupt_b(ticks_away);
+                fixture.advance(1);
             }
             assert_eq!(fixture.losses(), [0, 1]);
             assert!(fixture.detector.describe().contains("site b keeps reconnecting"));
