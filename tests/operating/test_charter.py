@@ -11,7 +11,7 @@ from e2e.cluster import COFIT, NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, synth
 from e2e.settings import amend, settings_of
 from oracle import Data, Scan, compare
 
-from .support import names, restart
+from .support import doctor, names, restart
 
 GATEWAY, WORKER, COORDINATOR = "site02-gateway", "site02-worker-1", "coordinator-1"
 
@@ -135,7 +135,9 @@ def test_each_site_decides_for_itself_and_remembers(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=900, variants=100)
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
         # Every node gets a charter file of its own, and site02 does not delegate.
-        copies = {name: tmp_path / f"{name}.toml" for name in names(cluster, "gateway", "coordinator")}
+        copies = {
+            name: tmp_path / f"{name}.toml" for name in names(cluster, "gateway", "coordinator")
+        }
         for name, copy in copies.items():
             amend(cluster.config(name), charter=shutil.copy(cluster.state / "charter.toml", copy))
         amend(cluster.config(GATEWAY), accept_approved_amendments=False)
@@ -147,6 +149,7 @@ def test_each_site_decides_for_itself_and_remembers(tmp_path):
             wanted = charter("check", hub)["fingerprint"]
             words = ("charter", "accept", "--gateway", cluster.config(GATEWAY))
             until(lambda: wanted in cofit(*words, check=False).stdout, "the proposal to arrive")
+            assert "amendment awaits" in doctor(cluster.config(GATEWAY))["charter"]
             assert cofit(*words, "--fingerprint", "0" * 64, check=False).returncode != 0
             cofit(*words, "--fingerprint", wanted)
 
@@ -208,7 +211,9 @@ def test_who_may_control_a_scan_and_until_when(tmp_path):
         cluster.as_approver("scan", "resume", bens)
         assert cluster.scan_status(bens)["state"] == "queued"
         charter("remove", file, "--analyst", "ben")
-        until(lambda: cluster.as_approver("scan", "cancel", bens, check=False).returncode == 0, "it")
+        until(
+            lambda: cluster.as_approver("scan", "cancel", bens, check=False).returncode == 0, "it"
+        )
         assert cluster.scan_status(bens)["state"] == "cancelled"
 
         # The sites see this request only after it has expired.
@@ -230,3 +235,41 @@ def test_a_killed_rotation_leaves_a_whole_key_or_none(tmp_path):
             process.kill()
         cofit("key", "show", new)
         assert new.stat().st_mode & 0o077 == 0
+
+
+def test_a_charter_that_was_edited_by_hand_is_refused_with_a_remedy(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=100)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1, coordinators=2) as cluster:
+        before, file = cluster.scan("--pheno", "height"), cluster.state / "charter.toml"
+        cluster.down()
+        original, edited = file.read_text(), tmp_path / "edited.toml"
+        edited.write_text(original.replace("min_carriers = 20", "min_carriers = 30"))
+        shutil.copy(edited, file)
+        refused = cluster.run("local", "up", data, "--state", cluster.state, check=False)
+        assert "cofit charter amend" in refused.stderr
+
+        file.write_text(original)
+        assert charter("amend", file, "--from", edited)["needs_freeze"]
+        cluster.up()
+        cluster.run("verify", before)
+        scan = Scan("height", [], min_carriers=30)
+        compare(Data(data), scan, cluster.scan("--pheno", "height")).require()
+
+
+def test_a_site_with_variants_of_its_own_joins_a_stopped_cluster(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=100)
+    other = synth(tmp_path / "other", sites=3, people=900, variants=150)
+    (data / "variants.tsv").unlink(missing_ok=True)
+    with Cluster(data, tmp_path / "state", workers=1) as cluster:
+        before = cluster.scan("--pheno", "height")
+        cluster.down()
+        (other / "sites/site01").rename(data / "sites/late")
+        cluster.up()
+        cluster.run("verify", before)
+        # The same people but for one site: comparing the two scans could expose that site.
+        held = cluster.submit("--pheno", "disease")
+        assert "pair check" in cluster.wait(held, check=False).stderr
+        cluster.as_approver("scan", "approve", held, "--reason", "a site has joined")
+        cluster.wait(held)
+        after = cluster.results(held)
+        assert len(rows(after)) > len(rows(before)) and "late," in after.read_text()

@@ -31,7 +31,7 @@ def test_the_guide_from_keys_to_upgrades(tmp_path):
         measured = sum(line.split("\t")[3] != "NA" for lines in tables for line in lines)
         assert int(people) < measured and sites == ",".join(SITES)
 
-        (requests,) = (output for command, output in printed if command.startswith("cut -f3"))
+        (requests,) = (output for command, output in printed if "(scan|dry run)" in command)
         assert "by ada on north,south,west: trait disease; covariates age,sex,PC1,PC2" in requests
         revoked = cofit("scan", "list", "--profile", ben / "analyst.toml", check=False)
         assert revoked.returncode != 0 and "key" in revoked.stderr

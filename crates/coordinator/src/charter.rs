@@ -95,7 +95,8 @@ impl RecordedCharter {
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     loop {
         let (mut charter, identity) = (coordinator.charter(), coordinator.identity.get());
-        if !charter.is_endorsed_by(charter.editions().len() - 1, &identity.public()) {
+        let newest = charter.editions().len() - 1;
+        if newest > 0 && !charter.is_endorsed_by(newest, &identity.public()) {
             Arc::make_mut(&mut charter).endorse(&identity);
             coordinator.charter.update(|own| own.with_endorsements_of(&charter));
         }

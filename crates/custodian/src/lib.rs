@@ -15,10 +15,10 @@
 //! use std::path::Path;
 //!
 //! use cofit_custodian::{Error, fetch, open_verified};
-//! use cofit_protocol::Charter;
+//! use cofit_protocol::CharterChain;
 //! use cofit_transport::Dial;
 //!
-//! async fn update(dialer: &dyn Dial, charter: &Charter, path: &Path) -> Result<(), Error> {
+//! async fn update(dialer: &dyn Dial, charter: &CharterChain, path: &Path) -> Result<(), Error> {
 //!     if let Some(custodian) = &charter.custodian
 //!         && open_verified(path, &custodian.model).is_none()
 //!     {

@@ -16,8 +16,8 @@ use cofit_transport::{Dial, HandshakeError, Link, TlsDialer, handshake, request_
 
 use super::{CharterMember, Findings};
 
-/// The clock difference above which the doctor warns. No result depends on a clock, but audit logs
-/// from different machines are compared by their timestamps.
+/// The clock difference above which the doctor warns. No result depends on a clock, but requests
+/// expire by it, and audit logs from different machines are compared by their timestamps.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 
 /// Checks that this machine can listen on the address in a setting.

@@ -121,6 +121,11 @@ async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Opt
 async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Option<()> {
     let GatewayConfig { charter, key, listen, .. } = &config.settings;
     let member = membership("site", &config.path(charter), &config.path(key), findings);
+    let proposed = crate::config::read_charter(&crate::reload::proposal_path(config));
+    if member.as_ref().is_some_and(|site| proposed.is_ok_and(|new| new.extends(&site.charter))) {
+        let remedy = "read it with `cofit charter accept --gateway FILE`";
+        findings.warn("charter", "an amendment awaits this site's decision", remedy);
+    }
     let variants = site::gateway(config, findings);
     links::address("listen", listen, findings).await;
     let member = member?;
