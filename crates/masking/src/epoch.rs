@@ -80,7 +80,7 @@ impl KeyShare {
 /// The first state of a key exchange: this site has made its offer and waits for the others'.
 pub struct KeyExchange {
     context: Digest,
-    identity: Identity,
+    identity: Box<Identity>,
     secret: StaticSecret,
     kem: KemSecret,
     offer: Offer,
@@ -125,7 +125,7 @@ impl KeyExchange {
         (
             Self {
                 context,
-                identity: identity.clone(),
+                identity: identity.clone().into(),
                 secret,
                 kem,
                 offer: offer.clone(),
