@@ -1,7 +1,7 @@
 //! The history of admitted columns, as a grow-only set of records of which every site keeps a copy.
 //!
 //! A site stores a record before it signs it, and every job starts from the union of its sites'
-//! records ([`agree`]). A scan runs only on a fully signed record, so any later job that shares one
+//! records ([`agree()`]). A scan runs only on a fully signed record, so any later job that shares one
 //! intact disk with it knows of it. Unsigned records count too, since remembering too much is safe.
 
 mod agree;
@@ -80,7 +80,7 @@ impl History {
     ///
     /// # Errors
     ///
-    /// Fails if the directory cannot be listed. Damaged records are replaced later, by [`agree`].
+    /// Fails if the directory cannot be listed. Damaged records are replaced later, by [`agree()`].
     pub fn open(directory: &Path, secret: [u8; 32], me: SiteName) -> Result<Self, HistoryError> {
         let values = ValueCache::new(directory.join("values"));
         let directory = directory.join("records");
