@@ -92,13 +92,15 @@ def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
             stale = cluster.submit("--pheno", "first", "--site-timeout", "2s")
             stopped = cluster.wait(stale, check=False)
             assert "cofit freeze" in stopped.stderr
-            cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+            # The site can no longer show that its genotypes and columns are unchanged.
+            cluster.as_approver("freeze", "--variants", cluster.state / "variants.tsv")
+            cluster.as_approver("history", "rebuild")
 
         assert cluster.scan("--pheno", "first").read_text() == before.read_text()
         twin = cluster.submit("--pheno", "twin")
         cluster.wait(twin, check=False)
         status = cluster.scan_status(twin)
-        assert status["state"] == "refused" and "min_difference" in status["reason"]
+        assert status["state"] == "held" and "pair check" in status["reason"]
 
 
 def test_a_sites_old_key_is_rejected_everywhere(tmp_path):

@@ -2,7 +2,7 @@
 //!
 //! One consortium suffers the damage, and a twin with intact disks runs whatever it admits. An
 //! [`Auditor`], which sees every site's raw values and shares no code with the checks, tests each
-//! admitted column. `SEQUENCES=n` runs more sequences than usual.
+//! admitted column. `SEEDS=100..500` runs other sequences than the usual ones.
 
 mod auditor;
 
@@ -10,12 +10,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::{Submission, Verdict};
+use cofit_disclosure::checks::{HistoryError, Submission, Verdict, agree};
 
 use self::auditor::Auditor;
 use crate::cohort::{Model, Random};
 use crate::damage::{files_under, flip_a_bit};
-use crate::network::{Network, Site, approved};
+use crate::network::{Network, Site, Stopped, approved};
 
 const STEPS: usize = 40;
 const PEOPLE: usize = 400;
@@ -102,6 +102,9 @@ impl Sequence {
             }
             4..8 => self.change_files(),
             8 => {
+                self.retry(|network| {
+                    network.run(async |_, site, sum| agree(&mut site.history, sum).await)
+                })?;
                 self.damaged.rebuild(&[]);
                 self.intact.rebuild(&[]);
                 self.auditor.rebuild(&self.intact, &self.consents);
@@ -130,9 +133,7 @@ impl Sequence {
     fn admit(&mut self, scans: Vec<(Model, Submission)>) -> Result<(), String> {
         let submissions: Vec<_> = scans.iter().map(|(_, submission)| submission.clone()).collect();
         self.damaged.crashes = self.random.chance(0.2);
-        let decisions =
-            self.damaged.admit(&submissions).or_else(|_| self.damaged.admit(&submissions));
-        let decisions = decisions.map_err(|stopped| format!("the job stopped: {stopped:?}"))?;
+        let decisions = self.retry(|network| network.admit(&submissions))?;
         for ((model, submission), decision) in scans.into_iter().zip(decisions) {
             match &decision.verdict {
                 Verdict::Admitted(_) => {
@@ -162,6 +163,25 @@ impl Sequence {
             }
         }
         Ok(())
+    }
+
+    /// Runs a job again after a crash. An operator may delete the last, damaged copy of a record,
+    /// but only of one that never reached the ledger. Nothing else may stop a job.
+    fn retry<R>(&mut self, job: impl Fn(&mut Network) -> Result<R, Stopped>) -> Result<R, String> {
+        loop {
+            let result = job(&mut self.damaged);
+            let mut in_ledger =
+                self.damaged.ledger.iter().map(|record| format!("{}.record", record.id()));
+            match result {
+                Err(Stopped::Crashed) => {}
+                Err(Stopped::Declined(HistoryError::Damaged(path)))
+                    if !in_ledger.any(|name| path.ends_with(name)) =>
+                {
+                    fs::remove_file(path).unwrap()
+                }
+                result => return result.map_err(|stopped| format!("the job stopped: {stopped:?}")),
+            }
+        }
     }
 
     /// Makes one kind of change at one to three sites.
@@ -225,10 +245,13 @@ impl Sequence {
 
 #[test]
 fn no_sequence_breaks_a_promise() {
-    let count = std::env::var("SEQUENCES").map_or(12, |count| count.parse().unwrap());
+    let range = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let (start, end) = range.split_once("..").expect("SEEDS is a range");
+    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
+    let count = seeds.end - seeds.start;
     for policy in [Standard, Strict] {
         let run = |seed| Sequence::run(policy, seed, Planted::Nothing);
-        let admitted = (0..count).map(run).sum::<Result<usize, _>>().unwrap();
+        let admitted = seeds.clone().map(run).sum::<Result<usize, _>>().unwrap();
         println!("{policy}: {admitted} scans admitted in {count} sequences");
         assert!(admitted > 5 * count as usize, "too few scans were admitted to test anything");
     }
