@@ -13,7 +13,6 @@ from e2e.cohorts import write_phenotypes, write_vcf
 SITES = list("abcdefghi")  # Largest first, so the groups are abc, def and ghi.
 COMMON = [f"common{k}" for k in range(40)]
 LEVELS = [f"level{k}" for k in range(10)]
-TYPO = 23  # As large as a scan of one group may have, by itself.
 
 
 class World:
@@ -71,27 +70,19 @@ class World:
             "women": man | self.only("e8"),
             "less_abc_and_one": self.among("abc", range(100, 200)) | self.only("d2"),
             "less_batch_and_one": self.among("defg", range(200, 260)) | self.only("a2"),
-            "less_ghi_and_b9": self.among("ghi", range(60)) | self.only("b9"),
-            "less_ghi_and_c3": self.among("ghi", range(60, 120)) | self.only("c3"),
-            "less_abc": self.among("abc", range(100, 200)),
-            "less_abc_and_b7": self.among("abc", range(100, 200)) | self.only("b7"),
             **{f"no_{s}": self.among(s) for s in ("e", "eh", "adegh", "bci")},
         }
         for name, blank in blanks.items():
             table[f"height_{name}"] = table.height.mask(blank)
-        self._plant_veiled_traits(normal)
+        self._plant_later_attacks(normal)
 
-    def _plant_veiled_traits(self, normal):
-        """Traits that vary little in def. Site c lacks them, so that abc is fragile."""
-        table, gaps = self.people, self.among("ab", range(300, 360))
-        for name in ("dose", "load"):
-            values = pd.Series(normal() * np.where(self.among("cdef"), 0.18, 1), table.index)
-            table[name] = values.mask(gaps | self.among("c"))
-            # A scan of abc needs a few people at c to pass the gate.
-            table[f"{name}_again"] = values.mask(gaps | self.among("c", range(70, 1000)))
-        table["dose_typo"] = table.dose_again + TYPO * self.only("b7")
-        table["load_part"] = normal() + 0 * table.load_again
-        table["load_rest_typo"] = table.load_again - table.load_part + TYPO * self.only("b8")
+    def _plant_later_attacks(self, normal):
+        table = self.people
+        table["all_but_110"] = 1 * ~(self.among(SITES, range(300, 312)) | self.among("ab", [312]))
+        # Site a hides the absence of four outsiders among a hundred of its own people.
+        outsiders = self.only("b20", "d20", "f20", "h20")
+        table["height_padded"] = table.height.mask(self.among("a", range(100)) | outsiders)
+        table["mistyped"] = normal() + 30 * self.only("c8")
 
     def write(self, data):
         for site in SITES:
@@ -120,8 +111,8 @@ class World:
 WORLD = World()
 
 
-class Refused(Exception):
-    """The sites turned the scan down, for this reason."""
+class Held(Exception):
+    """The sites hold the scan, for this reason."""
 
 
 @dataclass
@@ -137,7 +128,7 @@ class Published:
     @property
     def copies(self):
         """The sum of the dosages."""
-        return 2 * self.rows.N_CALLED * self.rows.ALT_FREQ
+        return (2 * self.rows.N_CALLED * self.rows.ALT_FREQ).round()
 
     @property
     def score(self):
@@ -166,11 +157,12 @@ class Reader:
 
     def rows(self, *words):
         scan_id = self.cluster.submit(*words)
-        if self.cluster.wait(scan_id, check=False).returncode != 0:
-            status = self.cluster.scan_status(scan_id)
-            assert status["state"] == "refused" and status["published"] == 0, status
+        status = self.cluster.outcome(scan_id)
+        if status["state"] != "complete":
+            assert status["state"] == "held" and status["published"] == 0, status
             assert not any(person in status["reason"].split() for person in self.world.people.IID)
-            raise Refused(status["reason"])
+            self.cluster.run("scan", "cancel", scan_id)
+            raise Held(status["reason"])
         rows = pd.read_csv(self.cluster.results(scan_id), sep="\t")
         return rows.set_index(self.world.genotypes.columns)
 

@@ -168,6 +168,16 @@ class Cluster:
     def wait(self, scan_id, check=True):
         return self.run("scan", "wait", scan_id, check=check)
 
+    def outcome(self, scan_id):
+        """Waits until a scan has ended or is held, and returns its status."""
+        return json.loads(self.run("scan", "wait", scan_id, "--json", check=False).stdout)
+
+    def approve(self, scan_id, reason="for a test"):
+        return self.as_approver("scan", "approve", scan_id, "--reason", reason)
+
+    def rebuild(self):
+        return json.loads(self.as_approver("history", "rebuild", "--json").stdout)
+
     def hold_midway(self, scan_id, name, burst_s=0.03):
         """Lets a paused node run in bursts until some rows are out, and leaves it paused."""
         pid = self.node(name=name)["pid"]

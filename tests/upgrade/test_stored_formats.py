@@ -118,30 +118,27 @@ def test_unfinished_scans_stop_with_their_rows_and_say_to_submit_again(cluster, 
 def test_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
     before = store_files(cluster)
     with cluster:
+        cluster.rebuild()
         check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))
     assert before.items() <= store_files(cluster).items()
 
 
-def test_the_history_still_forbids_a_scan(cluster, scans):
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_nothing_is_admitted_until_a_rebuild_carries_the_history_over(cluster, scans, has_archive):
+    if not has_archive:
+        shutil.rmtree(cluster.state / "archive")
     with cluster:
-        scan_id = cluster.submit(*scans["forbidden"])
-        cluster.wait(scan_id, check=False)
-        status = cluster.scan_status(scan_id)
-    assert status["state"] == "refused" and status["published"] == 0
+        forbidden, new = (cluster.submit(*scans[name]) for name in ("forbidden", "new"))
+        for scan_id in (forbidden, new):
+            status = cluster.outcome(scan_id)
+            assert status["state"] == "held" and "cofit history rebuild" in status["reason"]
+        with pytest.raises(Failed, match="would not help"):
+            cluster.approve(new)
+        cluster.rebuild()
+        cluster.wait(new)
+        status = cluster.outcome(forbidden)
+    assert status["state"] == "held" and status["published"] == 0
     assert any(scan["id"] in status["reason"] for scan in scans["stopped"].values())
-
-
-def test_that_scan_is_admitted_without_the_history(cluster, scans):
-    shutil.rmtree(cluster.state / "archive")
-    with cluster:
-        cluster.wait(cluster.submit(*scans["forbidden"]))
-
-
-def test_the_sites_still_remember_how_far_the_ledger_had_got(cluster):
-    for path in files_under(cluster.state / "ledger"):
-        path.unlink()
-    with pytest.raises(Failed, match="rolled back"), cluster:
-        cluster.run("scan", "list")
 
 
 def test_an_import_is_noticed(cluster):

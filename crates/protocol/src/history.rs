@@ -250,7 +250,8 @@ impl std::fmt::Display for Ruling {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Admitted(_) => f.write_str("it passes the checks"),
-            Self::Held(reason, _) | Self::Waiting(reason) => write!(f, "held: {reason}"),
+            Self::Held(reason, _) => f.write_str(reason),
+Self::Waiting(reason) => write!(f, "held: {reason}"),
             Self::Deferred => f.write_str("it is checked again"),
             Self::ApprovalLapsed => f.write_str("its approval lapsed, because the data changed"),
             Self::Refused(reason) => write!(f, "refused: {reason}"),

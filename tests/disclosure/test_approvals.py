@@ -1,0 +1,154 @@
+"""Approvals, and the consent of sites whose operators have not delegated it."""
+
+import json
+
+import pytest
+from e2e.cluster import SMALL_GROUPS, Cluster, Failed, until
+from e2e.cohorts import write_vcf
+from e2e.settings import amend
+
+from .cohort import (
+    REGISTERED,
+    SITES,
+    audit_log,
+    blank,
+    correct,
+    is_held,
+    passes,
+    restart,
+    runs_once_approved,
+    withdraw,
+    write_cohorts,
+)
+
+PEOPLE = 300
+TRAITS = [f"y{k}" for k in range(10)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Sites e and f ask their operators for consent."""
+    folder = tmp_path_factory.mktemp("approvals")
+    data = write_cohorts(folder / "data", PEOPLE, TRAITS)
+    with Cluster(data, folder / "state", SMALL_GROUPS, register=REGISTERED) as cluster:
+        for site in "ef":
+            amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
+        restart(cluster, "ef")
+        yield cluster
+
+
+def consent(cluster, site, *subject):
+    config = cluster.config(f"{site}-gateway")
+    return json.loads(cluster.run("history", "consent", "--config", config, *subject, "--json").stdout)
+
+
+def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
+    passes(cluster, "y0", "--sites", "a,b,c")
+    correct(cluster, "a", "y0")
+    scan_id = is_held(cluster, "cofit scan approve", "y0", "--sites", "a,b,c")
+    with pytest.raises(Failed, match="not an approver"):
+        cluster.run("scan", "approve", scan_id, "--reason", "it is mine")
+    assert "can expose" in cluster.approve(scan_id, "minute 12").stderr
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "complete" and status["approvals"] == ["approver: minute 12"]
+    export = cluster.results(scan_id)
+    cluster.run("verify", export)
+    assert any("minute 12" in path.read_text() for path in export.parent.glob(f"{export.name}.*"))
+    for site in SITES:
+        assert f'scan {scan_id} was approved by approver for the reason "minute 12"' in audit_log(
+            cluster, site
+        )
+
+
+def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
+    for trait in ("y1", "y2", "y3"):
+        blank(cluster, "e", trait)
+    first, second = (is_held(cluster, "pair check", trait) for trait in ("y1", "y2"))
+    assert consent(cluster, "e") == {"requests": []}
+    cluster.approve(first)
+    status = cluster.outcome(first)
+    assert status["state"] == "held" and "consent: e. " in status["reason"]
+    assert [request["name"] for request in consent(cluster, "e")["requests"]] == [first]
+    with pytest.raises(Failed, match="asks for this site's consent"):
+        consent(cluster, "f", first)
+
+    consent(cluster, "e", first)
+    cluster.wait(first)
+    cluster.wait(second)
+    withdraw(cluster, "a5")
+    cluster.rebuild()
+    passes(cluster, "y3")
+
+
+def test_an_approval_lapses_if_the_data_change(cluster):
+    passes(cluster, "y4")
+    correct(cluster, "b", "y4")
+    scan_id = is_held(cluster, "pair check", "y4")
+    correct(cluster, "b", "y4")
+    cluster.approve(scan_id)
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "held" and "no longer applies" in status["reason"]
+    runs_once_approved(cluster, scan_id)
+
+
+def test_a_rebuild_accepts_only_the_files_to_which_an_operator_has_consented(cluster):
+    passes(cluster, "y5")
+    correct(cluster, "f", "y5")
+    scan_id = is_held(cluster, "pair check", "y5")
+    with pytest.raises(Failed, match="not an approver"):
+        cluster.run("history", "rebuild")
+    consent(cluster, "f", "changes")
+    correct(cluster, "f", "y5")
+    assert cluster.rebuild()["without_consent"] == ["f"]
+    assert cluster.outcome(scan_id)["state"] == "held"
+    consent(cluster, "f", "changes")
+    assert cluster.rebuild()["accepted"] == ["f"]
+    cluster.wait(scan_id)
+
+
+def test_a_rebuild_waits_for_no_absent_group(cluster):
+    restart(cluster, "d", lambda: until(lambda: cluster.rebuild()["absent"] == list("def"), "it"))
+
+
+def test_held_scans_take_no_slots_and_can_be_cancelled(cluster):
+    traits = ",".join(["y6"] * 45)
+    words = ("scan", "submit", "--pheno", traits, "--keep-if", "row<2", "--json")
+    ids = json.loads(cluster.run(*words).stdout)["ids"]
+    passes(cluster, "y6")
+    assert {cluster.outcome(scan_id)["state"] for scan_id in ids} == {"held"}
+    for scan_id in ids:
+        cluster.run("scan", "cancel", scan_id)
+    with pytest.raises(Failed, match="cancelled"):
+        cluster.approve(ids[0])
+
+
+def test_nobody_approves_their_own_scan_under_the_strict_policy(cluster, tmp_path):
+    def approve_own(cluster):
+        words = ("scan", "submit", "--pheno", "y7", "--keep-if", "row<4", "--json")
+        scan_id = json.loads(cluster.as_approver(*words).stdout)["id"]
+        assert cluster.outcome(scan_id)["state"] == "held"
+        cluster.approve(scan_id)
+
+    approve_own(cluster)
+    with Cluster(cluster.data, tmp_path / "strict", policy="strict") as strict:
+        with pytest.raises(Failed, match="nobody approves their own"):
+            approve_own(strict)
+
+
+def test_changed_genotypes_need_an_approver_and_the_sites_consent(cluster):
+    people = [f"f{row}" for row in range(PEOPLE)]
+    variants = [(1 + k, "A", "C", [(row + k) % 3 for row in range(PEOPLE)]) for k in range(6)]
+    cluster.kill("f-worker-1")
+    restart(cluster, "f", lambda: write_vcf(cluster.data / "sites/f", people, variants))
+    cluster.start("f-worker-1")
+    freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+
+    def refusal():
+        return "an approver must" in cluster.run(*freeze, check=False).stderr
+
+    until(refusal, "the changed genotypes to be noticed")
+    with pytest.raises(Failed, match="consent of the sites that have changed or joined: f"):
+        cluster.as_approver(*freeze)
+    consent(cluster, "f", "freeze")
+    cluster.as_approver(*freeze)
+    passes(cluster, "y8")
