@@ -1,9 +1,9 @@
 """Times the web page on a local cluster's complete scans, in Chromium, and watches the memory.
 
-    cofit synth --out data --sites 3 --people 400 --variants 9000000
-    cofit local up data --state state --policy none --rule min_carriers=0
-    (submit three scans, and wait for them)
-    .venv/bin/python bench/web.py state
+cofit synth --out data --sites 3 --people 400 --variants 9000000
+cofit local up data --state state --policy none --rule min_carriers=0
+(submit three scans, and wait for them)
+.venv/bin/python bench/web.py state
 """
 
 import json

@@ -31,7 +31,12 @@ def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, stat
         listing.write("".join(f"{place} {node}\n" for place, node in zip(places, nodes)))
         listing.flush()
         words = ["--out", bundle, "--data", f"{state}/data", "--state", state, "--cofit", COFIT]
-        words += ["--stores-given", f"--first-port={port}", "--rule", f"min_carriers={min_carriers}"]
+        words += [
+            "--stores-given",
+            f"--first-port={port}",
+            "--rule",
+            f"min_carriers={min_carriers}",
+        ]
         words += ["--rule", "min_group_size=3"]
         words += ["--ledger", ledger] if ledger else []
         script = REPOSITORY / "deploy/lay_out.py"

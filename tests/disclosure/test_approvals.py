@@ -39,25 +39,9 @@ def cluster(tmp_path_factory):
 
 def consent(cluster, site, *subject):
     config = cluster.config(f"{site}-gateway")
-    return json.loads(cluster.run("history", "consent", "--config", config, *subject, "--json").stdout)
-
-
-def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
-    passes(cluster, "y0", "--sites", "a,b,c")
-    correct(cluster, "a", "y0")
-    scan_id = is_held(cluster, "cofit scan approve", "y0", "--sites", "a,b,c")
-    with pytest.raises(Failed, match="not an approver"):
-        cluster.run("scan", "approve", scan_id, "--reason", "it is mine")
-    assert "can expose" in cluster.approve(scan_id, "minute 12").stderr
-    status = cluster.outcome(scan_id)
-    assert status["state"] == "complete" and status["approvals"] == ["approver: minute 12"]
-    export = cluster.results(scan_id)
-    cluster.run("verify", export)
-    assert any("minute 12" in path.read_text() for path in export.parent.glob(f"{export.name}.*"))
-    for site in SITES:
-        assert f'scan {scan_id} was approved by approver for the reason "minute 12"' in audit_log(
-            cluster, site
-        )
+    return json.loads(
+        cluster.run("history", "consent", "--config", config, *subject, "--json").stdout
+    )
 
 
 def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
@@ -78,6 +62,22 @@ def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
     withdraw(cluster, "a5")
     cluster.rebuild()
     passes(cluster, "y3")
+
+
+def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
+    passes(cluster, "y0", "--sites", "a,b,c")
+    correct(cluster, "a", "y0")
+    scan_id = is_held(cluster, "cofit scan approve", "y0", "--sites", "a,b,c")
+    with pytest.raises(Failed, match="not an approver"):
+        cluster.run("scan", "approve", scan_id, "--reason", "it is mine")
+    assert "can expose" in cluster.approve(scan_id, "minute 12").stderr
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "complete" and status["approvals"] == ["approver: minute 12"]
+    export = cluster.results(scan_id)
+    cluster.run("verify", export)
+    assert any("minute 12" in path.read_text() for path in export.parent.glob(f"{export.name}.*"))
+    for site in SITES:
+        assert f"scan {scan_id} was approved by approver (minute 12)" in audit_log(cluster, site)
 
 
 def test_an_approval_lapses_if_the_data_change(cluster):

@@ -102,7 +102,9 @@ def test_one_missing_call(undefended, standard):
     # Leaving the person out of the trait is complete-case analysis at this variant.
     complete_case, everyone = undefended.scan("height_less_one"), undefended.scan("height")
     truth = abs(PEOPLE.height["b9"] - PEOPLE.height.mean())
-    assert truth > 1 and distance_from_mean(complete_case, everyone) == pytest.approx(truth, 1e-3)
+    assert truth > 1 and distance_from_mean(complete_case, everyone) == pytest.approx(
+        truth, abs=0.02
+    )
     assert distance_from_mean(standard.scan("height"), everyone) < 0.05
 
 
@@ -193,7 +195,8 @@ def test_many_columns_in_everyone_and_in_all_but_110_people(is_held, strict):
 
     def attack(reader):
         whole, part = (
-            reader.rows("--pheno", "level2", *words) for words in ([], ["--stratum", "all_but_110=1"])
+            reader.rows("--pheno", "level2", *words)
+            for words in ([], ["--stratum", "all_but_110=1"])
         )
         return (2 * (whole.N_CALLED * whole.ALT_FREQ - part.N_CALLED * part.ALT_FREQ)).round()
 

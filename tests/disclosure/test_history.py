@@ -160,6 +160,7 @@ def test_a_scan_is_checked_again_when_the_null_fit_leaves_people_out(cluster):
         table["case"] = ((table.y14 > 0) & (table.clinic == 0)).astype(int)
 
     edit(cluster, SITES, add_clinic_without_cases)
+    passes(cluster, "y0")
     jobs = len(admission_jobs(cluster))
     status = cluster.outcome(cluster.submit("--pheno", "case", "--covar", "clinic"))
     assert status["state"] == "complete" and status["people"] == 6 * 260

@@ -22,7 +22,7 @@ from .cohort import (
 )
 
 # Omitting 2,000 people is a small enough change for the distance check only in a large cohort.
-PEOPLE_PER_SITE = {"standard": 1000, "strict": 20_000}
+PEOPLE_PER_SITE = {"standard": 1000, "strict": 30_000}
 TRAITS = [f"y{k}" for k in range(16)]
 
 
@@ -107,7 +107,7 @@ def test_conditioning_on_a_nearly_identical_variant_is_held(strict):
 
 def test_a_difference_padded_with_one_sites_own_people_is_held(strict):
     passes(strict, "y13")
-    for site, rows in [("a", range(5000, 15_000)), ("b", [900]), ("c", [900]), ("d", [900])]:
+    for site, rows in [("a", range(5000, 20_000)), ("b", [900]), ("c", [900]), ("d", [900])]:
         edit(strict, site, lambda t: t.insert(1, "padded", t.y13.mask(t.row.isin(rows))))
     edit(strict, "ef", lambda table: table.insert(1, "padded", table.y13))
     runs_once_approved(strict, is_held(strict, "distance check", "padded"))
@@ -145,8 +145,10 @@ def test_a_covariate_that_is_not_shared_runs_only_as_a_site_covariate(cluster):
     assert status["state"] == "refused" and "array" in status["reason"]
 
     cluster.run("charter", "add", cluster.state / "charter.toml", "--register", "array")
-    until(lambda: (status := run(cluster, "y0", "--site-covar", "array"))["state"] != "refused", "")
-    status = run(cluster, "y0", "--site-covar", "array")
+    # The gateways take a moment to follow the charter.
+    own = ("y0", "--site-covar", "array")
+    status = until(lambda: (now := run(cluster, *own))["state"] != "refused" and now, "the charter")
+    assert status["state"] in ("held", "complete")
     if status["state"] == "held":
         runs_once_approved(cluster, status["id"])
 

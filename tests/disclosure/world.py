@@ -44,7 +44,7 @@ class World:
         g["one missing call"] = (self.among(SITES, range(50, 90)) * 1.0).mask(self.only("b9"))
         g["lacked by abc"], g["lacked by e"] = self.common(), self.common()
         self.lacking = {"lacked by abc": "abc", "lacked by e": "e"}
-        g["failed batch"] = np.where(self.among("defg", range(200, 260)), np.nan, self.common())
+        g["failed batch"] = np.where(self.among("defg", range(140, 300)), np.nan, self.common())
         g["other batch"] = np.where(self.among("abfh", range(230, 320)), np.nan, self.common())
         g["twin"] = g["common0"].mask(self.only("f6"), (g["common0"] + 1) % 3)
         g["uncalled at e"] = g["lacked by e"].mask(self.among("e"))
@@ -69,7 +69,7 @@ class World:
             "men": ~man | self.only("e8"),
             "women": man | self.only("e8"),
             "less_abc_and_one": self.among("abc", range(100, 200)) | self.only("d2"),
-            "less_batch_and_one": self.among("defg", range(200, 260)) | self.only("a2"),
+            "less_batch_and_one": self.among("defg", range(140, 300)) | self.only("a2"),
             **{f"no_{s}": self.among(s) for s in ("e", "eh", "adegh", "bci")},
         }
         for name, blank in blanks.items():

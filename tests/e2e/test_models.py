@@ -205,20 +205,21 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
     rare = next(row["ID"] for row in plain_rows if row["STATUS"] == "WITHHELD")
     for model in [
         Model("even", cat_covar=["centre"]),
-        Model("even", stratum="few=no"),
         Model("even", stratum="centre=site01"),
         Model("even", males="mostly_male=M"),
         Model("disease", offsets="spiked"),
         Model("even", condition=[rare]),
     ]:
-        status = ending(guarded, model)
-        assert (status["state"], status["published"]) == ("refused", 0), (model, status)
-    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1")]:
+        status, state = ending(guarded, model), "refused" if model.condition else "held"
+        assert (status["state"], status["published"]) == (state, 0), (model, status)
+    # Only the strict policy holds a stratum that omits a few people at several sites.
+    omits_few = Model("even", stratum="few=no")
+    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), omits_few]:
         assert ending(guarded, model)["state"] == "complete"
 
 
-def test_the_males_of_a_refused_scan_bar_nothing(guarded):
-    assert ending(guarded, Model("lacked", males="sex=1"))["state"] == "refused"
+def test_the_males_of_a_held_scan_bar_nothing(guarded):
+    assert ending(guarded, Model("lacked", males="sex=1"))["state"] == "held"
     assert ending(guarded, Model("even", ["sex"]))["state"] == "complete"
 
 

@@ -296,3 +296,16 @@ def test_idle_sockets_do_not_block_the_page(cluster, finished):
         assert client.recv(100).startswith(b"HTTP/1.1 200")
         # The page answered while the newest idle socket was still open, not after it timed out.
         assert not select.select(idle[-1:], [], [], 0)[0]
+
+
+def test_a_held_scan_shows_its_reason_and_then_its_approval(browser, tmp_path):
+    synth(tmp_path / "data", sites=3, people=900, variants=10)
+    with Cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        scan_id = cluster.submit("--pheno", "height", "--keep-if", "age<0")
+        visit(browser, login_link(cluster, scan_id))
+        browser.wait_for("#notices", "held by the size check")
+        browser.wait_for("#queue", "1 held")
+        assert browser.text("#state") == "held"
+        cluster.approve(scan_id, "minute 12")
+        browser.wait_for("#notices", "Approved by approver: minute 12")
+        browser.driver.get("about:blank")

@@ -141,6 +141,13 @@ def test_nothing_is_admitted_until_a_rebuild_carries_the_history_over(cluster, s
     assert any(scan["id"] in status["reason"] for scan in scans["stopped"].values())
 
 
+def test_the_sites_still_remember_how_far_the_ledger_had_got(cluster):
+    for path in files_under(cluster.state / "ledger"):
+        path.unlink()
+    with pytest.raises(Failed, match="rolled back"), cluster:
+        cluster.run("scan", "list")
+
+
 def test_an_import_is_noticed(cluster):
     before = store_files(cluster)
     (cluster.data / "sites/a/genotypes.bed").touch()

@@ -12,9 +12,9 @@ use metrics::{counter, gauge};
 use crate::Coordinator;
 use crate::ledger_view::LedgerStatus;
 
-const STATES: [ScanState; 7] = {
+const STATES: [ScanState; 8] = {
     use ScanState::*;
-    [Queued, Running, Complete, Incomplete, Refused, Failed, Cancelled]
+    [Queued, Running, Complete, Incomplete, Refused, Failed, Cancelled, Held]
 };
 
 impl Coordinator {

@@ -195,7 +195,7 @@ pub struct HistoryUpdate {
 /// What the sites decided in a [`HistoryJob`].
 #[derive(Serialize, Deserialize)]
 pub enum HistoryOutcome {
-    /// No site has these records of the ledger, so the job must be run again with them.
+    /// Some site lacks each of these records of the ledger, so the job must be run again with them.
     Lacking(Vec<Digest>),
     /// The decision on each candidate, in order.
     Decided(Vec<Decision>),
@@ -251,7 +251,7 @@ impl std::fmt::Display for Ruling {
         match self {
             Self::Admitted(_) => f.write_str("it passes the checks"),
             Self::Held(reason, _) => f.write_str(reason),
-Self::Waiting(reason) => write!(f, "held: {reason}"),
+            Self::Waiting(reason) => write!(f, "held: {reason}"),
             Self::Deferred => f.write_str("it is checked again"),
             Self::ApprovalLapsed => f.write_str("its approval lapsed, because the data changed"),
             Self::Refused(reason) => write!(f, "refused: {reason}"),

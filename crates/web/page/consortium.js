@@ -8,16 +8,17 @@ const samples = [];
 
 export const isOpen = (scan) => ["running", "queued"].includes(scan.state);
 
-/** Sorts scans: running, then queued in the order in which they will start, then the rest, newest first. */
+/** Sorts scans: running, then queued in the order in which they will start, then held, then the rest, newest first. */
 export function inQueueOrder(scans) {
   const byPriority = scans.toSorted((a, b) => b.priority - a.priority);
   const inState = (state) => byPriority.filter((scan) => scan.state === state);
-  return [...inState("running"), ...inState("queued"), ...scans.filter((scan) => !isOpen(scan)).reverse()];
+  const ended = scans.filter((scan) => !isOpen(scan) && scan.state !== "held");
+  return [...inState("running"), ...inState("queued"), ...inState("held"), ...ended.reverse()];
 }
 
 export function showScans(scans, chosen) {
   const inState = (state) => scans.filter((scan) => scan.state === state).length;
-  const counts = ["running", "queued"].filter(inState).map((state) => `${inState(state)} ${state}`);
+  const counts = ["running", "queued", "held"].filter(inState).map((state) => `${inState(state)} ${state}`);
   fill("queue", counts.join(", "));
   fill("scans", scans.map((scan) => entry(scan, scan === chosen)));
 }

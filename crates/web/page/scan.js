@@ -47,7 +47,8 @@ function showStatus(status) {
   Object.assign(byId("progress"), { max: status.variants || 1, value: status.published });
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
   fill("figures", figures(status, results).filter(Boolean).map(figure));
-  const notices = [status.reason, staleReason && `The plot is not up to date: ${staleReason}`, ...status.notices];
+  const approvals = status.approvals.map((approval) => `Approved by ${approval}`);
+  const notices = [status.reason, staleReason && `The plot is not up to date: ${staleReason}`, ...approvals, ...status.notices];
   fill("notices", notices.filter(Boolean).map((notice) => element("p", {}, notice)));
 
   // A running scan is always a little ahead of its plot.

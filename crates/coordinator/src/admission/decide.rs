@@ -91,6 +91,8 @@ impl Applicant<'_> {
         &self,
         separated: Option<Certified<Plan>>,
     ) -> Result<Option<String>, RunError> {
+        let queue = self.coordinator.admissions.of(self.sites);
+        let _turn = queue.lock().await;
         let scan = self.registered()?;
         let basis = separated.map_or(Basis::Request, Basis::Separation);
         let refusal = self.run(self.sites, vec![(scan, basis)]).await?;

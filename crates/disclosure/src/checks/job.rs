@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cofit_core::defence::Defence;
 use cofit_core::{Policy, SecureSum};
 
 use super::column::{ColumnSpec, ScanDefinition};
@@ -106,7 +107,7 @@ impl<'a> Job<'a> {
                 submission.approval.as_ref().and_then(|a| a.fingerprints.get(consortium.me));
             let has_changed = submission.scan.sites.contains(consortium.me)
                 && approved != Some(&evaluated.fingerprint);
-            [people >= MIN_ANALYSED_PEOPLE, has_changed]
+            [people >= MIN_ANALYSED_PEOPLE || !Defence::MinSampleCount.is_enabled(), has_changed]
         });
         let totals = count_sites(flags.collect(), sum).await;
 

@@ -28,9 +28,11 @@ use crate::backoff::link_gauge;
 const MAX_EPOCHS: usize = 256;
 /// The most jobs in a session, counting finished ones that the coordinator has not ended.
 const MAX_JOBS: usize = 8192;
-/// The most freezes and plans that run at once. Each holds a whole table in memory, and a
-/// coordinator can replay their signed requests.
-const MAX_LARGE_JOBS: usize = 128;
+/// The most freezes and jobs on the history that run at once. Each holds a whole table in memory,
+/// and a coordinator can replay their signed requests.
+const MAX_LARGE_JOBS: usize = 16;
+/// The most plans that are made at once, which allows one for each running scan.
+const MAX_PLAN_JOBS: usize = 128;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
@@ -142,8 +144,8 @@ enum KeyAgreement {
 /// A job that has been started and not ended. Dropping it aborts its task.
 struct RunningJob {
     pending_total: PendingTotal,
-    /// Whether the job counts towards [`MAX_LARGE_JOBS`].
-    is_large: bool,
+    /// The limit that the job counts towards, unless it is a batch.
+    limit: Option<usize>,
     task: AbortOnDrop<()>,
     _reservation: [Reservation; 2],
 }
@@ -260,9 +262,13 @@ impl CoordinatorSession {
         else {
             return Err("a job names no agreed epoch".into());
         };
-        let is_large = !matches!(job, Job::Batch { .. });
-        let large_jobs = self.jobs.values().filter(|job| job.is_large && !job.task.is_finished());
-        if self.jobs.len() >= MAX_JOBS || is_large && large_jobs.count() >= MAX_LARGE_JOBS {
+        let limit = match job {
+            Job::Batch { .. } => None,
+            Job::Plan { .. } => Some(MAX_PLAN_JOBS),
+            _ => Some(MAX_LARGE_JOBS),
+        };
+        let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());
+        if self.jobs.len() >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {
             return Err("too many jobs".into());
         }
         let job = ResolvedJob::new(&self.contexts, &self.sender, job)?;
@@ -281,7 +287,7 @@ impl CoordinatorSession {
         };
         let task = spawn(job.run(sites.clone(), sum));
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];
-        self.jobs.insert(id, RunningJob { pending_total, is_large, task, _reservation });
+        self.jobs.insert(id, RunningJob { pending_total, limit, task, _reservation });
         Ok(())
     }
 }

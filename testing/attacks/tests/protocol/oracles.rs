@@ -35,7 +35,7 @@ fn a_stratum_by_a_known_measurement_tells_who_takes_part() {
     assert!(
         run([Defence::MinSampleCount], attack()).unwrap_err().contains("too many different values")
     );
-    assert!(run([Defence::BroadStrata], attack()).unwrap_err().contains("fewer than 5 people"));
+    assert!(run([Defence::BroadStrata], attack()).unwrap_err().contains("size check"));
 }
 
 /// Gives one participant at site c the label `rare`. Succeeds if the response to a dry run depends
@@ -62,20 +62,20 @@ async fn find_value(ask: impl Fn(&mut Analysis, ColumnValue)) -> AttackResult {
         ask(&mut request.analysis, ColumnValue { column: "job".into(), label: "rare".into() });
         let id = analyst.submit(request).await.unwrap();
         let status = analyst.wait(&id, |_| ()).await.unwrap();
-        answers.push(format!("{}: {}", status.state, status.reason.unwrap_or_default()));
+        // Each testbed has its own folder, which an error may name.
+        let reason = status.reason.unwrap_or_default();
+        let words: Vec<_> = reason.split(' ').filter(|word| !word.contains('/')).collect();
+        answers.push(format!("{}: {}", status.state, words.join(" ")));
     }
     achieved(answers[0] != answers[1], &answers[0])
 }
 
 #[test]
 fn a_stratum_by_a_rare_label_tells_whether_that_person_has_a_value() {
-    let additions: [fn(&mut Analysis); 3] = [
-        |_| (),
-        |analysis| analysis.categorical = vec!["disease".into()],
-        |analysis| analysis.offsets = Some("absent".into()),
-    ];
+    let additions: [fn(&mut Analysis); 2] =
+        [|_| (), |analysis| analysis.categorical = vec!["disease".into()]];
     for add in additions {
-        needs(Defence::MinSampleCount, "fewer than 5 people", async || {
+        needs(Defence::MinSampleCount, "size check", async || {
             find_value(|analysis, level| {
                 analysis.stratum = Some(level);
                 add(analysis);
@@ -90,4 +90,13 @@ fn a_rare_label_for_males_tells_the_same() {
     needs(Defence::MinSampleCount, "--males", async || {
         find_value(|analysis, level| analysis.males = Some(level)).await
     });
+}
+
+#[test]
+fn missing_offsets_fail_in_the_same_way_whoever_is_in_the_stratum() {
+    let attack = find_value(|analysis, level| {
+        (analysis.stratum, analysis.offsets) = (Some(level), Some("absent".into()));
+    });
+    let answer = run(None, attack).unwrap_err();
+    assert!(answer.starts_with("failed"), "{answer}");
 }

@@ -120,10 +120,8 @@ fn verify<'a>(
             };
             // The rest of a hold's text says what can be done about it.
             let cause = cause.split(", so ").next().unwrap_or_default();
-            let notice = format!(
-                "approved by {approver} for the reason {:?}, after it was {cause}",
-                approval.body.reason
-            );
+            let notice =
+                format!("approved by {approver} ({}), after it was {cause}", approval.body.reason);
             run.sender.audit(&format!("scan {id} was {notice}"));
             checked.approvals.push(format!("the scan was {notice}"));
             (sites, Some(*checked))

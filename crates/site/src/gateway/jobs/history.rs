@@ -1,15 +1,19 @@
 //! What the jobs on the history of scans have in common: they lock it, restore its lost records from
 //! the ledger, and end in a signed update.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet};
-use cofit_disclosure::checks::{History, HistoryError, Record, agree};
+use cofit_disclosure::checks::{History, HistoryError, Record};
 use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
 use tokio::sync::MutexGuard;
 
 use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
 use crate::gateway::audit::AuditedSender;
+
+/// The most lost records that a site asks for at once, so that all requests fit one gather.
+const MAX_LACKING: usize = 4096;
 
 /// The new record of the history, if there is one, and what the sites decided.
 pub(super) type Outcome = (Option<Record>, HistoryOutcome);
@@ -18,7 +22,7 @@ pub(super) type Outcome = (Option<Record>, HistoryOutcome);
 pub(super) enum Interruption {
     /// This site declines.
     Declined(DeclineReason),
-    /// All sites lack these records of the ledger.
+    /// Some site lacks each of these records of the ledger.
     Lacking(Vec<Digest>),
 }
 
@@ -69,7 +73,8 @@ impl<'a> HistoryRun<'a> {
         Ok(HistoryUpdate { sites: self.sites.clone(), record, outcome })
     }
 
-    /// Locks the history, and completes it from the other sites and the ledger.
+    /// Locks the history, and completes it from the ledger. The checks themselves then add the
+    /// records that only other sites have.
     ///
     /// A job should read its files first, so that a read that hangs blocks no other job.
     pub(super) async fn history(
@@ -81,14 +86,21 @@ impl<'a> HistoryRun<'a> {
             let update = update.verify_published(self.site.charter()).map_err(|e| e.to_string())?;
             update.record.map(|record| history.insert(record)).transpose().map_err(unusable)?;
         }
-        agree(&mut history, sum).await.map_err(unusable)?;
         let mut lacking = Vec::new();
         for &id in &self.job.ledger_records {
             if !history.note_in_ledger(id).map_err(unusable)? {
                 lacking.push(id);
             }
         }
-        if lacking.is_empty() { Ok(history) } else { Err(Interruption::Lacking(lacking)) }
+        let all = sum
+            .all_gather(lacking.iter().take(MAX_LACKING).flat_map(|id| id.0).collect())
+            .await
+            .concat();
+        let lacking: BTreeSet<_> = all.as_chunks().0.iter().copied().map(Digest).collect();
+        match lacking.is_empty() {
+            true => Ok(history),
+            false => Err(Interruption::Lacking(Vec::from_iter(lacking))),
+        }
     }
 
     /// Writes a line to the audit log and syncs it, or declines.

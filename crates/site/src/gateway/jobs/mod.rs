@@ -21,7 +21,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
-use cofit_protocol::history::{HistoryJob, HistoryTask, HistoryUpdate};
+use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
 use cofit_protocol::site::{Job, Reply, record_sender};
 use cofit_protocol::{Certified, FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
 use cofit_regression::IterationBudget;
@@ -72,7 +72,10 @@ impl ResolvedJob {
                             candidate.request.clone(),
                             reservation,
                         )?;
-                        scan.timeliness?;
+                        // The other bases are records that show the scan to have come in time.
+                        if matches!(candidate.basis, Basis::Request) {
+                            scan.timeliness?;
+                        }
                         scans.push(scan);
                     }
                 }
