@@ -85,9 +85,11 @@ pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()>
 /// Imports the genotype files that the settings name, unless the store already holds them.
 pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
     let ImportArgs { settings, threads } = args;
+    let mut charter = None;
     let importer = if let Some(gateway) = settings.gateway {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
         config.settings.threads = threads.or(config.settings.threads);
+        charter = config.charter(&config.settings.charter).ok();
         config.store_importer()?
     } else {
         let mut config = Loaded::<WorkerConfig>::read(&settings.worker.unwrap_or_default())?;
@@ -100,7 +102,8 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
         Some(report) => (report.to_string(), serde_json::to_value(&report)?),
         None => ("the store already holds these files".into(), json!({})),
     };
-    let warnings: Vec<_> = importer.warnings()?.iter().map(ToString::to_string).collect();
+    let pinned = charter.as_ref().and_then(|charter| charter.model());
+    let warnings: Vec<_> = importer.warnings(pinned)?.iter().map(ToString::to_string).collect();
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     fields["warnings"] = warnings.into();
     output.print(&text, &fields)

@@ -44,8 +44,8 @@ pub use alleles::{
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
-    GenotypeFile, GenotypeFormat, HaplotypeFile, NO_CALL, PhasedVariant, expand_pattern,
-    find_genotype_files, with_sidecar_files,
+    ArrayWarning, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin, NO_CALL,
+    PhasedVariant, expand_pattern, find_genotype_files, other_model_warning, with_sidecar_files,
 };
 pub use import::{Exclusions, Import, ImportReport};
 pub use input::bgzf;
@@ -56,5 +56,6 @@ pub use store::{
     VariantSummary,
 };
 pub use variants::{
-    ChromosomeKey, IdentityProof, Variant, VariantList, VariantListBuilder, chromosome_key,
+    ChromosomeKey, HAPLOID_X, IdentityProof, Variant, VariantList, VariantListBuilder,
+    chromosome_key,
 };

@@ -83,6 +83,12 @@ pub struct ImputeArgs {
     /// Folder for working files, about 70 kB a person [default: that of --out]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// Use every matching marker without checking it. The benchmark of attacks needs this
+    #[arg(long, hide = true)]
+    pub no_checks: bool,
+    /// Follow only the model's edges, which imputes worse. The benchmark of attacks needs this
+    #[arg(long, hide = true)]
+    pub no_jumps: bool,
 }
 
 impl PanelCommand {
@@ -168,6 +174,8 @@ pub struct ImputationSummary {
     pub variants: u64,
     /// How the array's markers matched the model's variants.
     pub array: MarkerMatching,
+    /// What the checks of the array found. The VCF's header keeps the same.
+    pub warnings: Vec<String>,
 }
 
 impl fmt::Display for ImputationSummary {
@@ -196,13 +204,18 @@ impl ImputeArgs {
             true => std::env::temp_dir(),
             false => folder_of(&self.out).into(),
         };
-        let array = ArrayGenotypes::read(
+        let mut array = ArrayGenotypes::read_with(
             &self.target,
             &model,
             &self.scratch.clone().unwrap_or_else(beside),
+            !self.no_checks,
         )?;
+        array.has_jumps = !self.no_jumps;
         array.matching().notices().iter().for_each(|notice| eprintln!("{notice}"));
+        let warnings: Vec<_> = array.warnings().iter().map(|w| w.warning.to_string()).collect();
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(ImputationSummary {
+            warnings,
             model: model.manifest().digest().to_string(),
             people: array.people().len(),
             variants: impute_into_vcf(&model, &array, &self.out)?,

@@ -28,7 +28,9 @@ pub(crate) fn phasing_advice(path: &Path) -> String {
         }
     };
     format!(
-        "Phase them on your own machine with Beagle (Debian: `apt install beagle`), and use {}, which this writes:\n    {command}",
+        "Phase them on your own machine with Beagle (Debian: `apt install beagle`). Add `map=FILE`, with a genetic map in \
+         PLINK's form, if you have one. Beagle fills in missing calls, so first remove the markers that many people or a \
+         whole batch lack. Run the command below, and use {}, which this writes:\n    {command}",
         out.display()
     )
 }

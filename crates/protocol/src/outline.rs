@@ -19,7 +19,8 @@ pub struct FreezeOutline {
     pub parts: Vec<Digest>,
     /// The number of variants in the list.
     pub variants: u32,
-    /// The digest of the model with which sites imputed their genotypes, if there is one.
+    /// The digest of the model with which sites imputed their genotypes, if there is one. Several
+    /// digests are separated by commas.
     pub model: Option<String>,
 }
 
@@ -92,7 +93,9 @@ fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
     if format == 1 {
         return format1::freeze(body);
     }
-    let Freeze { request, sites, model, eligibility, .. } = Freeze::from_format(format, body)?;
+    let Freeze { request, sites, models_in_use, eligibility, .. } =
+        Freeze::from_format(format, body)?;
+    let model = (!models_in_use.is_empty()).then(|| models_in_use.join(","));
     let variants = eligibility.variants();
     Ok(FreezeOutline { sites, list: request.list, parts: request.parts, variants, model })
 }

@@ -25,8 +25,10 @@ pub struct Freeze {
     pub sites: SiteSet,
     /// A keyed digest of each site's genotypes, in site order.
     pub genotypes: Vec<Digest>,
-    /// The digest of the model with which sites imputed their genotypes, if the charter names one.
+    /// The digest of the panel model that the charter names, if it names one.
     pub model: Option<String>,
+    /// The digests of the panel models from which the sites' genotypes were in fact imputed.
+    pub models_in_use: Vec<String>,
     /// Which variants the disclosure rules allow scans to report on.
     pub eligibility: VariantEligibility,
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use cofit_core::{Digest, SiteWarning, durable};
 use cofit_genotypes::{
-    Exclusions, IMPORTER_VERSION, Import, ImportReport, Shard, Store, VariantList,
-    with_sidecar_files,
+    Exclusions, IMPORTER_VERSION, Import, ImportReport, Inventory, Shard, Store, VariantList,
+    other_model_warning, with_sidecar_files,
 };
 
 use crate::imputation::ImputationScheduler;
@@ -186,17 +186,26 @@ impl StoreImporter {
             && self.input_fingerprint().map_or(self.imputing.is_none(), matches)
     }
 
-    /// Returns the warnings that the store keeps.
+    /// Returns the warnings that the store keeps, and one if it was imputed from another panel
+    /// model than the one that the charter has `pinned`.
     ///
     /// # Errors
     ///
     /// Fails if the store does not open.
-    pub fn warnings(&self) -> Result<Vec<SiteWarning>, ImporterError> {
-        Ok(Store::open(&self.store).map_err(failed)?.inventory().warnings.clone())
+    pub fn warnings(&self, pinned: Option<&str>) -> Result<Vec<SiteWarning>, ImporterError> {
+        let store = Store::open(&self.store).map_err(failed)?;
+        let Inventory { warnings, panel_models, .. } = store.inventory();
+        let other_model = other_model_warning(panel_models, pinned, panel_models);
+        Ok(warnings.iter().cloned().chain(other_model).collect())
+    }
+
+    /// Returns the digest of the panel model from which this importer imputes, if it does.
+    pub(crate) fn panel_model(&self) -> Option<&str> {
+        self.imputing.as_ref().map(|scheduler| scheduler.model())
     }
 
     /// Returns what the store holds, or `None` if it cannot be opened.
-    pub(crate) fn inventory(&self) -> Option<cofit_genotypes::Inventory> {
+    pub(crate) fn inventory(&self) -> Option<Inventory> {
         Some(Store::open(&self.store).ok()?.inventory().clone())
     }
 
@@ -262,7 +271,7 @@ impl StoreImporter {
             Some((metadata.len(), metadata.modified().ok()?))
         };
         let inputs: Option<Vec<_>> = self.inputs().map(describe).collect();
-        let model = self.imputing.as_ref().map(|scheduler| scheduler.model());
+        let model = self.panel_model();
         let digest =
             Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model));
         // Without this setting the digest is that of release 0.1.0, whose stores so stay current.

@@ -4,6 +4,7 @@
 //! never their ids, so that a report can be shared.
 
 mod earlier_import;
+mod earlier_imputation;
 mod files;
 mod findings;
 mod links;

@@ -88,6 +88,11 @@ pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -
     };
     // A store's own order and FIDs are those that the gateway uses.
     let store = Store::open(&config.store()).ok();
+    if let (Some(store), Ok(charter)) = (&store, config.charter(&settings.charter)) {
+        let models = &store.inventory().panel_models;
+        let other_model = cofit_genotypes::other_model_warning(models, charter.model(), models);
+        findings.site_warnings("genotypes", other_model.as_slice());
+    }
     let ids: Option<Vec<_>> = cohort.as_ref().map(|(ids, _)| ids.iter().cloned().collect());
     let inventory = store.as_ref().map(Store::inventory).filter(|store| {
         cohort.as_ref().is_some_and(|(ids, _)| *ids == store.sample_ids.iter().cloned().collect())
@@ -174,7 +179,11 @@ fn imputed_store(
     let list = VariantList::read_tsv(&config.path(&imputation.variants));
     let list = findings.require("imputation", list, "fix `variants`")?;
     match Store::open(&config.store()) {
-        Ok(store) => check_some_chunks(&store, findings),
+        Ok(store) => {
+            check_some_chunks(&store, findings);
+            let file = config.path(&imputation.file);
+            super::earlier_imputation::check(&store, &config.store(), &file, &list, findings);
+        }
         Err(error) => findings.warn("store", error, IMPUTE_REMEDY),
     }
     Some((array.sample_ids().iter().cloned().collect(), list.len()))

@@ -198,7 +198,8 @@ impl LocalCluster {
         {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
         }
-        for warning in importer.warnings()? {
+        let pinned = model.map(|model| model.manifest().digest().to_string());
+        for warning in importer.warnings(pinned.as_deref())? {
             eprintln!("warning: site {}: {warning}", site.name);
         }
         let store = Store::open(&self.store(site))?;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use cofit_genotypes::VariantList;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
 use cofit_imputation::site::ArrayGenotypes;
@@ -83,6 +84,9 @@ impl LocalCluster {
         let array = ArrayGenotypes::read(array, model, &self.directory)
             .with_context(|| format!("site {site}"))?;
         eprintln!("{site}: {}", array.matching().notices().join("; "));
+        for warning in array.store_warnings(&VariantList::read_tsv(&self.variants_path())?) {
+            eprintln!("warning: site {site}: {warning}");
+        }
         Ok(array.people().len() as u64)
     }
 }

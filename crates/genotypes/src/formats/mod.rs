@@ -5,6 +5,7 @@
 //! can be imported in parallel.
 
 mod bgen;
+mod origin;
 mod paths;
 mod pgen;
 mod plink_text;
@@ -13,6 +14,7 @@ mod vcf;
 
 use std::path::{Path, PathBuf};
 
+pub use origin::{ArrayWarning, ImputationOrigin, other_model_warning};
 pub use paths::{GenotypeFormat, expand_pattern, find_genotype_files, with_sidecar_files};
 use sample_ids::SampleIds;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
@@ -93,6 +95,7 @@ pub(crate) trait DosageReader {
 pub struct GenotypeFile {
     pub(crate) paths: Vec<PathBuf>,
     pub(crate) format: GenotypeFormat,
+    pub(crate) origin: ImputationOrigin,
     sample_ids: Vec<String>,
     family_ids: Vec<String>,
     source: Box<dyn VariantSource>,
@@ -154,6 +157,10 @@ impl GenotypeFile {
                 format!("needs its {} file; put that beside it", suffixes[0]),
             )
         };
+        let origin = match format {
+            GenotypeFormat::Bgen => ImputationOrigin::default(),
+            _ => ImputationOrigin::read(variants.as_ref().unwrap_or(&main))?,
+        };
         let (SampleIds { ids: sample_ids, family_ids, .. }, source) = match format {
             GenotypeFormat::Pgen | GenotypeFormat::Bed => {
                 let variants = variants.ok_or_else(|| lacking(format.variant_suffixes()))?;
@@ -166,7 +173,7 @@ impl GenotypeFile {
         if sample_ids.is_empty() {
             return Err(InputError::new(&paths[0], "holds no samples; export it with genotypes"));
         }
-        Ok(Self { paths, format, sample_ids, family_ids, source })
+        Ok(Self { paths, format, origin, sample_ids, family_ids, source })
     }
 
     /// Returns the samples' IIDs, in the order of the dosages.

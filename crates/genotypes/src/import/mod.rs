@@ -79,6 +79,8 @@ impl<'a> Import<'a> {
                 )?,
             };
             let writer = writer.with_family_ids(site.samples.family_ids.clone());
+            let models = site.files.iter().flat_map(|file| file.origin.models.iter().cloned());
+            let writer = writer.with_panel_models(models.collect());
             site.warnings.iter().for_each(|warning| writer.warn(warning.clone()));
             let encoder = ChunkEncoder::new(&site, self.list);
             // `par_bridge` hands out the chunks in order, so the files are read from front to back.

@@ -1,7 +1,6 @@
 //! Opens all of a site's genotype files, and works out which records supply each variant.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use cofit_core::{Digest, SiteWarning};
@@ -13,13 +12,11 @@ use super::samples::SampleUnion;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport};
 use crate::alleles::ListMatcher;
-use crate::{ChromosomeKey, GenotypeFile, InputError, VariantList};
+use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, VariantList};
 
 /// The number of a file's records from which its samples' ploidy is inferred. Most variants may be
 /// rare, and only common ones show that a sample can have a dosage above 1.
 const MAX_PLOIDY_RECORDS: usize = 1000;
-/// The positions on X that lie between the pseudoautosomal regions in both GRCh37 and GRCh38.
-const HAPLOID_X: RangeInclusive<u32> = 2_781_480..=154_931_043;
 
 /// A site's open genotype files, with their records matched to the list.
 pub(super) struct SiteFiles {

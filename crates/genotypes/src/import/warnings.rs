@@ -78,18 +78,19 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 7] = [
 ];
 
 /// Collects the warnings of one import.
-pub(super) struct ImportWarnings {
+pub(super) struct ImportWarnings<'a> {
+    list: &'a VariantList,
     chromosomes: BTreeMap<ChromosomeKey, Range<u32>>,
     pub warnings: Vec<SiteWarning>,
 }
 
-impl ImportWarnings {
-    pub(super) fn new(list: &VariantList) -> Self {
-        Self { chromosomes: list.chromosomes_by_key(), warnings: Vec::new() }
+impl<'a> ImportWarnings<'a> {
+    pub(super) fn new(list: &'a VariantList) -> Self {
+        Self { list, chromosomes: list.chromosomes_by_key(), warnings: Vec::new() }
     }
 
     /// Adds a warning about some chromosomes. It concerns every scan if the list has none of them.
-    fn add<'a>(&mut self, warning: SiteWarning, on: impl IntoIterator<Item = &'a ChromosomeKey>) {
+    fn add<'k>(&mut self, warning: SiteWarning, on: impl IntoIterator<Item = &'k ChromosomeKey>) {
         let ranges = on.into_iter().filter_map(|key| self.chromosomes.get(key).cloned());
         warning.on_chromosomes(ranges).add_to(&mut self.warnings);
     }
@@ -107,8 +108,12 @@ impl ImportWarnings {
     }
 
     /// Warns about one file's strand and order of alleles, and about its records that were left out.
+    /// If cofit imputed the file, its array's warnings are passed on.
     pub(super) fn check_file(&mut self, file: &GenotypeFile, matches: &FileMatches) {
         let FileMatches { votes, left_out, records, .. } = matches;
+        for warning in file.origin.warnings.iter().filter_map(|w| w.for_list(self.list)) {
+            warning.add_to(&mut self.warnings);
+        }
         let detail = format!("in {}", file.paths[0].display());
         if votes.orientation().is_on_other_strand {
             let verdict = "a genotype file is wholly on the other strand, and its alleles were \

@@ -71,6 +71,9 @@ pub struct Inventory {
     pub importer_version: u32,
     /// What the import found doubtful, with at most one warning for each check.
     pub warnings: Vec<SiteWarning>,
+    /// The digests of the panel models from which cofit imputed the dosages, in ascending order.
+    /// Stores of release 0.1.0 record none.
+    pub panel_models: Vec<String>,
 }
 
 /// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1. Raise it
@@ -80,9 +83,18 @@ pub const IMPORTER_VERSION: u32 = 2;
 impl Inventory {
     /// Describes a new store that has no chunks yet.
     pub(super) fn empty(list: Digest, variants: u32, sample_ids: Vec<String>) -> Self {
-        let (chunks, family_ids, warnings) = Default::default();
+        let (chunks, family_ids, warnings, panel_models) = Default::default();
         let importer_version = IMPORTER_VERSION;
-        Self { list, variants, sample_ids, chunks, family_ids, importer_version, warnings }
+        Self {
+            list,
+            variants,
+            sample_ids,
+            chunks,
+            family_ids,
+            importer_version,
+            warnings,
+            panel_models,
+        }
     }
 
     /// Returns the variants of a chunk. The range is empty beyond the end of the list.

@@ -1,7 +1,7 @@
 //! Writes a new store, with checkpoints from which an interrupted import can resume.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -147,6 +147,12 @@ impl StoreWriter {
     /// Sets the samples' [FIDs](Inventory::family_ids).
     pub fn with_family_ids(mut self, family_ids: Vec<String>) -> Self {
         self.inventory.family_ids = family_ids;
+        self
+    }
+
+    /// Records the [panel models](Inventory::panel_models) from which the dosages were imputed.
+    pub fn with_panel_models(mut self, models: BTreeSet<String>) -> Self {
+        self.inventory.panel_models = models.into_iter().collect();
         self
     }
 

@@ -1,5 +1,10 @@
 //! Compares chromosome names across the spellings that tools use.
 
+use std::ops::RangeInclusive;
+
+/// The positions on X that lie between the pseudoautosomal regions in both GRCh37 and GRCh38.
+pub const HAPLOID_X: RangeInclusive<u32> = 2_781_480..=154_931_043;
+
 /// Identifies a chromosome independently of its spelling. Keys sort in genome order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ChromosomeKey {

@@ -16,7 +16,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 
 pub use builder::VariantListBuilder;
 use chromosome::is_pseudoautosomal;
-pub use chromosome::{ChromosomeKey, chromosome_key};
+pub use chromosome::{ChromosomeKey, HAPLOID_X, chromosome_key};
 pub use identities::IdentityProof;
 
 /// A biallelic variant, with the fields of a VCF record.

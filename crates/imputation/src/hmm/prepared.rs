@@ -17,6 +17,8 @@ const MIN_RECOMBINATION_PROBABILITY: f64 = 1e-5;
 pub(crate) struct HmmParameters {
     pub haplotypes: u32,
     pub min_pool: u32,
+    /// Whether recombination grows with distance. If not, it stays at its minimum.
+    pub has_jumps: bool,
 }
 
 impl HmmParameters {
@@ -26,6 +28,9 @@ impl HmmParameters {
     /// `min_pool`, because pooled edges already mix haplotypes. It was tuned for the calibration
     /// and r² of the dosages (`journal/panel-clustering.md`).
     pub(crate) fn recombination(self, cm: f64) -> f64 {
+        if !self.has_jumps {
+            return MIN_RECOMBINATION_PROBABILITY;
+        }
         let per_cm =
             1.5 * libm::cbrt(5000.0 / f64::from(self.haplotypes)) / f64::from(self.min_pool.max(1));
         1.0 - (1.0 - MIN_RECOMBINATION_PROBABILITY) * libm::exp(-per_cm * cm.max(0.0))

@@ -1,7 +1,7 @@
 //! Detects whether a panel shares people with an earlier release, which would allow a differencing
 //! attack.
 //!
-//! People are matched by their genotypes, so renaming them changes nothing. Markers are sampled by
+//! People are matched by their genotypes, so renaming them or their chromosomes changes nothing. Markers are sampled by
 //! the lowest hashes (a bottom-k sample), and candidate pairs are found by banding, as in
 //! locality-sensitive hashing.
 
@@ -19,6 +19,10 @@ const MARKERS_PER_BAND: usize = 32;
 /// The share of markers on which two samples must agree to count as one person. It allows for
 /// genotyping errors.
 const MIN_SAME_PERSON_CONCORDANCE: f64 = 0.95;
+
+/// The minor allele frequency, in percent, from which a variant is also looked up under the names of
+/// other chromosomes. Recorded markers had at least 10%.
+const MIN_RENAMED_MARKER_PERCENT: usize = 2;
 
 /// The release log's record of one model's panel: its sample names, and their genotypes at some
 /// markers.
@@ -57,18 +61,19 @@ pub(super) struct FingerprintBuilder<'a> {
     people: &'a [String],
     earlier: &'a [PanelFingerprint],
     chromosomes: BTreeMap<ChromosomeKey, ChromosomeFingerprint>,
-    /// This panel's genotypes at the markers of the earlier fingerprints.
-    revisited: BTreeMap<Digest, Option<Vec<u8>>>,
+    /// The earlier fingerprints' chromosomes, each with the hashes of its markers.
+    recorded: BTreeMap<ChromosomeKey, BTreeSet<Digest>>,
+    /// This panel's genotypes at those markers, by its own chromosome, which may have another name.
+    revisited: BTreeMap<ChromosomeKey, BTreeMap<Digest, Vec<u8>>>,
 }
 
 impl<'a> FingerprintBuilder<'a> {
     pub(super) fn new(people: &'a [String], earlier: &'a [PanelFingerprint]) -> Self {
-        let chromosomes = earlier.iter().flat_map(|fingerprint| &fingerprint.chromosomes);
-        let revisited = chromosomes
-            .flat_map(|chromosome| chromosome.markers.keys())
-            .map(|&key| (key, None))
-            .collect();
-        Self { people, earlier, chromosomes: BTreeMap::new(), revisited }
+        let mut recorded: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for old in earlier.iter().flat_map(|fingerprint| &fingerprint.chromosomes) {
+            recorded.entry(chromosome_key(&old.name)).or_default().extend(old.markers.keys());
+        }
+        Self { people, earlier, chromosomes: BTreeMap::new(), recorded, revisited: BTreeMap::new() }
     }
 
     pub(super) fn observe(&mut self, PhasedVariant { variant, alleles, .. }: &PhasedVariant) {
@@ -77,16 +82,27 @@ impl<'a> FingerprintBuilder<'a> {
         let mut names = [variant.reference, variant.alternate].map(str::to_ascii_uppercase);
         let counted = u8::from(names[0] < names[1]);
         names.sort();
-        let key =
-            Digest::of("cofit panel marker", &(format!("{chromosome:?}"), variant.position, names));
+        let key_on = |chromosome: &ChromosomeKey| {
+            Digest::of("cofit panel marker", &(format!("{chromosome:?}"), variant.position, &names))
+        };
+        let key = key_on(&chromosome);
+        let alt = alleles.iter().filter(|&&allele| allele == 1).count();
+        let minor = alt.min(alleles.len() - alt);
         let genotypes = || -> Vec<u8> {
             alleles
                 .chunks_exact(2)
                 .map(|pair| u8::from(pair[0] == counted) + u8::from(pair[1] == counted))
                 .collect()
         };
-        if let Some(slot) = self.revisited.get_mut(&key) {
-            *slot = Some(genotypes());
+        // A marker's hash includes its chromosome's name, so each earlier name is tried. Under
+        // another name that is done only for variants that are still common, to save time.
+        let is_common = 100 * minor >= MIN_RENAMED_MARKER_PERCENT * alleles.len();
+        for (old, markers) in
+            self.recorded.iter().filter(|(old, _)| is_common || **old == chromosome)
+        {
+            if let Some(&marker) = markers.get(&key_on(old)) {
+                self.revisited.entry(chromosome.clone()).or_default().insert(marker, genotypes());
+            }
         }
         let fingerprint =
             self.chromosomes.entry(chromosome).or_insert_with(|| ChromosomeFingerprint {
@@ -100,8 +116,7 @@ impl<'a> FingerprintBuilder<'a> {
         {
             return;
         }
-        let alt = alleles.iter().filter(|&&allele| allele == 1).count();
-        if 10 * alt.min(alleles.len() - alt) >= alleles.len() {
+        if 10 * minor >= alleles.len() {
             fingerprint.markers.insert(key, genotypes());
             if fingerprint.markers.len() > MAX_MARKERS_PER_CHROMOSOME {
                 fingerprint.markers.pop_last();
@@ -112,19 +127,21 @@ impl<'a> FingerprintBuilder<'a> {
     /// Finds the first earlier release that shares both people and a region of the genome with this
     /// panel.
     pub(super) fn overlap(&self) -> Option<Overlap> {
-        let mut earlier = self.earlier.iter().flat_map(|fingerprint| {
+        let earlier = self.earlier.iter().flat_map(|fingerprint| {
             fingerprint.chromosomes.iter().map(move |old| (fingerprint, old))
         });
-        earlier.find_map(|(fingerprint, old)| {
-            let new = self.chromosomes.get(&chromosome_key(&old.name))?;
-            let shared = old
-                .markers
-                .iter()
-                .filter_map(|(key, old)| Some([old, self.revisited.get(key)?.as_ref()?]));
+        let mut pairs = earlier.flat_map(|old| self.chromosomes.iter().map(move |new| (old, new)));
+        pairs.find_map(|((fingerprint, old), (chromosome, new))| {
+            let revisited = self.revisited.get(chromosome);
+            let shared =
+                old.markers.iter().filter_map(|(key, old)| Some([old, revisited?.get(key)?]));
             let shared: Vec<[&Vec<u8>; 2]> = shared.collect();
             let people = if shared.len() >= MARKERS_PER_BAND {
                 same_genotypes(&shared)
-            } else if old.positions[0] <= new.positions[1] && new.positions[0] <= old.positions[1] {
+            } else if *chromosome == chromosome_key(&old.name)
+                && old.positions[0] <= new.positions[1]
+                && new.positions[0] <= old.positions[1]
+            {
                 // Too few markers are shared, as after a change of genome build, so compare sample
                 // names.
                 let names: BTreeSet<&String> = fingerprint.people.iter().collect();

@@ -2,42 +2,41 @@
 //! file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    AlleleKind, ChromosomeKey, Counterpart, HaplotypeFile, Mismatch, Orientation, PhasedVariant,
-    chromosome_key,
+    ArrayWarning, ChromosomeKey, Counterpart, HaplotypeFile, Mismatch, Orientation,
+    OrientationVotes, PhasedVariant, VariantList, chromosome_key,
 };
 
+use super::checks::{ArrayChecks, flipped_stretches};
 use super::finder::VariantFinder;
+use super::markers::{CallFile, ChromosomeMarkers, Marker, TypedVariant};
 use super::matching::MarkerMatching;
 use crate::Error;
 use crate::haplotype_set::HaplotypeSet;
-use crate::hmm::{LANES, ObservedAlleles};
+use crate::hmm::ObservedAlleles;
 use crate::model::Model;
 use crate::phasing::phasing_advice;
 
-/// With fewer called haplotypes, a marker's frequency is too uncertain to reveal a strand flip.
-const MIN_HAPLOTYPES_FOR_FREQUENCY: u32 = 60;
-
-/// A site's phased genotypes at the array markers that match the model, stored on disk at two bits
-/// a haplotype.
+/// A site's phased genotypes at the array markers that match the model and pass the checks.
 pub struct ArrayGenotypes {
     people: Vec<String>,
     matching: MarkerMatching,
+    warnings: Vec<ArrayWarning>,
     chromosomes: BTreeSet<ChromosomeKey>,
-    /// Maps each of the model's typed variants to its row of `calls`.
-    rows: BTreeMap<u32, u32>,
-    calls: File,
-    scratch: PathBuf,
+    /// Maps each of the model's typed variants to its row of `calls`, and to whether that row has
+    /// the alleles swapped.
+    rows: BTreeMap<u32, (u32, bool)>,
+    calls: CallFile,
+    /// Whether these haplotypes may jump to any of the panel's. Only an attacker turns that off.
+    pub(crate) has_jumps: bool,
 }
 
 impl ArrayGenotypes {
-    /// Reads a VCF or BCF file, and matches its markers to the model's variants.
+    /// Reads a VCF or BCF file, matches its markers to the model's variants, and checks them.
     ///
     /// Working files go in `scratch`. They have no names, so they disappear when the process ends.
     ///
@@ -46,82 +45,35 @@ impl ArrayGenotypes {
     /// Fails if a file cannot be read or written, or if the genotypes are unphased, on another
     /// genome build or strand, or overlap the model too little.
     pub fn read(path: &Path, model: &Model, scratch: &Path) -> Result<Self, Error> {
-        let file = HaplotypeFile::open(path)?;
-        let mut array = Self {
-            people: file.sample_ids().to_vec(),
-            matching: MarkerMatching::default(),
-            chromosomes: BTreeSet::new(),
-            rows: BTreeMap::new(),
-            calls: tempfile::tempfile_in(scratch).map_err(Error::io(scratch))?,
-            scratch: scratch.into(),
-        };
-        let mut finder = VariantFinder::new(model);
-        file.for_each(|phased| {
-            if let Some(person) = phased.unphased {
-                let problem = format!(
-                    "the genotypes are unphased, first {}'s at {}, and imputation needs haplotypes. {}",
-                    array.people[person],
-                    phased.variant,
-                    phasing_advice(path)
-                );
-                return Err(Error::input(path, problem));
-            }
-            array.take(phased, &mut finder)
-        })?;
-        let chunks = model.manifest().chunks.iter().filter(|chunk| array.covers(&chunk.chromosome));
-        array.matching.model_variants = chunks.map(|chunk| u64::from(chunk.variants)).sum();
-        array.matching.check(&extent(model)).map_err(|problem| Error::input(path, problem))?;
-        Ok(array)
+        Self::read_with(path, model, scratch, true)
     }
 
-    fn take(
-        &mut self,
-        PhasedVariant { variant, alleles, .. }: &PhasedVariant,
-        finder: &mut VariantFinder,
-    ) -> Result<(), Error> {
-        self.matching.markers += 1;
-        if !finder.seek(variant)? {
-            return Ok(());
-        }
-        let mut sets = [0, 1].map(|allele| HaplotypeSet::with(alleles, allele));
-        let called = sets[0].count() + sets[1].count();
-        let common = 20 * sets[0].count().min(sets[1].count()) > called;
-        self.matching.common += u64::from(common);
-        let found = finder.find(variant);
-        self.matching.common_found += u64::from(common && !found.is_empty());
-        let (index, swapped) = match found.resolve(Orientation::default()) {
-            Ok(Counterpart { index, swapped }) => (index as usize, swapped),
-            Err(Mismatch::OtherStrand) => {
-                self.matching.other_strand += 1;
-                self.matching.first_flip.get_or_insert_with(|| variant.to_string());
-                return Ok(());
+    /// Reads the file as [`Self::read`] does, but checks no marker unless `is_checked`.
+    pub(crate) fn read_with(
+        path: &Path,
+        model: &Model,
+        scratch: &Path,
+        is_checked: bool,
+    ) -> Result<Self, Error> {
+        let file = HaplotypeFile::open(path)?;
+        let people = file.sample_ids().to_vec();
+        let mut calls = CallFile::create(scratch, people.len())?;
+        let (mut chromosomes, markers) = read_markers(&file, path, model, &mut calls)?;
+        resolve(&mut chromosomes, model)?;
+        let warnings =
+            if is_checked { ArrayChecks::run(&mut chromosomes, &calls)? } else { Vec::new() };
+        let matching = MarkerMatching::of(markers, &chromosomes);
+        matching.check(&extent(model)).map_err(|problem| Error::input(path, problem))?;
+
+        let (mut rows, mut typed) = (BTreeMap::new(), BTreeSet::new());
+        for ChromosomeMarkers { name, markers, .. } in &chromosomes {
+            for (marker, variant) in markers.iter().filter_map(|m| Some((m, m.usable()?))) {
+                rows.entry(variant.number).or_insert((marker.row, variant.swapped));
             }
-            Err(_) => return Ok(()),
-        };
-        if swapped {
-            sets.swap(0, 1);
+            typed
+                .extend(markers.iter().any(|m| m.usable().is_some()).then(|| chromosome_key(name)));
         }
-        let mirrored =
-            called >= MIN_HAPLOTYPES_FOR_FREQUENCY && found.kind == AlleleKind::PalindromicSnp && {
-                let (ours, panel) =
-                    (sets[1].count() as f32 / called as f32, finder.frequency(index)?);
-                (ours - panel).abs() > 0.5 && (1.0 - ours - panel).abs() < 0.1
-            };
-        if mirrored {
-            self.matching.mirrored += 1;
-            self.matching.first_flip.get_or_insert_with(|| variant.to_string());
-            return Ok(());
-        }
-        let (number, row) = (finder.first + index as u32, self.rows.len() as u32);
-        if *self.rows.entry(number).or_insert(row) == row {
-            self.matching.matched += 1;
-            self.matching.swapped += u64::from(swapped);
-            self.chromosomes.insert(chromosome_key(variant.chromosome));
-            let groups = sets[0].lane_groups().zip(sets[1].lane_groups()).take(self.groups());
-            let row: Vec<[u16; 2]> = groups.map(<[u16; 2]>::from).collect();
-            self.calls.write_all(bytemuck::cast_slice(&row)).map_err(Error::io(&self.scratch))?;
-        }
-        Ok(())
+        Ok(Self { people, matching, warnings, chromosomes: typed, rows, calls, has_jumps: true })
     }
 
     /// Returns the sample IDs, in the file's order.
@@ -134,18 +86,35 @@ impl ArrayGenotypes {
         &self.matching
     }
 
+    /// Returns what the checks of the array found.
+    pub fn warnings(&self) -> &[ArrayWarning] {
+        &self.warnings
+    }
+
+    /// Returns the warnings that a store of `list` keeps if it is imputed from this array: those of
+    /// the checks, and one for the list's chromosomes that are not imputed.
+    pub fn store_warnings(&self, list: &VariantList) -> Vec<SiteWarning> {
+        let mut warnings: Vec<_> = self.warnings.iter().filter_map(|w| w.for_list(list)).collect();
+        let absent = list.chromosomes().into_iter().filter(|(name, _)| !self.covers(name));
+        let chromosomes: Vec<_> = absent.map(|(name, _)| name).collect();
+        if !chromosomes.is_empty() {
+            let verdict = "its array has no marker that the panel has on one or more chromosomes, \
+                           so the site adds nothing there; it should check that its file is \
+                           complete, and that the panel has those chromosomes";
+            let detail = format!("chromosome {}", chromosomes.join(", "));
+            let warning = SiteWarning::new("coverage", verdict, detail);
+            warnings.extend(ArrayWarning { warning, chromosomes }.for_list(list));
+        }
+        warnings
+    }
+
     /// Returns whether the chromosome has a typed marker. One that has none is not imputed.
     pub(super) fn covers(&self, chromosome: &str) -> bool {
         self.chromosomes.contains(&chromosome_key(chromosome))
     }
 
     pub(super) fn scratch(&self) -> &Path {
-        &self.scratch
-    }
-
-    /// Returns the number of groups of [`LANES`] haplotypes.
-    fn groups(&self) -> usize {
-        (2 * self.people.len()).div_ceil(LANES)
+        &self.calls.folder
     }
 
     /// Yields the typed variants in a range of the model's variants.
@@ -155,16 +124,76 @@ impl ArrayGenotypes {
 
     /// Reads a typed variant's calls, with one entry for each group of haplotypes.
     pub(super) fn calls(&self, variant: u32) -> Result<Vec<ObservedAlleles>, Error> {
-        let mut row = vec![[0_u16; 2]; self.groups()];
-        let offset = u64::from(self.rows[&variant]) * size_of_val(&row[..]) as u64;
-        self.calls
-            .read_exact_at(bytemuck::cast_slice_mut(&mut row), offset)
-            .map_err(Error::io(&self.scratch))?;
-        Ok(row
-            .into_iter()
-            .map(|[reference, alternate]| ObservedAlleles { reference, alternate })
-            .collect())
+        let (row, swapped) = self.rows[&variant];
+        self.calls.read(row, swapped)
     }
+}
+
+/// Reads the markers that lie within the model, and writes the calls of those that it may have.
+/// Also returns the number of all markers.
+fn read_markers(
+    file: &HaplotypeFile,
+    path: &Path,
+    model: &Model,
+    calls: &mut CallFile,
+) -> Result<(Vec<ChromosomeMarkers>, u64), Error> {
+    let (mut finder, mut total) = (VariantFinder::new(model), 0);
+    let mut by_key: BTreeMap<ChromosomeKey, Vec<Marker>> = BTreeMap::new();
+    file.for_each(|PhasedVariant { variant, alleles, unphased }| {
+        if let Some(person) = *unphased {
+            let problem = format!(
+                "the genotypes are unphased, first {}'s at {variant}, and imputation needs haplotypes. {}",
+                file.sample_ids()[person],
+                phasing_advice(path)
+            );
+            return Err(Error::input(path, problem));
+        }
+        total += 1;
+        if finder.seek(variant.chromosome, variant.position)? {
+            let (found, sets) = (finder.find(variant), [0, 1].map(|a| HaplotypeSet::with(alleles, a)));
+            by_key.entry(chromosome_key(variant.chromosome)).or_default().push(Marker {
+                position: variant.position,
+                found,
+                counts: sets.each_ref().map(HaplotypeSet::count),
+                row: if found.is_empty() { 0 } else { calls.push(&sets)? },
+                variant: None,
+                is_flipped: false,
+                fault: None,
+            });
+        }
+        Ok(())
+    })?;
+    let chromosomes = finder.chromosomes().map(|(key, name, variants)| {
+        let mut markers = by_key.remove(key).unwrap_or_default();
+        markers.sort_by_key(|marker| marker.position);
+        ChromosomeMarkers { name: name.into(), variants, markers }
+    });
+    Ok((chromosomes.collect(), total))
+}
+
+/// Decides which variant each marker is, once the array's SNPs have voted on the order of its
+/// alleles. The SNPs of a stretch on the other strand are complemented.
+fn resolve(chromosomes: &mut [ChromosomeMarkers], model: &Model) -> Result<(), Error> {
+    let mut finder = VariantFinder::new(model);
+    let mut votes = OrientationVotes::default();
+    chromosomes.iter().flat_map(|c| &c.markers).for_each(|marker| votes.add(&marker.found));
+    let order = votes.orientation().order;
+    for ChromosomeMarkers { name, markers, .. } in chromosomes {
+        let on = |marker: &Marker, is_on_other_strand| {
+            marker.found.resolve(Orientation { order, is_on_other_strand })
+        };
+        markers.iter_mut().for_each(|m| m.is_flipped = on(m, false) == Err(Mismatch::OtherStrand));
+        let stretches = flipped_stretches(markers);
+        for (index, marker) in markers.iter_mut().enumerate() {
+            let is_in_stretch = stretches.binary_search(&index).is_ok();
+            if let Ok(Counterpart { index: number, swapped }) = on(marker, is_in_stretch) {
+                finder.seek(name, marker.position)?;
+                let panel_frequency = finder.frequency(number)?.into();
+                marker.variant = Some(TypedVariant { number, swapped, panel_frequency });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Describes the regions that the model covers, for error messages.

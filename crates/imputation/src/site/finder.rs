@@ -16,9 +16,9 @@ pub(super) struct VariantFinder<'a> {
     chunk: Option<usize>,
     blocks: Vec<Block>,
     /// The variants of the current chunk.
-    pub loci: Vec<ModelLocus>,
+    loci: Vec<ModelLocus>,
     /// The model's index of the first of `loci`.
-    pub first: u32,
+    first: u32,
 }
 
 impl<'a> VariantFinder<'a> {
@@ -31,14 +31,22 @@ impl<'a> VariantFinder<'a> {
         Self { model, chromosomes, chunk: None, blocks: Vec::new(), loci: Vec::new(), first: 0 }
     }
 
-    /// Moves to the chunk that spans the variant's position. Returns `false` if there is none.
-    pub(super) fn seek(&mut self, variant: &Variant) -> Result<bool, Error> {
-        let Some(range) = self.chromosomes.get(&chromosome_key(variant.chromosome)) else {
+    /// Yields each of the model's chromosomes, with its name and the indices of its variants.
+    pub(super) fn chromosomes(&self) -> impl Iterator<Item = (&ChromosomeKey, &str, Range<u32>)> {
+        self.chromosomes.iter().map(|(key, chunks)| {
+            let name = self.model.manifest().chunks[chunks.start].chromosome.as_str();
+            (key, name, self.model.variants_of(chunks.clone()))
+        })
+    }
+
+    /// Moves to the chunk that spans a position. Returns `false` if there is none.
+    pub(super) fn seek(&mut self, chromosome: &str, position: u32) -> Result<bool, Error> {
+        let Some(range) = self.chromosomes.get(&chromosome_key(chromosome)) else {
             return Ok(false);
         };
         let entries = &self.model.manifest().chunks[range.clone()];
-        let index = entries.partition_point(|entry| entry.positions[1] < variant.position);
-        if entries.get(index).is_none_or(|entry| variant.position < entry.positions[0]) {
+        let index = entries.partition_point(|entry| entry.positions[1] < position);
+        if entries.get(index).is_none_or(|entry| position < entry.positions[0]) {
             return Ok(false);
         }
         let chunk = range.start + index;
@@ -55,24 +63,28 @@ impl<'a> VariantFinder<'a> {
         Ok(true)
     }
 
-    /// Compares the variant with those of the current chunk, which are given their indices in it.
+    /// Compares the variant with those of the current chunk, which have their indices in the model.
     pub(super) fn find(&self, variant: &Variant) -> AlleleMatch {
         let (first, last) = (variant.position, variant.trimmed().position);
         let start = self.loci.partition_point(|locus| locus.position < first);
         let end = self.loci.partition_point(|locus| locus.position <= last);
         let listed = (start..end).map(|index| {
             let ModelLocus { position, id, reference, alternate } = &self.loci[index];
-            (index as u32, Variant { position: *position, id, reference, alternate, ..*variant })
+            (
+                self.first + index as u32,
+                Variant { position: *position, id, reference, alternate, ..*variant },
+            )
         });
         AlleleMatch::find(*variant, listed)
     }
 
     /// Estimates the panel's frequency of ALT from the pooled counts of a variant in the current
-    /// chunk.
-    pub(super) fn frequency(&self, index: usize) -> Result<f32, Error> {
+    /// chunk, given its index in the model.
+    pub(super) fn frequency(&self, number: u32) -> Result<f32, Error> {
         let mut variants =
             self.blocks.iter().flat_map(|block| block.variants.iter().map(move |v| (block, v)));
-        let (block, variant) = variants.nth(index).expect("the index came from these blocks");
+        let (block, variant) =
+            variants.nth((number - self.first) as usize).expect("the index came from these blocks");
         let manifest = self.model.manifest();
         let alt_probabilities =
             block.tree().and_then(|tree| variant.alt_probabilities(&tree, manifest.min_pool));

@@ -1,6 +1,9 @@
 //! Counts how an array's markers match the model's variants, and diagnoses a wrong genome build or strand.
 
+use cofit_genotypes::AlleleKind;
 use serde::Serialize;
+
+use super::markers::{ChromosomeMarkers, Fault};
 
 /// An array with fewer matched markers is rejected, unless the model itself is tiny. The value is a
 /// rule of thumb.
@@ -18,11 +21,21 @@ pub struct MarkerMatching {
     pub matched: u64,
     /// The number of matched markers that have REF and ALT swapped.
     pub swapped: u64,
-    /// The number of markers left out because their alleles are those of the opposite strand.
+    /// The number of markers whose alleles are those of the opposite strand. They are left out,
+    /// unless they lie in a whole stretch of such markers.
     pub other_strand: u64,
     /// The number of A/T and C/G markers left out because their frequency is about one minus the
     /// panel's.
     pub mirrored: u64,
+    /// The number of A/T and C/G markers left out because other markers are on the opposite strand.
+    pub doubtful_strand: u64,
+    /// The number of markers left out because their frequency is far from the panel's, or because
+    /// their alleles may have been exchanged.
+    pub odd_frequency: u64,
+    /// The number of markers left out because too many people, or a block of people, lack them.
+    pub low_call_rate: u64,
+    /// The number of indels left out because they may be the mirrors of the model's.
+    pub mirrored_indels: u64,
     /// The number of markers with a minor allele frequency above 5% that lie within the model's
     /// chunks.
     ///
@@ -32,11 +45,56 @@ pub struct MarkerMatching {
     pub common_found: u64,
     /// The number of the model's variants on the array's chromosomes.
     pub model_variants: u64,
-    /// The first marker that was left out for a strand flip.
+    /// The first marker that has a strand flip.
     pub first_flip: Option<String>,
 }
 
 impl MarkerMatching {
+    /// Counts the checked markers of an array that has `markers` in all.
+    pub(super) fn of(markers: u64, chromosomes: &[ChromosomeMarkers]) -> Self {
+        let mut counts = Self { markers, ..Self::default() };
+        for ChromosomeMarkers { name, variants, markers } in chromosomes {
+            for marker in markers {
+                let is_found = !marker.found.is_empty();
+                counts.common += u64::from(marker.is_common());
+                counts.common_found += u64::from(marker.is_common() && is_found);
+                counts.other_strand += u64::from(marker.is_flipped);
+                if marker.is_flipped || marker.fault == Some(Fault::Mirrored) {
+                    counts.first_flip.get_or_insert_with(|| format!("{name}:{}", marker.position));
+                }
+                let Some(variant) = marker.variant else {
+                    let is_indel = marker.found.kind == AlleleKind::Indel;
+                    counts.mirrored_indels += u64::from(is_indel && is_found && !marker.is_flipped);
+                    continue;
+                };
+                counts.swapped += u64::from(variant.swapped && marker.fault.is_none());
+                *match marker.fault {
+                    None => &mut counts.matched,
+                    Some(Fault::Mirrored) => &mut counts.mirrored,
+                    Some(Fault::DoubtfulStrand) => &mut counts.doubtful_strand,
+                    Some(Fault::Frequency) => &mut counts.odd_frequency,
+                    Some(Fault::CallRate) => &mut counts.low_call_rate,
+                } += 1;
+            }
+            if markers.iter().any(|marker| marker.variant.is_some()) {
+                counts.model_variants += variants.len() as u64;
+            }
+        }
+        counts
+    }
+
+    /// Describes the markers that the model has and the checks left out, by reason.
+    fn left_out(&self) -> Vec<String> {
+        let reasons = [
+            (self.doubtful_strand, "as A/T or C/G markers of doubtful strand"),
+            (self.odd_frequency, "for their allele frequency"),
+            (self.low_call_rate, "for their call rate"),
+            (self.mirrored_indels, "as mirrored indels"),
+        ];
+        let found = reasons.into_iter().filter(|&(count, _)| count > 0);
+        found.map(|(count, reason)| format!("{count} were left out {reason}")).collect()
+    }
+
     /// Rejects an array that matches too poorly. `model_extent` describes the model's regions, for
     /// the message.
     pub(super) fn check(&self, model_extent: &str) -> Result<(), String> {
@@ -48,21 +106,22 @@ impl MarkerMatching {
                  {common_found} of {common} common markers in the model. Ask the custodian for the panel's build \
                  (GRCh37 or GRCh38), and lift the array over to it, for instance with CrossMap or Picard LiftoverVcf"
             ))
-        } else if flipped >= 3 && flipped * 50 > *matched {
+        } else if flipped >= 3 && flipped * 50 > matched + self.doubtful_strand {
             Err(format!(
-                "{flipped} of {} markers have a strand flip against the panel, the first at {}. Then A/T and C/G \
+                "{flipped} of {markers} markers have a strand flip against the panel, the first at {}. Then A/T and C/G \
                  markers may be flipped undetectably. Put the array on the forward strand, with its strand file or with \
                  `bcftools +fixref ARRAY -Oz -o fixed.vcf.gz -- -f GENOME.fa -m flip -d`",
-                matched + flipped,
                 self.first_flip.as_deref().unwrap_or_default(),
             ))
         } else if *matched < MIN_MATCHED_MARKERS.min(model_variants.div_ceil(4)).max(1)
             || matched * MAX_VARIANTS_PER_MARKER < *model_variants
             || common_found * 3 < *common
         {
+            let left_out: String =
+                self.left_out().iter().map(|text| format!(" ({text})")).collect();
             Err(format!(
-                "too little overlap with the panel: the model has only {matched} of the array's {markers} markers, \
-                 and covers {model_extent}. Check that both cover the same chromosomes on the same genome build"
+                "too little overlap with the panel: the model can use only {matched} of the array's {markers} markers{left_out}, \
+                 and it covers {model_extent}. Check that both cover the same chromosomes on the same genome build"
             ))
         } else {
             Ok(())
@@ -81,10 +140,11 @@ impl MarkerMatching {
         }
         if let Some(first) = &self.first_flip {
             notices.push(format!(
-                "left out for a strand flip: {other_strand} markers by their alleles and {mirrored} by their \
-                 frequency, the first at {first}"
+                "a strand flip shows in the alleles of {other_strand} markers and in the frequency of \
+                 {mirrored}, the first at {first}"
             ));
         }
+        notices.extend(self.left_out());
         if matched * 100 < self.model_variants || self.common_found * 3 < self.common * 2 {
             notices.push(
                 "the array has little overlap with the panel, so expect poor imputation; check R2"

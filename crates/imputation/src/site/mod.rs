@@ -3,7 +3,9 @@
 //! [`impute_into_vcf`] writes them to a file, and [`Imputer`] produces chunks for the site's store.
 
 mod array_genotypes;
+mod checks;
 mod finder;
+mod markers;
 mod matching;
 mod store;
 mod vcf;

@@ -1,7 +1,7 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
 use cofit_core::CHUNK_VARIANTS;
-use cofit_genotypes::{AlleleMatch, Counterpart, Dosages, OrientationVotes, VariantList};
+use cofit_genotypes::{AlleleMatch, Counterpart, Dosages, Mismatch, OrientationVotes, VariantList};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
@@ -28,6 +28,7 @@ pub struct Imputer {
     windows: Vec<ImputationWindow>,
     /// One entry for each variant of the list, which is `None` if it cannot be imputed.
     positions: Vec<Option<WindowPosition>>,
+    mirrored_indels: usize,
     current: Option<(u32, ImputedWindow)>,
 }
 
@@ -53,24 +54,34 @@ impl Imputer {
         let mut finder = VariantFinder::new(&model);
         let (mut matches, mut votes) = (Vec::new(), OrientationVotes::default());
         for variant in list.iter() {
-            let within = array.covers(variant.chromosome) && finder.seek(&variant)?;
+            let within = array.covers(variant.chromosome)
+                && finder.seek(variant.chromosome, variant.position)?;
             let found = within.then(|| finder.find(&variant)).inspect(|found| votes.add(found));
-            matches.push(found.map(|found| (finder.first, found)));
+            matches.push(found);
         }
         let orientation = votes.orientation();
-        let position = |(first, found): (u32, AlleleMatch)| {
+        let position = |found: AlleleMatch| {
             let Counterpart { index, swapped } = found.resolve(orientation).ok()?;
-            let window = cores.partition_point(|core| core.end <= first + index);
-            let variant = first + index - cores[window].start;
+            let window = cores.partition_point(|core| core.end <= index);
+            let variant = index - cores[window].start;
             Some(WindowPosition { window: window as u32, variant, swapped })
         };
+        let is_mirror =
+            |found: &&AlleleMatch| found.resolve(orientation) == Err(Mismatch::MirrorListed);
+        let mirrored_indels = matches.iter().flatten().filter(is_mirror).count();
         let positions = matches.into_iter().map(|found| found.and_then(position)).collect();
-        Ok(Self { model, array, windows, positions, current: None })
+        Ok(Self { model, array, windows, positions, mirrored_indels, current: None })
     }
 
     /// Returns the array genotypes from which the dosages are imputed.
     pub fn array(&self) -> &ArrayGenotypes {
         &self.array
+    }
+
+    /// Returns the number of the list's indels that are not imputed because the model has only
+    /// their mirrors.
+    pub fn mirrored_indels(&self) -> usize {
+        self.mirrored_indels
     }
 
     /// Imputes the given chunks, calls `put` on each, and returns its results in the same order.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cofit_core::durable::is_stream;
+use cofit_genotypes::ImputationOrigin;
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
@@ -74,8 +75,10 @@ fn header(model: &Model, array: &ArrayGenotypes) -> String {
     let chromosomes = manifest.chunks.chunk_by(|a, b| a.chromosome == b.chromosome);
     let contigs: String =
         chromosomes.map(|chunks| format!("##contig=<ID={}>\n", chunks[0].chromosome)).collect();
+    let models = vec![manifest.digest().to_string()];
+    let origin = ImputationOrigin { models, warnings: array.warnings().to_vec() };
     format!(
-        "##fileformat=VCFv4.2\n##source=cofit {}\n##cofit_model={}\n##cofit_min_pool={}\n{contigs}\
+        "##fileformat=VCFv4.2\n##source=cofit {}\n{}##cofit_min_pool={}\n{contigs}\
          ##INFO=<ID=AF,Number=A,Type=Float,Description=\"Estimated frequency of ALT\">\n\
          ##INFO=<ID=R2,Number=1,Type=Float,Description=\"Estimated squared correlation of dosage and truth\">\n\
          ##INFO=<ID=TYPED,Number=0,Type=Flag,Description=\"On the array; only missing calls are imputed\">\n\
@@ -83,7 +86,7 @@ fn header(model: &Model, array: &ArrayGenotypes) -> String {
          ##FORMAT=<ID=DS,Number=A,Type=Float,Description=\"Expected count of ALT\">\n\
          #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n",
         env!("CARGO_PKG_VERSION"),
-        manifest.digest(),
+        origin.header_lines(),
         manifest.min_pool,
         array.people().join("\t"),
     )

@@ -160,8 +160,11 @@ impl ImputationWindow {
             .for_each(|block| firsts.push(firsts[firsts.len() - 1] + block.variants.len() as u32));
 
         let manifest = model.manifest();
-        let parameters =
-            HmmParameters { haplotypes: manifest.haplotypes(), min_pool: manifest.min_pool };
+        let parameters = HmmParameters {
+            haplotypes: manifest.haplotypes(),
+            min_pool: manifest.min_pool,
+            has_jumps: array.has_jumps,
+        };
         let prepared_blocks = blocks.par_iter().enumerate().map(|(index, block)| {
             let first = firsts[index];
             let typed: Vec<usize> =

@@ -22,7 +22,8 @@ fn compare(
 ) {
     let (folder, everyone) = (TestFolder::new(), population(7, 108, 400, spacing));
     folder.build(&people(&everyone, 0..100), min_pool).unwrap();
-    let (blocks, parameters) = (folder.blocks(), HmmParameters { haplotypes: 200, min_pool });
+    let (blocks, parameters) =
+        (folder.blocks(), HmmParameters { haplotypes: 200, min_pool, has_jumps: true });
     let (mut prepared_blocks, mut observed, mut calls) =
         (Vec::new(), Vec::new(), vec![Vec::new(); LANES]);
     for (index, block) in blocks.iter().enumerate() {

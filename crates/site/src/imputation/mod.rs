@@ -50,6 +50,6 @@ impl ImputationInputs {
 }
 
 /// Returns where a site keeps its copy of the panel's model.
-fn model_path(store: &Path) -> PathBuf {
+pub fn model_path(store: &Path) -> PathBuf {
     store.join("panel-model")
 }

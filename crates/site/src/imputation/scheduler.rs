@@ -9,6 +9,8 @@ use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
     EncodedChunk, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter, VariantList,
 };
+use cofit_imputation::model::Model;
+use cofit_imputation::site::ArrayGenotypes;
 use cofit_protocol::{CharterChain, Custodian};
 use cofit_transport::{Dial, Link, handshake};
 use tokio::runtime::Handle;
@@ -110,7 +112,7 @@ impl ImputationScheduler {
         }
     }
 
-    /// Imputes every chunk that the store lacks, and blocks until the store is complete. Chunks
+    /// Checks the array, imputes every chunk that the store lacks, and blocks until the store is complete. Chunks
     /// that an interrupted attempt saved from the same `source` are kept.
     pub(crate) fn fill(
         &self,
@@ -119,7 +121,12 @@ impl ImputationScheduler {
         store: &Path,
         source: Digest,
     ) -> Result<(), BoxError> {
-        let samples = HaplotypeFile::open(array)?.sample_ids().to_vec();
+        std::fs::create_dir_all(store)?;
+        let digest = self.fetch_model(store);
+        let checked = ArrayGenotypes::read(array, &Model::open(&model_path(store))?, store)?;
+        let (samples, warnings) = (checked.people().to_vec(), checked.store_warnings(list));
+        checked.matching().notices().iter().for_each(|notice| tracing::info!("{notice}"));
+        drop(checked);
         let writer = StoreWriter::resume(
             store,
             list.digest(),
@@ -127,7 +134,9 @@ impl ImputationScheduler {
             samples.clone(),
             Shard::WHOLE,
             source,
-        )?;
+        )?
+        .with_panel_models([digest.to_string()].into());
+        warnings.into_iter().for_each(|warning| writer.warn(warning));
         let missing = writer.missing_chunks();
         tracing::info!(chunks = list.chunks(), missing = missing.len(), "imputing on the workers");
         let site = ImputationFiles { array, list, store, samples: &samples };

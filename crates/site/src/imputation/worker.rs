@@ -106,7 +106,6 @@ impl ImputingWorker {
                     .into(),
             );
         }
-        array.matching().notices().iter().for_each(|notice| tracing::info!("{notice}"));
         Ok(Imputer::new(model, array, &list)?)
     }
 }

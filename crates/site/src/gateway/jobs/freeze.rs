@@ -8,6 +8,7 @@ use cofit_genotypes::VariantSummary;
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
 use cofit_transport::Sender;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::history::{HistoryRun, Interruption, Outcome, unusable};
@@ -114,7 +115,23 @@ pub(super) async fn take(
 
     let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
-    Ok(Freeze { request: request.body, terms, sites, genotypes, model, eligibility })
+    let models_in_use = models_in_use(site, &manifest, sum).await;
+    Ok(Freeze { request: request.body, terms, sites, genotypes, model, models_in_use, eligibility })
+}
+
+/// Returns the distinct panel models from which the sites' stores were imputed, in ascending order.
+async fn models_in_use(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    sum: &mut impl SecureSum,
+) -> Vec<String> {
+    // A store that release 0.1.0 imputed here records no model, but is kept only for this one.
+    let imputing = site.settings.importer.as_ref().and_then(|importer| importer.panel_model());
+    let mine = manifest.panel_models.iter().map(String::as_str).chain(imputing);
+    let mine: String = mine.flat_map(|model| [model, " "]).collect();
+    let all = sum.all_gather(mine.into_bytes()).await.concat();
+    let all = String::from_utf8_lossy(&all);
+    all.split_whitespace().collect::<BTreeSet<_>>().into_iter().map(String::from).collect()
 }
 
 /// Declines if the request's identities are not those of its list.

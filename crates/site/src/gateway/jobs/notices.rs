@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use cofit_core::{SecureSum, SiteWarning, VariantIndex};
+use cofit_genotypes::other_model_warning;
+use cofit_protocol::Freeze;
 
 use super::{GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
@@ -17,8 +19,10 @@ pub(super) async fn gather(
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
     let is_scanned = |range: &Range<VariantIndex>| scan.request.variants.overlaps(range);
+    let Freeze { model, models_in_use, .. } = &scan.freeze.record;
+    let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
     let mut warnings = Vec::new();
-    for warning in manifest.warnings.iter().cloned().chain(others) {
+    for warning in manifest.warnings.iter().cloned().chain(other_model).chain(others) {
         if warning.variants.is_empty() || warning.variants.iter().any(is_scanned) {
             warning.add_to(&mut warnings);
         }

@@ -1,5 +1,7 @@
 //! Works out which genotypes a site has, from the inventories of its workers' stores.
 
+use std::collections::BTreeSet;
+
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
 use cofit_genotypes::Inventory;
 
@@ -17,6 +19,8 @@ pub(crate) struct SiteManifest {
     pub family_ids: Vec<String>,
     /// The warnings that the stores keep, with one for each check.
     pub warnings: Vec<SiteWarning>,
+    /// The panel models that the stores record: see [`Inventory::panel_models`].
+    pub panel_models: Vec<String>,
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
     chunks: Vec<PinnedChunk>,
@@ -66,6 +70,8 @@ impl SiteManifest {
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
             let digest = Digest::of("cofit genotypes", &(reference.cohort, &chunks));
             let mut warnings = Vec::new();
+            let models = compatible.clone().flat_map(|worker| &worker.inventory.panel_models);
+            let panel_models = models.cloned().collect::<BTreeSet<_>>().into_iter().collect();
             let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
             kept.for_each(|warning| warning.clone().add_to(&mut warnings));
             Some(Self {
@@ -74,6 +80,7 @@ impl SiteManifest {
                 samples: samples.clone(),
                 family_ids: reference.inventory.family_ids.clone(),
                 warnings,
+                panel_models,
                 digest,
                 chunks,
             })

@@ -1,0 +1,56 @@
+//! The doctor's check of a store that an earlier release imputed, without checking the array.
+
+use std::path::Path;
+
+use cofit_genotypes::{IMPORTER_VERSION, Store, VariantList};
+use cofit_imputation::model::Model;
+use cofit_imputation::site::{ArrayGenotypes, Imputer};
+use cofit_site::imputation::model_path;
+
+use super::Findings;
+
+const ORIGIN: &str = "an earlier release imputed it";
+const REMEDY: &str = "stop the site's nodes, delete the store's folder, start them and make a new \
+                      freeze; docs/upgrading.md says which inputs were affected";
+
+/// Checks the array against the site's copy of the model, and fails if other markers or variants
+/// would now be used. `folder` is the store's.
+pub(super) fn check(
+    store: &Store,
+    folder: &Path,
+    array: &Path,
+    list: &VariantList,
+    findings: &mut Findings,
+) {
+    if store.inventory().importer_version >= IMPORTER_VERSION {
+        return;
+    }
+    let Ok(model) = Model::open(&model_path(folder)) else {
+        let finding = format!("{ORIGIN}, and without its copy of the model it cannot be checked");
+        return findings.warn("store", finding, REMEDY);
+    };
+    let array = ArrayGenotypes::read(array, &model, folder);
+    let imputer = match array.and_then(|array| Imputer::new(model, array, list)) {
+        Ok(imputer) => imputer,
+        Err(error) => {
+            let finding = format!("{ORIGIN} from an array that is now refused: {error}");
+            return findings.fail("store", finding, REMEDY);
+        }
+    };
+    findings.site_warnings("genotypes", &imputer.array().store_warnings(list));
+    let matching = imputer.array().matching();
+    let markers = matching.doubtful_strand
+        + matching.odd_frequency
+        + matching.low_call_rate
+        + matching.mirrored_indels;
+    match (markers, imputer.mirrored_indels()) {
+        (0, 0) => findings.ok("store", format!("{ORIGIN}; no marker that it used is now left out")),
+        (markers, indels) => {
+            let finding = format!(
+                "{ORIGIN} with {markers} markers that the checks now leave out, and gave {indels} \
+                 indels their mirrors' dosages"
+            );
+            findings.fail("store", finding, REMEDY);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Defines the header lines in which an imputed file names its panel model and its array's
+//! warnings, so that both reach the store that the file is imported into.
+
+use std::io::BufRead;
+
+use cofit_core::SiteWarning;
+
+use super::without_byte_order_mark;
+use crate::error::ParseError;
+use crate::input::{Compression, InputFile, InputStream};
+use crate::{ChromosomeKey, InputError, VariantList, chromosome_key};
+
+const MODEL_PREFIX: &str = "##cofit_model=";
+const WARNING_PREFIX: &str = "##cofit_warning=";
+const FIELD_SEPARATOR: &str = " | ";
+/// The size of a BCF's magic number and header length, which precede the header's text.
+const BCF_PREAMBLE_BYTES: u64 = 9;
+
+/// A warning about an array. It names chromosomes, because arrays are checked without a variant list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArrayWarning {
+    /// The check, its verdict and its detail.
+    pub warning: SiteWarning,
+    /// The chromosomes that it concerns, or none if it concerns all.
+    pub chromosomes: Vec<String>,
+}
+
+impl ArrayWarning {
+    /// Returns the warning for a store of `list`, or `None` if that has none of its chromosomes.
+    pub fn for_list(&self, list: &VariantList) -> Option<SiteWarning> {
+        let listed = list.chromosomes_by_key();
+        let keys: Vec<ChromosomeKey> = self.chromosomes.iter().map(|c| chromosome_key(c)).collect();
+        let ranges = keys.iter().filter_map(|key| listed.get(key).cloned());
+        let warning = self.warning.clone().on_chromosomes(ranges);
+        (keys.is_empty() || !warning.variants.is_empty()).then_some(warning)
+    }
+}
+
+/// Says how cofit imputed a file. It is empty for a file from any other tool.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ImputationOrigin {
+    /// The digests of the panel models, in hexadecimal. A merged file can name several.
+    pub models: Vec<String>,
+    /// What the checks of the array found.
+    pub warnings: Vec<ArrayWarning>,
+}
+
+impl ImputationOrigin {
+    /// Formats the lines for a VCF's header.
+    pub fn header_lines(&self) -> String {
+        let models = self.models.iter().map(|model| format!("{MODEL_PREFIX}{model}\n"));
+        let warnings = self.warnings.iter().map(|ArrayWarning { warning, chromosomes }| {
+            let SiteWarning { check, verdict, detail, .. } = warning;
+            let chromosomes = chromosomes.join(" ");
+            let fields = [check, &chromosomes, verdict, detail].map(String::as_str);
+            format!("{WARNING_PREFIX}{}\n", fields.join(FIELD_SEPARATOR))
+        });
+        models.chain(warnings).collect()
+    }
+
+    /// Reads the header of a VCF, a BCF or a `.pvar`, into which plink2 copies such lines.
+    pub(super) fn read(input: &InputFile) -> Result<Self, InputError> {
+        let mut stream = InputStream::random(input, Compression::of(input)?);
+        let (mut origin, mut line) = (Self::default(), Vec::new());
+        let mut read = || -> Result<(), ParseError> {
+            if stream.fill_buf()?.starts_with(b"BCF") {
+                stream.bytes(BCF_PREAMBLE_BYTES, &mut line)?;
+            }
+            while stream.line(&mut line)? && without_byte_order_mark(&line).starts_with(b"##") {
+                origin.take_line(String::from_utf8_lossy(&line).trim_end());
+            }
+            Ok(())
+        };
+        // The format's own reader says better what is wrong with a damaged header.
+        read().ok();
+        Ok(origin)
+    }
+
+    fn take_line(&mut self, line: &str) {
+        let is_digest =
+            |text: &&str| text.len() == 64 && text.bytes().all(|b| b.is_ascii_hexdigit());
+        self.models.extend(line.strip_prefix(MODEL_PREFIX).filter(is_digest).map(String::from));
+        let Some(text) = line.strip_prefix(WARNING_PREFIX) else { return };
+        let fields: Vec<_> = text.splitn(4, FIELD_SEPARATOR).collect();
+        if let [check, chromosomes, verdict, detail] = fields[..] {
+            self.warnings.push(ArrayWarning {
+                warning: SiteWarning::new(check, verdict, detail),
+                chromosomes: chromosomes.split_whitespace().map(String::from).collect(),
+            });
+        }
+    }
+}
+
+/// Warns if a site's dosages come from a panel model that is not the consortium's.
+///
+/// `own` are the models that its store records. The consortium's is `pinned` by the charter; if
+/// there is none, all models that are `in_use` at any site should be the same.
+pub fn other_model_warning(
+    own: &[String],
+    pinned: Option<&str>,
+    in_use: &[String],
+) -> Option<SiteWarning> {
+    let (is_other, cause) = match pinned {
+        Some(pinned) => (own.iter().any(|model| model != pinned), "the one that the charter names"),
+        None => (!own.is_empty() && in_use.len() > 1, "some other genotypes of the consortium"),
+    };
+    let verdict = format!(
+        "its genotypes were imputed from another panel model than {cause}, so their quality can \
+         differ by site and variant; the site should impute from the consortium's model, and \
+         import again"
+    );
+    let detail = format!("its model is {}", own.join(" and "));
+    is_other.then(|| SiteWarning::new("panel model", verdict, detail))
+}
