@@ -19,7 +19,7 @@ from datasets import simulate, thousand_genomes
 from scoring import BINS, cells, score
 
 COFIT = os.environ.get("COFIT_BIN", Path(__file__).resolve().parents[2] / "target/release/cofit")
-THREADS = 4
+THREADS = int(os.environ.get("THREADS", 4))
 TIMED_RUNS = 3
 
 
@@ -37,6 +37,7 @@ SCENARIOS = {
     "5000-a": europeans(101, 17, panel=2500, targets=2000),
     "5000-b": europeans(102, 33, panel=2500, targets=500),
     "5000-c": europeans(103, 52, panel=2500, targets=500),
+    "32000-a": europeans(112, 17, panel=16_000, targets=250),
     "65000-a": europeans(104, 17, panel=32_500, targets=250),
     "65000-b": europeans(105, 52, panel=32_500, targets=250),
     "real-a": partial(thousand_genomes, seed=106),
@@ -83,7 +84,7 @@ def measure(name, folder):
     methods = {
         method: commands
         for method, commands in METHODS.items()
-        if method != "pooling off" or "65000" not in name
+        if method != "pooling off" or not name.startswith(("32000", "65000"))
     }
     print(f"\n{name:24}{'r2':>8}{'slope':>38}{'CPU seconds':>42}")
     print(

@@ -1,6 +1,6 @@
 """What a site can learn about the panel's people from plain Li-Stephens (minimac4), and from cofit.
 
-    python bench/imputation/attacks.py FOLDER [SCENARIO]
+    python bench/imputation/attacks.py FOLDER [SCENARIO [METHOD...]]
 
 Needs what accuracy.py needs, and shares its FOLDER. Exits with 1 if the reconstruction target is missed.
 
@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from accuracy import METHODS, SCENARIOS, run
+from accuracy import METHODS, SCENARIOS, pooled, run
 from datasets import chr20_map, read_haplotypes, write_vcf
 from scoring import read_dosages
 
@@ -29,6 +29,21 @@ WHOLE = 0.001
 NO_CALL = ord(".") - ord("0") + 256
 
 
+def attacked(k, options=""):
+    """A site runs the imputation itself, so it can skip the checks of its array, or the jumps."""
+    prepare, command = pooled(k)
+    return prepare, f"{command} --no-checks {options}"
+
+
+TARGETS = {
+    "minimac4": METHODS["minimac4"],
+    "pooling off": attacked(1),
+    "k = 5": attacked(5),
+    "k = 5, no jumps": attacked(5, "--no-jumps"),
+    "k = 3, no jumps": attacked(3, "--no-jumps"),
+}
+
+
 def impute(folder, method, sites, typed, haplotypes):
     """Dosages by site and person. A site that the method leaves out has NaN."""
     query, answer = (f"{part}-{method.replace(' ', '')}.vcf.gz" for part in ("query", "answer"))
@@ -36,7 +51,7 @@ def impute(folder, method, sites, typed, haplotypes):
     write_vcf(
         folder / query, "query", [sites[row] for row in typed], np.pad(haplotypes, ((0, 0), (2, 0)))
     )
-    run(folder, METHODS[method][1].replace("array.vcf.gz", query).replace("out.vcf.gz", answer))
+    run(folder, TARGETS[method][1].replace("array.vcf.gz", query).replace("out.vcf.gz", answer))
     dosages, absent = read_dosages(folder / answer), np.full(1 + haplotypes.shape[1] // 2, np.nan)
     return np.array([dosages.get(position, absent) for position, _, _ in sites])[:, 1:]
 
@@ -124,15 +139,17 @@ def attack(folder, method):
     return np.mean(errors <= WHOLE)
 
 
-def main(root, name="5000-a"):
-    folder, methods = Path(root).resolve() / name, ("minimac4", "pooling off", "k = 5")
+def main(root, name="5000-a", *methods):
+    folder, methods = Path(root).resolve() / name, methods or tuple(TARGETS)
     if not (folder / "truth.npz").exists():
         SCENARIOS[name](folder)
     for method in methods:
-        run(folder, METHODS[method][0])
+        run(folder, TARGETS[method][0])
     with ProcessPoolExecutor(len(methods)) as pool:
-        plain, _, pooled = pool.map(partial(attack, folder), methods)
-    is_met = plain >= 0.4 and pooled <= 0.01
+        recovered = dict(zip(methods, pool.map(partial(attack, folder), methods)))
+    is_met = recovered.get("minimac4", 1) >= 0.4 and all(
+        share <= 0.01 for method, share in recovered.items() if method.startswith("k = 5")
+    )
     print(
         "met:" if is_met else "MISSED:",
         "at least 40% from plain Li-Stephens, and at most 1% from k = 5",

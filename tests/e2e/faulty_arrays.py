@@ -136,7 +136,9 @@ def small_batch(array):
 
 def missing_at_random(array, rate=0.02, every=1):
     rng = np.random.default_rng(0)
-    return edited(array, lambda r: r.without(rng.random(PEOPLE) < rate), lambda i, _: i % every == 0)
+    return edited(
+        array, lambda r: r.without(rng.random(PEOPLE) < rate), lambda i, _: i % every == 0
+    )
 
 
 def failed_markers(array):

@@ -32,7 +32,9 @@ class Imputation:
 
     def run(self, array, out=None, model=None, check=True, prefix="p"):
         target = write_vcf(self.folder / "array.vcf", array, prefix)
-        files = flags(model=model or self.model, target=target, out=out or self.folder / "out.vcf.gz")
+        files = flags(
+            model=model or self.model, target=target, out=out or self.folder / "out.vcf.gz"
+        )
         return cofit("impute", *files, "--threads", 2, check=check)
 
     def warnings(self, array):
@@ -53,7 +55,9 @@ CLEAN = {
     "real people": lambda i: i.population.real,
     "distant ancestry": lambda i: i.population.array(seed=2, founders=5),
     "minor allele as ALT": lambda i: edited(
-        i.population.array(seed=3, founders=5), Record.swapped, lambda _, r: r.haplotypes.mean() > 0.5
+        i.population.array(seed=3, founders=5),
+        Record.swapped,
+        lambda _, r: r.haplotypes.mean() > 0.5,
     ),
     "a few missing calls": lambda i: arrays.missing_at_random(i.clean),
     "homozygous males": lambda i: arrays.males_on_x(i.clean, lambda first: first),
@@ -76,7 +80,10 @@ def test_each_fault_raises_its_own_warning(imputation, fault):
     "fault", [arrays.stretch_on_other_strand, arrays.written_over_major_and_minor]
 )
 def test_no_variant_gets_reversed_dosages(imputation, fault):
-    clean, faulty = imputation.dosages(imputation.clean), imputation.dosages(fault(imputation.clean))
+    clean, faulty = (
+        imputation.dosages(imputation.clean),
+        imputation.dosages(fault(imputation.clean)),
+    )
     covariance = (clean * faulty).mean(axis=1) - clean.mean(axis=1) * faulty.mean(axis=1)
     assert (covariance > -0.05 * clean.var(axis=1) - 1e-3).all()
 
@@ -113,8 +120,10 @@ def test_a_second_release_is_recognised_under_another_contig_name(imputation, tm
     def build(records):
         renamed = [replace(record, chromosome="NC_000020.10") for record in records]
         log = imputation.folder / "panel/.cofit-custody"
-        options = flags(map=tmp_path / "map", out=tmp_path / "model", release_log=log)
-        return cofit("panel", "build", write_vcf(tmp_path / "a.vcf", renamed), *options, check=False)
+        options = ("--map", tmp_path / "map", "--out", tmp_path / "model", "--release-log", log)
+        return cofit(
+            "panel", "build", write_vcf(tmp_path / "a.vcf", renamed), *options, check=False
+        )
 
     assert "refusing a second release" in build(panel).stderr
     others = [record for record in imputation.population.real if record.chromosome == "20"]
@@ -140,7 +149,7 @@ def notices_by_site(cluster, *options):
 
 def models_in_provenance(cluster):
     provenance = Path(f"{cluster.scan(*SCAN, '--chr', '20:1-1200000')}.provenance.json")
-    return set(json.loads(provenance.read_text())["panel_model"].split(","))
+    return set(dict(json.loads(provenance.read_text())["fields"])["panel_model"].split(","))
 
 
 def test_warnings_and_models_reach_the_operator_and_the_scans(imputation, tmp_path):

@@ -16,6 +16,9 @@ const MIN_DIFFERENCE: f64 = 0.2;
 const MAX_MEDIAN_DIFFERENCES: f64 = 9.0;
 /// The share of markers, in thousandths, that may be outliers without a warning.
 const MAX_OUTLIER_THOUSANDTHS: usize = 10;
+/// Mirrored frequencies are put down to the strand if they are this many times as common at A/T and
+/// C/G SNPs as at other markers.
+const MIN_MIRRORED_RATIO: f64 = 5.0;
 /// An allele clearly is the panel's major one if its frequency there is above this.
 const MIN_MAJOR_FREQUENCY: f64 = 0.6;
 /// An allele that was chosen as the minor one, perhaps in other people, has at most this frequency.
@@ -35,6 +38,11 @@ fn frequencies(marker: &Marker) -> Option<[f64; 2]> {
 fn angular_difference(frequencies: [f64; 2]) -> f64 {
     let [ours, panel] = frequencies.map(|frequency| libm::asin(frequency.clamp(0.0, 1.0).sqrt()));
     (ours - panel).abs()
+}
+
+/// Returns whether the array's frequency is far from the panel's, and about one minus it.
+fn is_mirrored([ours, panel]: [f64; 2]) -> bool {
+    (ours - panel).abs() > 0.5 && (1.0 - ours - panel).abs() < 0.1
 }
 
 /// Returns the frequencies of the panel's REF if `allele` is 0, or of its ALT if it is 1.
@@ -86,12 +94,18 @@ impl ArrayChecks<'_> {
     pub(super) fn check_frequencies(&mut self) {
         let differences = self.markers().filter_map(frequencies).map(angular_difference);
         let Some(median) = percentile(differences.collect(), 50) else { return };
-        self.leave_out(Fault::Mirrored, |marker| {
-            let is_mirror = |[ours, panel]: [f64; 2]| {
-                (ours - panel).abs() > 0.5 && (1.0 - ours - panel).abs() < 0.1
-            };
-            marker.is_palindromic() && frequencies(marker).is_some_and(is_mirror)
+        // Distant ancestry mirrors some frequencies too, but no more often at A/T and C/G SNPs.
+        let [other, palindromic] = [false, true].map(|is_palindromic| {
+            let markers = self.markers().filter(|m| m.is_palindromic() == is_palindromic);
+            let pairs: Vec<_> = markers.filter_map(frequencies).collect();
+            pairs.iter().filter(|&&pair| is_mirrored(pair)).count() as f64
+                / pairs.len().max(1) as f64
         });
+        if palindromic > MIN_MIRRORED_RATIO * other {
+            self.leave_out(Fault::Mirrored, |m| {
+                m.is_palindromic() && frequencies(m).is_some_and(is_mirrored)
+            });
+        }
         let is_outlier = |pair: [f64; 2]| {
             (pair[0] - pair[1]).abs() > MIN_DIFFERENCE
                 && angular_difference(pair) > MAX_MEDIAN_DIFFERENCES * median
