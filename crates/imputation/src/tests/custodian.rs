@@ -57,10 +57,11 @@ fn a_second_release_of_anyone_is_refused_unless_overridden() {
     folder
         .build(&people(&everyone, 160..240), 5)
         .expect("other people, though their names are the same");
-    let elsewhere = people(&everyone, 0..80)
-        .into_iter()
-        .map(|record| TestVariant { chromosome: "2", ..record });
-    folder.build(&elsewhere.collect::<Vec<_>>(), 5).expect("another chromosome");
+    let on_2 = |records: Vec<TestVariant>| -> Vec<_> {
+        records.into_iter().map(|record| TestVariant { chromosome: "2", ..record }).collect()
+    };
+    assert_refused(folder.build(&on_2(people(&everyone, 0..80)), 5), "second release");
+    folder.build(&on_2(population(4, 80, 500, 30_000)), 5).expect("another chromosome");
     folder.build_text(&vcf_text(&overlapping), 5, true).unwrap();
 }
 
