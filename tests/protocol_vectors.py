@@ -176,7 +176,7 @@ def corrupt(uploads):
         return {"what": what, "offers": tampered, "error": error}
 
     def shares(what, error, *received):
-        return {"what": what, "shares": received, "error": error}
+        return {"what": what, "shares": list(received), "error": error}
 
     def total(what, error, number, *vectors):
         vector = wire(ROUNDS[number][0], add(*vectors))
