@@ -28,6 +28,18 @@ numbers them by the edit that added them. A site that has lost its copy of a sca
 list, and tell a withdrawal, which ends the scan, from an edit, which can be undone. An entry that was read while half written is
 remembered too. That errs towards leaving somebody out, and the guide says how to undo it.
 
+At first the list was read only before and after each batch, so the remaining rounds of a batch in flight still went out. It is now
+read before every upload, in the one place through which all uploads pass. Any new entry makes the job decline, and the job that
+replaces it finds out whether its scan is affected. A scan that is not affected loses half a second and its batches in flight, and
+in return no kind of job needs a check of its own.
+
+## Reruns
+
+A rerun without a lost group is admitted anew, and at first it read the files as they were then. An edit at one site passed the pair
+check, because the lost group's sites differ too, so one complete scan could hold rows on two versions of a trait. Starting the
+rerun from the first plan's columns would have needed that plan in two more messages, and a second way to make columns. The site
+keeps a copy of its table instead, once for all the scans that share it, and only for scans that may be rerun.
+
 ## Declaring codes
 
 An analyst's option for 1/2 coding fails when sites differ: a site that has only 1s could mean either. A gateway setting needs a

@@ -12,6 +12,8 @@ from .cluster import NO_ADMISSION, Cluster, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 
 GATEWAY, WORKER = "site01-gateway", "site01-worker-1"
+# How many of one analyst's similar scans run at once.
+SLOTS = 32
 QUICK = ["--pheno", "height", "--region", "1:1-3000000"]
 LONG = ["--pheno", "disease", "--covar", "age,sex,PC1-PC9", "--full-newton"]
 
@@ -51,6 +53,11 @@ def half_done(cluster):
         yield scan
     finally:
         cluster.signal(WORKER, SIGCONT)
+
+
+def uploads(cluster):
+    logs = cluster.state_dir.glob("audit/*")
+    return sum(log.read_text().count(" masked words") for log in logs)
 
 
 def restart(cluster, forgetting=False):
@@ -160,3 +167,58 @@ def test_an_unreadable_list_stops_uploads_and_a_mistyped_entry_is_reported(clust
     cluster.wait(scan), cluster.wait(later)
     (notice,) = [one for one in cluster.scan_status(later)["notices"] if "withdrawal" in one]
     assert "site01" in notice and "s1q17" not in notice
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_a_batch_in_flight_uploads_nothing_more(cluster, is_readable):
+    path, record = cluster.folder / "withdrawn.txt", cluster.state_dir / "inputs/withdrawn"
+    path.write_text("")
+    complaints = cluster.log(GATEWAY).count("scans will wait for this site")
+    with half_done(cluster) as scan:
+        if is_readable:
+            path.write_text(withdrawn := next(cluster.complete_people))
+            until(lambda: withdrawn.encode() in record.read_bytes(), "the record")
+        else:
+            path.write_bytes(b"PK\x03\x04\x00\x00")
+            until(lambda: cluster.log(GATEWAY).count("scans will wait for") > complaints, "the log")
+        before = uploads(cluster)
+    waits(cluster, scan, "cannot be read") if not is_readable else cluster.wait(scan, check=False)
+    assert 0 < before == uploads(cluster)
+    path.write_text("")
+    assert (cluster.wait(scan, check=False).returncode == 0) != is_readable
+
+
+@contextmanager
+def full_queue(cluster):
+    """Fills the analyst's slots with scans of height, and gives them and one scan that waits."""
+    cluster.signal(WORKER, SIGSTOP)
+    try:
+        scans = [cluster.submit(*QUICK) for _ in range(SLOTS)]
+        last = cluster.submit("--pheno", "bmi", *QUICK[2:])
+        until(lambda: all(cluster.scan_status(scan)["people"] for scan in scans), "the plans")
+        assert cluster.scan_status(last)["state"] == "queued"
+        yield scans, last
+    finally:
+        cluster.signal(WORKER, SIGCONT)
+
+
+def test_scans_that_a_withdrawal_stops_give_up_their_slots(cluster):
+    with full_queue(cluster) as (scans, last):
+        (cluster.folder / "withdrawn.txt").write_text(next(cluster.complete_people))
+    cluster.wait(last)
+    for scan in scans:
+        assert "submit it again" in cluster.wait(scan, check=False).stderr
+
+
+def test_scans_that_a_site_declines_give_up_their_slots(cluster):
+    path, table = cluster.folder / "phenotypes.tsv", read_phenotypes(cluster.folder)
+    whole = path.read_text()
+    try:
+        with full_queue(cluster) as (scans, last):
+            write_phenotypes(cluster.folder, table.assign(height=table["height"] + 1))
+            restart(cluster, forgetting=True)
+        cluster.wait(last)
+        assert all(waits(cluster, scan, "have changed")["published"] == 0 for scan in scans)
+    finally:
+        path.write_text(whole)
+    cluster.run("scan", "wait", *scans)

@@ -8,7 +8,7 @@ from signal import SIGCONT, SIGSTOP
 import numpy as np
 import pandas as pd
 import pytest
-from oracle import Data, Design, Model, Scan, compare, compare_model, read_results
+from oracle import Data, Derived, Design, Model, Scan, compare, compare_model, read_results
 from threadpoolctl import threadpool_limits
 
 from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth, until
@@ -217,6 +217,17 @@ def test_a_variant_needs_carriers_at_three_sites_where_each_covariate_varies(dat
     assert Design(data, scan, data.sites).voters[1] == FIRST_GROUP
     compare(data, scan, rows, jobs=1).require()
     assert compare(data, replace(scan, needs_voters=False), rows, jobs=1).problems
+
+
+@pytest.mark.parametrize("min_carriers", [0, 1, 4])
+def test_three_sites_must_count_even_if_the_gate_takes_fewer(data, tmp_path, min_carriers):
+    scan = Scan("height", ["age"], min_carriers=min_carriers, needs_voters=True)
+    rules, keep_if = {**SMALL_GROUPS, "min_carriers": min_carriers}, ["age<45"]
+    with Cluster(data.folder, tmp_path / "state", rules) as guarded:
+        rows, _ = finish(guarded, *scan.arguments(), "--keep-if", *keep_if)
+    young = Derived(data, scan, keep_if)
+    assert compare(young, scan, rows, jobs=1).require().kinds["OLS"] > 100
+    assert compare(young, replace(scan, needs_voters=False), rows, jobs=1).problems
 
 
 def test_a_scan_that_loses_separated_people_is_checked_again_and_runs(data, tmp_path):

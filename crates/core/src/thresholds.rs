@@ -83,8 +83,14 @@ impl DisclosureThresholds {
     /// Returns how many carriers one site may count towards `min_carriers`.
     ///
     /// The cap is a third, rounded up, so that passing the minimum-carrier filter takes carriers at
-    /// three sites.
+    /// three sites. It is never zero, because the shared-covariate test asks which sites count.
     pub fn carriers_counted_per_site(&self) -> u32 {
-        self.min_carriers.div_ceil(3)
+        self.min_carriers.div_ceil(3).max(1)
+    }
+
+    /// Returns whether the minimum-carrier filter does take three sites. Rounding lets fewer pass
+    /// if `min_carriers` is 0, 1, 2 or 4.
+    pub fn filter_needs_three_sites(&self) -> bool {
+        self.min_carriers > 2 * self.carriers_counted_per_site()
     }
 }

@@ -50,5 +50,5 @@ pub use error::ModelError;
 pub use files::{Cohort, PhenotypeFiles, WithdrawalList, Withdrawn, find_table};
 pub use model::{ResolvedModel, columns, count_left_out, has_level, levels, values};
 pub use resolve::resolve_model;
-pub use table::{PhenotypeTable, TableError};
+pub use table::{PhenotypeTable, TableCopy, TableError};
 pub use traits::{TraitKind, TraitSummary, list_traits};

@@ -188,7 +188,7 @@ fn a_covariate_that_is_not_shared_is_refused() {
             let mut sites = at_each_site(&cohort, async |mut columns, mut sum| {
                 columns.site_covariates.retain(|_| site_intercepts);
                 leave_out_separated(&mut columns);
-                fit_null_if_shared(&columns, &mut sum).await.map(|_| ())
+                fit_null_if_shared(&columns, &Default::default(), &mut sum).await.map(|_| ())
             });
             sites.remove(0)
         };

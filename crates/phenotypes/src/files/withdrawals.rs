@@ -73,14 +73,16 @@ impl WithdrawalList {
         }
     }
 
-    /// Reads the list, and saves any entries that are new.
+    /// Reads the list, saves any entries that are new, and returns how many it has ever had.
     ///
     /// # Errors
     ///
     /// Fails if the list or the record of earlier entries cannot be read, or if the record cannot be
     /// saved. The site must then send nothing about its participants.
-    pub fn refresh(&self) -> Result<(), TableError> {
-        self.refresh_state(&mut self.state.lock().unwrap_or_else(PoisonError::into_inner), true)
+    pub fn refresh(&self) -> Result<usize, TableError> {
+        let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        self.refresh_state(state, true)?;
+        Ok(state.record.as_ref().map_or(0, |record| record.entries.len()))
     }
 
     /// Returns a digest of the list's present contents, or `None` if there is no list.

@@ -13,7 +13,7 @@ pub(super) struct TableFile {
     pub path: PathBuf,
     pub names: Vec<String>,
     pub lines: Vec<Line>,
-    text: String,
+    pub text: String,
     id_column: usize,
     family_column: Option<usize>,
 }

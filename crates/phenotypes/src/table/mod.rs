@@ -2,6 +2,7 @@
 //! scan asks for.
 
 mod cell;
+mod copy;
 mod error;
 mod file;
 pub(crate) mod matching;
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
+pub use self::copy::TableCopy;
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 use self::file::TableFile;
@@ -33,6 +35,8 @@ pub struct PhenotypeTable {
     files: Vec<TableFile>,
     names: Vec<String>,
     replacements: BTreeMap<String, Replacements>,
+    /// The file from which the replacements were read.
+    recode: Option<FileContents>,
     /// The FID of each genotyped sample, or nothing if they are not known.
     families: Vec<String>,
     ids_are_sound: Result<(), TableError>,
@@ -73,8 +77,8 @@ impl PhenotypeTable {
         let decode = |path: &Path, bytes| text::decode(bytes).map_err(|e| TableError::io(path, &e));
         let parse = |(path, bytes): FileContents| TableFile::parse(&path, decode(&path, bytes)?);
         let files = files.into_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
-        let replacements = match recode {
-            Some((path, bytes)) => recode::parse(&path, &decode(&path, bytes)?)?,
+        let replacements = match &recode {
+            Some((path, bytes)) => recode::parse(path, &decode(path, bytes.clone())?)?,
             None => BTreeMap::new(),
         };
         let mut seen = BTreeSet::from(["FID", "IID"]);
@@ -83,6 +87,7 @@ impl PhenotypeTable {
         Ok(Self {
             names: names.cloned().collect(),
             replacements,
+            recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),
             parsed: files.iter().map(unparsed).collect(),

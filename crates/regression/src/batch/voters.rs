@@ -15,7 +15,7 @@ const COUNT_BITS: usize = 15;
 /// Returns the variants for which enough of each column's voters count in the gate, and gives the
 /// others a withheld row. `counts_here` says whether this site counts for a variant.
 ///
-/// It takes no round if every site votes for every column.
+/// It takes no round if the gate has already ensured that.
 pub(super) async fn filter<Counts>(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     mut passed: Vec<(VariantIndex, Counts)>,

@@ -69,7 +69,7 @@ pub struct NullModel {
     case_rates_differ: bool,
     /// Whether any site left people out because its own covariates separate them.
     has_separated_people: bool,
-    /// The columns of the shared-covariate test for which only some sites vote.
+    /// The columns of the shared-covariate test whose voters are counted for each variant.
     partly_shared: Vec<usize>,
 }
 

@@ -8,7 +8,7 @@
 //! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate. That
 //!    part is in `batch/voters.rs`.
 
-use cofit_core::{Columns, Covariate, SecureSum};
+use cofit_core::{Columns, Covariate, DisclosureThresholds, SecureSum};
 
 use super::own_columns::{OwnColumns, standardise};
 use super::{NullFitError, NullModel, SiteModel, add, fit_null};
@@ -38,6 +38,7 @@ const REFERENCE_LEVEL: &str = "(its first level)";
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn fit_null_if_shared(
     columns: &Columns,
+    thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
     let candidates = with_reference_levels(columns);
@@ -61,9 +62,11 @@ pub async fn fit_null_if_shared(
     if dominated[0] > 0.0 {
         return Err(NullFitError::InterceptNotShared);
     }
-    // Where every site votes, the gate alone asks for carriers at enough of them.
-    let is_partly_shared = |&place: &usize| 0.0 < voters[place] && voters[place] < sites;
-    null.partly_shared = (0..voters.len()).filter(is_partly_shared).collect();
+    // Where every site votes, the gate alone usually asks for carriers at enough of them.
+    let gate_suffices =
+        |place: usize| voters[place] == sites && thresholds.filter_needs_three_sites();
+    let needs_count = |&place: &usize| 0.0 < voters[place] && !gate_suffices(place);
+    null.partly_shared = (0..voters.len()).filter(needs_count).collect();
     Ok(null)
 }
 

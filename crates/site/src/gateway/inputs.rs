@@ -128,6 +128,13 @@ fn unknown_withdrawals(error: TableError) -> DeclineReason {
     format!("it cannot tell who has withdrawn: {error}").into()
 }
 
+/// Reads the withdrawal list, and returns how many entries it has ever had. It declines while the
+/// list is unreadable.
+pub(super) async fn count_withdrawals(site: &Arc<GatewayState>) -> Result<usize, DeclineReason> {
+    let site = site.clone();
+    run_blocking(move || site.input_files.withdrawals.refresh()).await.map_err(unknown_withdrawals)
+}
+
 /// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before
 /// anybody can cut the file short.
 pub(super) async fn read_at_start(site: Arc<GatewayState>) {
@@ -143,10 +150,9 @@ pub(super) async fn read_at_start(site: Arc<GatewayState>) {
 pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
     let mut last_error = None;
     loop {
-        let site = site.clone();
-        let error = run_blocking(move || site.input_files.withdrawals.refresh()).await.err();
+        let error = count_withdrawals(&site).await.err();
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
-            tracing::warn!("scans will wait for this site: {error}");
+            tracing::warn!("scans will wait for this site, because {error}");
         }
         last_error = error;
         tokio::time::sleep(WITHDRAWAL_POLL_PERIOD).await;

@@ -4,9 +4,9 @@
 //! A file is named after the scan and the digest by which its plan pins the columns. Whoever loads it
 //! checks that digest, and falls back on the phenotype file if it is damaged or gone.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use cofit_core::format::Stored;
 use cofit_core::{Columns, Digest, durable};
@@ -27,8 +27,28 @@ impl Stored for KeptColumns {
     const FORMAT: u8 = 1;
 }
 
-fn folder(site: &GatewayState) -> PathBuf {
+/// Returns the folder of all that is kept for running scans.
+pub(super) fn folder(site: &GatewayState) -> PathBuf {
     site.settings.state_dir.join("columns")
+}
+
+/// Iterates over the files that are kept for any scan.
+pub(super) fn files(site: &GatewayState) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder(site)).into_iter().flatten().flatten().map(|file| file.path())
+}
+
+/// Iterates over the files that are kept for `scan`.
+pub(super) fn files_of(site: &GatewayState, scan: Digest) -> impl Iterator<Item = PathBuf> {
+    files(site).filter(move |path| belongs_to(path, scan))
+}
+
+fn belongs_to(path: &Path, scan: Digest) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&format!("{scan:.32}-")))
+}
+
+/// Returns the reason to decline when a file in [`folder`] cannot be written.
+pub(super) fn cannot_save(error: io::Error) -> DeclineReason {
+    format!("it cannot save the scan's columns: {error}; its disk is full or failing").into()
 }
 
 fn path(site: &GatewayState, scan: Digest, pinned: Digest) -> PathBuf {
@@ -43,9 +63,7 @@ pub(super) fn keep(
     columns: &Columns,
 ) -> Result<(), DeclineReason> {
     let bytes = KeptColumns(columns.clone()).to_stored();
-    durable::write(&path(site, scan, pinned), &bytes).map_err(|error| {
-        format!("it cannot save the scan's columns: {error}; its disk is full or failing").into()
-    })
+    durable::write(&path(site, scan, pinned), &bytes).map_err(cannot_save)
 }
 
 /// Returns the columns that were kept under these digests, if they can be read.
@@ -57,16 +75,21 @@ pub(super) fn load(site: &GatewayState, scan: Digest, pinned: Digest) -> Option<
     kept.inspect_err(log).ok().map(|kept| kept.0)
 }
 
-/// Deletes the columns of a scan that has ended, and any that are too old.
+/// Iterates over the readable columns that were kept for any of the plans of `scan`.
+pub(super) fn of_any_plan(site: &GatewayState, scan: Digest) -> impl Iterator<Item = Columns> {
+    let paths = files_of(site, scan).filter(|path| path.extension().is_none());
+    paths.filter_map(|path| Some(KeptColumns::from_stored(&fs::read(path).ok()?).ok()?.0))
+}
+
+/// Deletes what was kept for a scan that has ended, and all that is too old.
 pub(super) fn discard(site: &GatewayState, scan: Digest) {
-    let prefix = format!("{scan:.32}-");
-    for file in fs::read_dir(folder(site)).into_iter().flatten().flatten() {
+    for path in files(site) {
         let age =
-            file.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-        if (file.file_name().to_string_lossy().starts_with(&prefix) || age > Some(MAX_AGE))
-            && let Err(error) = fs::remove_file(file.path())
+            path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+        if (belongs_to(&path, scan) || age > Some(MAX_AGE))
+            && let Err(error) = fs::remove_file(&path)
         {
-            tracing::debug!("cannot delete {}: {error}", file.path().display());
+            tracing::debug!("cannot delete {}: {error}", path.display());
         }
     }
 }

@@ -20,6 +20,7 @@ mod history_lock;
 mod inputs;
 mod jobs;
 mod kept_columns;
+mod kept_tables;
 mod membership;
 mod models;
 mod rounds;
@@ -110,6 +111,8 @@ struct GatewayState {
     input_files: InputFiles,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
+    /// Lets one scan at a time keep a copy of the phenotypes.
+    table_copy_lock: std::sync::Mutex<()>,
 }
 
 impl Gateway {
@@ -154,6 +157,7 @@ impl Gateway {
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
             model_build_lock: Mutex::default(),
+            table_copy_lock: Default::default(),
             credentials,
             settings: self,
         });

@@ -12,6 +12,8 @@ use cofit_transport::Reservation;
 use tokio::sync::oneshot;
 
 use super::audit::AuditedSender;
+use super::decline::DeclineReason;
+use super::inputs::count_withdrawals;
 
 /// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
 /// again that it has derived from it.
@@ -30,6 +32,8 @@ pub(super) struct RemoteSum {
     /// Counts the job's memory against the coordinator's budget, in proportion to its largest
     /// upload so far.
     pub reservation: Option<Reservation>,
+    /// The number of withdrawals when the job began, if the job is one that honours them.
+    pub withdrawals: Option<usize>,
 }
 
 /// The slot through which a session gives a job the total that it is waiting for.
@@ -58,11 +62,35 @@ impl PendingTotal {
 }
 
 impl RemoteSum {
+    /// Tells the coordinator why this site does not finish the job.
+    pub(super) fn decline(&self, reason: DeclineReason) {
+        tracing::warn!("declined a job: {reason}");
+        self.sender.reply(self.id, Reply::Declined(reason));
+    }
+
+    /// Declines if the withdrawal list has become unreadable or has grown since the job began.
+    ///
+    /// The job may then hold sums over somebody who has withdrawn. The coordinator starts it again,
+    /// and the new job finds out whether that is so.
+    async fn check_withdrawals(&mut self) -> Result<(), DeclineReason> {
+        match self.withdrawals {
+            Some(at_start) if count_withdrawals(&self.sender.site).await? != at_start => {
+                Err("its withdrawal list has just changed, so its work starts again".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Runs one round, and returns the total once it has passed its check.
     ///
     /// If the check fails, this tells the coordinator and never returns. The job then does nothing
-    /// more until the session drops it, so no code ever sees a wrong total.
+    /// more until the session drops it, so no code ever sees a wrong total. The same happens, before
+    /// anything is uploaded, if the withdrawals have changed.
     async fn sum(&mut self, mine: Contribution) -> Contribution {
+        if let Err(reason) = self.check_withdrawals().await {
+            self.decline(reason);
+            return std::future::pending().await;
+        }
         let masked = self.masking.mask(mine);
         let needed = RESERVED_BYTES_PER_UPLOAD_BYTE * masked.size_bytes();
         self.reservation.take_if(|reservation| reservation.bytes() < needed);

@@ -284,6 +284,7 @@ impl CoordinatorSession {
             round: 0,
             pending_total: pending_total.clone(),
             reservation: None,
+            withdrawals: None,
         };
         let task = spawn(job.run(sites.clone(), sum));
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];

@@ -41,7 +41,13 @@ pub(super) async fn decide(
     let applicants: Vec<Applicant> = applicants.collect::<Result<_, _>>()?;
     let freeze = &scans.first().ok_or("an admission needs a scan")?.freeze;
     run.audit(&format!("checking {} scans against the history", scans.len()))?;
-    let mut data = SiteData::read(site, frozen_genotypes(site, freeze).await?)?;
+    let manifest = frozen_genotypes(site, freeze).await?;
+    // A scan that has run on other sites is checked alone, at the latest when its plan finds that
+    // its columns are not those that were checked.
+    let mut data = match scans {
+        [scan] => SiteData::read_for(site, manifest, scan)?,
+        _ => SiteData::read(site, manifest)?,
+    };
 
     let shared = &data;
     let prepared = in_lockstep(&applicants, sum, |applicant, mut sum| async move {

@@ -41,7 +41,7 @@ pub(super) async fn get(
         )?;
         if is_pinned(&columns) {
             site.check_consent(manifest, &columns.analysed)?;
-            kept_columns::keep(site, plan.scan.digest, pinned, &columns)?;
+            data.keep(site, &plan.scan, pinned, &columns)?;
             return Ok(columns);
         }
     }

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cofit_core::format::Stored;
-use cofit_core::{Analysis, Columns, Covariate, Expression, NamedVariant, VariantIndex};
+use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
 use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
-use cofit_protocol::SeparatedFit;
 use cofit_protocol::history::Recipe;
+use cofit_protocol::{OnSiteLoss, SeparatedFit};
 use cofit_regression::leave_out_separated;
 
-use super::{DeclineReason, GatewayState};
+use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::inputs::Inputs;
 use crate::gateway::worker_pool::SiteManifest;
+use crate::gateway::{kept_columns, kept_tables};
 
 /// All that this site's columns are computed from, as it was at one moment.
 pub(super) struct SiteData {
@@ -29,9 +30,44 @@ impl SiteData {
         site: &GatewayState,
         manifest: Arc<SiteManifest>,
     ) -> Result<Self, DeclineReason> {
-        let inputs = site.inputs(&manifest)?;
+        Ok(Self::new(site, site.inputs(&manifest)?, manifest))
+    }
+
+    /// Does the same, but takes the phenotypes that were kept when `scan` was first planned, if any.
+    /// It ends the scan if somebody whom that plan analyses has withdrawn since.
+    pub(super) fn read_for(
+        site: &GatewayState,
+        manifest: Arc<SiteManifest>,
+        scan: &VerifiedScan,
+    ) -> Result<Self, DeclineReason> {
+        let Some(table) = kept_tables::load(site, scan.digest)? else {
+            return Self::read(site, manifest);
+        };
+        let withdrawn = site.withdrawn(&manifest)?;
+        for columns in kept_columns::of_any_plan(site, scan.digest) {
+            site.check_consent(&manifest, &columns.analysed)?;
+        }
+        Ok(Self::new(site, Inputs { table: table.into(), withdrawn }, manifest))
+    }
+
+    fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {
         let registered = site.charter().registered.clone();
-        Ok(Self { manifest, inputs, registered, dosages: BTreeMap::new() })
+        Self { manifest, inputs, registered, dosages: BTreeMap::new() }
+    }
+
+    /// Keeps a plan's `columns`, whose digest is `pinned`, and also the phenotypes if the scan may
+    /// be rerun on other sites. This blocks the thread.
+    pub(super) fn keep(
+        &self,
+        site: &GatewayState,
+        scan: &VerifiedScan,
+        pinned: Digest,
+        columns: &Columns,
+    ) -> Result<(), DeclineReason> {
+        if scan.request.on_site_loss == OnSiteLoss::Reduce {
+            kept_tables::keep(site, scan.digest, &self.inputs.table)?;
+        }
+        kept_columns::keep(site, scan.digest, pinned, columns)
     }
 
     /// Has the workers read the recipe's conditioning variants, which [`Self::columns`] needs. It

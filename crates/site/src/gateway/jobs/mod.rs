@@ -33,6 +33,7 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
 use super::decline::DeclineReason;
+use super::inputs::count_withdrawals;
 use super::rounds::RemoteSum;
 use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
@@ -146,8 +147,24 @@ impl ResolvedJob {
         Some(variants.map(|variant| variant / cofit_core::CHUNK_VARIANTS).collect())
     }
 
+    /// Returns whether the job's uploads depend on who has withdrawn. A freeze describes the stores,
+    /// and the list of traits counts everybody.
+    fn honours_withdrawals(&self) -> bool {
+        match self {
+            Self::Freeze(_) | Self::Traits(_) => false,
+            Self::History(job, _) => !matches!(job.task, HistoryTask::Freeze(_)),
+            _ => true,
+        }
+    }
+
     async fn run_to_end(self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
+        if self.honours_withdrawals() {
+            match count_withdrawals(&site).await {
+                Ok(count) => sum.withdrawals = Some(count),
+                Err(reason) => return sum.decline(reason),
+            }
+        }
         match self {
             Self::Traits(request) => {
                 let list = traits::list(&site, &request, sites, &mut sum);
@@ -212,10 +229,7 @@ fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
             let sends_record = sum.site_index == record_sender(sum.id, sum.site_count);
             Reply::Finished { signature, record: sends_record.then(|| bytes.into()) }
         }
-        Err(reason) => {
-            tracing::warn!("declined a job: {reason}");
-            Reply::Declined(reason)
-        }
+        Err(reason) => return sum.decline(reason),
     };
     sum.sender.reply(sum.id, reply);
 }

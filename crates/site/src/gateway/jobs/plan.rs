@@ -15,7 +15,6 @@ use cofit_regression::{
 use super::columns::SiteData;
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
-use crate::gateway::kept_columns;
 
 /// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
 /// verdict says so.
@@ -36,7 +35,7 @@ pub(super) async fn make(
     }
     let has_checks = site.charter().rules.policy.has_checks() && Defence::Admission.is_enabled();
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
-    let mut data = SiteData::read(site, frozen_genotypes(site, &scan.freeze).await?)?;
+    let mut data = SiteData::read_for(site, frozen_genotypes(site, &scan.freeze).await?, scan)?;
     let verdict = match admitted {
         Some(checked) => fit(site, scan, &mut data, checked, &sites, sum).await?,
         None => match recipe::for_scan(site, &data, scan, &sites, sum).await {
@@ -110,7 +109,7 @@ async fn fit(
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
         };
         let mine = (columns_digest(site, scan, &fitted), fitted.analysed_count() > 0);
-        kept_columns::keep(site, scan.digest, mine.0, &fitted)?;
+        data.keep(site, scan, mine.0, &fitted)?;
         let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
             gather(mine, sum).await.into_iter().unzip();
         let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
@@ -177,8 +176,9 @@ async fn fit_nulls(
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<(NullModel, Vec<NullModel>), NullFitError> {
-    let whole = match site.charter().rules.policy.has_checks() {
-        true => fit_null_if_shared(columns, sum).await?,
+    let rules = &site.charter().rules;
+    let whole = match rules.policy.has_checks() {
+        true => fit_null_if_shared(columns, rules, sum).await?,
         false => fit_null(columns, sum).await?,
     };
     let whole = whole.with_options(analysis);

@@ -1,0 +1,46 @@
+//! A copy of a table that can be stored, and that no later edit of the files changes.
+
+use std::path::Path;
+
+use cofit_core::format::Stored;
+use serde::{Deserialize, Serialize};
+
+use super::{PhenotypeTable, TableError};
+
+/// All that a [`PhenotypeTable`] is made from. It holds participant records, so it must not leave
+/// the site.
+#[derive(Serialize, Deserialize)]
+pub struct TableCopy {
+    /// The path and the text of each of the table's files.
+    files: Vec<(String, String)>,
+    recode: Option<(String, Vec<u8>)>,
+    families: Vec<String>,
+}
+
+impl Stored for TableCopy {
+    const NAME: &'static str = "a copy of the phenotypes";
+    const FORMAT: u8 = 1;
+}
+
+impl TableCopy {
+    /// Copies `table`.
+    pub fn of(table: &PhenotypeTable) -> Self {
+        let name = |path: &Path| path.to_string_lossy().into_owned();
+        Self {
+            files: table.files.iter().map(|file| (name(&file.path), file.text.clone())).collect(),
+            recode: table.recode.as_ref().map(|(path, bytes)| (name(path), bytes.clone())),
+            families: table.families.clone(),
+        }
+    }
+
+    /// Makes the table again.
+    ///
+    /// # Errors
+    ///
+    /// Fails only if the copy is damaged.
+    pub fn into_table(self) -> Result<PhenotypeTable, TableError> {
+        let files = self.files.into_iter().map(|(path, text)| (path.into(), text.into_bytes()));
+        let recode = self.recode.map(|(path, bytes)| (path.into(), bytes));
+        PhenotypeTable::new(files.collect(), recode, self.families)
+    }
+}

@@ -1,0 +1,78 @@
+//! Keeps the phenotypes with which a scan was first planned, if it may be rerun on other sites.
+//!
+//! A rerun is admitted and planned anew. Its levels, and the people whom separation leaves out, depend
+//! on its sites, so the first plan's columns are not enough to make its own.
+//!
+//! A file is named after the scan and the digest of its contents. It lies among the scan's kept
+//! columns, and is deleted with them. Scans of the same phenotypes share one file through hard links.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::PoisonError;
+use std::time::SystemTime;
+
+use cofit_core::format::Stored;
+use cofit_core::{Digest, durable};
+use cofit_phenotypes::{PhenotypeTable, TableCopy};
+
+use super::GatewayState;
+use super::decline::DeclineReason;
+use super::kept_columns::{cannot_save, files, files_of, folder};
+
+const EXTENSION: &str = "table";
+
+fn suffix(bytes: &[u8]) -> String {
+    format!("{:.32}.{EXTENSION}", Digest::of_bytes("cofit kept table", bytes))
+}
+
+fn ends_with(path: &Path, suffix: &str) -> bool {
+    path.to_string_lossy().ends_with(suffix)
+}
+
+/// Saves `table` for `scan`, unless the scan has one already. This blocks the thread.
+pub(super) fn keep(
+    site: &GatewayState,
+    scan: Digest,
+    table: &PhenotypeTable,
+) -> Result<(), DeclineReason> {
+    if files_of(site, scan).any(|path| ends_with(&path, EXTENSION)) {
+        return Ok(());
+    }
+    // Scans that are planned together take turns, so that only the first writes the bytes.
+    let _one_at_a_time = site.table_copy_lock.lock().unwrap_or_else(PoisonError::into_inner);
+    let bytes = TableCopy::of(table).to_stored();
+    let suffix = suffix(&bytes);
+    let path = folder(site).join(format!("{scan:.32}-{suffix}"));
+    match files(site).find(|other| ends_with(other, &suffix)) {
+        Some(same) if link(&same, &path).is_ok() => Ok(()),
+        _ => durable::write(&path, &bytes).map_err(cannot_save),
+    }
+}
+
+/// Gives the file at `same` a second name, and makes it count as new.
+fn link(same: &Path, path: &Path) -> io::Result<()> {
+    fs::hard_link(same, path)?;
+    File::open(path)?.set_modified(SystemTime::now())?;
+    File::open(durable::folder_of(path))?.sync_all()
+}
+
+/// Returns the table that was kept for `scan`, if there is one. This blocks the thread.
+///
+/// # Errors
+///
+/// Ends the scan if the copy is damaged, since the present files may have been edited.
+pub(super) fn load(
+    site: &GatewayState,
+    scan: Digest,
+) -> Result<Option<PhenotypeTable>, DeclineReason> {
+    let Some(path) = files_of(site, scan).find(|path| ends_with(path, EXTENSION)) else {
+        return Ok(None);
+    };
+    let bytes = fs::read(&path)
+        .map_err(|error| format!("it cannot read its copy of the scan's phenotypes: {error}"))?;
+    let copy = TableCopy::from_stored(&bytes).ok().filter(|_| ends_with(&path, &suffix(&bytes)));
+    let damaged = "its copy of the scan's phenotypes is damaged; submit the scan again";
+    let table = copy.and_then(|copy| copy.into_table().ok());
+    table.map(Some).ok_or_else(|| DeclineReason::Permanent(damaged.into()))
+}

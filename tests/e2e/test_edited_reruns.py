@@ -1,0 +1,65 @@
+"""A rerun without a lost group analyses the values with which its scan was admitted."""
+
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+
+import pytest
+from oracle import Data, Scan, compare
+
+from .cluster import SMALL_GROUPS, Cluster, synth, until
+from .cohorts import read_phenotypes, write_phenotypes
+
+REDUCE = ["--on-site-loss", "reduce", "--site-timeout", "10s"]
+
+
+@pytest.fixture(params=["standard", "none"])
+def cluster(request, tmp_path):
+    data = synth(tmp_path / "data", sites=6, people=4000, variants=200)
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, policy=request.param) as cluster:
+        cluster.kept, cluster.lost = cluster.status()["groups"]
+        cluster.folder = cluster.data / "sites" / cluster.kept[0]
+        yield cluster
+
+
+@contextmanager
+def planned_and_then_reduced(cluster, *scans):
+    """Gives the ids once the scans are planned. One group's worker is paused until they end."""
+    worker = f"{cluster.lost[0]}-worker-1"
+    cluster.signal(worker, SIGSTOP)
+    try:
+        ids = [cluster.submit(*scan.arguments(), *REDUCE) for scan in scans]
+        until(lambda: all(cluster.scan_status(id_)["people"] for id_ in ids), "the plans")
+        yield ids
+        cluster.run("scan", "wait", *ids, check=False)
+    finally:
+        cluster.signal(worker, SIGCONT)
+
+
+def test_an_edit_does_not_reach_a_rerun(cluster, tmp_path):
+    original = Data(shutil.copytree(cluster.data, tmp_path / "original"))
+    groups = [cluster.kept, cluster.lost]
+    scans = [Scan(trait, ["age"], groups=groups) for trait in ("height", "disease")]
+    gateway = f"{cluster.kept[0]}-gateway"
+    with planned_and_then_reduced(cluster, *scans) as ids:
+        table = read_phenotypes(cluster.folder)
+        write_phenotypes(cluster.folder, table.assign(height=-table["height"], age=table["bmi"]))
+        copies = Path(cluster.node(name=gateway)["state_dir"]).glob("columns/*.table")
+        links = [copy.stat().st_nlink for copy in copies]
+        cluster.kill(gateway)
+        cluster.start(gateway)
+    for scan, id_ in zip(scans, ids):
+        results = cluster.results(id_)
+        report = compare(original, scan, results, site_sets=[cluster.kept], partial=True, jobs=1)
+        assert report.require().kinds["OLS"] + report.kinds["ML"] > 100
+    assert links == [2, 2]
+
+
+def test_a_withdrawal_stops_a_rerun(cluster):
+    with planned_and_then_reduced(cluster, Scan("height")) as (id_,):
+        cluster.kill(f"{cluster.lost[0]}-gateway")
+        withdrawn = read_phenotypes(cluster.folder).dropna()["IID"].iloc[0]
+        (cluster.folder / "withdrawn.txt").write_text(withdrawn)
+    status = cluster.scan_status(id_)
+    assert status["state"] == "failed" and "submit it again" in status["reason"]
