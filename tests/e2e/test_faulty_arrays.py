@@ -194,7 +194,13 @@ def test_warnings_and_models_reach_the_operator_and_the_scans(imputation, tmp_pa
 def test_without_a_custodian_the_provenance_names_the_files_model(imputation, tmp_path):
     for seed, name in enumerate(["a", "b", "c"]):
         out = write_site(tmp_path / "data", name) / "genotypes.vcf.gz"
-        imputation.run(imputation.population.array(seed), out, prefix=name)
+        array = [
+            record for record in imputation.population.array(seed) if record.chromosome == "20"
+        ]
+        imputation.run(array, out, prefix=name)
+        convert = ["--vcf", out, "dosage=DS", "--make-pgen", "--out", out.parent / "genotypes"]
+        subprocess.run(["plink2", "--threads", "1", *convert], check=True, capture_output=True)
+        out.unlink()
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
-        assert notices_by_site(cluster, "--chr", "20") == []
+        assert notices_by_site(cluster) == []
         assert models_in_provenance(cluster) == {imputation.digest}

@@ -3,10 +3,10 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use cofit_protocol::analyst::ScanState;
-use cofit_report::{Report, Results};
+use cofit_report::{Report, Results, write_sidecar, write_tsv};
 use serde_json::json;
 
 use crate::local::{self, LocalCluster, UpArgs};
@@ -51,14 +51,12 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
     let up = [OsStr::new("up"), data.as_os_str(), "--state".as_ref(), state.as_os_str()];
     let cluster = local::up(&UpArgs::parse_from(up)).await?;
     let results = tokio::select! {
-        results = scan(&cluster, covariates) => results,
+        results = scan(&cluster, covariates, &args.out) => results,
         _ = interrupt.recv() => Err(anyhow::anyhow!("interrupted")),
     };
     cluster.stop()?;
 
     let results = results?;
-    cofit_report::write_tsv(&results, &args.out)
-        .with_context(|| format!("cannot write {}", args.out.display()))?;
     let report = args.out.with_extension("html");
     let is_file = args.out.is_file() && !args.out.starts_with("/dev") && report != args.out;
     let plotted = match is_file {
@@ -79,8 +77,8 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
     )
 }
 
-/// Runs the demo's scan to completion, and fetches its results.
-async fn scan(cluster: &LocalCluster, covariates: &[&str]) -> Result<Results> {
+/// Runs the demo's scan to completion, and exports its results to `out`.
+async fn scan(cluster: &LocalCluster, covariates: &[&str], out: &Path) -> Result<Results> {
     let covariates = covariates.join(",");
     let options = ["--pheno", cofit_synth::DISEASE, "--covar", &covariates, "--site-intercepts"];
     eprintln!("3. cofit scan submit {}", options.join(" "));
@@ -92,7 +90,11 @@ async fn scan(cluster: &LocalCluster, covariates: &[&str]) -> Result<Results> {
     if status.state != ScanState::Complete {
         bail!("the scan is {}: {}", status.state, status.reason.unwrap_or_default());
     }
-    Ok(analyst.results(&id).await?)
+    let (results, evidence, missing) = analyst.results_with_evidence(&id).await?;
+    ensure!(missing == 0, cofit_client::Error::MissingRows);
+    write_tsv(&results, out).with_context(|| format!("cannot write {}", out.display()))?;
+    write_sidecar(&results, out, |description| analyst.sign_evidence(evidence, description))?;
+    Ok(results)
 }
 
 /// Compares the simulated effect of the untyped causal variant with the scan's estimate of it.
