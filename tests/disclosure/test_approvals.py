@@ -64,10 +64,17 @@ def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
     passes(cluster, "y3")
 
 
+def test_a_site_outside_a_scan_must_consent_if_the_scan_singles_it_out(cluster):
+    """Beside the scans without e, a scan of a, b and c gives the sum of d and f."""
+    scan_id = is_held(cluster, "pair check", "y0", "--sites", "a,b,c")
+    cluster.approve(scan_id)
+    assert "consent: f. " in cluster.outcome(scan_id)["reason"]
+    consent(cluster, "f", scan_id)
+    cluster.wait(scan_id)
+
+
 def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
-    passes(cluster, "y0", "--sites", "a,b,c")
-    correct(cluster, "a", "y0")
-    scan_id = is_held(cluster, "cofit scan approve", "y0", "--sites", "a,b,c")
+    scan_id = is_held(cluster, "cofit scan approve", "y9", "--sites", "a,b,c", "--keep-if", "row<4")
     with pytest.raises(Failed, match="not an approver"):
         cluster.run("scan", "approve", scan_id, "--reason", "it is mine")
     assert "can expose" in cluster.approve(scan_id, "minute 12").stderr

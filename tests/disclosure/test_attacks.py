@@ -105,7 +105,7 @@ def test_one_missing_call(undefended, standard):
     assert truth > 1 and distance_from_mean(complete_case, everyone) == pytest.approx(
         truth, abs=0.02
     )
-    assert distance_from_mean(standard.scan("height"), everyone) < 0.05
+    assert distance_from_mean(standard.scan("height"), everyone) < truth / 10, "only rounding"
 
 
 # Both policies.

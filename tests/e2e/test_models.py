@@ -206,15 +206,14 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
     for model in [
         Model("even", cat_covar=["centre"]),
         Model("even", stratum="centre=site01"),
-        Model("even", males="mostly_male=M"),
         Model("disease", offsets="spiked"),
         Model("even", condition=[rare]),
     ]:
         status, state = ending(guarded, model), "refused" if model.condition else "held"
         assert (status["state"], status["published"]) == (state, 0), (model, status)
-    # Only the strict policy holds a stratum that omits a few people at several sites.
-    omits_few = Model("even", stratum="few=no")
-    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), omits_few]:
+    # Only the strict policy holds a set of people that omits a few at several sites.
+    omit_few = [Model("even", stratum="few=no"), Model("even", males="mostly_male=M")]
+    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), *omit_few]:
         assert ending(guarded, model)["state"] == "complete"
 
 

@@ -139,7 +139,7 @@ pub enum Basis {
     /// They resolve the request on their present files.
     Request,
     /// They take it from the hold that an approver has signed.
-    Approval(Signed<Approval>, Certified<HistoryUpdate>),
+    Approval(Box<Signed<Approval>>, Certified<HistoryUpdate>),
     /// They take it from a plan whose null fit left out more people.
     Separation(Certified<Plan>),
 }

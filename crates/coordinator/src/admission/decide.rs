@@ -189,7 +189,7 @@ impl Applicant<'_> {
             let mut basis = Basis::Request;
             if let Some(approval) = scan.admission.approval.clone() {
                 let hold = coordinator.history_update(&approval.body.hold).await?;
-                basis = Basis::Approval(approval, hold);
+                basis = Basis::Approval(Box::new(approval), hold);
             }
             candidates.push((scan, basis));
         }

@@ -95,7 +95,7 @@ fn an_analyst_approves_their_own_scan() {
         };
         let (hold, reason) = (held.certified::<HistoryUpdate>(), "it is mine".into());
         let approval = Approval { scan: decisions[0].scan, hold: hold.digest(), reason };
-        let basis = Basis::Approval(Signed::new(approval, &identity(signer)), hold);
+        let basis = Basis::Approval(Signed::new(approval, &identity(signer)).into(), hold);
         let admission = Some(attacker.admit(epoch, scan, basis).await?.certified());
         attacker.run(epoch, Job::Plan { scan, admission }).await.map(drop)
     };
