@@ -23,7 +23,8 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [peer-memory](peer-memory.md) | How is the memory that a peer can take bounded? |
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
 | **Disclosure** | |
-| [admission](admission.md) | How are scans that would single somebody out recognised? |
+| [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |
+| [admission](admission.md) | How did the first design recognise them? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
 | [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
