@@ -41,18 +41,18 @@ def even_sample(rows, count):
     return [fitted[len(fitted) * (2 * k + 1) // (2 * count)] for k in range(count)]
 
 
-def time_plink(data, scan, rows, folder):
+def time_plink(data, scan, rows, folder, more_traits=()):
     """Times `--glm` on the variants of `rows`, which are rows of cofit's results.
 
-    Start-up is left out by subtracting a run on one variant, from the same files.
+    Start-up is left out by subtracting a run on one variant, from the same files. The same run
+    fits `more_traits` too, and their time is counted as if it were spent on the scan's dosages.
     """
     folder.mkdir(parents=True, exist_ok=True)
     prefix = folder / "pooled"
     _pool_genotypes(data, rows, prefix)
-    covariates = _pool_phenotypes(data, scan, prefix)
+    covariates = _pool_phenotypes(data, scan, more_traits, prefix)
     command = ["plink2", "--pfile", prefix, "--threads", 1, "--memory", 4000]
-    command += ["--pheno", f"{prefix}.tsv", "--pheno-name", scan.pheno]
-    command += ["--1"] if rows[0]["METHOD"] != "OLS" else []
+    command += ["--pheno", f"{prefix}.tsv", "--pheno-name", scan.pheno, *more_traits, "--1"]
     command += ["--glm", "hide-covar", "firth-fallback", "cols=+beta"]
     if covariates:
         command += ["--covar", f"{prefix}.tsv", "--covar-name", *covariates]
@@ -65,8 +65,8 @@ def time_plink(data, scan, rows, folder):
 
     def time_part(number):
         part, out = others[number::PARTS], folder / f"part{number}"
-        startup, _ = _glm(command, [easy], out)
-        seconds, table = _glm(command, [easy, *part], out)
+        startup, _ = _glm(command, scan.pheno, [easy], out)
+        seconds, table = _glm(command, scan.pheno, [easy, *part], out)
         return startup, seconds - startup, len(part) * int(easy["N"]), table
 
     # Few enough at once that each has a core, and its caches, to itself.
@@ -77,8 +77,8 @@ def time_plink(data, scan, rows, folder):
     return Timing(1e9 * sum(seconds) / sum(dosages), each, min(startups), gaps, len(rows))
 
 
-def _glm(command, rows, out):
-    """CPU seconds, and plink2's results."""
+def _glm(command, trait, rows, out):
+    """CPU seconds, and plink2's results for the trait."""
     out.with_suffix(".ids").write_text("".join(f"{row['ID']}\n" for row in rows))
     words = [str(word) for word in (*command, "--extract", f"{out}.ids", "--out", out)]
     # Debian's BLAS ignores --threads, and its idle threads spin and would be counted.
@@ -87,7 +87,7 @@ def _glm(command, rows, out):
     _, process.returncode, usage = os.wait4(process.pid, 0)
     if process.returncode != 0:
         raise RuntimeError(f"{' '.join(words)} failed")
-    (output,) = out.parent.glob(f"{out.name}.*.glm.*")
+    (output,) = out.parent.glob(f"{out.name}.{trait}.glm.*")
     table = pd.read_csv(output, sep="\t")
     output.unlink()
     return usage.ru_utime + usage.ru_stime, table
@@ -120,15 +120,16 @@ def _pool_genotypes(data, rows, prefix):
             writer.append_dosages(np.nan_to_num(dosages, nan=2 * float(row["ALT_FREQ"])))
 
 
-def _pool_phenotypes(data, scan, prefix):
+def _pool_phenotypes(data, scan, more_traits, prefix):
     """Returns the covariates' names, with a dummy for each site but one if the scan wants them."""
-    tables = {name: site.phenotypes([scan.pheno, *scan.covar]) for name, site in data.sites.items()}
+    names = [scan.pheno, *more_traits, *scan.covar]
+    tables = {name: site.phenotypes(names) for name, site in data.sites.items()}
     analysed = Design(data, scan, data.sites).analysed
     dummies = list(analysed)[1:] if scan.site_intercepts else []
     for name, table in tables.items():
         table.index = name + "-" + table.index
         for dummy in dummies:
             table[dummy] = int(dummy == name)
-    pooled = pd.concat(tables[name][chosen] for name, chosen in analysed.items())
-    pooled.to_csv(f"{prefix}.tsv", sep="\t", index_label="#IID", float_format="%.10g")
+    pooled = pd.concat(tables[name] for name in analysed)
+    pooled.to_csv(f"{prefix}.tsv", sep="\t", index_label="#IID", na_rep="NA", float_format="%.10g")
     return [*scan.covar, *dummies]

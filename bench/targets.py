@@ -1,11 +1,11 @@
-"""Prints each of cofit's performance targets beside what it measures, plink2 and the baseline.
+"""Prints the targets for one scan, memory, the store and threads beside what it measures.
 
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/targets.py --baseline ../baseline/target/release/cofit
 
 `journal/baseline.md` says how to build the baseline. CPU is that of every process from submitting
 until all is published, with masks, TLS and admission on, per dosage of the rows that got an estimate.
-It takes about 13 minutes on 32 idle cores and, at 20,000 variants, 27 GB of scratch space.
+At 20,000 variants it takes 27 GB of scratch space. `bench/week.py` measures scans that run together.
 Exits 1 if a row is wrong or plink2 disagrees with it. A missed target is only printed.
 """
 
@@ -40,8 +40,6 @@ TRAITS = {
     "rare_disease": ("0.2% cases", 15),
     "height": ("quantitative", None),
 }
-# In the proportions of a week's scans.
-TEN = [*(f"common0{n}" for n in range(1, 7)), "rare01", "rare02", "quant01", "quant02"]
 # A worker's is for each thread.
 MAX_MEGABYTES = {"coordinator": 2000, "gateway": 2000, "worker": 1000}
 GENOME_VARIANTS = 9_000_000
@@ -216,28 +214,9 @@ class Benchmarks:
             name = f"baseline, {TRAITS[trait][0]}" + ", site intercepts" * intercepts
             show(name, f"{ns:.0f} ns ({times:.0f}x), {bytes_up:.0f} bytes")
 
-    def ten(self):
-        scans = [Scan(t, COVARIATES, site_intercepts=n % 2 == 1) for n, t in enumerate(TEN)]
-        with self.cluster() as cluster:
-            apart = [run(cluster, scan) for scan in scans]
-        with self.cluster() as cluster:
-            together, store = run(cluster, *scans), store_bytes(cluster)
-        cpu, read = sum(one.cpu for one in apart), sum(one.meter.read for one in apart)
-        show("ten mixed scans one by one", f"{cpu:.0f} s of CPU")
-        show("    times that they read the store", f"{read / store:.2f}")
-        show("the ten together", f"{together.cpu:.0f} s of CPU, {together.ns:.2f} ns")
-        at_most("    of their CPU one by one", together.cpu / cpu, 0.7, "{:.2f}")
-        reads = together.meter.read / store
-        show("    times that they read the store", f"{reads:.2f}", "about once", reads < 1.5)
-        for role in ("coordinator", "gateway"):
-            peak = together.meter.peak[role] / 1e6
-            at_most(f"    peak memory of a {role}", peak, MAX_MEGABYTES[role], "{:.0f} MB")
-        for scan, results in zip(scans, together.results):
-            self.check(scan, results)
-
     def late(self):
         """With one thread a worker, so that the first scan lasts until the second is admitted."""
-        scans = [Scan(trait, COVARIATES) for trait in TEN[:2]]
+        scans = [Scan(trait, COVARIATES) for trait in ("common01", "common02")]
         ids, before = [], []
         with self.cluster(threads=1) as cluster:
             with Meter(cluster.nodes()) as meter:
@@ -323,7 +302,7 @@ class Benchmarks:
 
 
 def main():
-    parts = ["single", "baseline", "ten", "late", "memory", "store", "threads"]
+    parts = ["single", "baseline", "late", "memory", "store", "threads"]
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )

@@ -31,7 +31,7 @@ class Setting(NamedTuple):
         return f"{self.people} people, {trait}, {self.covariates} covariates{outliers}"
 
 
-class _People:
+class People:
     def __init__(self, setting, rng):
         count = setting.people
         self.site = np.searchsorted(np.cumsum(SITE_SHARES), (np.arange(count) + 0.5) / count)
@@ -54,8 +54,9 @@ class _People:
             self.x[4, rng.choice(count, 20)] *= 12
 
 
-def _dosages(people, rng):
-    count, y = len(people.y), people.y
+def draw_dosages(people, y, rng):
+    """Returns one variant's dosages, which depend on the trait `y`. A missing one is -9."""
+    count = len(y)
     frequency = np.exp(rng.uniform(np.log(2 / count), 0)) / 2
     frequency = frequency if rng.random() < 0.55 else rng.uniform(0.01, 0.5)
     odds = logit(frequency) + rng.choice([0, 0.3, 1.5]) * rng.normal(size=ANCESTRIES)
@@ -86,24 +87,31 @@ def _dosages(people, rng):
 def write_consortium(folder: Path, setting, variants, seed):
     """The trait is `y`. Returns `folder`."""
     rng = np.random.default_rng(seed)
-    people, writers = _People(setting, rng), []
+    people = People(setting, rng)
+    table = pd.DataFrame(people.x.T, columns=setting.names())
+    table["y"] = np.where(rng.random(setting.people) < 0.02, np.nan, people.y)
+    dosages = (draw_dosages(people, people.y, rng) for _ in range(variants))
+    return write_sites(folder, people.site, table, variants, dosages)
+
+
+def write_sites(folder: Path, sites, table, variants, dosages):
+    """Writes each site's rows of `table`, and its part of each of the `variants` arrays that
+    `dosages` yields. `sites` has each person's site number. Returns `folder`."""
     listed = "".join(f"1\t{number + 1}\tv{number}\tA\tG\n" for number in range(variants))
-    for site in range(len(SITE_SHARES)):
-        path, here = folder / "sites" / f"site{site}", np.flatnonzero(people.site == site)
-        table = pd.DataFrame(people.x.T[here], columns=setting.names())
-        table = table.assign(IID=[f"p{person}" for person in here], y=people.y[here])
-        table.loc[rng.random(len(here)) < 0.02, "y"] = np.nan
-        write_phenotypes(path, table)
-        (path / "genotypes.psam").write_text("\n".join(["#IID", *table["IID"], ""]))
+    writers = []
+    for site in np.unique(sites):
+        path, here = folder / "sites" / f"site{site}", np.flatnonzero(sites == site)
+        ids = [f"p{person}" for person in here]
+        write_phenotypes(path, table.iloc[here].assign(IID=ids))
+        (path / "genotypes.psam").write_text("\n".join(["#IID", *ids, ""]))
         (path / "genotypes.pvar").write_text("#CHROM\tPOS\tID\tREF\tALT\n" + listed)
         name = bytes(path / "genotypes.pgen")
         writers.append(
             (here, pgenlib.PgenWriter(name, len(here), variants, False, dosage_present=True))
         )
-    for _ in range(variants):
-        dosages = _dosages(people, rng)
+    for variant in dosages:
         for here, writer in writers:
-            writer.append_dosages(dosages[here])
+            writer.append_dosages(variant[here])
     for _, writer in writers:
         writer.close()
     return folder

@@ -28,6 +28,13 @@ class Report:
     # The largest error in any LOG10P, as a share of 1 + LOG10P.
     worst_log10p: float = 0.0
 
+    def add(self, other):
+        """Takes in the report on some more rows."""
+        self.problems += other.problems
+        self.kinds += other.kinds
+        self.worst = max(self.worst, other.worst)
+        self.worst_log10p = max(self.worst_log10p, other.worst_log10p)
+
     def require(self):
         assert not self.problems, str(self)
         return self
