@@ -1,5 +1,6 @@
 //! Connects to a coordinator, retries requests, and fails over to the other coordinators.
 
+use std::fmt::Display;
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -102,14 +103,32 @@ impl Analyst {
 
     /// Connects to a coordinator whose key is newer than this client's charter. The link is used only
     /// if the coordinator shows an edition that lists the key, and that the sites have endorsed.
-    async fn dial_new_key(&self, address: &str, key: PublicKey) -> Option<Link> {
-        let mut link = self.dialer.dial(address, key).await.ok()?;
-        handshake(&mut link, Some(self.charter.root())).await.ok()?;
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Unavailable`] if the coordinator could not be asked, so that the caller tries
+    /// again and does not take it for an impostor.
+    async fn dial_new_key(&self, address: &str, key: PublicKey) -> Result<Option<Link>, Error> {
+        let unavailable = |error: &dyn Display| {
+            Error::Unavailable(format!("{address} has a new key, and shows no charter: {error}"))
+        };
+        let mut link = match self.dialer.dial(address, key).await {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
+            link => link.map_err(|error| unavailable(&error))?,
+        };
+        match handshake(&mut link, Some(self.charter.root())).await {
+            Err(HandshakeError::Version(_) | HandshakeError::Charter { .. }) => return Ok(None),
+            greeted => greeted.map_err(|error| unavailable(&error))?,
+        }
         link.sender.send(&Request::Charter);
         let reply = timeout(SMALL_REQUEST_TIMEOUT, link.receiver.recv::<Response>()).await;
-        let Ok(Ok(Ok(Reply::Charter(shown)))) = reply else { return None };
-        let trusted = self.charter.following_sites(&shown);
-        matches!(trusted.user_of(&key), Some(("coordinator", _))).then_some(link)
+        let reply = reply.map_err(|error| unavailable(&error))?;
+        let trusted = match reply.map_err(|error| unavailable(&error))? {
+            Ok(Reply::Charter(shown)) => self.charter.following_sites(&shown),
+            Err(RequestError::Unavailable(reason)) => return Err(unavailable(&reason)),
+            _ => return Ok(None),
+        };
+        Ok(matches!(trusted.user_of(&key), Some(("coordinator", _))).then_some(link))
     }
 
     async fn dial(&self, coordinator: &Coordinator) -> Result<Link, Error> {
@@ -120,7 +139,7 @@ impl Analyst {
         if let Err(error) = &dialled
             && let Some(UnexpectedKey { found, .. }) =
                 error.get_ref().and_then(|e| e.downcast_ref())
-            && let Some(link) = self.dial_new_key(address, *found).await
+            && let Some(link) = self.dial_new_key(address, *found).await?
         {
             return Ok(link);
         }

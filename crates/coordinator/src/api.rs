@@ -43,6 +43,8 @@ pub(crate) async fn answer(
         Request::AcceptLoss(acceptance) => {
             return crate::loss::accept(coordinator, acceptance).await;
         }
+        // A client needs the charter to trust a new key, even to hear that the ledger is invalid.
+        Request::Charter => return Ok(Reply::Charter(Box::new((*charter).clone()))),
         request => request,
     };
     let answer = async {
@@ -102,7 +104,9 @@ impl RequestHandler<'_> {
                     .map_err(request_error)?;
                 Reply::Done
             }
-            Request::AcceptLoss(_) => unreachable!("it is answered whatever the ledger's status"),
+            Request::AcceptLoss(_) | Request::Charter => {
+                unreachable!("it is answered whatever the ledger's status")
+            }
             Request::Freeze(request) => self.freeze(request).await?,
             Request::Traits(request) => self.traits(request).await?,
             Request::Submit(request) => self.submit(request).await?,
@@ -137,7 +141,6 @@ impl RequestHandler<'_> {
             Request::Document(key) => Reply::Document(
                 self.coordinator.document(&key).await.map_err(request_error)?.into(),
             ),
-            Request::Charter => Reply::Charter(Box::new((*charter).clone())),
             Request::WebLogin => Reply::WebLogin(
                 self.coordinator.web_login.get().map(|web_login| web_login(self.key)),
             ),

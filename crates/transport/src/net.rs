@@ -58,7 +58,8 @@ impl dyn Dial + '_ {
 pub struct UnexpectedKey {
     /// The key that the peer showed. It has not proved that it holds it.
     pub found: PublicKey,
-    pub(crate) message: String,
+    /// The explanation for the operator.
+    pub message: String,
 }
 
 /// Opens links over TCP with mutual TLS.

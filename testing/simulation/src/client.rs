@@ -1,70 +1,100 @@
 //! A simulated analyst, who submits a scan, exports it repeatedly, and resumes it if it stops.
+//!
+//! Analysts keep their first copy of the charter, so they must learn of amendments by themselves.
 
 use std::time::Duration;
 
-use cofit_client::Error;
-use cofit_core::{Analysis, Digest, Family};
+use cofit_client::{Analyst, Error, prove};
+use cofit_core::{Analysis, Digest, Family, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
-use cofit_report::VariantStatus;
+use cofit_report::{Results, Sidecar, VariantStatus};
 use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::dataset::scanned_variants;
+use crate::dataset::{NEW_ANALYST, scanned_variants};
+use crate::faults::FLAPPING_SITE_TIMEOUT;
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
-use crate::{InjectedBug, lock};
+use crate::{InjectedBug, Scenario, lock};
 
-/// The virtual time within which a scan must finish after the faults have ended.
-const MAX_TIME_TO_FINISH: Duration = Duration::from_secs(180);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long one reading of a scan may take.
+const READ_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Submits a random scan, and follows it until it is complete or out of time.
-pub(crate) async fn run(cluster: &Cluster, mut rng: Rng) -> ScanId {
-    let freeze = *cluster.freeze.get_or_init(|| freeze(cluster)).await;
-    sleep(Duration::from_millis(rng.u64(..4000))).await;
-    let intended = draw_request(cluster, freeze, &mut rng);
-    let mut request = intended.clone();
-    if cluster.bug == Some(InjectedBug::SilentReduction) {
-        request.on_site_loss = OnSiteLoss::Reduce;
+/// Submits a random scan as the analyst `name`, and follows it until it is complete. If the members
+/// change, it does the same again with the new ones.
+pub(crate) async fn run(cluster: &Cluster, name: &str, mut rng: Rng) {
+    loop {
+        let id = submit(cluster, name, &mut rng).await;
+        follow(cluster, name, &id, rng.fork()).await;
+        if !is_outdated(cluster, &id) {
+            return;
+        }
+        lock(&cluster.trace).count("scans submitted again for new members");
     }
-    while cluster.analyst().submit(request.clone()).await.is_err() {
-        sleep(RETRY_INTERVAL).await;
-    }
-    let id = request.id();
-    let seen = ObservedScan {
-        request: intended,
-        observations: Vec::new(),
-        rejections: Vec::new(),
-        finished: false,
-    };
-    lock(&cluster.trace).scans.insert(id.clone(), seen);
-
-    let out_of_time = async {
-        drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await);
-        sleep(MAX_TIME_TO_FINISH).await;
-    };
-    tokio::select! {
-        biased;
-        () = follow(cluster, &id, rng) => {}
-        () = out_of_time => {}
-    }
-    id
 }
 
-async fn freeze(cluster: &Cluster) -> Digest {
+async fn submit(cluster: &Cluster, name: &str, rng: &mut Rng) -> ScanId {
+    let frozen = freeze(cluster).await;
+    sleep(Duration::from_millis(rng.u64(..4000))).await;
+    let mut intended = draw_request(cluster, name, frozen, rng);
     loop {
-        if let Ok(freeze) = cluster.analyst().freeze(&cluster.dataset.list).await {
-            *lock(&cluster.old_ledger) = Some(cluster.ledger.snapshot());
-            return freeze.digest;
+        let mut request = intended.clone();
+        if cluster.bug == Some(InjectedBug::SilentReduction) {
+            request.on_site_loss = OnSiteLoss::Reduce;
+        }
+        match cluster.analyst(name).submit(request).await {
+            Ok(id) => {
+                lock(&cluster.trace).scans.insert(id.clone(), ObservedScan::new(intended));
+                return id;
+            }
+            Err(Error::Unavailable(_)) => {}
+            Err(_) => (intended.freeze, intended.sites) = freeze(cluster).await,
         }
         sleep(RETRY_INTERVAL).await;
     }
 }
 
-fn draw_request(cluster: &Cluster, freeze: Digest, rng: &mut Rng) -> ScanRequest {
+/// Returns a freeze of the present members, and takes one if there is none.
+async fn freeze(cluster: &Cluster) -> (Digest, SiteSet) {
+    let _one_at_a_time = cluster.freezing.lock().await;
+    loop {
+        let mut analyst = cluster.analyst("analyst");
+        let attempt = async {
+            let digest = match analyst.current_freeze().await {
+                Err(Error::NoFreeze) => analyst.freeze(&cluster.dataset.list).await?.digest,
+                current => current?.digest,
+            };
+            Ok::<_, Error>((digest, cofit_client::freeze(&mut analyst, digest).await?.sites))
+        };
+        match attempt.await {
+            Ok((digest, sites)) if sites == cluster.newest_charter().site_set() => {
+                cluster.is_frozen.send_replace(true);
+                return (digest, sites);
+            }
+            Ok(_) => {}
+            Err(error) => tracing::info!("no freeze: {error}"),
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn draw_request(
+    cluster: &Cluster,
+    name: &str,
+    (freeze, sites): (Digest, SiteSet),
+    rng: &mut Rng,
+) -> ScanRequest {
     let (phenotype, family) =
         if rng.u8(..3) > 0 { ("disease", Family::Logistic) } else { ("height", Family::Linear) };
+    let on_site_loss = if rng.bool() { OnSiteLoss::Reduce } else { OnSiteLoss::Refuse };
+    let (on_site_loss, site_timeout) = match cluster.scenario {
+        Scenario::Flapping => (OnSiteLoss::Reduce, FLAPPING_SITE_TIMEOUT),
+        // A new analyst's scan rightly waits until every site's operator has accepted the analyst.
+        _ if name == NEW_ANALYST => (on_site_loss, Duration::from_secs(3600)),
+        _ => (on_site_loss, Duration::from_secs([2, 2, 6, 3600][rng.usize(..4)])),
+    };
     ScanRequest {
         nonce: rng.u128(..).to_le_bytes(),
         freeze,
@@ -74,27 +104,38 @@ fn draw_request(cluster: &Cluster, freeze: Digest, rng: &mut Rng) -> ScanRequest
             family: Some(family),
             ..Analysis::default()
         },
-        sites: cluster.charter.site_set(),
+        sites,
         variants: scanned_variants().collect(),
-        on_site_loss: if rng.bool() { OnSiteLoss::Reduce } else { OnSiteLoss::Refuse },
-        site_timeout: Duration::from_secs([2, 2, 6, 3600][rng.usize(..4)]),
+        on_site_loss,
+        site_timeout,
         dry_run: false,
         labels: Default::default(),
     }
 }
 
-/// Observes and resumes a scan until it is seen to be complete after the faults have ended.
-async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
+fn is_outdated(cluster: &Cluster, id: &ScanId) -> bool {
+    lock(&cluster.trace).scans[id].request.sites != cluster.newest_charter().site_set()
+}
+
+/// Observes and resumes a scan until it is seen to be complete after the faults have ended, or has
+/// ended after a change of members.
+async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
     loop {
         let had_ended = *cluster.faults_ended.borrow();
         match observe(cluster, id).await {
+            Some(state) if state.has_ended() && is_outdated(cluster, id) => break,
             Some(ScanState::Complete) if had_ended => break,
             Some(ScanState::Incomplete) if had_ended || rng.u8(..4) == 0 => {
                 lock(&cluster.trace).count("scans resumed");
-                cluster.analyst().control(id, ScanControl::Resume).await.ok();
+                cluster.analyst(name).control(id, ScanControl::Resume).await.ok();
             }
             Some(ScanState::Complete) => {
                 drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await)
+            }
+            Some(ScanState::Held) if has_new_data(cluster) => {
+                lock(&cluster.trace).count("histories rebuilt");
+                cluster.analyst("analyst").rebuild_history().await.ok();
+                sleep(RETRY_INTERVAL).await;
             }
             _ => sleep(Duration::from_millis(rng.u64(500..4000))).await,
         }
@@ -102,48 +143,103 @@ async fn follow(cluster: &Cluster, id: &ScanId, mut rng: Rng) {
     lock(&cluster.trace).scans.entry(id.clone()).and_modify(|scan| scan.finished = true);
 }
 
+/// Returns whether the sites have a reason to hold scans until their histories are rebuilt.
+fn has_new_data(cluster: &Cluster) -> bool {
+    cluster.scenario == Scenario::Upgrade || lock(&cluster.trace).groupings.len() > 1
+}
+
+fn scan_ids(cluster: &Cluster) -> Vec<ScanId> {
+    lock(&cluster.trace).scans.keys().cloned().collect()
+}
+
+/// Reads every scan once more.
+pub(crate) async fn observe_all(cluster: &Cluster) {
+    for id in scan_ids(cluster) {
+        observe(cluster, &id).await;
+    }
+}
+
+/// Exports every scan, including those of an earlier release, and verifies each export with nothing
+/// but the analysts' old copy of the charter.
+pub(crate) async fn export_all(cluster: &Cluster) {
+    observe_all(cluster).await;
+    let earlier = &cluster.dataset.earlier_release;
+    let mut ids = scan_ids(cluster);
+    if cluster.scenario == Scenario::Upgrade {
+        ids.extend(earlier.estimates.keys().cloned());
+        let status = cluster.analyst("analyst").status(&earlier.in_flight).await;
+        lock(&cluster.trace).upgraded_scan = Some(status.map_err(|error| error.to_string()));
+    }
+    for id in ids {
+        let exported = export(&mut cluster.analyst("analyst"), cluster, &id).await;
+        lock(&cluster.trace).exports.insert(id, exported);
+    }
+}
+
+/// Returns the betas and standard errors of a verified export, in the order of the variants.
+async fn export(
+    analyst: &mut Analyst,
+    cluster: &Cluster,
+    id: &ScanId,
+) -> Result<Vec<(f64, f64)>, String> {
+    let (results, evidence, missing) =
+        analyst.results_with_evidence(id).await.map_err(|error| error.to_string())?;
+    if missing > 0 {
+        return Err(format!("{missing} rows are missing"));
+    }
+    let variants = 0..cluster.dataset.list.len().min(results.list.len());
+    let estimates = variants.filter_map(|variant| results.estimate(variant));
+    let estimates: Vec<_> = estimates.map(|fit| (fit.beta, fit.se)).collect();
+    if results.published() > 0 {
+        let description = Digest::default();
+        let evidence = analyst.sign_evidence(evidence, description);
+        let sidecar = Sidecar { provenance: results.provenance, description, evidence };
+        prove(&sidecar, &lock(&cluster.analysts_charter)).map_err(|error| error.to_string())?;
+    }
+    Ok(estimates)
+}
+
 /// Records the scan's status and rows, as any coordinator that responds gives them.
-pub(crate) async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
-    let mut analyst = cluster.analyst();
+async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
+    let mut analyst = cluster.analyst("analyst");
     let fetch = async { Ok::<_, Error>((analyst.status(id).await?, analyst.results(id).await?)) };
-    let fetched = timeout(Duration::from_secs(90), fetch).await.ok()?;
+    let fetched = timeout(READ_TIMEOUT, fetch).await.ok()?;
     let mut trace = lock(&cluster.trace);
+    let is_rolled_back = trace.is_rolled_back;
     let scan = trace.scans.get_mut(id).expect("it was submitted");
     let (status, results) = match fetched {
         Ok(fetched) => fetched,
         Err(Error::Unavailable(_)) => return None,
         Err(error) => {
-            scan.rejections.push(error.to_string());
+            let reason = error.to_string();
+            if is_rolled_back && reason.contains("Nothing is served from it") {
+                trace.count("readings refused after a rollback");
+            } else if !reason.contains("disk is full") {
+                scan.rejections.push(reason);
+            }
             return None;
         }
     };
     let state = status.state;
-    let mut observation = ClientObservation {
-        at: Instant::now(),
-        status,
-        rows: Default::default(),
-        refused: Default::default(),
-    };
-    for variant in scanned_variants() {
-        match results.get(variant) {
-            VariantStatus::Published(cohort, outcome) => {
-                let row = ObservedRow {
-                    sites: cohort.sites.clone(),
-                    sample_count: cohort.people,
-                    outcome,
-                };
-                observation.rows.insert(variant, row);
-            }
-            VariantStatus::Refused => _ = observation.refused.insert(variant),
-            VariantStatus::Unasked | VariantStatus::Pending => {}
-        }
+    let (rows, refused) = (rows(&results).collect(), refused(&results).collect());
+    let observation = ClientObservation { at: Instant::now(), status, rows, refused };
+    let is_reduced = observation.rows.values().any(|row| row.sites != scan.request.sites);
+    let is_first_export = state == ScanState::Complete && !scan.finished;
+    scan.observations.push(observation);
+    if is_reduced && is_first_export {
+        trace.count("exports with a reduced site set");
     }
-    if observation.rows.values().any(|row| row.sites != scan.request.sites)
-        && state == ScanState::Complete
-        && !scan.finished
-    {
-        *trace.counts.entry("exports with a reduced site set".into()).or_default() += 1;
-    }
-    trace.scans.get_mut(id)?.observations.push(observation);
     Some(state)
+}
+
+fn rows(results: &Results) -> impl Iterator<Item = (u32, ObservedRow)> {
+    scanned_variants().filter_map(|variant| {
+        let VariantStatus::Published(cohort, outcome) = results.get(variant) else { return None };
+        let (sites, sample_count) = (cohort.sites.clone(), cohort.people);
+        Some((variant, ObservedRow { sites, sample_count, outcome }))
+    })
+}
+
+fn refused(results: &Results) -> impl Iterator<Item = u32> {
+    scanned_variants().filter(|&variant| matches!(results.get(variant), VariantStatus::Refused))
 }

@@ -1,4 +1,4 @@
-//! The data that every schedule uses: six small sites, their files, and the expected fits.
+//! The data that every schedule uses: seven small sites, their files, and the expected fits.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -14,9 +14,15 @@ use cofit_protocol::{BATCH_VARIANTS, Charter, Coordinator, Member};
 use fastrand::Rng;
 use tempfile::TempDir;
 
+use crate::earlier_release::{EarlierRelease, KEYS};
 use crate::pooled::{self, Sample};
 
-pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+pub(crate) const SITES: [&str; 7] = ["a", "b", "c", "d", "e", "f", JOINING_SITE];
+/// The sites of the charter's first edition.
+pub(crate) const FIRST_SITES: &[&str] = SITES.split_at(6).0;
+pub(crate) const JOINING_SITE: &str = "g";
+pub(crate) const NEW_ANALYST: &str = "newcomer";
+pub(crate) const MIN_CARRIERS: u32 = 6;
 pub(crate) const COORDINATORS: [&str; 2] = ["east", "west"];
 const BATCHES: u32 = 24;
 const DENOMINATOR: u16 = 1000;
@@ -27,20 +33,26 @@ pub(crate) fn scanned_variants() -> impl Iterator<Item = VariantIndex> {
     (0..BATCHES).flat_map(|batch| [0, 1, 200, 300].map(|offset| batch * BATCH_VARIANTS + offset))
 }
 
-/// Six sites' genotypes and phenotypes in a temporary folder, with the pooled fit of each variant.
+/// The sites' genotypes and phenotypes in a temporary folder, with the pooled fit of each variant.
 ///
 /// It is read-only, so that many schedules can share it.
 pub struct Dataset {
     files: TempDir,
     pub(crate) list: VariantList,
-    pub(crate) groups: Vec<SiteSet>,
+    pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Beta and its standard error, by site set, whether the model is logistic, and variant.
     expected_fits: BTreeMap<(SiteSet, bool, VariantIndex), (f64, f64)>,
 }
 
+/// Returns a node's or an analyst's first key.
 pub(crate) fn identity(name: &str) -> Identity {
-    Identity::from_seed(Digest::of("simulated key", name).0)
+    let derived = || Identity::from_seed(Digest::of("simulated key", name).0);
+    KEYS.get(name).cloned().unwrap_or_else(derived)
+}
+
+fn site_set(sites: &[&str]) -> SiteSet {
+    sites.iter().map(|&site| site.into()).collect()
 }
 
 /// Makes a temporary folder, in memory if possible, because the sites often sync their files.
@@ -69,10 +81,7 @@ impl Dataset {
         let mut dataset = Self {
             files: scratch(),
             list: (1..=BATCHES * BATCH_VARIANTS).map(variant).collect(),
-            groups: SITES
-                .chunks(3)
-                .map(|group| group.iter().map(|&site| site.into()).collect())
-                .collect(),
+            earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
             expected_fits: BTreeMap::new(),
         };
@@ -83,9 +92,10 @@ impl Dataset {
         wrong[0].dosages.values_mut().for_each(|dosage| *dosage = 2.0 - *dosage);
         dataset.write_store(&dataset.store("wrong"), &wrong);
 
-        for sites in
-            dataset.groups.iter().cloned().chain([dataset.samples.keys().cloned().collect()])
-        {
+        // These are the unions of privacy groups that some sequence of amendments gives.
+        for sites in ["abc", "def", "defg", "abcg", "abcdef", "abcdefg"] {
+            let sites: SiteSet =
+                sites.chars().map(|site| site.to_string().as_str().into()).collect();
             let samples: Vec<_> = sites.iter().flat_map(|site| &dataset.samples[site]).collect();
             for (variant, is_logistic) in scanned_variants().flat_map(|v| [(v, true), (v, false)]) {
                 let fit = pooled::fit(&samples, variant, is_logistic);
@@ -106,11 +116,6 @@ impl Dataset {
         self.expected_fits.get(&(sites.clone(), family == Family::Logistic, variant)).copied()
     }
 
-    pub(crate) fn is_union_of_groups(&self, sites: &SiteSet) -> bool {
-        let whole = self.groups.iter().filter(|group| group.is_subset(sites));
-        !sites.is_empty() && whole.map(|group| group.len()).sum::<usize>() == sites.len()
-    }
-
     pub(crate) fn charter(&self, coordinators: usize) -> Charter {
         let member = |&name: &&str| Member::new(name, identity(name).public());
         let coordinator = |&name: &&str| Coordinator {
@@ -123,14 +128,14 @@ impl Dataset {
             name: "simulated".into(),
             registered: Vec::new(),
             approvers: vec!["analyst".into()],
-            groups: self.groups.clone(),
+            groups: FIRST_SITES.chunks(3).map(site_set).collect(),
             rules: DisclosureThresholds {
-                min_carriers: 6,
+                min_carriers: MIN_CARRIERS,
                 min_group_size: 3,
                 require_site_intercepts: false,
                 ..DisclosureThresholds::default()
             },
-            sites: SITES.iter().map(member).collect(),
+            sites: FIRST_SITES.iter().map(member).collect(),
             analysts: vec![member(&"analyst")],
             coordinators: COORDINATORS[..coordinators].iter().map(coordinator).collect(),
             custodian: None,

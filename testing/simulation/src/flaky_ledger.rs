@@ -9,9 +9,8 @@ use cofit_ledger::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, PublishedCount,
     RecordFilter, Result,
 };
-use cofit_protocol::ScanId;
 use fastrand::Rng;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::network::SimulatedNetwork;
 use crate::trace::Trace;
@@ -59,17 +58,16 @@ impl FlakyLedger {
 impl Ledger for FlakyLedger {
     async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
         self.call(async {
+            let fence = fence.filter(|_| self.bug != Some(InjectedBug::NoFencingToken));
             let head = self.server.append(fence, entries.clone()).await;
-            let mut trace = lock(&self.trace);
-            if matches!(head, Err(LedgerError::Fenced)) {
-                trace.count("writes fenced off");
+            if let (Ok(head), Some(InjectedBug::UnwitnessedRows)) = (&head, self.bug) {
+                self.server.confirm(head.sequence).await?;
             }
-            for entry in entries.into_iter().filter(|_| head.is_ok()) {
-                if let Entry::Batch { scan, variants, .. } = entry {
-                    trace.commits.extend(
-                        variants.iter().map(|&v| (Instant::now(), ScanId(scan.clone()), v)),
-                    );
-                }
+            let mut trace = lock(&self.trace);
+            match &head {
+                Ok(head) => trace.record_commit(fence, entries, head.sequence),
+                Err(LedgerError::Fenced) => trace.count("writes fenced off"),
+                Err(_) => {}
             }
             head
         })

@@ -14,26 +14,67 @@
 //! assert!(report.violations.is_empty());
 //! ```
 
+mod amendments;
 mod checkers;
 mod client;
 mod cluster;
 mod dataset;
+mod earlier_release;
 mod faults;
 mod flaky_ledger;
 mod network;
 mod pooled;
 mod trace;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use fastrand::Rng;
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
 
 pub use checkers::{Promise, Violation};
 pub use dataset::Dataset;
 
+use amendments::Amendment;
 use cluster::Cluster;
+use dataset::NEW_ANALYST;
+
+/// The virtual time within which the faults and amendments must end. Only an amendment that never
+/// reaches a site takes that long.
+const MAX_FAULTY_TIME: Duration = Duration::from_secs(900);
+/// The virtual time within which every scan must finish after the faults have ended.
+const MAX_TIME_TO_FINISH: Duration = Duration::from_secs(180);
+
+/// What happens to the consortium in one schedule.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scenario {
+    /// It meets random faults.
+    Faults,
+    /// Its charter is amended, during random faults.
+    AmendmentsWithFaults,
+    /// Its charter is amended, and nothing else disturbs it.
+    Amendments,
+    /// It starts from the ledger of release 0.1.0, and meets random faults.
+    Upgrade,
+    /// One site keeps restarting, while a site of the other privacy group is slow.
+    Flapping,
+}
+
+impl Scenario {
+    /// Draws a scenario, or returns the one in which `bug` shows.
+    fn draw(rng: &mut Rng, bug: Option<InjectedBug>) -> Self {
+        match (bug, rng.u8(..16)) {
+            (Some(InjectedBug::ScanStoppedByAmendment), _) | (None, 0) => Self::Amendments,
+            (Some(InjectedBug::SlowSiteDropped), _) | (None, 1) => Self::Flapping,
+            (Some(InjectedBug::EmptiedByUpgrade), _) | (None, 2..4) => Self::Upgrade,
+            (None, 4..8) => Self::AmendmentsWithFaults,
+            _ => Self::Faults,
+        }
+    }
+}
 
 /// A bug that is introduced on purpose, to show that a checker can fail.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +95,18 @@ pub enum InjectedBug {
     SilentReduction,
     /// One site is still down after the faults have ended.
     SiteStaysDown,
+    /// The ledger counts every entry as witnessed as soon as it is written.
+    UnwitnessedRows,
+    /// The ledger gets batches without their fencing token.
+    NoFencingToken,
+    /// The sites never read their withdrawal lists.
+    IgnoredWithdrawals,
+    /// A site is stopped for a while when it accepts an amendment.
+    ScanStoppedByAmendment,
+    /// The slow site is cut off, and the site that restarts is left alone.
+    SlowSiteDropped,
+    /// The upgraded consortium starts with an empty ledger and no witnessed positions.
+    EmptiedByUpgrade,
 }
 
 /// The result of running one schedule.
@@ -73,20 +126,15 @@ pub struct SimulationReport {
 ///
 /// # Panics
 ///
-/// Panics if it is called inside a Tokio runtime, or if the temporary folder cannot be written.
+/// Panics if a node does, if it is called inside a Tokio runtime, or if the temporary folder cannot be written.
 pub fn simulate(dataset: &Arc<Dataset>, seed: u64, bug: Option<InjectedBug>) -> SimulationReport {
     runtime(seed).block_on(async {
         let mut rng = Rng::with_seed(seed);
-        let cluster = Cluster::start(dataset.clone(), rng.fork(), bug);
-        let scans: Vec<_> =
-            (0..rng.usize(1..=3)).map(|_| client::run(&cluster, rng.fork())).collect();
-        let (_, scans) =
-            tokio::join!(biased; faults::inject(&cluster, rng.fork()), join_all(scans));
-        if bug == Some(InjectedBug::ForgetfulWitnesses) || rng.u8(..4) == 0 {
-            faults::roll_back_ledger(&cluster, &mut rng).await;
-            for scan in &scans {
-                client::observe(&cluster, scan).await;
-            }
+        let scenario = Scenario::draw(&mut rng, bug);
+        let cluster = Cluster::start(dataset.clone(), scenario, rng.fork(), bug);
+        lock(&cluster.trace).count(&format!("scenario: {scenario:?}"));
+        if let Err(stuck) = run(&cluster, rng).await {
+            lock(&cluster.trace).stuck = Some(stuck);
         }
         let trace = std::mem::take(&mut *lock(&cluster.trace));
         SimulationReport {
@@ -97,10 +145,49 @@ pub fn simulate(dataset: &Arc<Dataset>, seed: u64, bug: Option<InjectedBug>) -> 
     })
 }
 
+/// Runs a schedule's scans, faults and amendments, and then exports every scan.
+///
+/// # Errors
+///
+/// Returns what did not end in time.
+async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static str> {
+    let amendments = match cluster.scenario {
+        Scenario::Amendments | Scenario::AmendmentsWithFaults => amendments::draw(&mut rng),
+        _ => Vec::new(),
+    };
+    let mut analysts = vec!["analyst"; rng.usize(1..=3)];
+    if amendments.contains(&Amendment::AddAnalyst) {
+        analysts[0] = NEW_ANALYST;
+    }
+    let scans = join_all(analysts.iter().map(|name| client::run(cluster, name, rng.fork())));
+    let (amending, faults) =
+        (amendments::make(cluster, &amendments, rng.fork()), faults::inject(cluster, rng.fork()));
+    let deadline = async {
+        if timeout(MAX_FAULTY_TIME, join(amending, faults)).await.is_err() {
+            return "the first freeze or an amendment was never finished";
+        }
+        faults::end(cluster);
+        sleep(MAX_TIME_TO_FINISH).await;
+        "a client never got a complete scan"
+    };
+    let (_, backup) = tokio::select! {
+        biased;
+        finished = join(scans, faults::take_backup(cluster, rng.fork())) => finished,
+        stuck = deadline => return Err(stuck),
+    };
+    if cluster.bug == Some(InjectedBug::ForgetfulWitnesses) || rng.u8(..4) == 0 {
+        faults::roll_back(cluster, backup, rng.fork()).await;
+    }
+    client::export_all(cluster).await;
+    Ok(())
+}
+
 fn runtime(seed: u64) -> tokio::runtime::Runtime {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     #[cfg(tokio_unstable)]
-    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder
+        .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
     #[cfg(not(tokio_unstable))]
     let _ = seed;
     builder.enable_time().start_paused(true).build().expect("a runtime without threads builds")

@@ -1,12 +1,16 @@
 //! Runs many simulated fault schedules in parallel, and prints the seeds that break a promise.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
 use cofit_simulation::{Dataset, simulate};
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
 
 /// Runs seeded fault schedules against the real nodes.
 #[derive(Parser)]
@@ -25,11 +29,20 @@ struct Args {
     verbose: bool,
 }
 
+/// Stamps each line of the log with the simulation's time, in seconds since the given instant.
+struct VirtualTime(Instant);
+
+impl FormatTime for VirtualTime {
+    fn format_time(&self, line: &mut Writer<'_>) -> std::fmt::Result {
+        write!(line, "{:7.3}", self.0.elapsed().as_secs_f64())
+    }
+}
+
 fn main() -> ExitCode {
     let args = Args::parse();
     let dataset = Dataset::new();
     if args.verbose {
-        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+        tracing_subscriber::fmt().with_timer(VirtualTime(Instant::now())).with_ansi(false).init();
     }
     let (next, failed, totals) =
         (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(BTreeMap::new()));
@@ -38,7 +51,12 @@ fn main() -> ExitCode {
             && taken < args.schedules
         {
             let seed = args.first_seed + taken;
-            let outcome = simulate(&dataset, seed, None);
+            let Ok(outcome) = catch_unwind(AssertUnwindSafe(|| simulate(&dataset, seed, None)))
+            else {
+                println!("seed {seed}: panicked");
+                failed.fetch_add(1, Relaxed);
+                continue;
+            };
             if let Some(violation) = outcome.violations.first() {
                 println!("seed {seed}: {:?}: {}", violation.promise, violation.what);
                 failed.fetch_add(1, Relaxed);

@@ -8,16 +8,16 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_masking::PublicKey;
+use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::site::{FromSite, Reply, ToSite};
-use cofit_transport::{Dial, Link};
+use cofit_transport::{Dial, Link, Live, UnexpectedKey};
 use fastrand::Rng;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::dataset::{SITES, identity};
+use crate::dataset::SITES;
 use crate::trace::{Incarnation, Trace};
 use crate::{InjectedBug, lock};
 
@@ -26,11 +26,19 @@ const HEARTBEAT: u32 = u32::MAX;
 
 pub(crate) struct SimulatedNetwork {
     pub conditions: watch::Sender<Conditions>,
-    listeners: Mutex<BTreeMap<String, (Incarnation, mpsc::Sender<Link>)>>,
+    listeners: Mutex<BTreeMap<String, Listener>>,
     rng: Mutex<Rng>,
     trace: Arc<Mutex<Trace>>,
     bug: Option<InjectedBug>,
     began: Instant,
+}
+
+#[derive(Clone)]
+struct Listener {
+    incarnation: Incarnation,
+    links: mpsc::Sender<Link>,
+    /// The key that callers must expect. A gateway has none, since its workers follow its key.
+    identity: Option<Live<Identity>>,
 }
 
 /// The network faults that are in force.
@@ -54,11 +62,13 @@ impl Conditions {
 pub(crate) struct SimulatedDialer {
     pub network: Arc<SimulatedNetwork>,
     pub node: String,
+    pub identity: Live<Identity>,
 }
 
 impl Dial for SimulatedDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        Box::pin(self.network.clone().connect(self.node.clone(), address.to_owned(), peer))
+        let caller = (self.node.clone(), self.identity.get().public());
+        Box::pin(self.network.clone().connect(caller, address.to_owned(), peer))
     }
 }
 
@@ -68,15 +78,20 @@ impl SimulatedNetwork {
         Self { conditions, listeners, rng: Mutex::new(rng), trace, bug, began: Instant::now() }
     }
 
-    pub(crate) fn listen(&self, node: &str, incarnation: Incarnation) -> mpsc::Receiver<Link> {
-        let (listener, arrivals) = mpsc::channel(64);
-        lock(&self.listeners).insert(node.to_owned(), (incarnation, listener));
+    pub(crate) fn listen(
+        &self,
+        node: &str,
+        incarnation: Incarnation,
+        identity: Option<Live<Identity>>,
+    ) -> mpsc::Receiver<Link> {
+        let (links, arrivals) = mpsc::channel(64);
+        lock(&self.listeners).insert(node.to_owned(), Listener { incarnation, links, identity });
         arrivals
     }
 
     async fn connect(
         self: Arc<Self>,
-        from: String,
+        (from, own_key): (String, PublicKey),
         to: String,
         peer: PublicKey,
     ) -> io::Result<Link> {
@@ -85,11 +100,16 @@ impl SimulatedNetwork {
             sleep(Duration::from_secs(3)).await;
             return Err(io::ErrorKind::TimedOut.into());
         }
-        let (incarnation, listener) =
+        let Listener { incarnation, links, identity } =
             lock(&self.listeners).get(&to).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
+        let found = identity.filter(|_| !links.is_closed()).map(|key| key.get().public());
+        if let Some(found) = found.filter(|&found| found != peer) {
+            let error = UnexpectedKey { found, message: format!("{to} has another key") };
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, error));
+        }
         let ((caller, caller_wire), (callee, callee_wire)) =
             (tokio::io::duplex(1 << 20), tokio::io::duplex(1 << 20));
-        let accepted = listener.try_send(Link::over(callee, identity(&from).public()));
+        let accepted = links.try_send(Link::over(callee, own_key));
         accepted.map_err(|_| io::ErrorKind::ConnectionRefused)?;
 
         let ((up_in, down_out), (down_in, up_out)) =
@@ -193,7 +213,7 @@ impl OneWayChannel {
         frames
     }
 
-    /// Records a message between a coordinator and a site in the trace, with any injected bug
+    /// Records a message to or from a coordinator in the trace, with any injected bug
     /// applied to the recorded copy.
     fn tap(&self, message: &[u8]) {
         let (mut trace, bug) = (lock(&self.network.trace), self.network.bug);
@@ -210,6 +230,8 @@ impl OneWayChannel {
                 total.add(again).expect("the same shape");
             }
             trace.record_to_site(self.incarnation, message);
+        } else if is_coordinator(&self.from) && self.to == "analyst" {
+            trace.record_to_analyst(postcard::from_bytes(message).expect("an honest node's frame"));
         } else if SITES.contains(&&*self.from) && is_coordinator(&self.to) {
             let decode =
                 |bytes| postcard::from_bytes::<FromSite>(bytes).expect("an honest node's frame");

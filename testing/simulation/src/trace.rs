@@ -2,13 +2,19 @@
 //! ledger's commits, and what the clients received.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::PathBuf;
 
 use cofit_core::{Outcome, SiteName, SiteSet, VariantIndex};
+use cofit_ledger::{Entry, Lease};
 use cofit_masking::Masked;
-use cofit_protocol::analyst::ScanStatus;
+use cofit_protocol::analyst::{self, Response, ScanStatus};
 use cofit_protocol::site::{ContextId, EpochId, FromSite, Job, JobContext, JobId, Reply, ToSite};
 use cofit_protocol::{ScanId, ScanRequest};
 use tokio::time::Instant;
+
+use crate::dataset::SITES;
+use crate::witnesses::SavedPositions;
 
 /// Identifies one run of a coordinator's process, from its start until it is killed.
 pub(crate) type Incarnation = u64;
@@ -18,18 +24,50 @@ pub(crate) struct Trace {
     pub jobs: BTreeMap<(Incarnation, JobId), ObservedJob>,
     pub scans: BTreeMap<ScanId, ObservedScan>,
     /// Each variant that the ledger committed, in order.
-    pub commits: Vec<(Instant, ScanId, VariantIndex)>,
+    pub commits: Vec<Commit>,
     pub start_times: BTreeMap<Incarnation, Instant>,
     /// When each site was first affected by a fault, its own or a coordinator's.
     pub first_fault: BTreeMap<SiteName, Instant>,
+    /// The site that is slow but never away, beside one that keeps restarting.
+    pub slow_site: Option<SiteName>,
+    /// The privacy groups of the first charter, and of each amendment that changed them.
+    pub groupings: Vec<Vec<SiteSet>>,
+    /// The periods in which a site's withdrawal list could not be read.
+    pub unreadable_withdrawals: Vec<(SiteName, Range<Instant>)>,
+    pub saved_positions: SavedPositions,
+    /// The first ledger entry whose rows were served or counted before enough sites had saved it.
+    pub served_unwitnessed: Option<u64>,
+    /// Whether the ledger is an old copy at this moment.
+    pub is_rolled_back: bool,
+    /// The estimates in each scan's last export, or why that could not be made or verified.
+    pub exports: BTreeMap<ScanId, Result<Vec<(f64, f64)>, String>>,
+    /// The last status of the scan that was in flight during the upgrade.
+    pub upgraded_scan: Option<Result<ScanStatus, String>>,
+    /// What the schedule was still waiting for when its time ran out.
+    pub stuck: Option<&'static str>,
     pub counts: BTreeMap<String, u64>,
     pub fingerprint: u64,
     epochs: BTreeMap<(Incarnation, EpochId), SiteSet>,
     contexts: BTreeMap<(Incarnation, ContextId), ScanId>,
 }
 
+/// One variant that the ledger committed.
+pub(crate) struct Commit {
+    pub at: Instant,
+    pub scan: ScanId,
+    pub variant: VariantIndex,
+    /// The sequence number of its batch.
+    pub sequence: u64,
+    /// Whether the write carried the token of the scan's lease.
+    pub is_fenced: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct ObservedJob {
+    /// When the coordinator first asked a site to run the job.
+    pub started: Option<Instant>,
+    /// When each site sent its first upload.
+    pub first_uploads: BTreeMap<SiteName, Instant>,
     pub sites: SiteSet,
     pub batch: Option<(ScanId, Vec<VariantIndex>)>,
     pub rounds: BTreeMap<u32, ObservedRound>,
@@ -52,6 +90,12 @@ pub(crate) struct ObservedScan {
     pub finished: bool,
 }
 
+impl ObservedScan {
+    pub(crate) fn new(request: ScanRequest) -> Self {
+        Self { request, observations: Vec::new(), rejections: Vec::new(), finished: false }
+    }
+}
+
 /// A scan's status and rows, as a client received them at one time.
 pub(crate) struct ClientObservation {
     pub at: Instant,
@@ -68,6 +112,60 @@ pub(crate) struct ObservedRow {
 }
 
 impl Trace {
+    /// Starts the trace of a consortium with these privacy groups, whose state is under `disks`.
+    pub(crate) fn new(groups: &[SiteSet], disks: PathBuf) -> Self {
+        let saved_positions = SavedPositions::new(disks);
+        Self { groupings: vec![groups.to_vec()], saved_positions, ..Self::default() }
+    }
+
+    /// Notes an amendment of the privacy groups. Like a fault at every site, it may stop scans.
+    pub(crate) fn record_groups(&mut self, groups: &[SiteSet]) {
+        self.groupings.push(groups.to_vec());
+        for site in SITES {
+            self.first_fault.entry(site.into()).or_insert_with(Instant::now);
+        }
+    }
+
+    /// Returns whether `sites` is a union of the privacy groups of some edition of the charter.
+    pub(crate) fn is_union_of_groups(&self, sites: &SiteSet) -> bool {
+        self.groupings.iter().any(|groups| {
+            let whole = groups.iter().filter(|group| group.is_subset(sites));
+            !sites.is_empty() && whole.map(|group| group.len()).sum::<usize>() == sites.len()
+        })
+    }
+
+    /// Records an append, whose last entry got the sequence number `head`.
+    pub(crate) fn record_commit(&mut self, fence: Option<&Lease>, entries: Vec<Entry>, head: u64) {
+        for (entry, sequence) in entries.into_iter().rev().zip((1..=head).rev()) {
+            let Entry::Batch { scan, variants, .. } = entry else { continue };
+            let is_fenced = fence.is_some_and(|lease| lease.name.ends_with(&scan));
+            let (at, scan) = (Instant::now(), ScanId(scan));
+            let commit = |variant| Commit { at, scan: scan.clone(), variant, sequence, is_fenced };
+            self.commits.extend(variants.into_iter().map(commit));
+        }
+    }
+
+    /// Compares the rows that a reply serves or counts with what the sites have on their disks.
+    pub(crate) fn record_to_analyst(&mut self, response: Response) {
+        let last_counted = |status: &ScanStatus| {
+            let of_scan = self.commits.iter().filter(|commit| commit.scan == status.id);
+            let mut sequences: Vec<_> = of_scan.map(|commit| commit.sequence).collect();
+            sequences.sort_unstable();
+            sequences.into_iter().take(status.published as usize).next_back()
+        };
+        let served = match response {
+            Ok(analyst::Reply::Batches(batches)) => batches.last().map(|&(sequence, _)| sequence),
+            Ok(analyst::Reply::Snapshot(snapshot)) => last_counted(&snapshot.status),
+            Ok(analyst::Reply::Status(status)) => last_counted(&status),
+            _ => None,
+        };
+        let sites = self.groupings.iter().map(|groups| groups.iter().map(|g| g.len()).sum());
+        let half = sites.min().map_or(0, |sites: usize| sites.div_ceil(2));
+        if served.is_some_and(|sequence| !self.saved_positions.have_saved(sequence, half)) {
+            self.served_unwitnessed = self.served_unwitnessed.or(served);
+        }
+    }
+
     pub(crate) fn count(&mut self, what: &str) {
         *self.counts.entry(what.to_owned()).or_default() += 1;
     }
@@ -87,6 +185,7 @@ impl Trace {
             }
             ToSite::Start { id, epoch, job } => {
                 let seen = self.jobs.entry((incarnation, id)).or_default();
+                seen.started.get_or_insert_with(Instant::now);
                 seen.sites = self.epochs[&(incarnation, epoch)].clone();
                 if let Job::Batch { plan, variants, .. } = job {
                     seen.batch = Some((self.contexts[&(incarnation, plan)].clone(), variants));
@@ -109,6 +208,8 @@ impl Trace {
         message: FromSite,
     ) {
         if let FromSite::Reply(id, Reply::Upload { round, masked }) = message {
+            let job = self.jobs.entry((incarnation, id.into())).or_default();
+            job.first_uploads.entry(site.into()).or_insert_with(Instant::now);
             self.round(incarnation, id.into(), round).uploads.push((site.into(), masked));
         }
     }

@@ -47,6 +47,12 @@ fn each_checker_catches_an_injected_bug() {
         (InjectedBug::DoubledUpload, Promise::Unmixed),
         (InjectedBug::SilentReduction, Promise::Declared),
         (InjectedBug::SiteStaysDown, Promise::Live),
+        (InjectedBug::UnwitnessedRows, Promise::Witnessed),
+        (InjectedBug::NoFencingToken, Promise::Unmixed),
+        (InjectedBug::IgnoredWithdrawals, Promise::FailsClosed),
+        (InjectedBug::ScanStoppedByAmendment, Promise::Declared),
+        (InjectedBug::SlowSiteDropped, Promise::Declared),
+        (InjectedBug::EmptiedByUpgrade, Promise::Lasting),
     ];
     std::thread::scope(|scope| {
         for (bug, promise) in bugs {

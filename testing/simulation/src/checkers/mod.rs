@@ -11,6 +11,12 @@ use crate::trace::Trace;
 pub enum Promise {
     /// A published row is never lost or changed.
     Durable,
+    /// No row is served or counted before half of the sites have its position on their disks.
+    Witnessed,
+    /// Every scan still exports and verifies after amendments, upgrades and a repaired rollback.
+    Lasting,
+    /// A site that cannot tell who has withdrawn starts no batch.
+    FailsClosed,
     /// Every estimate equals the pooled fit on its site set.
     Exact,
     /// No combination of what the coordinators see reveals a sum over less than whole privacy
@@ -40,10 +46,13 @@ type CheckResult = Result<(), String>;
 pub(crate) fn check(dataset: &Dataset, trace: &Trace) -> Vec<Violation> {
     let results_by_promise = [
         (Promise::Durable, results::durable(trace)),
+        (Promise::Witnessed, results::witnessed(trace)),
+        (Promise::Lasting, results::lasting(dataset, trace)),
+        (Promise::FailsClosed, wire::fails_closed(trace)),
         (Promise::Exact, results::exact(dataset, trace)),
-        (Promise::Private, wire::private(dataset, trace)),
+        (Promise::Private, wire::private(trace)),
         (Promise::Unmixed, wire::unmixed(trace)),
-        (Promise::Declared, results::declared(dataset, trace)),
+        (Promise::Declared, results::declared(trace)),
         (Promise::Live, results::live(trace)),
     ];
     results_by_promise

@@ -6,19 +6,11 @@ use cofit_protocol::analyst::ScanState;
 
 use super::{CheckResult, require};
 use crate::dataset::{Dataset, scanned_variants};
-use crate::trace::Trace;
+use crate::trace::{Commit, Trace};
 
 pub(super) fn durable(trace: &Trace) -> CheckResult {
-    let was_rolled_back = trace.counts.contains_key("fault: OldLedger");
     for (id, scan) in &trace.scans {
-        for rejection in &scan.rejections {
-            let is_rollback_detected =
-                was_rolled_back && rejection.contains("Nothing is served from it");
-            require!(
-                is_rollback_detected || rejection.contains("disk is full"),
-                "scan {id}: {rejection}"
-            );
-        }
+        require!(scan.rejections.is_empty(), "scan {id}: {}", scan.rejections[0]);
         for (earlier, later) in scan.observations.iter().zip(scan.observations.iter().skip(1)) {
             for (variant, row) in &earlier.rows {
                 let now = later.rows.get(variant);
@@ -35,16 +27,39 @@ pub(super) fn durable(trace: &Trace) -> CheckResult {
                 "scan {id} counted {counted} rows, and then served {served}"
             );
             for variant in observation.rows.keys() {
-                let mut commits = trace
-                    .commits
-                    .iter()
-                    .filter(|(at, scan, v)| v == variant && scan == id && *at <= observation.at);
+                let is_its_commit = |commit: &Commit| {
+                    commit.variant == *variant && commit.scan == *id && commit.at <= observation.at
+                };
                 require!(
-                    commits.next().is_some(),
+                    trace.commits.iter().any(is_its_commit),
                     "variant {variant} of scan {id} was served before it was committed"
                 );
             }
         }
+    }
+    Ok(())
+}
+
+pub(super) fn witnessed(trace: &Trace) -> CheckResult {
+    let too_early = |entry| format!("entry {entry} was served before half of the sites saved it");
+    trace.served_unwitnessed.map(too_early).map_or(Ok(()), Err)
+}
+
+pub(super) fn lasting(dataset: &Dataset, trace: &Trace) -> CheckResult {
+    for (id, export) in &trace.exports {
+        let estimates = export.as_ref().map_err(|error| format!("the export of {id}: {error}"))?;
+        let earlier = dataset.earlier_release.estimates.get(id);
+        require!(
+            earlier.is_none_or(|earlier| earlier == estimates),
+            "scan {id} has other estimates than the earlier release exported"
+        );
+    }
+    if let Some(status) = &trace.upgraded_scan {
+        let reason = status.as_ref().ok().and_then(|status| status.reason.as_ref());
+        require!(
+            reason.is_some_and(|reason| reason.contains("submit it again")),
+            "the scan that was in flight during the upgrade is {status:?}"
+        );
     }
     Ok(())
 }
@@ -81,7 +96,7 @@ fn has_enough_carriers(dataset: &Dataset, row: &crate::trace::ObservedRow, varia
     row.sites.iter().map(|site| carriers(site).min(2)).sum::<usize>() >= 6
 }
 
-pub(super) fn declared(dataset: &Dataset, trace: &Trace) -> CheckResult {
+pub(super) fn declared(trace: &Trace) -> CheckResult {
     for (id, scan) in &trace.scans {
         let request = &scan.request;
         for observation in &scan.observations {
@@ -98,8 +113,12 @@ pub(super) fn declared(dataset: &Dataset, trace: &Trace) -> CheckResult {
                     "scan {id} ran on {sites} although a reduction was not allowed"
                 );
                 require!(
-                    dataset.is_union_of_groups(sites),
+                    trace.is_union_of_groups(sites),
                     "scan {id} ran on {sites}, which splits a group"
+                );
+                require!(
+                    trace.slow_site.as_ref().is_none_or(|slow| sites.contains(slow)),
+                    "scan {id} ran on {sites}, so the slow site was lost and not the one at fault"
                 );
                 require!(
                     request.sites.difference(sites).any(could_be_lost),
@@ -138,5 +157,5 @@ pub(super) fn live(trace: &Trace) -> CheckResult {
             );
         }
     }
-    Ok(())
+    trace.stuck.map_or(Ok(()), |stuck| Err(stuck.into()))
 }

@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::Masked;
+use tokio::time::Instant;
 
 use super::{CheckResult, require};
-use crate::dataset::Dataset;
-use crate::trace::Trace;
+use crate::trace::{Commit, Trace};
 
 /// Checks what the coordinators could compute if they colluded and kept every upload ever sent,
 /// including late and dropped ones.
 ///
 /// Masks are additive, so they could compute sums and differences of uploads. An upload's last word
 /// holds nothing but its mask, so that word shows exactly which combinations cancel.
-pub(super) fn private(dataset: &Dataset, trace: &Trace) -> CheckResult {
+pub(super) fn private(trace: &Trace) -> CheckResult {
     let mut masks = BTreeMap::new();
     for (job, round) in
         trace.jobs.iter().flat_map(|(id, job)| job.rounds.values().map(move |round| (id, round)))
@@ -39,7 +39,7 @@ pub(super) fn private(dataset: &Dataset, trace: &Trace) -> CheckResult {
             if chosen().fold(0_u64, |sum, (_, upload)| sum.wrapping_add(mask_word(upload))) == 0 {
                 let sites: SiteSet = chosen().map(|(site, _)| site.clone()).collect();
                 require!(
-                    dataset.is_union_of_groups(&sites),
+                    trace.is_union_of_groups(&sites),
                     "the masks of {sites} cancel, which splits a group"
                 );
                 require!(
@@ -54,7 +54,8 @@ pub(super) fn private(dataset: &Dataset, trace: &Trace) -> CheckResult {
 
 pub(super) fn unmixed(trace: &Trace) -> CheckResult {
     let mut committed = BTreeMap::new();
-    for (at, scan, variant) in &trace.commits {
+    for Commit { at, scan, variant, is_fenced, .. } in &trace.commits {
+        require!(is_fenced, "variant {variant} of scan {scan} was written without a fencing token");
         require!(
             committed.insert((scan, variant), at).is_none(),
             "variant {variant} of scan {scan} was published twice"
@@ -80,6 +81,20 @@ pub(super) fn unmixed(trace: &Trace) -> CheckResult {
             require!(
                 !was_done,
                 "a restarted coordinator ran variant {variant} of scan {scan} again"
+            );
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn fails_closed(trace: &Trace) -> CheckResult {
+    for (site, period) in &trace.unreadable_withdrawals {
+        let is_within = |at: &Instant| period.start < *at && *at < period.end;
+        for (id, job) in trace.jobs.iter().filter(|(_, job)| job.batch.is_some()) {
+            let has_uploaded = job.first_uploads.get(site).is_some_and(is_within);
+            require!(
+                !(has_uploaded && job.started.as_ref().is_some_and(is_within)),
+                "site {site} uploaded in job {id:?} while its withdrawal list was unreadable"
             );
         }
     }

@@ -1,5 +1,8 @@
 //! Draws and injects a schedule of overlapping faults, each with its own node, start and duration.
 
+mod files;
+mod rollback;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,14 +12,17 @@ use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::rollback::{roll_back, take_backup};
 use crate::cluster::Cluster;
-use crate::dataset::{COORDINATORS, SITES, scanned_variants};
+use crate::dataset::{FIRST_SITES, SITES, scanned_variants};
 use crate::network::Conditions;
-use crate::{InjectedBug, lock};
+use crate::{InjectedBug, Scenario, lock};
 
 /// Faults at random times start within this period, which is about as long as the scans take
 /// without faults.
 const FAULT_WINDOW_MS: u64 = 14_000;
+/// The site timeout of scans beside a site that keeps restarting. The slow site answers well within it.
+pub(crate) const FLAPPING_SITE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The kinds of fault. Any change to this list gives every seed a different schedule.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -40,6 +46,8 @@ enum Fault {
     LedgerFailover,
     LedgerCutOff,
     LedgerDiskFull,
+    /// One of a site's files is missing, cut short or damaged.
+    FileRead,
 }
 
 impl Fault {
@@ -50,9 +58,13 @@ impl Fault {
     }
 }
 
-/// Runs a whole schedule, then restarts any node that is down and announces that the faults have
-/// ended.
+/// Injects the faults of the cluster's scenario, and returns when all are over.
 pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
+    match cluster.scenario {
+        Scenario::Amendments => return,
+        Scenario::Flapping => return flap_beside_a_slow_site(cluster, rng).await,
+        Scenario::Faults | Scenario::AmendmentsWithFaults | Scenario::Upgrade => {}
+    }
     let mut faults: Vec<_> =
         (0..rng.usize(1..=8)).map(|_| one_fault(cluster, rng.fork(), None)).collect();
     // Faults at random times seldom fall between a scan's first commit and its end.
@@ -63,11 +75,40 @@ pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
         restart_coordinators_after_a_commit(cluster).await;
     }
     join_all(faults).await;
-    cluster.nodes.iter().for_each(|node| cluster.ensure_running(node));
+}
+
+/// Restarts any node that is down, and announces that the faults have ended.
+pub(crate) fn end(cluster: &Cluster) {
+    cluster.ensure_all_running();
     if cluster.bug == Some(InjectedBug::SiteStaysDown) {
         cluster.kill("a");
     }
     cluster.faults_ended.send_replace(true);
+}
+
+/// Slows one site down, and restarts a gateway of the other privacy group again and again, for
+/// several site timeouts.
+async fn flap_beside_a_slow_site(cluster: &Cluster, mut rng: Rng) {
+    let mut sites = [SITES[rng.usize(..3)], SITES[rng.usize(3..6)]];
+    rng.shuffle(&mut sites);
+    let [slow, flapping] = sites;
+    drop(cluster.is_frozen.subscribe().wait_for(|&is_frozen| is_frozen).await);
+    sleep(Duration::from_millis(rng.u64(..5000))).await;
+    tracing::info!("FAULT: {flapping} keeps restarting, and {slow} is slow");
+    lock(&cluster.trace).first_fault.insert(flapping.into(), Instant::now());
+    lock(&cluster.trace).slow_site = Some(slow.into());
+    let (length, longest_uptime_ms) = (4 * FLAPPING_SITE_TIMEOUT, rng.u64(1000..6000));
+    let flap = async {
+        if cluster.bug == Some(InjectedBug::SlowSiteDropped) {
+            return hold(cluster, &[(slow, "*"), ("*", slow)], length).await;
+        }
+        let began = Instant::now();
+        while began.elapsed() < length {
+            crash(cluster, flapping, Duration::from_millis(rng.u64(..200)), None).await;
+            sleep(Duration::from_millis(rng.u64(500..longest_uptime_ms))).await;
+        }
+    };
+    tokio::join!(biased; mark(cluster, |now| &mut now.slowed, slow, length), flap);
 }
 
 async fn until_committed(cluster: &Cluster, variants: usize) {
@@ -79,18 +120,21 @@ async fn until_committed(cluster: &Cluster, variants: usize) {
 
 async fn restart_coordinators_after_a_commit(cluster: &Cluster) {
     until_committed(cluster, 1).await;
-    let coordinators = &COORDINATORS[..cluster.charter.coordinators.len()];
+    let coordinators = cluster.coordinators();
     join_all(coordinators.iter().map(|node| crash(cluster, node, Duration::ZERO, None))).await;
 }
 
 /// Injects one fault, at a random time or once `after_commits` variants have been committed.
 async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>) {
-    let fault = Fault::draw(&mut rng);
-    let site = SITES[rng.usize(..SITES.len())];
-    let coordinator = COORDINATORS[rng.usize(..cluster.charter.coordinators.len())];
+    let fault = match cluster.bug {
+        Some(InjectedBug::IgnoredWithdrawals) => Fault::FileRead,
+        _ => Fault::draw(&mut rng),
+    };
+    let site = FIRST_SITES[rng.usize(..FIRST_SITES.len())];
+    let coordinator = cluster.coordinators()[rng.usize(..cluster.coordinators().len())];
     let worker = format!("{site}{}", rng.u8(1..=2));
     let node = match (fault, rng.u8(..6)) {
-        (Fault::EmptyDisk | Fault::OldDisk | Fault::CutOneLink, _) => site,
+        (Fault::EmptyDisk | Fault::OldDisk | Fault::CutOneLink | Fault::FileRead, _) => site,
         (Fault::LedgerFailover | Fault::LedgerCutOff | Fault::LedgerDiskFull, _) | (_, 0..2) => {
             coordinator
         }
@@ -145,6 +189,7 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
         }
         Fault::Slow => mark(cluster, |now| &mut now.slowed, node, length).await,
         Fault::LedgerFailover => mark(cluster, |now| &mut now.garbled, "ledger", length).await,
+        Fault::FileRead => files::inject(cluster, site, length, &mut rng).await,
         Fault::LedgerDiskFull => {
             cluster.ledger.set_disk_full(true);
             sleep(length).await;
@@ -156,12 +201,13 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
 type Disk = Vec<(PathBuf, Vec<u8>)>;
 
 /// Kills a node for a time. If `disk` is given, it replaces the node's state before the restart.
-async fn crash(cluster: &Cluster, node: &str, length: Duration, disk: Option<Disk>) {
+pub(crate) async fn crash(cluster: &Cluster, node: &str, length: Duration, disk: Option<Disk>) {
     cluster.kill(node);
     sleep(length + Duration::from_millis(1)).await;
     if let Some(disk) = disk {
         // Another fault may have started it meanwhile.
         cluster.kill(node);
+        lock(&cluster.trace).saved_positions.refresh();
         fs::remove_dir_all(cluster.state_dir(node)).ok();
         for (path, bytes) in disk {
             cofit_core::durable::write(&path, &bytes).expect("scratch is writable");
@@ -202,24 +248,4 @@ fn reset(cluster: &Cluster, node: &str) {
         .network
         .conditions
         .send_modify(|now| *now.resets.entry(node.to_owned()).or_default() += 1);
-}
-
-/// Restores the ledger from an old snapshot, with or without restarting the coordinators, while two
-/// sites lose their disks too.
-pub(crate) async fn roll_back_ledger(cluster: &Cluster, rng: &mut Rng) {
-    let Some(old_ledger) = lock(&cluster.old_ledger).take() else { return };
-    lock(&cluster.trace).count("fault: OldLedger");
-    let is_injected = cluster.bug == Some(InjectedBug::ForgetfulWitnesses);
-    let restarted = if is_injected || rng.bool() {
-        &COORDINATORS[..cluster.charter.coordinators.len()]
-    } else {
-        &[]
-    };
-    restarted.iter().for_each(|coordinator| cluster.kill(coordinator));
-    cluster.ledger.restore(old_ledger);
-    let first = if is_injected { 0 } else { rng.usize(..SITES.len() - 1) };
-    for site in SITES.iter().skip(first).take(if is_injected { SITES.len() } else { 2 }) {
-        crash(cluster, site, Duration::ZERO, Some(Vec::new())).await;
-    }
-    restarted.iter().for_each(|coordinator| cluster.ensure_running(coordinator));
 }

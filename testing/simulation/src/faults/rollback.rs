@@ -1,0 +1,75 @@
+//! Puts the ledger back in time, together with the disks of some of its witnesses.
+
+use std::time::Duration;
+
+use cofit_ledger::MemorySnapshot;
+use fastrand::Rng;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::{Disk, copy_of, crash, hold, until_committed};
+use crate::cluster::Cluster;
+use crate::dataset::{SITES, scanned_variants};
+use crate::{InjectedBug, client, lock};
+
+/// How long the nodes get to witness the newest entry before the rollback.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
+
+/// The ledger and every site's state folder, as they were at one moment.
+pub(crate) struct Backup {
+    ledger: MemorySnapshot,
+    disks: Vec<Disk>,
+}
+
+/// Takes a backup at a random point of the first scan.
+pub(crate) async fn take_backup(cluster: &Cluster, mut rng: Rng) -> Backup {
+    drop(cluster.is_frozen.subscribe().wait_for(|&is_frozen| is_frozen).await);
+    until_committed(cluster, rng.usize(..2) * rng.usize(..scanned_variants().count())).await;
+    let disks = SITES.iter().map(|site| copy_of(&cluster.state_dir(site))).collect();
+    Backup { ledger: cluster.ledger.snapshot(), disks }
+}
+
+/// Restores `backup` in the ledger and at all but at least one of the sites, and has the client
+/// read every scan. Then it puts the newest ledger back.
+///
+/// The sites that still remember may restart too, as after a power cut, and may be out of reach
+/// for a time.
+pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
+    sleep(SETTLING_TIME).await;
+    lock(&cluster.trace).count("fault: OldLedger");
+    lock(&cluster.trace).is_rolled_back = true;
+    let is_injected = cluster.bug == Some(InjectedBug::ForgetfulWitnesses);
+    let members = cluster.newest_charter().site_set();
+    let mut sites: Vec<_> = members.iter().map(|site| site.as_str()).collect();
+    rng.shuffle(&mut sites);
+    let (forgetting, remembering) =
+        sites.split_at(if is_injected { sites.len() } else { rng.usize(..sites.len()) });
+    let restarted = if is_injected || rng.u8(..4) > 0 { cluster.coordinators() } else { &[] };
+    tracing::info!("FAULT: the ledger and {forgetting:?} go back; {restarted:?} restart");
+
+    restarted.iter().for_each(|coordinator| cluster.kill(coordinator));
+    let newest = cluster.ledger.snapshot();
+    cluster.ledger.restore(backup.ledger);
+    let forget = forgetting.iter().map(|site| {
+        let old = SITES.iter().position(|other| other == site).filter(|_| rng.bool());
+        let disk = old.map_or_else(Vec::new, |index| backup.disks[index].clone());
+        crash(cluster, site, Duration::ZERO, Some(disk))
+    });
+    join_all(forget).await;
+    if rng.bool() {
+        join_all(remembering.iter().map(|site| crash(cluster, site, Duration::ZERO, None))).await;
+    }
+    let cut: Vec<_> = remembering.iter().flat_map(|&site| [(site, "*"), ("*", site)]).collect();
+    let absence = Duration::from_millis(rng.u64(..2) * rng.u64(..20_000));
+    let read = async {
+        cluster.ensure_all_running();
+        client::observe_all(cluster).await;
+    };
+    tokio::join!(biased; hold(cluster, &cut, absence), read);
+
+    if !is_injected {
+        cluster.ledger.restore(newest);
+        sleep(SETTLING_TIME).await;
+    }
+    lock(&cluster.trace).is_rolled_back = false;
+}
