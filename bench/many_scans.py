@@ -1,4 +1,4 @@
-"""Measures whether the nodes grow or slow down over many small scans, under the standard policy.
+"""Measures whether the nodes grow or slow down over many small scans.
 
     .venv/bin/python bench/many_scans.py --scans 900
 
@@ -61,12 +61,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scans", type=int, default=900)
     parser.add_argument("--people", type=int, default=4000)
+    parser.add_argument("--policy", default="standard")
     parser.add_argument("--scratch", type=Path, help="where to put the data; default: $TMPDIR")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
         data = synth(Path(scratch, "data"), sites=SITES, people=options.people, variants=100)
         add_traits(data, options.scans + TIMED_SCANS)
-        with Cluster(data, Path(scratch, "state"), policy="standard") as cluster:
+        with Cluster(data, Path(scratch, "state"), policy=options.policy) as cluster:
             for first in range(0, options.scans + 1, SCANS_PER_STEP):
                 report(cluster, range(first, first + TIMED_SCANS), first)
                 end = min(first + SCANS_PER_STEP, options.scans)

@@ -74,7 +74,9 @@ def is_condition(node):
 def is_statement(node):
     if node.type != "expression_statement" or not node.text.endswith(b";"):
         return False
-    return node.children[0].type in STATEMENTS and not node.text.startswith(b"metrics::")
+    # A statement that ends a borrow cannot be made conditional.
+    is_left_out = node.text.startswith((b"metrics::", b"drop(", b"transaction.commit()"))
+    return node.children[0].type in STATEMENTS and not is_left_out
 
 
 def nodes_below(node):

@@ -24,6 +24,9 @@ struct Args {
     /// How many schedules to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    /// Start no more schedules once one has failed
+    #[arg(long)]
+    fail_fast: bool,
     /// Print the faults and the nodes' logs
     #[arg(long)]
     verbose: bool,
@@ -44,11 +47,12 @@ fn main() -> ExitCode {
     if args.verbose {
         tracing_subscriber::fmt().with_timer(VirtualTime(Instant::now())).with_ansi(false).init();
     }
-    let (next, failed, totals) =
-        (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(BTreeMap::new()));
+    let [next, passed, failed] = [0; 3].map(AtomicU64::new);
+    let totals = Mutex::new(BTreeMap::new());
     let work = || {
         while let taken = next.fetch_add(1, Relaxed)
             && taken < args.schedules
+            && !(args.fail_fast && failed.load(Relaxed) > 0)
         {
             let seed = args.first_seed + taken;
             let Ok(outcome) = catch_unwind(AssertUnwindSafe(|| simulate(&dataset, seed, None)))
@@ -60,6 +64,8 @@ fn main() -> ExitCode {
             if let Some(violation) = outcome.violations.first() {
                 println!("seed {seed}: {:?}: {}", violation.promise, violation.what);
                 failed.fetch_add(1, Relaxed);
+            } else {
+                passed.fetch_add(1, Relaxed);
             }
             let mut totals = totals.lock().expect("no schedule panicked");
             outcome.counts.into_iter().for_each(|(what, n)| *totals.entry(what).or_insert(0) += n);
@@ -73,6 +79,6 @@ fn main() -> ExitCode {
         println!("{count:>10}  {what}");
     }
     let failed = failed.into_inner();
-    println!("{} passed, {failed} failed", args.schedules - failed);
+    println!("{} passed, {failed} failed", passed.into_inner());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
