@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -28,6 +29,14 @@ SCANS = 30
 def processor_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def time_of_last_check(gateway):
+    logs = sorted(Path(gateway["state_dir"], "audit").glob("*.log"))
+    lines = [
+        line for log in logs for line in log.read_text().splitlines() if "\tchecks of " in line
+    ]
+    return datetime.fromisoformat(lines[-1].split("\t")[0]).timestamp()
 
 
 def measure(rig, traits, round_trip_s):
@@ -45,7 +54,8 @@ def measure(rig, traits, round_trip_s):
     seconds, rig.network.round_trip_s = time.time() - start, 0
     used = [processor_seconds(node["pid"]) - at for node, at in zip(gateways, before)]
     cluster.run("scan", "wait", *ids, check=False)
-    print(f"{seconds:.1f} s; busiest gateway {max(used):.1f} core-seconds; {dict(states)}")
+    print(f"{time_of_last_check(gateways[0]) - start:.1f} s for the checks,", end=" ")
+    print(f"{seconds:.1f} s in all; busiest gateway {max(used):.1f} core-seconds; {dict(states)}")
 
 
 def main():
