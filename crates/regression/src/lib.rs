@@ -38,6 +38,7 @@ mod conditioning;
 mod design;
 mod elimination;
 mod fixed_point;
+mod group;
 pub mod linalg;
 pub mod logistic;
 mod null;
@@ -48,6 +49,7 @@ pub use batch::{BatchError, IterationBudget, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::mean_if_enough_carriers;
 pub use design::{Design, DesignShape, MaleSamples};
+pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cofit_core::defence::Defence;
 use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader};
-use cofit_regression::{IterationBudget, SiteModel, fit_batch};
+use cofit_regression::{GroupMember, IterationBudget, SiteModel, fit_group};
 
 use super::recipe::{disallowed_column, is_eligible};
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
@@ -54,8 +54,7 @@ pub(super) async fn fit(
     };
     let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_reveal);
 
-    let batch = variants.first().filter(|_| budget == IterationBudget::FirstPass);
-    let mut session = site.pool.start_batch(batch.map(|variant| variant / BATCH_VARIANTS));
+    let mut session = site.pool.start_batch();
     let mut rows: Vec<Row> = disallowed.into_iter().map(withheld).collect();
     for part in allowed.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
         let segment = analysis.segment_of(part[0]);
@@ -64,9 +63,11 @@ pub(super) async fn fit(
             .get(segment, block_in_place_future(build_model(site, plan, segment)))
             .await?;
         check_consent(site, &shared).await?;
-        let (rules, mut workers) = (&site.charter().rules, session.workers(&shared));
-        let fitted = fit_batch(&shared.model, rules, part, budget, sum, &mut workers).await;
-        rows.extend(fitted.map_err(|error| error.to_string())?);
+        let (rules, mut workers) =
+            (&site.charter().rules, session.workers(std::slice::from_ref(&shared)));
+        let members = [GroupMember { model: &shared.model, variants: part }];
+        let fitted = fit_group(&members, rules, budget, sum, &mut workers).await;
+        rows.extend(fitted.map_err(|error| error.to_string())?.concat());
         // No row is signed after a withdrawal, even if its rounds began before.
         check_consent(site, &shared).await?;
     }

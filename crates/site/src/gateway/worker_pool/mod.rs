@@ -1,11 +1,9 @@
 //! The gateway's pool of workers, through which jobs read the site's genotypes.
 //!
-//! Jobs submit tasks through a [`WorkerPool`]. The tasks of concurrent scans are first brought
-//! together by the [`coalescer`]. The [`scheduler`] then answers them from the
+//! Jobs submit tasks through a [`WorkerPool`]. The [`scheduler`] answers them from the
 //! [`partial_sum_cache`], or puts them in the [`queue`] until a worker is free. The [`manifest`]
 //! says which genotypes the workers hold between them.
 
-mod coalescer;
 mod manifest;
 mod partial_sum_cache;
 mod queue;
@@ -13,16 +11,14 @@ mod scheduler;
 mod worker_links;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
 
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
-use cofit_regression::{Partials, SiteModel, Task, Workers};
+use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
-use coalescer::{CoalescerHandle, Coalescers, JOIN_WINDOW};
 pub(super) use manifest::SiteManifest;
 use partial_sum_cache::PartialSumCache;
 use scheduler::{PendingTask, PoolEvent, Scheduler, TaskKind};
@@ -44,9 +40,6 @@ pub(super) struct WorkerPool {
     cache: Arc<Mutex<PartialSumCache>>,
     /// The source of design ids and of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
-    coalescers: Arc<Coalescers<PendingTask>>,
-    /// Counts the live models, each of which holds a weak reference to it.
-    models: Arc<()>,
 }
 
 /// A scan's model at this site, in a form that batch jobs and the scheduler can share.
@@ -61,7 +54,6 @@ pub(super) struct SharedModel {
     id: DesignId,
     /// The serialised message that gives a worker the design.
     frame: Frame,
-    _model_count: Weak<()>,
 }
 
 impl WorkerPool {
@@ -117,24 +109,12 @@ impl WorkerPool {
         let id = DesignId(self.next_serial());
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
         model.drop_design_values();
-        let _model_count = Arc::downgrade(&self.models);
-        Arc::new(SharedModel { model, manifest, plan, id, frame, _model_count })
+        Arc::new(SharedModel { model, manifest, plan, id, frame })
     }
 
-    /// Starts the session of one batch job. Earlier sessions are served first, and those with the
-    /// same `batch` number have their tasks coalesced.
-    pub(super) fn start_batch(&self, batch: Option<u32>) -> BatchSession {
-        let may_coalesce = batch.is_some() && Arc::weak_count(&self.models) != 1;
-        let join_window = if may_coalesce { JOIN_WINDOW } else { Duration::ZERO };
-        let events = self.events.clone();
-        let on_flush = move |tasks| drop(events.send(PoolEvent::Tasks(tasks)));
-        let coalescer = self.coalescers.join(batch, join_window, on_flush);
-        BatchSession {
-            pool: self.clone(),
-            coalescer,
-            priority: self.next_serial(),
-            cache_keys: Vec::new(),
-        }
+    /// Starts the session of one batch job. Earlier sessions are served first.
+    pub(super) fn start_batch(&self) -> BatchSession {
+        BatchSession { pool: self.clone(), priority: self.next_serial(), cache_keys: Vec::new() }
     }
 
     /// Returns the summary of every variant in `manifest`, in order. Carriers are counted up to
@@ -171,8 +151,7 @@ impl WorkerPool {
         }
     }
 
-    /// Sends tasks straight to the scheduler, without coalescing, and returns their outputs in
-    /// order.
+    /// Sends tasks to the scheduler together, and returns their outputs in order.
     async fn submit(&self, priority: u64, tasks: Vec<(PinnedChunk, TaskKind)>) -> Vec<TaskOutput> {
         let (tasks, outputs) = pending_tasks(priority, tasks);
         drop(self.events.send(PoolEvent::Tasks(tasks)));
@@ -217,19 +196,21 @@ async fn or_pending<T>(value: Option<T>) -> T {
 /// One batch job's use of the pool.
 pub(super) struct BatchSession {
     pool: WorkerPool,
-    coalescer: CoalescerHandle<PendingTask>,
     priority: u64,
     /// The keys under which the results of this job's tasks are cached.
     cache_keys: Vec<Digest>,
 }
 
-/// A batch session that is bound to one model, which is how the regression sees the workers.
-struct ModelSession<'a>(&'a mut BatchSession, &'a Arc<SharedModel>);
+/// A batch session with the model of each member, which is how the regression sees the workers.
+struct GroupSession<'a>(&'a mut BatchSession, &'a [Arc<SharedModel>]);
 
 impl BatchSession {
-    /// Returns the workers that run this job's tasks under `model`.
-    pub(super) fn workers<'a>(&'a mut self, model: &'a Arc<SharedModel>) -> impl Workers + 'a {
-        ModelSession(self, model)
+    /// Returns the workers that run this job's tasks under the members' `models`.
+    pub(super) fn workers<'a>(
+        &'a mut self,
+        models: &'a [Arc<SharedModel>],
+    ) -> impl GroupWorkers + 'a {
+        GroupSession(self, models)
     }
 
     /// Ends a completed batch, and drops its cached partial sums. A session that is dropped instead
@@ -240,16 +221,17 @@ impl BatchSession {
     }
 }
 
-impl Workers for ModelSession<'_> {
-    async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
-        let Self(session, model) = self;
-        let tasks = tasks.into_iter().map(|task| {
+impl GroupWorkers for GroupSession<'_> {
+    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
+        let Self(session, models) = self;
+        let tasks = tasks.into_iter().map(|(member, task)| {
+            let model = &models[member];
             let key = Digest::of("cofit task", &(model.plan, &task));
             session.cache_keys.push(key);
             (model.manifest.chunk(task.chunk()), TaskKind::Fit { model: model.clone(), task, key })
         });
-        let (tasks, outputs) = pending_tasks(session.priority, tasks.collect());
-        let outputs = session.coalescer.submit(tasks, outputs).await;
+        let tasks = tasks.collect();
+        let outputs = session.pool.submit(session.priority, tasks).await;
         let partials = |output| match output {
             TaskOutput::Partials(partials) => partials,
             _ => unreachable!("the scheduler checks every output against its task"),

@@ -159,8 +159,6 @@ impl Scheduler {
             unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
             serial: Arc::default(),
-            coalescers: Arc::default(),
-            models: Arc::default(),
         }
     }
 
