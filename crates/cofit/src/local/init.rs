@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use cofit_core::{DisclosureThresholds, SiteName};
+use cofit_core::{DisclosureThresholds, Policy, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
@@ -47,7 +47,7 @@ impl SiteFiles {
 
 /// Creates a cluster in `directory` for the sites in `data`, without starting it.
 pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<LocalCluster> {
-    let defaults = DisclosureThresholds::of(args.policy);
+    let defaults = DisclosureThresholds::of(args.policy.unwrap_or(Policy::Standard));
     let rules =
         args.rules.apply(DisclosureThresholds { require_site_intercepts: false, ..defaults })?;
     let sites = find_sites(&data)?;

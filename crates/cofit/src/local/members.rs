@@ -2,14 +2,12 @@
 
 use anyhow::{Context, Result};
 use cofit_core::SiteSet;
-use cofit_genotypes::VariantList;
-use cofit_imputation::model::Model;
 use cofit_protocol::Charter;
 use rayon::prelude::*;
 
-use super::init::{find_sites, site_folders, variant_list};
+use super::init::{find_sites, site_folders};
 use super::ports::PortAllocator;
-use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
+use super::{LocalCluster, LocalNode, UpArgs};
 use crate::charter::groups::change_sites;
 use crate::config::{self, read_charter, write_charter};
 
@@ -35,23 +33,13 @@ impl LocalCluster {
     fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
         let (data, chain) = (self.node_list.data.clone(), read_charter(&self.charter_path())?);
         let sites = find_sites(&data)?;
-        let custodian = self.node_list.nodes.iter().find(|node| node.role == NodeRole::Custodian);
-        let model_path = custodian.map(|node| cofit_custodian::model_path(&self.state_dir(node)));
-        let model = model_path.map(|path| Model::open(&path)).transpose()?;
+        let model = self.panel_model()?;
         let leaving: SiteSet = known.difference(present).cloned().collect();
         let new: Vec<_> =
             sites.iter().filter(|s| !known.contains(&s.name.as_str().into())).collect();
 
-        // The list only grows, so a site's leaving does not make the others import again.
-        let old_list = VariantList::read_tsv(&self.variants_path())?;
-        let mut list = variant_list(&data, &sites, model.as_ref())?;
-        if !data.join("variants.tsv").exists() {
-            list = VariantList::union(&[VariantList::read_tsv(&self.variants_path())?, list]);
-        }
-        if !new.is_empty() && list.digest() != old_list.digest() {
-            eprintln!("the variant list has changed, so every site imports again");
-            self.stop()?;
-            list.write_tsv(&self.variants_path())?;
+        if !new.is_empty() {
+            self.update_variant_list(&sites, model.as_ref())?;
         }
         let people: Vec<u64> =
             new.par_iter().map(|site| self.import(site, model.as_ref())).collect::<Result<_>>()?;

@@ -11,6 +11,7 @@
 //! DIR/nodes.toml, DIR/run                         which nodes there are, and which are running
 //! ```
 
+mod changes;
 mod init;
 mod members;
 mod panel;
@@ -18,6 +19,7 @@ mod ports;
 mod process;
 mod upgrade;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -25,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
-use cofit_core::Policy;
+use cofit_core::{Digest, DisclosureThresholds, Policy};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
@@ -89,8 +91,9 @@ pub(crate) struct UpArgs {
     #[arg(default_value = ports::DEFAULT_RANGE, value_parser = ports::parse_range)]
     ports: RangeInclusive<u16>,
     /// The checks on scans: standard, strict, or none. Site intercepts are optional here
-    #[arg(long, default_value_t = Policy::Standard)]
-    policy: Policy,
+    /// [default: standard]
+    #[arg(long)]
+    policy: Option<Policy>,
     #[command(flatten)]
     rules: RuleArgs,
 }
@@ -182,6 +185,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let directory = std::path::absolute(&args.state.state)?;
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
+    let mut earlier_stores = BTreeMap::new();
     let cluster = if directory.join("nodes.toml").exists() {
         let mut cluster = LocalCluster::open(&directory)?;
         let (state, other) = (directory.display(), cluster.node_list.data.display());
@@ -191,12 +195,15 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         );
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.upgrade_files()?;
+        cluster.warn_of_unused_rules(args)?;
+        earlier_stores = cluster.store_digests();
         cluster.update_sites(args)?;
+        cluster.follow_genotypes()?;
         cluster
     } else {
         init::init(directory, data, args)?
     };
-    let started = cluster.start_and_freeze().await;
+    let started = cluster.start_and_freeze(&earlier_stores).await;
     if started.is_err() {
         cluster.stop()?;
     }
@@ -224,8 +231,28 @@ impl LocalCluster {
         self.directory.join("state").join(&node.name)
     }
 
-    /// Starts the nodes, waits until every site is ready, and makes a freeze if there is none.
-    async fn start_and_freeze(&self) -> Result<()> {
+    /// Warns if the options ask for other rules than the charter has, since only a new cluster takes
+    /// them from there.
+    fn warn_of_unused_rules(&self, args: &UpArgs) -> Result<()> {
+        let charter = crate::config::read_charter(&self.charter_path())?;
+        let asked = DisclosureThresholds {
+            policy: args.policy.unwrap_or(charter.rules.policy),
+            ..args.rules.apply(charter.rules)?
+        };
+        let is_registered = args.rules.registered().iter().all(|c| charter.registered.contains(c));
+        if asked != charter.rules || !is_registered {
+            eprintln!(
+                "warning: --policy, --rule and --register apply only to a new cluster, and this one \
+                 keeps its own, under the policy {}; use `cofit charter amend`, or another --state",
+                charter.rules.policy
+            );
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes, and waits until every site is ready. It makes a freeze if there is none, or
+    /// if a store differs from its entry in `earlier_stores`.
+    async fn start_and_freeze(&self, earlier_stores: &BTreeMap<String, Digest>) -> Result<()> {
         self.start_all()?;
         let mut analyst = self.analyst()?;
         analyst.retry_timeout = Duration::ZERO;
@@ -246,7 +273,9 @@ impl LocalCluster {
             self.check_all_alive()?;
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
-        if overview.freeze.is_none() {
+        let has_changed =
+            |(name, now): (String, _)| earlier_stores.get(&name).is_some_and(|then| *then != now);
+        if overview.freeze.is_none() || self.store_digests().into_iter().any(has_changed) {
             let list = VariantList::read_tsv(&self.variants_path())?;
             let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
             let freeze = approver.analyst()?.freeze(&list).await?;
