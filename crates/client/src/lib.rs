@@ -174,6 +174,7 @@ impl Analyst {
             nonce: fresh_nonce(),
             list: list.digest(),
             identities: list.identities(),
+            layout: list.layout(),
             parts,
         };
         self.ask_for_done(Request::Freeze(self.sign(request))).await?;

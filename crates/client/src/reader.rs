@@ -239,13 +239,17 @@ impl ScanReader {
         Ok(batches)
     }
 
-    /// Marks the missing variants of an incomplete scan as refused. Call it after the last batch.
+    /// Marks the missing variants of an incomplete scan as refused, and adds the notices that the
+    /// plans lack. Call it after the last batch.
     ///
     /// # Errors
     ///
     /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows.
     pub fn conclude(&self, results: &mut Results) -> Result<(), Error> {
         let request = &self.snapshot.request.body;
+        // The verdicts of quality control come after the plans, and only the status has them.
+        let later = self.status().notices.iter().filter(|notice| !results.notices.contains(notice));
+        results.notices.extend(later.cloned().collect::<Vec<_>>());
         match self.status().state {
             ScanState::Incomplete if !request.dry_run => {
                 request.variants.iter().for_each(|variant| results.mark_refused(variant));

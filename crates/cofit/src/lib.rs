@@ -28,6 +28,7 @@ mod local;
 pub mod node;
 mod output;
 mod phenotypes;
+mod qc;
 mod reload;
 pub mod scan;
 mod site;
@@ -101,6 +102,8 @@ enum Command {
     Variants(genotypes::VariantsCommand),
     /// Import a site's genotype files into its store
     Import(genotypes::ImportArgs),
+    /// Write a site's own report of quality control, with plots
+    Qc(qc::QcArgs),
     /// Confirm a site's phenotype files after rows were removed on purpose
     #[command(subcommand)]
     Phenotypes(phenotypes::PhenotypesCommand),
@@ -172,6 +175,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Charter(command) => charter::run(command, output),
         Command::Doctor(args) => block_on(doctor::run(args, profile, output)),
         Command::Variants(command) => genotypes::variants(command, output),
+        Command::Qc(args) => qc::run(args, output),
         Command::Import(args) => genotypes::import(args, output),
         Command::Panel(command) => output.print_value(&command.run()?),
         Command::Impute(args) => output.print_value(&args.run()?),

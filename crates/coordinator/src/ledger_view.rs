@@ -56,6 +56,8 @@ pub(crate) enum LedgerEvent {
     Admission(AdmissionEvent),
     /// An approver accepted that the entries before this one are all that survive.
     LossAccepted(Box<AcceptedLoss>),
+    /// Quality control gave a scan these notices, after its last row.
+    Noticed(ScanId, Vec<String>),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -417,16 +419,16 @@ impl ScanRegistry {
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
-            LedgerEvent::Planned { scan, sites, mut notices, cohort } => {
-                self.update(&scan, |scan| {
-                    if sites == scan.request.body.sites || scan.cohort.is_none() {
-                        scan.cohort = cohort;
-                    }
-                    scan.site_sets.push(sites);
-                    scan.waits.retain(|wait| !wait.cause.is_decline());
-                    notices.retain(|notice| !scan.notices.contains(notice));
-                    scan.notices.extend(notices);
-                })
+            LedgerEvent::Planned { scan, sites, notices, cohort } => self.update(&scan, |scan| {
+                if sites == scan.request.body.sites || scan.cohort.is_none() {
+                    scan.cohort = cohort;
+                }
+                scan.site_sets.push(sites);
+                scan.waits.retain(|wait| !wait.cause.is_decline());
+                scan.add_notices(notices);
+            }),
+            LedgerEvent::Noticed(scan, notices) => {
+                self.update(&scan, |scan| scan.add_notices(notices))
             }
             LedgerEvent::Ended(scan, terminal_status) => {
                 self.update(&scan, |scan| scan.terminate(terminal_status))
@@ -452,6 +454,11 @@ fn notices_of_request(request: &ScanRequest, charter: &Charter) -> Vec<String> {
 }
 
 impl RegisteredScan {
+    fn add_notices(&mut self, mut notices: Vec<String>) {
+        notices.retain(|notice| !self.notices.contains(notice));
+        self.notices.extend(notices);
+    }
+
     pub(crate) fn state(&self) -> ScanState {
         match &self.terminal_status {
             Some(terminal_status) => terminal_status.state,

@@ -23,6 +23,8 @@ pub struct FreezeRequest {
     /// The root of a Merkle tree over the list's variants. Each batch repeats it, so that an export
     /// can prove which variants its rows are of.
     pub identities: Digest,
+    /// Where the autosomes and X lie in the list.
+    pub layout: cofit_core::ChromosomeLayout,
     /// The digests of the list's parts, in order. The ledger stores each part as a document.
     pub parts: Vec<Digest>,
 }
@@ -194,6 +196,13 @@ impl Selection {
     pub fn overlaps(&self, variants: &Range<VariantIndex>) -> bool {
         let after = self.0.partition_point(|range| range.end <= variants.start);
         self.0.get(after).is_some_and(|range| range.start < variants.end)
+    }
+
+    /// Returns whether every one of `variants` is selected.
+    pub fn covers(&self, variants: &Range<VariantIndex>) -> bool {
+        let shared =
+            |own: &Range<VariantIndex>| own.start.max(variants.start)..own.end.min(variants.end);
+        self.0.iter().map(|own| shared(own).len()).sum::<usize>() == variants.len()
     }
 
     /// Iterates over the selected variants in ascending order.

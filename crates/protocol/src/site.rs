@@ -105,6 +105,12 @@ pub enum Job {
     Traits(Box<Signed<crate::TraitsRequest>>),
     /// Admits scans, rebuilds the history or accepts a freeze, and produces a [`HistoryUpdate`].
     History(Box<HistoryJob>),
+    /// Checks each site's data against a scan's rows, and produces
+    /// [`QualityVerdicts`](crate::QualityVerdicts).
+    Quality {
+        /// The context that holds the scan's plan.
+        plan: ContextId,
+    },
 }
 
 /// A message from a gateway to a coordinator.

@@ -39,7 +39,7 @@ pub use export::{
     Checked, Mismatch, Sidecar, compare, read_provenance, read_sidecar, sidecar_path,
     stream_bgzipped_tsv, write_parquet, write_sidecar, write_ssf, write_tsv,
 };
-pub use page::Report;
-pub use plot::Figure;
+pub use page::{Page, Report, rounded};
+pub use plot::{Axis, Figure};
 pub use provenance::Provenance;
 pub use results::{DuplicateRow, Results, SiteSetId, SiteSetInfo, VariantStatus};

@@ -57,7 +57,8 @@ impl PublishedVariants {
 }
 
 impl ScanDriver {
-    /// Runs and publishes every unpublished variant that `plan` allows on `sites`.
+    /// Runs and publishes every unpublished variant that `plan` allows on `sites`. The sites then
+    /// check their data against the rows.
     pub(super) async fn run_batches(
         self: &Arc<Self>,
         sites: &SiteSet,
@@ -71,9 +72,14 @@ impl ScanDriver {
             Some(self.context.clone()),
         );
         let published = self.published().await?;
-        Arc::new(BatchRunner { driver: self.clone(), sites: sites.clone(), plan, published })
-            .run(registration)
-            .await
+        let runner = BatchRunner {
+            driver: self.clone(),
+            sites: sites.clone(),
+            plan: plan.clone(),
+            published,
+        };
+        Arc::new(runner).run(registration).await?;
+        Ok(self.check_quality(sites, &plan).await?)
     }
 
     async fn progress_stats(&self) -> Result<ProgressStats, LedgerError> {

@@ -266,7 +266,7 @@ impl ScanDriver {
         }
     }
 
-    async fn count_published(&self) -> Result<u64, LedgerError> {
+    pub(super) async fn count_published(&self) -> Result<u64, LedgerError> {
         Ok(self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
     }
 

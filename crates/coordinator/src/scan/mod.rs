@@ -10,6 +10,7 @@ mod driver;
 mod failure_detector;
 mod freeze_cache;
 mod plan;
+mod quality;
 mod throughput;
 mod waits;
 mod window;

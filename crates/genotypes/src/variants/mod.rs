@@ -113,6 +113,16 @@ impl VariantList {
         same.map(merge).collect()
     }
 
+    /// Returns where the autosomes and X lie in the list.
+    pub fn layout(&self) -> cofit_core::ChromosomeLayout {
+        let chromosomes = self.chromosomes_by_key();
+        let last_autosome = chromosomes.range(..ChromosomeKey::X).next_back();
+        cofit_core::ChromosomeLayout {
+            autosomes: 0..last_autosome.map_or(0, |(_, variants)| variants.end),
+            x: chromosomes.get(&ChromosomeKey::X).cloned().unwrap_or_default(),
+        }
+    }
+
     /// Appends a variant that comes after all the others in genome order.
     fn push(&mut self, variant: &Variant) {
         let index = self.len();

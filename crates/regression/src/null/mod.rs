@@ -90,6 +90,17 @@ impl NullModel {
         (self.family == Family::Logistic).then_some(cases)
     }
 
+    /// Returns the mean absolute deviation of the pooled outcome.
+    pub fn outcome_spread(&self) -> f64 {
+        self.outcome_scale.spread
+    }
+
+    /// Returns the length of a quantitative trait's pooled residuals, in the trait's own unit. A
+    /// [`Design`](crate::Design)'s outcome has been divided by it.
+    pub fn residual_length(&self) -> f64 {
+        self.outcome_scale.spread * self.loss.sqrt()
+    }
+
     /// Turns off profile rounds and Taylor series, so that every logistic fit takes Newton-Raphson
     /// rounds from the null fit. Tests use this as the reference.
     pub fn without_shortcuts(self) -> Self {

@@ -1,11 +1,14 @@
 //! A scan's report, as one self-contained HTML file with no scripts.
 
+mod builder;
 mod html;
 mod sections;
 
 use std::io::{self, Write};
 use std::path::Path;
 
+pub use self::builder::Page;
+pub use self::html::rounded;
 use crate::Results;
 use crate::export::write_atomically;
 use crate::plot::{Figure, escape, manhattan, qq};
@@ -55,8 +58,14 @@ impl<'a> Report<'a> {
             self.site_sets(),
             self.provenance(),
         ];
-        format!(
-            r#"<!doctype html>
+        document(&title, &sections.join("\n"))
+    }
+}
+
+/// Wraps a page's title and body, which are markup, in a document.
+fn document(title: &str, body: &str) -> String {
+    format!(
+        r#"<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
@@ -65,12 +74,10 @@ impl<'a> Report<'a> {
 <style>{}</style>
 <main>
 <h1>{title}</h1>
-{}
+{body}
 </main>
 </html>
 "#,
-            include_str!("style.css"),
-            sections.join("\n")
-        )
-    }
+        include_str!("style.css"),
+    )
 }

@@ -1,6 +1,7 @@
 //! Draws Manhattan and QQ plots as SVG, and renders PNG files from the SVG.
 
 mod canvas;
+mod charts;
 mod manhattan;
 mod qq;
 mod scale;
@@ -11,6 +12,7 @@ use std::path::Path;
 use resvg::{tiny_skia, usvg};
 
 pub(crate) use canvas::escape;
+pub use charts::Axis;
 pub(crate) use manhattan::manhattan;
 pub(crate) use qq::qq;
 

@@ -9,6 +9,7 @@
 //! - `jobs`, which takes a freeze, admits or plans scans, or fits a batch, with the secure sums of `rounds`;
 //! - `inputs` and `kept_columns`, which read the phenotypes and withdrawals, and keep each running
 //!   scan's columns;
+//! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `worker_pool`, which has the site's workers read the genotypes;
 //! - `audit`, which logs every message before it is sent;
 //! - `witness`, which remembers the ledger's position, so that a rollback is detected.
@@ -23,6 +24,7 @@ mod kept_columns;
 mod kept_tables;
 mod membership;
 mod models;
+mod quality;
 mod rounds;
 mod session;
 mod witness;
@@ -48,6 +50,7 @@ use self::history_lock::HistoryLock;
 use self::inputs::InputFiles;
 use self::membership::Credentials;
 pub use self::membership::Membership;
+use self::quality::QualityState;
 use self::witness::LedgerWitness;
 use self::worker_pool::WorkerPool;
 use crate::audit_log::AuditLog;
@@ -109,6 +112,7 @@ struct GatewayState {
     audit: AuditLog,
     history: HistoryLock,
     input_files: InputFiles,
+    quality: QualityState,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
     /// Lets one scan at a time keep a copy of the phenotypes.
@@ -156,6 +160,7 @@ impl Gateway {
             audit: AuditLog::new(self.state_dir.join("audit")),
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
+            quality: QualityState::default(),
             model_build_lock: Mutex::default(),
             table_copy_lock: Default::default(),
             credentials,

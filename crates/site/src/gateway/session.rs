@@ -173,8 +173,11 @@ impl CoordinatorSession {
                     .get(&id)
                     .map_or((), |job| job.pending_total.deliver(round, total));
             }
-            ToSite::ScanEnded(scan) => return kept_columns::discard(&self.sender.site, scan),
             ToSite::ReportPosition => return self.to_witness.send_modify(|_| {}),
+            ToSite::ScanEnded(scan) => {
+                self.sender.site.quality.forget(scan);
+                return kept_columns::discard(&self.sender.site, scan);
+            }
             ToSite::DuplicateGateway => {
                 return tracing::error!(
                     coordinator = %self.sender.coordinator,

@@ -114,6 +114,9 @@ impl WorkerContext {
             RequestKind::Describe(ChunkQuery::Summary { enough }) => {
                 self.summarise(chunk.number, enough).await
             }
+            RequestKind::Describe(ChunkQuery::Survey(layout)) => {
+                self.survey(chunk.number, layout).await
+            }
             RequestKind::Describe(ChunkQuery::Dosages(variant)) => {
                 self.dosages(chunk.number, variant).await
             }
@@ -151,6 +154,17 @@ impl WorkerContext {
             Ok(vec![TaskOutput::Summary(summaries)])
         })
         .await
+    }
+
+    async fn survey(
+        self: &Arc<Self>,
+        chunk: u32,
+        layout: cofit_core::ChromosomeLayout,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        let _permit = self.thread_permits.acquire().await?;
+        let survey = move || cofit_qc::Survey::of_chunk(&context.store, chunk, &layout);
+        Ok(vec![TaskOutput::Survey(run_blocking(survey).await?)])
     }
 
     async fn dosages(

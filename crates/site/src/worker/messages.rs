@@ -5,8 +5,9 @@
 //! messages, and the worker answers each request among them with a [`WorkerResponse`], in any
 //! order.
 
-use cofit_core::{Digest, VariantIndex};
+use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{Inventory, VariantSummary};
+use cofit_qc::Survey;
 use cofit_regression::{Design, Partials, Task};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,8 @@ pub enum ChunkQuery {
     },
     /// Asks for every sample's dosage of this variant.
     Dosages(VariantIndex),
+    /// Asks for the counts that quality control examines.
+    Survey(ChromosomeLayout),
 }
 
 /// A worker's first message, which says what it can do.
@@ -100,6 +103,8 @@ pub enum TaskOutput {
     Summary(Vec<VariantSummary>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
     Dosages(Vec<f64>),
+    /// The answer to [`ChunkQuery::Survey`].
+    Survey(Survey),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

@@ -73,6 +73,7 @@ pub(super) async fn fit(
     }
     session.finish();
     rows.sort_by_key(|row| row.variant);
+    site.quality.observe(&plan.scan, &rows);
     let header = BatchHeader {
         scan: plan.scan.digest,
         identities: plan.scan.freeze.record.request.identities,

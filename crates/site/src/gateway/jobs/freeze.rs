@@ -104,6 +104,9 @@ pub(super) async fn take(
     if summaries.len() != manifest.variants as usize {
         return Err("its workers described too few or too many variants".into());
     }
+    if request.body.layout.autosomes.end > manifest.variants {
+        return Err("the request misstates where the autosomes are in its list".into());
+    }
     let sample_count = manifest.samples.len() as u32;
     let counts = |VariantSummary { present, carriers, missing }| VariantCounts {
         // A site with no calls at a variant adds nothing to its sums, so it cannot hide another
@@ -134,7 +137,7 @@ async fn models_in_use(
     all.split_whitespace().collect::<BTreeSet<_>>().into_iter().map(String::from).collect()
 }
 
-/// Declines if the request's identities are not those of its list.
+/// Declines if the request's identities or layout are not those of its list.
 ///
 /// A store knows only the list's digest, so this takes a gateway that has the list's file. One such
 /// site is enough to stop the freeze.
@@ -143,9 +146,11 @@ async fn check_identities(
     request: &FreezeRequest,
 ) -> Result<(), DeclineReason> {
     let Some(importer) = site.settings.importer.clone() else { return Ok(()) };
-    let FreezeRequest { list: digest, identities, .. } = *request;
+    let FreezeRequest { list: digest, identities, layout, .. } = request.clone();
     let is_false = move || {
-        importer.list().is_ok_and(|list| list.digest() == digest && list.identities() != identities)
+        importer.list().is_ok_and(|list| {
+            list.digest() == digest && (list.identities(), list.layout()) != (identities, layout)
+        })
     };
     if run_blocking(is_false).await {
         return Err("the request misstates which variants are in its list".into());

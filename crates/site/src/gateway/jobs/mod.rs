@@ -1,5 +1,5 @@
 //! The jobs: taking a freeze, checking scans against the history or rebuilding it, planning a scan,
-//! and fitting a batch of variants.
+//! fitting a batch of variants, and checking the sites' data against the rows.
 //!
 //! Every site runs the same code on its own data, and sees the same totals. All sites therefore
 //! arrive at the same record, which each of them signs.
@@ -12,6 +12,7 @@ mod freeze;
 mod history;
 mod notices;
 mod plan;
+mod quality;
 mod rebuild;
 mod recipe;
 mod traits;
@@ -48,6 +49,8 @@ pub(super) enum ResolvedJob {
     Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>),
     /// Fits these variants under an admitted plan.
     Batch(Arc<VerifiedPlan>, Vec<VariantIndex>, IterationBudget),
+    /// Checks the sites' data against the rows of this plan's scan.
+    Quality(Arc<VerifiedPlan>),
     /// Lists the columns that the sites can scan.
     Traits(Box<Signed<TraitsRequest>>),
 }
@@ -60,6 +63,7 @@ impl ResolvedJob {
         job: Job,
     ) -> Result<Self, String> {
         Ok(match job {
+            Job::Quality { plan } => Self::Quality(contexts.plan(plan)?),
             Job::Traits(request) => Self::Traits(request),
             Job::Freeze(request) => Self::Freeze(request),
             Job::History(job) => {
@@ -101,6 +105,7 @@ impl ResolvedJob {
     /// The masks depend on it, so they cancel only if every site was told to run the same job.
     pub(super) fn subject(&self) -> Digest {
         match self {
+            Self::Quality(plan) => Digest::of("cofit quality job", &plan.digest),
             Self::Traits(request) => request.digest(),
             Self::Freeze(request) => request.body.digest(),
             Self::History(job, _) => Digest::of("cofit history job", job),
@@ -166,6 +171,11 @@ impl ResolvedJob {
             }
         }
         match self {
+            Self::Quality(plan) => {
+                let record = block_in_place_future(quality::check(&site, &plan, sites, &mut sum));
+                let record = record.await;
+                finish(&sum, record);
+            }
             Self::Traits(request) => {
                 let list = traits::list(&site, &request, sites, &mut sum);
                 let record = block_in_place_future(list).await;
@@ -204,6 +214,9 @@ impl ResolvedJob {
 impl fmt::Display for ResolvedJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Quality(plan) => {
+                write!(f, "the quality control of scan {:.12}", plan.scan.digest)
+            }
             Self::Traits(_) => write!(f, "the list of traits"),
             Self::Freeze(_) => write!(f, "a freeze"),
             Self::History(job, scans) => match job.task {

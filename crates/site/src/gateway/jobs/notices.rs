@@ -27,8 +27,18 @@ pub(super) async fn gather(
             warning.add_to(&mut warnings);
         }
     }
+    share(site, scan, &warnings, sum).await
+}
+
+/// Logs this site's `warnings` in full, and returns the verdicts of every site's, in site order.
+pub(super) async fn share(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    warnings: &[SiteWarning],
+    sum: &mut impl SecureSum,
+) -> Vec<String> {
     let mut mine = String::new();
-    for warning in &warnings {
+    for warning in warnings {
         tracing::warn!(scan = %scan.request.id(), "{warning}");
         mine += &(warning.notice(&site.name) + "\n");
     }

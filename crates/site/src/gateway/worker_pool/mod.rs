@@ -13,8 +13,9 @@ mod worker_links;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
+use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -137,6 +138,25 @@ impl WorkerPool {
             }
         }
         summaries
+    }
+
+    /// Returns the counts of the genotypes that quality control examines.
+    pub(super) async fn survey(
+        &self,
+        manifest: &SiteManifest,
+        layout: &ChromosomeLayout,
+    ) -> Survey {
+        let chunks = surveyed_chunks(layout).into_iter();
+        let chunks = chunks.filter_map(|number| manifest.chunks().get(number as usize));
+        let tasks =
+            chunks.map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Survey(layout.clone()))));
+        let mut survey = Survey::default();
+        for output in self.submit(self.next_serial(), tasks.collect()).await {
+            if let TaskOutput::Survey(part) = output {
+                survey.add(part);
+            }
+        }
+        survey
     }
 
     /// Returns every sample's dosage of `variant`, with NaN for a missing call.

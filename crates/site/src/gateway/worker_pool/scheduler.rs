@@ -370,6 +370,7 @@ impl Scheduler {
     ) -> Result<Vec<TaskOutput>, String> {
         let is_valid = |(id, output)| match (self.pending.get(id).map(|task| &task.kind), output) {
             (None, _)
+            | (Some(TaskKind::Describe(ChunkQuery::Survey(_))), &TaskOutput::Survey(_))
             | (Some(TaskKind::Describe(ChunkQuery::Summary { .. })), &TaskOutput::Summary(_)) => {
                 true
             }

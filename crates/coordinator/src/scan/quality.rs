@@ -1,0 +1,75 @@
+//! Has the sites check their own data against a scan's rows, before the scan is called complete.
+//!
+//! The rows are already published, so the checks never wait for a site. If they cannot be made, the
+//! scan gets a notice that says so.
+
+use std::time::Duration;
+
+use cofit_core::SiteSet;
+use cofit_ledger::LedgerError;
+use cofit_protocol::QualityVerdicts;
+use cofit_protocol::site::Job;
+
+use super::driver::ScanDriver;
+use super::failure_detector::TICK;
+use crate::ledger_view::LedgerEvent;
+use crate::sites::{JobAttempts, SharedJobContext};
+
+/// The longest that the checks may take. They need about a second for each scan at a large site, and
+/// a week's scans end together.
+const MAX_CHECK_TIME: Duration = Duration::from_secs(120);
+
+impl ScanDriver {
+    /// Adds the verdicts of the `sites` of `plan` to the scan's notices, if it has all its rows.
+    pub(super) async fn check_quality(
+        &self,
+        sites: &SiteSet,
+        plan: &SharedJobContext,
+    ) -> Result<(), LedgerError> {
+        if self.count_published().await? < self.request().variants.count() {
+            return Ok(());
+        }
+        let limit = MAX_CHECK_TIME.min(self.request().site_timeout / 2);
+        let verdicts = tokio::select! {
+            biased;
+            verdicts = self.ask_for_verdicts(sites, plan) => verdicts,
+            () = self.until_one_is_away(sites) => Err("a site was away".into()),
+            () = tokio::time::sleep(limit) => Err("they took too long".into()),
+        };
+        let notices = verdicts.unwrap_or_else(|cause| {
+            tracing::warn!(scan = %self.scan.id, "the sites' data were not compared: {cause}");
+            vec![format!("{}; submit the scan again to have that done", QualityVerdicts::NOT_MADE)]
+        });
+        if notices.is_empty() {
+            return Ok(());
+        }
+        let event = LedgerEvent::Noticed(self.scan.id.clone(), notices);
+        self.coordinator.view.append(Some(&self.lease), vec![event.entry(None)]).await?;
+        Ok(())
+    }
+
+    async fn ask_for_verdicts(
+        &self,
+        sites: &SiteSet,
+        plan: &SharedJobContext,
+    ) -> Result<Vec<String>, String> {
+        let job = Job::Quality { plan: plan.id };
+        let mut attempts = JobAttempts::new(sites, job, Some(plan), &self.uploaded);
+        loop {
+            let attempt = self.coordinator.epochs.attempt::<QualityVerdicts>(&mut attempts).await;
+            if let Some(verdicts) = attempt.map_err(|failure| failure.to_string())? {
+                return Ok(verdicts.record.notices);
+            }
+        }
+    }
+
+    async fn until_one_is_away(&self, sites: &SiteSet) {
+        let health = |site| self.coordinator.site_connections.health(site);
+        loop {
+            tokio::time::sleep(TICK).await;
+            if !sites.iter().map(health).all(|health| health.is_ready()) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Finds a site at which a scan's strongest hits have the opposite effect, or none.
+//!
+//! The site adds its people's dosages at the hits, weighted by the published effects, into one
+//! polygenic score, and regresses the trait on that score. The slope should be about one. The
+//! published effects include the site's own people, so chance hits push the slope up, never down.
+
+use cofit_core::{Columns, Family, SecureSum, SiteWarning};
+use cofit_regression::{NullModel, SiteModel};
+use serde::{Deserialize, Serialize};
+
+use crate::trait_scale::wrong_sign;
+use crate::votes;
+
+/// The number of analysed people below which a site abstains.
+const MIN_PEOPLE: usize = 50;
+/// A slope is clearly positive or negative beyond this many standard errors.
+const MIN_CLEAR_Z: f64 = 3.5;
+/// A wrong sign gives a slope of -1 or less. A slope above this one is not taken for it.
+const MAX_REVERSED_SLOPE: f64 = -0.5;
+/// A site has no effect if its slope is within the first number of standard errors of zero, and the
+/// second below one. A distant ancestry weakens a score, but leaves a slope that this can see.
+const MAX_ABSENT_Z: f64 = 2.5;
+const MIN_SHORTFALL_Z: f64 = 7.0;
+
+/// The slope of one site's trait on the score of the strongest hits.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OwnEffect {
+    /// The slope, which is one if the site has the published effects.
+    pub slope: f64,
+    /// Its standard error.
+    pub se: f64,
+}
+
+impl OwnEffect {
+    /// Estimates the slope by one Newton step from the null fit, with this site's own coefficients for
+    /// the covariates. `score` has one entry for every sample. Returns `None` if there are too few
+    /// people, or if the covariates explain the score.
+    pub fn estimate(score: &[f64], columns: &Columns, null: &NullModel) -> Option<Self> {
+        let people = Some(columns.analysed_count()).filter(|&people| people >= MIN_PEOPLE)?;
+        let model = SiteModel::new(null, columns);
+        let design = model.design();
+        let roots: Vec<f64> = design.null_weights().into_iter().map(f64::sqrt).collect();
+        let weighted = |column: &[f64]| column.iter().zip(&roots).map(|(x, r)| x * r).collect();
+        let pearson = |((&outcome, &predictor), &root): ((&f64, &f64), &f64)| match design.family {
+            Family::Logistic => (outcome - 1.0 / (1.0 + libm::exp(-predictor))) / root.max(1e-6),
+            Family::Linear => outcome * null.residual_length(),
+        };
+        let mut residual: Vec<f64> =
+            design.outcome.iter().zip(&design.predictor).zip(&roots).map(pearson).collect();
+
+        let mut basis = Vec::new();
+        for column in &design.columns {
+            basis.extend(orthogonal_part(weighted(column), &basis));
+        }
+        basis.iter().for_each(|column| project_out(&mut residual, column));
+        let score = orthogonal_part(weighted(&columns.of_analysed(score)), &basis)?;
+        let freedom = people.checked_sub(basis.len()).filter(|&left| left >= MIN_PEOPLE / 2)?;
+        let variance = dot(&residual, &residual) / freedom as f64;
+        // A site with very few cases has residuals that happen to be small.
+        let variance = if design.family == Family::Logistic { variance.max(1.0) } else { variance };
+        let information = dot(&score, &score);
+        let slope = dot(&score, &residual) / information;
+        Some(Self { slope, se: (variance / information).sqrt() })
+    }
+}
+
+/// Returns what the orthogonal `basis` leaves of `column`, or `None` if that is next to nothing. This
+/// is a step of modified Gram-Schmidt.
+fn orthogonal_part(mut column: Vec<f64>, basis: &[Vec<f64>]) -> Option<Vec<f64>> {
+    let before = dot(&column, &column);
+    basis.iter().for_each(|earlier| project_out(&mut column, earlier));
+    (dot(&column, &column) > 1e-10 * before).then_some(column)
+}
+
+fn project_out(column: &mut [f64], direction: &[f64]) {
+    let coefficient = dot(column, direction) / dot(direction, direction);
+    column.iter_mut().zip(direction).for_each(|(x, d)| *x -= coefficient * d);
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
+
+/// Returns a warning if this site's effects on the trait `name` are reversed or absent.
+///
+/// `has_other_error` says that another check has already faulted this site. Any such site distorts
+/// the published effects, so no site is then said to lack them.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites.
+pub async fn compare_effects(
+    name: &str,
+    family: Family,
+    own: Option<OwnEffect>,
+    has_other_error: bool,
+    sum: &mut impl SecureSum,
+) -> Option<SiteWarning> {
+    let OwnEffect { slope, se } = own.unwrap_or(OwnEffect { slope: f64::NAN, se: f64::NAN });
+    let agrees = slope > MIN_CLEAR_Z * se;
+    let is_reversed = slope < -MIN_CLEAR_Z * se && slope < MAX_REVERSED_SLOPE;
+    let is_absent = slope.abs() < MAX_ABSENT_Z * se && 1.0 - slope > MIN_SHORTFALL_Z * se;
+    let detail =
+        format!("its slope on the strongest hits is {slope:.2} ± {se:.2}, and should be 1");
+
+    let [reversed, absent, other_errors] =
+        votes::count([is_reversed, is_absent, has_other_error], sum).await;
+    if reversed > 0 {
+        // A site that has most of the people sets the published signs, so the sites' majority decides.
+        let [voters, negative] = votes::count([own.is_some(), slope < 0.0], sum).await;
+        let is_wrong = if negative > voters / 2 { agrees } else { is_reversed };
+        return is_wrong.then(|| wrong_sign(name, family, detail));
+    }
+    if absent == 0 || other_errors > 0 {
+        return None;
+    }
+    // Hits that come only from differences between the sites are absent at every site.
+    let [agreeing] = votes::count([agrees], sum).await;
+    (is_absent && agreeing > absent).then(|| {
+        let verdict = format!(
+            "the strongest hits have no effect on its trait {name}, so its genotypes and phenotypes \
+             may be of different people; the site should check its sample ids and their order, and \
+             that the column holds this trait"
+        );
+        SiteWarning::new("absent effects", verdict, detail)
+    })
+}

@@ -1,0 +1,38 @@
+//! Quality control: finds errors in one site's data that its files alone do not show.
+//!
+//! A site counts its genotypes at a fixed sample of the variants, its [`Survey`]. When a scan has
+//! all its rows, the site compares its own data with the [`ScanDigest`] of those rows. Where the
+//! right answer is whatever most sites have, the sites count their votes in a secure sum. Each check
+//! ends in at most one [`SiteWarning`](cofit_core::SiteWarning), and all that it rests on stays in
+//! the site's [`Findings`].
+//!
+//! The thresholds are judgements. `journal/site-errors.md` has their false alarms and their power.
+//!
+//! # Example
+//!
+//! ```
+//! use cofit_qc::{GenotypeCounts, Survey};
+//!
+//! // Twenty variants at which half of the people have no call.
+//! let dosages = [0.0, 1.0, f64::NAN, f64::NAN].repeat(50);
+//! let variants = (0..20).map(|variant| GenotypeCounts::of(variant, &dosages)).collect();
+//! let survey = Survey { variants, ..Survey::default() };
+//! assert_eq!(survey.warnings()[0].check, "missing calls");
+//! ```
+
+mod effects;
+mod findings;
+mod frequencies;
+mod scan_digest;
+mod sex;
+mod survey;
+mod trait_scale;
+mod votes;
+
+pub use effects::{OwnEffect, compare_effects};
+pub use findings::{Findings, TraitFindings};
+pub use frequencies::{FrequencyPair, compare_frequencies, frequency_pairs};
+pub use scan_digest::{ScanDigest, ScanObserver};
+pub use sex::{SexColumn, compare_sex_codes, is_sex_column};
+pub use survey::{GenotypeCounts, Survey, XCalls, surveyed_chunks};
+pub use trait_scale::compare_trait_scales;

@@ -1,0 +1,143 @@
+//! Compares a column that records sex with the people's X chromosomes.
+//!
+//! Heterozygosity on X shows which sex each of the column's labels stands for at this site. No coding
+//! is right in itself, so the sites vote on each label.
+
+use cofit_core::{SecureSum, SiteWarning};
+use cofit_phenotypes::{PhenotypeTable, has_level};
+
+use crate::{XCalls, votes};
+
+/// The labels that are examined. The list is fixed, so that every site's ballot has the same length.
+const LABELS: [&str; 11] = ["0", "1", "2", "M", "F", "m", "f", "male", "female", "Male", "Female"];
+/// The number of expected heterozygous calls below which a person's sex is unknown.
+const MIN_EXPECTED_CALLS: f32 = 5.0;
+/// A male has at most the first share of the expected heterozygous calls, and a female at least the
+/// second. These are near the limits of PLINK's `--check-sex`.
+const MAX_MALE_HETEROZYGOSITY: f32 = 0.2;
+const MIN_FEMALE_HETEROZYGOSITY: f32 = 0.4;
+/// The number of people of known sex that a label needs.
+const MIN_PEOPLE: u32 = 30;
+/// The share of them that must have one sex for the label to stand for it.
+const MIN_AGREEMENT: f64 = 0.7;
+
+/// Returns whether a column's name says that it records sex.
+pub fn is_sex_column(name: &str) -> bool {
+    let is_sex = |word| ["sex", "gender", "male", "female"].contains(&word);
+    name.to_lowercase().split(|letter: char| !letter.is_alphabetic()).any(is_sex)
+}
+
+impl XCalls {
+    /// Returns the observed heterozygous calls as a share of the expected, if there are enough.
+    pub fn heterozygosity(self) -> Option<f32> {
+        (self.expected >= MIN_EXPECTED_CALLS).then(|| self.observed / self.expected)
+    }
+
+    fn is_male(self) -> Option<bool> {
+        let share = self.heterozygosity()?;
+        let is_male = share <= MAX_MALE_HETEROZYGOSITY;
+        (is_male || share >= MIN_FEMALE_HETEROZYGOSITY).then_some(is_male)
+    }
+}
+
+/// How one column's labels go with the X chromosomes at this site.
+pub struct SexColumn {
+    /// The column's name.
+    pub name: String,
+    /// For each of [`LABELS`], the numbers of people whose X is female and male.
+    counts: [[u32; 2]; LABELS.len()],
+}
+
+impl SexColumn {
+    /// Counts the `samples` who have not `withdrawn`. A column that cannot be read has nobody.
+    pub fn count(
+        name: &str,
+        table: &PhenotypeTable,
+        samples: &[String],
+        withdrawn: &[bool],
+        x_calls: &[XCalls],
+    ) -> Self {
+        let count = |label| {
+            let mut counts = [0; 2];
+            let has_label = has_level(table, samples, name, label).unwrap_or_default();
+            for ((has, calls), &has_withdrawn) in has_label.into_iter().zip(x_calls).zip(withdrawn)
+            {
+                if let Some(is_male) = calls.is_male().filter(|_| has == 1.0 && !has_withdrawn) {
+                    counts[usize::from(is_male)] += 1;
+                }
+            }
+            counts
+        };
+        Self { name: name.into(), counts: LABELS.map(count) }
+    }
+
+    /// Returns each label that anybody has, with its numbers of people whose X is female and male.
+    pub fn labels(&self) -> impl Iterator<Item = (&'static str, [u32; 2])> {
+        LABELS.into_iter().zip(self.counts).filter(|&(_, counts)| counts != [0, 0])
+    }
+
+    /// Returns the share of males among each label's people, if there are enough of them.
+    fn male_shares(&self) -> [Option<f64>; LABELS.len()] {
+        self.counts.map(|[female, male]| {
+            (female + male >= MIN_PEOPLE).then(|| f64::from(male) / f64::from(female + male))
+        })
+    }
+
+    /// Returns whether each label stands for males. The site abstains unless the labels go with X. Two
+    /// labels that both look female mean that X shows nothing, as when males' dosages are halved.
+    fn ballot(&self) -> [Option<bool>; LABELS.len()] {
+        let sexes = self.male_shares().map(|share| share.and_then(usual_sex));
+        let is_blind = sexes.iter().flatten().count() > 1 && !sexes.contains(&Some(true));
+        sexes.map(|sex| sex.filter(|_| !is_blind))
+    }
+
+    /// Returns a warning if the column has little to do with the X chromosomes.
+    pub fn mismatch(&self) -> Option<SiteWarning> {
+        // Beside 1 and 2, PLINK's 0 means that the sex is unknown.
+        let shares = self.male_shares();
+        let mut known = shares.iter().skip(usize::from(shares[2].is_some())).flatten();
+        known.any(|&share| usual_sex(share).is_none()).then(|| {
+            let verdict = format!(
+                "its column {} disagrees with the X chromosomes of many people, so its genotypes and \
+                 phenotypes may be of different people; the site should check its sample ids and \
+                 their order",
+                self.name
+            );
+            SiteWarning::new("sex mismatch", verdict, self.describe())
+        })
+    }
+
+    fn describe(&self) -> String {
+        let describe = |(label, [female, male]): (_, [u32; 2])| {
+            format!("{label} is {male} males and {female} females")
+        };
+        format!("by X, {}", self.labels().map(describe).collect::<Vec<_>>().join(", and "))
+    }
+}
+
+/// Returns whether people with this share of males are mostly male, or `None` if they are mixed.
+fn usual_sex(male_share: f64) -> Option<bool> {
+    (male_share.max(1.0 - male_share) >= MIN_AGREEMENT).then_some(male_share > 0.5)
+}
+
+/// Returns a warning if a label in `column` stands for one sex here and for the other at most sites.
+/// A site that cannot read its phenotypes gives `None`.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites.
+pub async fn compare_sex_codes(
+    column: Option<&SexColumn>,
+    sum: &mut impl SecureSum,
+) -> Option<SiteWarning> {
+    let ballot = column.map_or([None; LABELS.len()], SexColumn::ballot);
+    let is_outvoted = votes::outvoted(&ballot, sum).await.contains(&true);
+    column.filter(|_| is_outvoted).map(|column| {
+        let verdict = format!(
+            "its column {} codes sex the other way round from the other sites, as its X chromosomes \
+             show; the site should exchange the codes, in its phenotype file or in `recode.txt`",
+            column.name
+        );
+        SiteWarning::new("sex coding", verdict, column.describe())
+    })
+}

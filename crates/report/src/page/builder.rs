@@ -1,0 +1,61 @@
+//! Builds a self-contained HTML page from headings, text, tables and figures.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use super::html;
+use crate::export::write_atomically;
+use crate::plot::{Figure, escape};
+
+/// A page under construction. Every method escapes the text that it is given.
+pub struct Page {
+    title: String,
+    body: String,
+}
+
+impl Page {
+    /// Starts a page with this title.
+    pub fn new(title: &str) -> Self {
+        Self { title: escape(title), body: String::new() }
+    }
+
+    /// Starts a section.
+    pub fn heading(&mut self, text: &str) {
+        self.body += &format!("<h2>{}</h2>\n", escape(text));
+    }
+
+    /// Adds a paragraph of explanation.
+    pub fn note(&mut self, text: &str) {
+        self.body += &html::note(&escape(text));
+    }
+
+    /// Adds a paragraph that stands out.
+    pub fn warning(&mut self, text: &str) {
+        self.body += &format!("<p class=\"warning\">{}</p>\n", escape(text));
+    }
+
+    /// Adds a table. A heading that starts with `#` marks a numeric column.
+    pub fn table<const N: usize>(
+        &mut self,
+        headings: [&str; N],
+        rows: impl IntoIterator<Item = [String; N]>,
+    ) {
+        self.body += &html::table(headings, rows.into_iter().map(|row| row.map(|c| escape(&c))));
+    }
+
+    /// Adds figures side by side, in as many rows as they need.
+    pub fn figures(&mut self, figures: impl IntoIterator<Item = Figure>) {
+        let figures: String = figures.into_iter().map(|figure| figure.svg).collect();
+        self.body += &format!("<div class=\"charts\">{figures}</div>\n");
+    }
+
+    /// Writes the page to `path` atomically.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be written.
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        let document = super::document(&self.title, &self.body);
+        write_atomically(path, |file| file.write_all(document.as_bytes()))
+    }
+}

@@ -1,0 +1,141 @@
+//! The job of quality control, in which each site checks its own data against a scan's rows.
+
+use std::collections::BTreeSet;
+
+use cofit_core::{Columns, SecureSum, SiteSet, SiteWarning};
+use cofit_protocol::QualityVerdicts;
+use cofit_qc::{OwnEffect, ScanDigest, SexColumn, Survey, TraitFindings};
+
+use super::recipe::disallowed_column;
+use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
+use super::{admitted_columns, frozen_genotypes, notices};
+use crate::gateway::worker_pool::SiteManifest;
+
+/// Makes every check that the scan of `plan` allows, and gathers the sites' verdicts.
+///
+/// # Errors
+///
+/// Declines if `sites` are not the plan's, or if the site's files, allowed columns or withdrawals no
+/// longer agree with the plan.
+pub(super) async fn check(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    sites: SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<QualityVerdicts, DeclineReason> {
+    let (scan, null) = (&*plan.scan, &plan.admitted.null_model);
+    let name = &scan.request.analysis.phenotype;
+    if sites != plan.sites || !disallowed_column(site, &scan.request.analysis).is_empty() {
+        return Err("it may not check its data under this plan".into());
+    }
+    let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    let columns = admitted_columns::get(site, plan, &manifest).await?;
+    let _reservation = scan.link.reserve(columns.size_bytes());
+    site.check_consent(&manifest, &columns.analysed)?;
+    let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
+
+    let mut warnings = cofit_qc::compare_trait_scales(name, &columns, null, sum).await;
+    let has_scale_error = !warnings.is_empty();
+    warnings.extend(check_sex(site, scan, &manifest, &survey, sum).await);
+    let (mut frequencies, mut effect) = (None, None);
+    let digest = agree_on_digest(site, scan, sum).await;
+    if let Some(digest) = &digest {
+        let analysed = columns.analysed_count();
+        let pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
+        let share = analysed as f64 / f64::from(null.sample_count());
+        let warning = cofit_qc::compare_frequencies(&pairs, share, sum).await;
+        effect = own_effect(site, plan, &manifest, &columns, digest).await;
+        let has_error = has_scale_error || warning.is_some();
+        let found = cofit_qc::compare_effects(name, columns.family, effect, has_error, sum).await;
+        found.into_iter().for_each(|found| found.add_to(&mut warnings));
+        frequencies = Some((pairs, warning)).filter(|(pairs, _)| !pairs.is_empty());
+    }
+    let of_trait = TraitFindings { scan: scan.request.id().0, effect, warnings: warnings.clone() };
+    let findings = site.update_findings(&manifest, scan.layout(), |findings| {
+        findings.traits.insert(name.clone(), of_trait);
+        if let Some(compared) = frequencies {
+            (findings.frequencies, findings.frequency_warning) = compared;
+        }
+    });
+    warnings.extend(findings.await.genotype_warnings());
+    let mut notices = notices::share(site, scan, &warnings, sum).await;
+    if digest.is_none() && scan.is_genome_wide() {
+        let cause = "because every gateway restarted during the scan";
+        notices.push(format!("{} in full, {cause}", QualityVerdicts::NOT_MADE));
+    }
+    Ok(QualityVerdicts { plan: plan.digest, sites, notices })
+}
+
+/// Returns the digest of a genome-wide scan's rows. A site that has restarted gets it from the first
+/// site that has not.
+async fn agree_on_digest(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    sum: &mut impl SecureSum,
+) -> Option<ScanDigest> {
+    let own = site.quality.digest(scan.digest);
+    let has_digest = super::gather(own.is_some(), sum).await;
+    if !has_digest.contains(&false) {
+        return own;
+    }
+    let sender = has_digest.iter().position(|&has| has)?;
+    let is_sender = sender == sum.site_index();
+    let mine = own.filter(|_| is_sender).and_then(|own| postcard::to_stdvec(&own).ok());
+    let sent = sum.all_gather(mine.unwrap_or_default()).await;
+    postcard::from_bytes::<ScanDigest>(&sent[sender]).ok().filter(|it| it.is_valid(scan.layout()))
+}
+
+/// Returns this site's slope on the polygenic score of the digest's hits.
+async fn own_effect(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    manifest: &SiteManifest,
+    columns: &Columns,
+    digest: &ScanDigest,
+) -> Option<OwnEffect> {
+    digest.hits.first()?;
+    let mut score = vec![0.0; manifest.samples.len()];
+    for &(variant, beta) in digest.hits.iter().filter(|hit| hit.0 < manifest.variants) {
+        let dosages = site.pool.dosages(manifest, variant).await;
+        let mean = 2.0 * cofit_qc::GenotypeCounts::of(variant, &dosages).frequency;
+        let called = score.iter_mut().zip(dosages).filter(|(_, dosage)| !dosage.is_nan());
+        called.for_each(|(score, dosage)| *score += beta * (dosage - mean));
+    }
+    let _one_at_a_time = site.model_build_lock.lock().await;
+    OwnEffect::estimate(&score, columns, &plan.admitted.null_model)
+}
+
+/// Checks the site's columns for sex against X. A mismatch concerns every scan, and a column's coding
+/// only those that use it.
+async fn check_sex(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
+    survey: &Survey,
+    sum: &mut impl SecureSum,
+) -> Vec<SiteWarning> {
+    let analysis = &scan.request.analysis;
+    let mut columns = Vec::new();
+    if let Some(inputs) = (!survey.x_calls.is_empty()).then(|| site.inputs(manifest).ok()).flatten()
+    {
+        let (table, allowed) = (&inputs.table, site.settings.allowed_columns.as_deref());
+        let names = allowed.unwrap_or(table.names()).iter();
+        columns.extend(names.filter(|name| cofit_qc::is_sex_column(name)).map(|name| {
+            SexColumn::count(
+                name,
+                table,
+                &manifest.samples,
+                &inputs.withdrawn.flags,
+                &survey.x_calls,
+            )
+        }));
+    }
+    let mut warnings = Vec::from_iter(columns.iter().find_map(SexColumn::mismatch));
+    let used = analysis.columns().filter(|name| cofit_qc::is_sex_column(name));
+    for name in used.filter(|_| !scan.layout().x.is_empty()).collect::<BTreeSet<_>>() {
+        let column = columns.iter().find(|column| column.name == name);
+        let found = cofit_qc::compare_sex_codes(column, sum).await;
+        found.into_iter().for_each(|found| found.add_to(&mut warnings));
+    }
+    warnings
+}

@@ -1,0 +1,104 @@
+//! Holds what the gateway's checks of quality control need between jobs: the rows that each running
+//! scan has had so far, and the site's findings on its disk.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+
+use cofit_core::{ChromosomeLayout, Digest, Row};
+use cofit_qc::{Findings, ScanDigest, ScanObserver};
+
+use super::GatewayState;
+use super::context_cache::VerifiedScan;
+use super::worker_pool::SiteManifest;
+
+/// The most scans that are observed at once. Each takes one bit for every variant.
+const MAX_OBSERVED_SCANS: usize = 128;
+
+/// The gateway's state for quality control. A restart loses the observed rows, which another site
+/// then supplies.
+#[derive(Default)]
+pub(super) struct QualityState {
+    /// The observer of each scan, by its digest, with the oldest first.
+    observers: Mutex<VecDeque<(Digest, ScanObserver)>>,
+    /// Held while the findings are read, changed and written.
+    findings_lock: tokio::sync::Mutex<()>,
+}
+
+impl VerifiedScan {
+    pub(super) fn layout(&self) -> &ChromosomeLayout {
+        &self.freeze.record.request.layout
+    }
+
+    /// Returns whether the analyst has had no say in which autosomal variants are the strongest hits.
+    pub(super) fn is_genome_wide(&self) -> bool {
+        let (request, autosomes) = (&self.request, &self.layout().autosomes);
+        !autosomes.is_empty()
+            && request.variants.covers(autosomes)
+            && request.analysis.conditioning.is_empty()
+    }
+}
+
+impl QualityState {
+    /// Takes note of some of a scan's final rows.
+    pub(super) fn observe(&self, scan: &VerifiedScan, rows: &[Row]) {
+        if !scan.is_genome_wide() {
+            return;
+        }
+        let mut observers = self.observers();
+        let position = observers.iter().position(|(digest, _)| *digest == scan.digest);
+        let position = position.unwrap_or_else(|| {
+            if observers.len() == MAX_OBSERVED_SCANS {
+                observers.pop_front();
+            }
+            observers.push_back((scan.digest, ScanObserver::new(scan.layout())));
+            observers.len() - 1
+        });
+        rows.iter().for_each(|row| observers[position].1.observe(row));
+    }
+
+    /// Returns the digest of a scan's rows, if this gateway has seen all of them.
+    pub(super) fn digest(&self, scan: Digest) -> Option<ScanDigest> {
+        self.observers().iter().find(|(digest, _)| *digest == scan)?.1.digest()
+    }
+
+    /// Forgets a scan that has ended.
+    pub(super) fn forget(&self, scan: Digest) {
+        self.observers().retain(|(digest, _)| *digest != scan);
+    }
+
+    fn observers(&self) -> MutexGuard<'_, VecDeque<(Digest, ScanObserver)>> {
+        self.observers.lock().expect("no holder panicked")
+    }
+}
+
+impl GatewayState {
+    /// Lets `change` edit the findings about the genotypes of `manifest`, saves them and returns them.
+    /// If the disk has none, the workers first survey the genotypes. This blocks the thread.
+    pub(super) async fn update_findings(
+        &self,
+        manifest: &SiteManifest,
+        layout: &ChromosomeLayout,
+        change: impl FnOnce(&mut Findings),
+    ) -> Findings {
+        let _one_at_a_time = self.quality.findings_lock.lock().await;
+        let state_dir = &self.settings.state_dir;
+        let genotypes = Digest::of("cofit surveyed genotypes", &(manifest.digest, layout));
+        let kept = Findings::load(state_dir).unwrap_or_else(|error| {
+            tracing::warn!("will survey the genotypes again: {error}");
+            None
+        });
+        let mut findings = match kept.filter(|kept| kept.genotypes == genotypes) {
+            Some(kept) => kept,
+            None => Findings {
+                genotypes,
+                survey: self.pool.survey(manifest, layout).await,
+                ..Findings::default()
+            },
+        };
+        change(&mut findings);
+        if let Err(error) = findings.save(state_dir) {
+            tracing::warn!("cannot save the findings of quality control: {error}");
+        }
+        findings
+    }
+}
