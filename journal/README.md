@@ -45,6 +45,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [store-format](store-format.md) | How are dosages held, without loss, small and quick to decode? |
 | [import](import.md) | How are files in any order matched to the list in bounded memory? |
 | [allele-matching](allele-matching.md) | Which variant, dosage and person is a record, and who is told of a doubt? |
+| [site-errors](site-errors.md) | How is one site's error found without showing its data, or blaming its ancestry? |
 | **Results** | |
 | [ledger-tables](ledger-tables.md) | How is a variant published only once, even by a paused writer? |
 | [ledger-failover](ledger-failover.md) | How does nothing acknowledged get lost in a failover? |

@@ -170,7 +170,7 @@ impl SiteData {
             let alleles = format!("{}/{}", variant.reference, variant.alternate);
             [variant.id.into(), place, alleles, rounded(pair.own), rounded(pair.others)]
         });
-        page.note("These are the first of them. If all are A/T or C/G, the strand is the cause.");
+        page.note("These are the first of them. If most are A/T or C/G, the strand is the cause.");
         page.table(["Variant", "Position", "REF/ALT", "#Here", "#Other sites"], rows);
     }
 

@@ -31,12 +31,42 @@ pub struct OwnEffect {
     pub se: f64,
 }
 
+/// Each sample's sum of centred dosages at the hits, weighted by their published effects.
+#[derive(Default)]
+pub struct HitScore {
+    values: Vec<f64>,
+    /// The sum of squares that `values` would have if no two hits were correlated.
+    unlinked_squares: f64,
+}
+
+impl HitScore {
+    /// Adds a hit with the effect `beta`. A missing dosage is NaN, and adds nothing.
+    pub fn add(&mut self, beta: f64, dosages: &[f64]) {
+        let called = dosages.iter().filter(|dosage| !dosage.is_nan());
+        let mean = called.clone().sum::<f64>() / called.count() as f64;
+        self.values.resize(dosages.len(), 0.0);
+        for (value, dosage) in self.values.iter_mut().zip(dosages).filter(|(_, d)| !d.is_nan()) {
+            let term = beta * (dosage - mean);
+            *value += term;
+            self.unlinked_squares += term * term;
+        }
+    }
+
+    /// Returns the score, scaled so that its expected slope is one. Linked hits each repeat the same
+    /// effect, which would otherwise be counted several times.
+    fn scaled(&self) -> Option<Vec<f64>> {
+        let linkage = dot(&self.values, &self.values) / self.unlinked_squares;
+        (linkage > 0.0).then(|| self.values.iter().map(|value| value / linkage).collect())
+    }
+}
+
 impl OwnEffect {
     /// Estimates the slope by one Newton step from the null fit, with this site's own coefficients for
-    /// the covariates. `score` has one entry for every sample. Returns `None` if there are too few
+    /// the covariates. Returns `None` if there are too few
     /// people, or if the covariates explain the score.
-    pub fn estimate(score: &[f64], columns: &Columns, null: &NullModel) -> Option<Self> {
+    pub fn estimate(score: &HitScore, columns: &Columns, null: &NullModel) -> Option<Self> {
         let people = Some(columns.analysed_count()).filter(|&people| people >= MIN_PEOPLE)?;
+        let score = score.scaled()?;
         let model = SiteModel::new(null, columns);
         let design = model.design();
         let roots: Vec<f64> = design.null_weights().into_iter().map(f64::sqrt).collect();
@@ -53,7 +83,7 @@ impl OwnEffect {
             basis.extend(orthogonal_part(weighted(column), &basis));
         }
         basis.iter().for_each(|column| project_out(&mut residual, column));
-        let score = orthogonal_part(weighted(&columns.of_analysed(score)), &basis)?;
+        let score = orthogonal_part(weighted(&columns.of_analysed(&score)), &basis)?;
         let freedom = people.checked_sub(basis.len()).filter(|&left| left >= MIN_PEOPLE / 2)?;
         let variance = dot(&residual, &residual) / freedom as f64;
         // A site with very few cases has residuals that happen to be small.
@@ -124,4 +154,16 @@ pub async fn compare_effects(
         );
         SiteWarning::new("absent effects", verdict, detail)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_of_one_hit_count_once() {
+        let mut score = HitScore::default();
+        (0..4).for_each(|_| score.add(0.5, &[0.0, 2.0, f64::NAN]));
+        assert_eq!(score.scaled().unwrap(), [-0.5, 0.5, 0.0]);
+    }
 }

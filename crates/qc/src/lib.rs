@@ -29,7 +29,7 @@ mod survey;
 mod trait_scale;
 mod votes;
 
-pub use effects::{OwnEffect, compare_effects};
+pub use effects::{HitScore, OwnEffect, compare_effects};
 pub use findings::{Findings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};

@@ -33,6 +33,7 @@ pub(super) fn grouped(count: impl Into<u64>) -> String {
 /// Formats a number to about three significant digits.
 pub fn rounded(value: f64) -> String {
     let text = match value.abs().log10().floor() {
+        _ if value == 0.0 => "0".into(),
         power @ -4.0..6.0 => format!("{value:.*}", (2.0 - power).max(0.0) as usize),
         _ => format!("{value:.2e}"),
     };

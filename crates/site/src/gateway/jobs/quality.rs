@@ -93,13 +93,9 @@ async fn own_effect(
     columns: &Columns,
     digest: &ScanDigest,
 ) -> Option<OwnEffect> {
-    digest.hits.first()?;
-    let mut score = vec![0.0; manifest.samples.len()];
+    let mut score = cofit_qc::HitScore::default();
     for &(variant, beta) in digest.hits.iter().filter(|hit| hit.0 < manifest.variants) {
-        let dosages = site.pool.dosages(manifest, variant).await;
-        let mean = 2.0 * cofit_qc::GenotypeCounts::of(variant, &dosages).frequency;
-        let called = score.iter_mut().zip(dosages).filter(|(_, dosage)| !dosage.is_nan());
-        called.for_each(|(score, dosage)| *score += beta * (dosage - mean));
+        score.add(beta, &site.pool.dosages(manifest, variant).await);
     }
     let _one_at_a_time = site.model_build_lock.lock().await;
     OwnEffect::estimate(&score, columns, &plan.admitted.null_model)
