@@ -213,5 +213,7 @@ def test_sites_with_different_forms_give_the_pooled_fit(written, has_list, tmp_p
     report = compare(Data(expected), scan, results, jobs=1)
     report.require()
     assert report.kinds["OLS"] == len(VARIANTS)
-    (warning,) = [notice for notice in notices if notice.startswith("site ")]
-    assert warning.startswith("site plink1_minor: mirrored indels")
+    mirrored, uncalled = [notice for notice in notices if notice.startswith("site ")]
+    assert mirrored.startswith("site plink1_minor: mirrored indels")
+    # A .bed has no call wherever the dosage was uncertain.
+    assert uncalled.startswith("site plink2_bed: many of its variants have missing calls")

@@ -20,7 +20,7 @@ const MIN_FREQUENCY: f64 = 0.05;
 /// The number of variants below which neither check is made.
 const MIN_VARIANTS: usize = 20;
 /// A site is warned if over `MAX_POORLY_CALLED_SHARE` of its variants lack this share of their calls.
-const MAX_MISSING_SHARE: f64 = 0.1;
+const MAX_MISSING_SHARE: f64 = 0.15;
 const MAX_POORLY_CALLED_SHARE: f64 = 0.25;
 /// A site is warned if over `MAX_DISEQUILIBRIUM_SHARE` of its variants have an inbreeding coefficient
 /// beyond this. Mixing continents in one cohort gives about 0.1, so a p-value alone would not do.
@@ -157,7 +157,7 @@ impl Survey {
         let missing = if_too_many(poorly_called, MAX_POORLY_CALLED_SHARE).map(|count| {
             SiteWarning::new(
                 "missing calls",
-                "many of its variants have missing calls for over a tenth of its people, which \
+                "many of its variants have missing calls for over 15% of its people, which \
                  biases the results if they are not missing at random; the site should check how it \
                  merged or hard-called its files, and import dosages or exclude those variants",
                 count,
