@@ -26,9 +26,25 @@ r² at 0.1-0.5%, 0.5-1%, 1-5% and over 5%. Bold is a missed goal.
 | admixed, European panel | .306 .322 .427 .756 | .373 .375 .477 .791 | .371 .382 .479 .793 | .255 .284 .394 .754 | 0.64-0.92 |
 | admixed, mixed panel | .685 .778 .838 .937 | .736 .822 .875 .954 | .737 .822 .874 .953 | .558 .722 .813 .934 | 0.99-1.01 |
 
+A later run, with 32,000 haplotypes in the 8.5 cM region, gave .809 .861 .932 .987 at k = 5, with slopes of 0.99-1.01.
+
 Both misses of r² are in the region with twice the usual recombination, where every tool does worse. The slope of 0.89
 is at 0.5-1% of 800 haplotypes, which is four to seven carriers. Admixed targets are half African, ten generations on,
 in the 15.1 cM region.
+
+## Phasing within a site
+
+All of the above has the targets' true phase. `phasing.py` removes it from the 2,000 people of the 8.5 cM region, and has Beagle phase them
+without a panel. With 5,000 haplotypes and k = 5, r² was:
+
+| phase | 0.1-0.5% | 0.5-1% | 1-5% | over 5% |
+|---|---|---|---|---|
+| true | .585 | .735 | .863 | .976 |
+| Beagle with the map | .557 | .705 | .845 | .973 |
+| Beagle without it | .552 | .699 | .841 | .973 |
+
+Two figures are from a prototype, and were not measured again. A site of 10,000 lost .01 at 0.5-1%. Ensembles of models, other splits and
+a second pass each gained at most .02 above 0.5% frequency, which is why the model stays as it is.
 
 ## Time and memory
 
@@ -64,6 +80,25 @@ Our first attack was too weak to say anything. It grew both ends at once, so tha
 seed, and it was aimed at our own model with pooling off, whose jumps soon forget whom they were following. It recovered 15.5%
 there and none of 200 at k = 5, in the 4.4 cM region. Growing one end at a time and guessing only the nearest doubtful allele
 raised that to 28% (9% in the other region) and 2%. Plain Li-Stephens is now minimac4, which hardly ever jumps.
+
+### With the jumps off
+
+A site controls the program, so it can hold the chance of a jump at its minimum, and skip the checks of its array. Each row is 100 tries.
+
+| panel | model | recovered | of one person | longest exact stretch, median | membership AUC |
+|---|---|---|---|---|---|
+| 5,000, 8.5 cM | k = 5 | 0 | 0 | 1.90 Mb | 0.641 |
+| | k = 5, no jumps | 0 | 0 | 1.98 Mb | 0.685 |
+| | k = 3, no jumps | 1 | 0 | 2.28 Mb | 0.795 |
+| 5,000, 4.4 cM | k = 5 | **2** | 2 | 2.09 Mb | 0.625 |
+| | k = 5, no jumps | **2** | 2 | 2.18 Mb | 0.667 |
+| | k = 3, no jumps | 3 | 3 | 2.98 Mb | 0.769 |
+| 32,000, 8.5 cM | k = 5 | 0 | 0 | 2.59 Mb | 0.639 |
+| | k = 5, no jumps | 0 | 0 | 2.64 Mb | 0.660 |
+| | k = 3, no jumps | 0 | 0 | 2.75 Mb | 0.737 |
+
+Turning the jumps off recovered no more haplotypes here, but gave longer stretches and told members from others better. A prototype, on
+other data with 32,000 haplotypes, recovered one in 96 tries at k = 5 and three at k = 3, so the zeros above do not mean never.
 
 ## Membership
 
