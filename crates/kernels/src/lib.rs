@@ -41,6 +41,7 @@ use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
+pub use self::reference::shared::ReferenceGroup;
 use self::tiled::{RowMajorDesign, SampleBlock};
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.

@@ -48,8 +48,11 @@ mod task;
 pub use batch::{BatchError, IterationBudget, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::mean_if_enough_carriers;
-pub use design::{Design, DesignShape, MaleSamples};
-pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
+pub use design::{Design, DesignShape, MaleSamples, NamedCovariate, NullTerms};
+pub use group::{
+    DirectionColumns, GroupError, GroupMember, GroupShape, GroupWorkers, SeriesRequest,
+    SharedPartials, SharedTask, SharedWork, Tally, fit_group, series,
+};
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,

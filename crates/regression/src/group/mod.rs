@@ -1,9 +1,17 @@
 //! Fits one batch of variants for all scans of a scan group, with one message in each round.
 
+mod columns;
 mod per_scan;
+mod task;
+
+use std::sync::Arc;
 
 use cofit_core::{DisclosureThresholds, Row, SecureSum, VariantIndex};
 
+pub use self::columns::DirectionColumns;
+pub use self::task::{
+    GroupShape, SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, series,
+};
 use crate::{BatchError, IterationBudget, Partials, SiteModel, Task};
 
 /// One scan of a scan group, with its share of a batch.
@@ -20,6 +28,17 @@ pub trait GroupWorkers: Send {
     /// Runs each task under the model of the member with that index, and returns one reply for each
     /// task, in order. Tasks on the same chunk should share its decoding.
     fn run(&mut self, tasks: Vec<(usize, Task)>) -> impl Future<Output = Vec<Partials>> + Send;
+
+    /// Runs each task for the members with those indices, of which the first is the leader, and
+    /// returns one reply for each task, in order.
+    ///
+    /// `None` means that these workers cannot share tasks, and every scan then takes its own stages.
+    fn run_shared(
+        &mut self,
+        _tasks: Vec<(Arc<[usize]>, SharedTask)>,
+    ) -> impl Future<Output = Option<Vec<SharedPartials>>> + Send {
+        async { None }
+    }
 }
 
 /// The reason why this site cannot finish a scan group's batch.

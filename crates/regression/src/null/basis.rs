@@ -184,6 +184,19 @@ impl Basis {
         raw
     }
 
+    /// Returns each standardised source as a combination of the shared columns, apart from a site's
+    /// own. A source is a covariate's index and scale, or `None` for the intercept.
+    pub(crate) fn sources_as_combinations(
+        &self,
+    ) -> impl Iterator<Item = (Option<(usize, ColumnScale)>, Vec<f64>)> {
+        let inverse = self.mix.inverse();
+        let source = |source: &BasisColumn| match *source {
+            BasisColumn::Intercept => None,
+            BasisColumn::Covariate { place, scale } => Some((place, scale)),
+        };
+        self.sources.iter().enumerate().map(move |(i, s)| (source(s), inverse.row(i).into()))
+    }
+
     fn standardised(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
         let column = |source: &BasisColumn| match source {
             BasisColumn::Intercept => vec![1.0; data.outcome.len()],

@@ -7,6 +7,7 @@ mod case_rates;
 mod data;
 mod error;
 mod leverage;
+mod named_covariates;
 mod newton;
 mod own_columns;
 mod segments;

@@ -1,10 +1,10 @@
 //! Applies the pooled null model to one site's samples, which gives that site's design.
 
-use cofit_core::{Columns, Family};
+use cofit_core::{Columns, Digest, Family};
 
 use super::leverage::{longest, squared_lengths};
 use super::sharing::votes_for_partly_shared;
-use super::{AnalysedData, NullModel};
+use super::{AnalysedData, NullModel, named_covariates};
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
@@ -71,7 +71,7 @@ impl SiteModel {
         let males =
             males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let design = Design {
+        let mut design = Design {
             family,
             site_intercepts,
             analysed,
@@ -80,11 +80,20 @@ impl SiteModel {
             columns: all,
             site_covariate_count: own.saturating_sub(1),
             males,
+            covariates: Vec::new(),
+            dither_key: Digest::default(),
         };
+        design.covariates = named_covariates::list(null, columns, &design);
         let (shape, ones_products) = (design.shape(), products_of_ones(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
         Self { null: null.clone(), design, shape, unweighted, longest_row, votes, ones_products }
+    }
+
+    /// Sets [`Design::dither_key`], which a gateway must do before it fits a batch.
+    pub fn with_dither_key(mut self, key: Digest) -> Self {
+        self.design.dither_key = key;
+        self
     }
 
     /// Returns how many of the design's first columns belong to this site alone: its intercept and
