@@ -12,6 +12,7 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -41,7 +42,9 @@ def named_sites(cluster, trait, model):
     cluster.wait(scan_id)
     notices = cluster.scan_status(scan_id)["notices"]
     assert not any("could not be compared" in notice for notice in notices)
-    return {found[1]: found[0] for notice in notices if (found := re.match(r"site (site\d+).*", notice))}
+    return {
+        found[1]: found[0] for notice in notices if (found := re.match(r"site (site\d+).*", notice))
+    }
 
 
 def install_phenotypes(source, data):
@@ -56,7 +59,9 @@ def run_seed(folder, size, wrong, tallies):
 
     def record(case, named, expected):
         others = named.keys() - {expected}
-        tallies.setdefault(case, Counter()).update(scans=1, caught=expected in named, false=bool(others))
+        tallies.setdefault(case, Counter()).update(
+            scans=1, caught=expected in named, false=bool(others)
+        )
         for site in others:
             print(f"seed {size['seed']}, {case} at {expected}: {named[site]:.110}", file=sys.stderr)
 
@@ -66,7 +71,9 @@ def run_seed(folder, size, wrong, tallies):
             for trait in TRAITS:
                 record(f"clean, {model}", named_sites(cluster, trait, model), None)
         for error, traits in PHENOTYPE_ERRORS.items():
-            install_phenotypes(synth(folder / error, **size, **{"site-error": f"{wrong}:{error}"}), data)
+            install_phenotypes(
+                synth(folder / error, **size, **{"site-error": f"{wrong}:{error}"}), data
+            )
             for trait in traits:
                 record(f"{error}, {trait}", named_sites(cluster, trait, "joint PCs"), wrong)
     for error in GENOTYPE_ERRORS:
@@ -82,13 +89,20 @@ def main():
     parser.add_argument("--sites", type=int, default=6)
     parser.add_argument("--people", type=int, default=20_000)
     parser.add_argument("--variants", type=int, default=2000)
+    parser.add_argument("--jobs", type=int, default=2, help="consortia to run at once")
     parser.add_argument("--scratch", type=Path, help="where to put the data; default: $TMPDIR")
     options, tallies = parser.parse_args(), {}
     size = {"sites": options.sites, "people": options.people, "variants": options.variants}
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
-        for seed in range(options.seeds):
+
+        def run(seed):
             wrong = f"site{1 + seed % options.sites:02}"
-            run_seed(Path(scratch, str(seed)), size | {"preset": "diverse", "seed": seed}, wrong, tallies)
+            run_seed(
+                Path(scratch, str(seed)), size | {"preset": "diverse", "seed": seed}, wrong, tallies
+            )
+
+        with ThreadPoolExecutor(options.jobs) as pool:
+            list(pool.map(run, range(options.seeds)))
     print(f"{'case':28} scans  caught  named a clean site")
     for case, tally in tallies.items():
         print(f"{case:28} {tally['scans']:5} {tally['caught']:7} {tally['false']:7}")

@@ -33,6 +33,31 @@ Drift puts more variants in the middle than all the way across, and a wrong alle
 ## A mistake
 
 The first slope on the hits' score ignored linkage. Four linked hits count one effect four times, so a clean site's slope was far below one.
-The tests passed all the same. We saw it in the rendered report, where a slope was 0.39, and a run over many seeds then gave a false
-"different people". The score is now divided by the ratio of its variance to the sum of its terms' variances.
+The tests passed all the same, but a run over many seeds gave a false "different people". The score is now divided by the ratio of its
+variance to the sum of its terms' variances.
+
+At first the checks gave up as soon as a site was away. A gateway that restarted during a scan's last batches then cost the scan its checks
+in two of four tries, so they now wait ten seconds.
+
+## False alarms and power
+
+`bench/site_errors.py` ran real clusters on `--preset diverse`, with the error at each site in turn. Clean data were scanned for six traits, with
+joint PCs, with each site's own, and with no covariates.
+
+| | 3 sites, 6,000 people, 600 variants | 6 sites, 20,000 people, 2,000 variants |
+|---|---|---|
+| clean scans with a verdict | 0 of 432 | 0 of 324 |
+| scans with an error that named a clean site | 0 of 264 | 0 of 198 |
+| height negated; 10% cases exchanged; inches | each 24 of 24 | each 18 of 18 |
+| standardised height negated | 12 of 24 | 15 of 18 |
+| 50% cases exchanged | 11 of 24 | 15 of 18 |
+| shuffled people, seen in height | 4 of 24 | 16 of 18 |
+| the same, in a trait with 10% cases | 0 of 24 | 0 of 18 |
+| A/T and C/G SNPs on the other strand | 24 of 24 | 18 of 18 |
+| the minor allele counted as ALT | 22 of 24 | 18 of 18 |
+| a quarter of the calls missing; lost heterozygotes | each 24 of 24 | each 18 of 18 |
+
+With only the wider pair of frequency bands, the two rows for alleles at three sites were 16 and 3 of 24. The narrower pair was added after
+seeing that, and measured on the same seeds. The checks by effects need strong hits, so they are weak in consortia this small; they were
+not measured at full size. The two real cohorts in the tests, each split into six sites, get no verdict, but both are of mostly European ancestry.
 

@@ -167,7 +167,9 @@ def test_a_check_that_cannot_be_made_does_not_hold_the_scan_up(tmp_path):
         # The end of the store is lost for good. The scan does not read it, but the checks do.
         (data / "sites/site02/genotypes.pgen").unlink()
         files = (path for path in cluster.state.glob("**/*") if "site02" in str(path))
-        store = max((path for path in files if "store" in path.parts), key=lambda p: p.stat().st_size)
+        store = max(
+            (path for path in files if "store" in path.parts), key=lambda p: p.stat().st_size
+        )
         with store.open("r+b") as file:
             file.seek(store.stat().st_size * 3 // 4)
             file.write(b"\xff" * (store.stat().st_size // 8))
@@ -202,7 +204,9 @@ def test_errors_in_the_genotypes_name_their_sites(tmp_path):
 
 
 def test_a_site_on_another_build_is_stopped(tmp_path):
-    data = synth(tmp_path / "data", sites=3, people=600, variants=200, **{"site-error": "site02:build"})
+    data = synth(
+        tmp_path / "data", sites=3, people=600, variants=200, **{"site-error": "site02:build"}
+    )
     with pytest.raises(Failed, match="(?s)site02.*build"):
         with Cluster(data, tmp_path / "state", NO_ADMISSION):
             pass
@@ -216,7 +220,9 @@ def write_with_x(site, is_male, random):
     for chromosome in ("1", "X"):
         for position in range(5_000_000, 5_000_100):
             alleles = zip(random.binomial(1, 0.3, (len(people), 2)), is_male)
-            calls = [f"{a}" if male and chromosome == "X" else f"{a}/{b}" for (a, b), male in alleles]
+            calls = [
+                f"{a}" if male and chromosome == "X" else f"{a}/{b}" for (a, b), male in alleles
+            ]
             lines.append("\t".join([chromosome, str(position), *".AG...", "GT", *calls]))
     site.mkdir(parents=True)
     with open(site / "genotypes.vcf.gz", "wb") as out:
@@ -229,7 +235,9 @@ def test_sex_is_checked_against_x(tmp_path):
     for name in ("right", "right_too", "women", "reversed", "shuffled"):
         is_male = random.random(300) < (0 if name == "women" else 0.5)
         people = write_with_x(data / "sites" / name, is_male, random)
-        recorded = {"reversed": ~is_male, "shuffled": random.permutation(is_male)}.get(name, is_male)
+        recorded = {"reversed": ~is_male, "shuffled": random.permutation(is_male)}.get(
+            name, is_male
+        )
         table = pd.DataFrame({"IID": people, "y": random.normal(size=300), "sex": 2 - recorded})
         write_phenotypes(data / "sites" / name, table)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:

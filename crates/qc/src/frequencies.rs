@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ScanDigest, Survey, votes};
 
-/// Only variants whose minor allele has at most this frequency at the other sites are counted.
-const MAX_OTHERS_FREQUENCY: f64 = 0.25;
-/// The site's own frequency of that allele is in the middle above the first limit, and across above
-/// the second. The two bands are equally wide.
-const BAND_LIMITS: [f64; 2] = [0.4, 0.7];
+/// The bands in which variants are counted. The first suits a list with few rare variants. The second
+/// holds fewer that have merely drifted, and so suits a distant ancestry.
+const BANDS: [Bands; 2] = [
+    Bands { max_others: 0.25, middle: 0.4, across: 0.7 },
+    Bands { max_others: 0.1, middle: 0.7, across: 0.85 },
+];
 /// The fewest people, at this site and at the others, whose frequency is used.
 const MIN_PEOPLE: f64 = 30.0;
 /// The excess of variants across over those in the middle that is an error, in standard deviations.
@@ -33,19 +34,40 @@ pub struct FrequencyPair {
     pub others: f64,
 }
 
+/// Two equally wide bands of a site's own frequency of the other sites' minor allele.
+struct Bands {
+    /// Only variants at which that allele has at most this frequency at the other sites are counted.
+    max_others: f64,
+    /// The frequency at which the middle band starts.
+    middle: f64,
+    /// The frequency at which the band across starts. It ends at one.
+    across: f64,
+}
+
+impl Bands {
+    /// Returns whether clearly more of the `pairs` are across than in the middle.
+    fn show_an_error(&self, pairs: &[FrequencyPair]) -> bool {
+        let count = |limit| pairs.iter().filter(|pair| pair.is_beyond(self, limit)).count() as f64;
+        let (both, across) = (count(self.middle), count(self.across));
+        let middle = both - across;
+        let needed = if across > 3.0 * middle { MIN_EXCESS_Z } else { MIN_EXCESS_Z_WITH_DRIFT };
+        across - middle > needed * both.sqrt()
+    }
+}
+
 impl FrequencyPair {
     /// Returns whether the allele that is uncommon at the other sites is the usual one here.
     pub fn is_reversed(&self) -> bool {
-        self.own_minor().is_some_and(|own| own > BAND_LIMITS[1])
+        self.is_beyond(&BANDS[0], BANDS[0].across)
     }
 
-    /// Returns this site's frequency of the others' minor allele, if that is uncommon.
-    fn own_minor(&self) -> Option<f64> {
+    /// Returns whether `bands` count the variant, and this site's frequency is above `limit`.
+    fn is_beyond(&self, bands: &Bands, limit: f64) -> bool {
         let (own, others) = match self.others < 0.5 {
             true => (self.own, self.others),
             false => (1.0 - self.own, 1.0 - self.others),
         };
-        (others <= MAX_OTHERS_FREQUENCY).then_some(own)
+        others <= bands.max_others && own > limit
     }
 }
 
@@ -78,12 +100,8 @@ pub async fn compare_frequencies(
     share: f64,
     sum: &mut impl SecureSum,
 ) -> Option<SiteWarning> {
-    let own = pairs.iter().filter_map(FrequencyPair::own_minor);
-    let [beyond_start, across] =
-        BAND_LIMITS.map(|limit| own.clone().filter(|&own| own > limit).count() as f64);
-    let middle = beyond_start - across;
-    let needed = if across > 3.0 * middle { MIN_EXCESS_Z } else { MIN_EXCESS_Z_WITH_DRIFT };
-    let disagrees = across - middle > needed * beyond_start.sqrt();
+    let disagrees = BANDS.iter().any(|bands| bands.show_an_error(pairs));
+    let reversed = pairs.iter().filter(|pair| pair.is_reversed()).count();
     // An error at a site that has most of the people makes the other sites disagree too.
     let [dominant_disagrees] = votes::count([disagrees && share > 0.5], sum).await;
     (disagrees && (share > 0.5 || dominant_disagrees == 0)).then(|| {
@@ -93,7 +111,7 @@ pub async fn compare_frequencies(
              not explain, so its effects there have the wrong sign. Its A/T and C/G SNPs may be on the \
              other strand, or its REF and ALT alleles swapped; the site should correct its files, or \
              set `exclude_palindromic`, and import them again",
-            format!("{across} of {} variants examined; `cofit qc` lists them", own.count()),
+            format!("{reversed} of {} variants examined; `cofit qc` plots them", pairs.len()),
         )
     })
 }

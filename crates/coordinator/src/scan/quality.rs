@@ -1,6 +1,6 @@
 //! Has the sites check their own data against a scan's rows, before the scan is called complete.
 //!
-//! The rows are already published, so the checks never wait for a site. If they cannot be made, the
+//! The rows are already published, so the checks hardly wait for a site. If they cannot be made, the
 //! scan gets a notice that says so.
 
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::sites::{JobAttempts, SharedJobContext};
 /// The longest that the checks may take. They need about a second for each scan at a large site, and
 /// a week's scans end together.
 const MAX_CHECK_TIME: Duration = Duration::from_secs(120);
+/// How long the checks wait for sites that are away, which is enough for a gateway to restart.
+const MAX_WAIT_FOR_SITES: Duration = Duration::from_secs(10);
 
 impl ScanDriver {
     /// Adds the verdicts of the `sites` of `plan` to the scan's notices, if it has all its rows.
@@ -65,10 +67,11 @@ impl ScanDriver {
 
     async fn until_one_is_away(&self, sites: &SiteSet) {
         let health = |site| self.coordinator.site_connections.health(site);
-        loop {
+        let mut waited = Duration::ZERO;
+        while waited < MAX_WAIT_FOR_SITES {
             tokio::time::sleep(TICK).await;
             if !sites.iter().map(health).all(|health| health.is_ready()) {
-                return;
+                waited += TICK;
             }
         }
     }
