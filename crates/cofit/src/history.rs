@@ -9,7 +9,7 @@ use cofit_protocol::history::{ConsentGiven, RebuildReport};
 use cofit_protocol::{Coordinator, HealthReport};
 use cofit_site::Consents;
 use cofit_site::gateway::Gateway;
-use cofit_transport::{Dial, TlsDialer, handshake};
+use cofit_transport::{Dial, TlsDialer, request_health};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
@@ -120,8 +120,7 @@ async fn announce(gateway: &Gateway) -> Result<()> {
     for coordinator @ Coordinator { name, address, .. } in &charter.coordinators {
         let attempt = async {
             let mut link = dialer.dial_any(address, &charter.coordinator_keys(coordinator)).await?;
-            handshake(&mut link, None).await?;
-            link.receiver.recv::<HealthReport>().await?;
+            request_health::<HealthReport>(&mut link, charter.root()).await?;
             link.sender.send(&ConsentGiven);
             anyhow::Ok(link.receiver.recv::<Response>().await??)
         };

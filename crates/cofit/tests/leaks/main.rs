@@ -61,6 +61,8 @@ fn make_mistakes(cluster: &mut Cluster) {
     let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
     cluster.tap.wait_until_held();
     cluster.kill("d");
+    // Without its kept columns, the site must read the damaged file.
+    cluster.empty_disk("d");
     cluster.add_to_phenotypes("d", &format!("{person}\t{age}\t1\t1\t1\n"));
     cluster.start("d");
     assert_ne!(cluster.final_state(&scan), "complete");

@@ -69,7 +69,7 @@ fn genotypes_change_only_with_an_approver_even_before_the_first_scan() {
 async fn scan_and_correct() -> (MaliciousCoordinator, Epoch, ContextId) {
     let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
     let (epoch, freeze) = attacker.freeze().await.unwrap();
-    let request = attacker.testbed.request(freeze.digest, "disease");
+    let request = attacker.testbed.request_on_present_files(freeze.digest, "disease");
     attacker.scan(epoch, freeze, request.clone()).await.unwrap();
     attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
     let scan = attacker.send_scan(freeze, signed(request));
@@ -146,7 +146,7 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
     run(None, async {
         let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
         let (epoch, freeze) = attacker.freeze().await.unwrap();
-        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let request = signed(attacker.testbed.request_on_present_files(freeze.digest, "disease"));
         let mut revealed = Vec::new();
         for _ in 0..2 {
             let scan = attacker.send_scan(freeze, request.clone());

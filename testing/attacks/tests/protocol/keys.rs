@@ -91,7 +91,7 @@ enum Repeat {
 /// the same too, the difference of the victim's uploads is the difference of its data.
 async fn reuse_masks(repeat: Repeat) -> AttackResult {
     let (mut attacker, mut epoch, freeze) = MaliciousCoordinator::frozen().await;
-    let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+    let request = signed(attacker.testbed.request_on_present_files(freeze.digest, "disease"));
     let mut scan = attacker.send_scan(freeze, request.clone());
     let attempt = async |attacker: &mut MaliciousCoordinator, epoch, scan| {
         attacker.id_counter = 100;

@@ -285,4 +285,10 @@ impl Testbed {
             labels: Default::default(),
         }
     }
+
+    /// Returns a request that allows no rerun. The sites then keep no copy of its phenotypes, so
+    /// planning it again reads their files as they are by then.
+    pub(crate) fn request_on_present_files(&self, freeze: Digest, phenotype: &str) -> ScanRequest {
+        ScanRequest { on_site_loss: OnSiteLoss::Refuse, ..self.request(freeze, phenotype) }
+    }
 }
