@@ -133,6 +133,27 @@ def fixploidy(site, people, fault):
     return halved(people, people.dosages()) if fault else people.dosages()
 
 
+def with_males_written(site, people, as_text):
+    def rewritten(record):
+        cells = [cell if "|" in cell else as_text.format(cell) for cell in record.cells]
+        return record.where(cells=cells)
+
+    write(site, people, [rewritten(record) for record in people.calls()])
+
+
+@case("never 1|1", chromosomes="X")
+def heterozygous_males(site, people, fault):
+    with_males_written(site, people, "0|{0}" if fault else "{0}|{0}")
+    return halved(people, people.dosages()) if fault else people.dosages()
+
+
+@case("which are read as missing", chromosomes="X")
+def half_calls(site, people, fault):
+    with_males_written(site, people, "{0}/." if fault else "{0}")
+    is_lost = {v: fault & (people.ploidies(v[0]) == 1) for v in VARIANTS}
+    return {v: np.where(is_lost[v], np.nan, row) for v, row in people.dosages().items()}
+
+
 @case()
 def file_per_sex(site, people, fault):
     records = people.calls()

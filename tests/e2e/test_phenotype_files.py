@@ -143,7 +143,8 @@ def test_files_that_were_never_whole_are_reported_to_operator_and_analyst(truth,
     cluster = Cluster(data, tmp_path / "state", NO_ADMISSION)
     try:
         told = cluster.up().stderr
-        first, second = notices(cluster, Scan("height"))
+        first, second, third = notices(cluster, Scan("height"))
+        assert "site03 analyses nobody" in third
         assert "site01" in first and "no line for many" in first and first in told
         assert "site03" in second and "do not match" in second and second in told
         assert f"{len(cut) - len(cut) * 3 // 4} without a line" in cluster.log("site01-gateway")

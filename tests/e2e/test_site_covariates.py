@@ -122,6 +122,8 @@ def test_many_small_levels_of_a_binary_trait(data, cluster):
     rows, status = finish(cluster, *scan.arguments())
     compare(data, scan, rows, sample=8, jobs=1).require()
     assert 500 < int(rows[0]["N"]) < 3000 and notices_with(status, "site's own covariates")
+    (notice,) = notices_with(status, "analyses nobody")
+    assert "site06" in notice
 
 
 def test_a_column_of_measurements_is_not_taken_for_levels(cluster):

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{
-    Analysis, ColumnValue, Columns, Covariate, Expression, Family, SiteCovariate, SiteValues,
+    Analysis, ColumnValue, Columns, Covariate, Expression, Family, SiteCovariate, SiteName,
+    SiteValues,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::evaluate::{evaluate, meets};
+use crate::resolve::ANALYSES_NOBODY;
 use crate::table::{TableErrorKind, label_of};
 use crate::{PhenotypeTable, TableError, offsets};
 
@@ -45,6 +47,21 @@ impl ResolvedModel {
     /// Appends notices, which must be the same at every site.
     pub fn add_notices(&mut self, notices: Vec<String>) {
         self.notices.extend(notices);
+    }
+
+    /// Adds a notice for each of `sites`, which analyse nobody, unless a lacking column explains that.
+    /// It does not say which cause applies, since that could give away a site's case count.
+    pub fn note_empty_sites<'a>(&mut self, sites: impl Iterator<Item = &'a SiteName>) {
+        for site in sites {
+            let lacks = format!("site {site} has no column ");
+            if !self.notices.iter().any(|n| n.starts_with(&lacks) && n.ends_with(ANALYSES_NOBODY)) {
+                self.notices.push(format!(
+                    "site {site} analyses nobody. Either none of its people has every column and \
+                     passes the filters, or a logistic model with site intercepts leaves them out, \
+                     as when they are all cases or all controls"
+                ));
+            }
+        }
     }
 }
 

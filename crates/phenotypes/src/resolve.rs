@@ -14,6 +14,9 @@ use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, own_components};
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
+/// The end of the notice that a site lacks a column which the scan needs.
+pub(crate) const ANALYSES_NOBODY: &str = "it analyses nobody";
+
 /// Decides the family and the categorical levels of `analysis`. Every site calls this at once, and
 /// gets the same result, which does not depend on whom the analysis's filters keep.
 ///
@@ -108,7 +111,7 @@ fn notices_of_lacking_columns(
             return Err(ModelError::UnknownColumn { name: name.clone(), near });
         }
         let effect = match analysis.required_columns().any(|required| required == name) {
-            true => "it analyses nobody",
+            true => ANALYSES_NOBODY,
             false => "it is not adjusted for it",
         };
         let notice = |(site, _)| format!("site {site} has no column {name}, so {effect}");

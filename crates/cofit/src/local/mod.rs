@@ -24,7 +24,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
 use cofit_core::{Digest, DisclosureThresholds, Policy};
@@ -207,7 +207,9 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     if started.is_err() {
         cluster.stop()?;
     }
-    started.map(|()| cluster)
+    let stopped =
+        "the nodes were stopped again; `cofit local start` starts any that a remedy needs";
+    started.map(|()| cluster).map_err(|error| anyhow!("{error:#}\n{stopped}"))
 }
 
 impl LocalCluster {

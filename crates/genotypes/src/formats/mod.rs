@@ -45,13 +45,17 @@ pub(crate) enum OddRecord {
     NoGenotypes,
 }
 
-/// A sign that males' dosages on a sex chromosome run from 0 to 1, though no call says so.
+/// A sign that males' dosages on a sex chromosome will be halved or lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PloidyDoubt {
     /// There is no GT, and many samples never have a DS above 1.
     NoCalls,
     /// Many calls of `1/1` have a DS of at most 1.
     CallsDisagree,
+    /// Many samples often have calls such as `0|1`, and never `1|1`.
+    HeterozygousCalls,
+    /// Many samples often have calls such as `1/.`, which are read as missing.
+    HalfCalls,
 }
 
 type VariantVisitor<'a> = &'a mut dyn FnMut(Variant, Locator);

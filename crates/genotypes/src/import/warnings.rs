@@ -181,7 +181,7 @@ impl<'a> ImportWarnings<'a> {
         }
     }
 
-    /// Warns that males' dosages on a chromosome of a file may be half what they should be.
+    /// Warns that males' dosages on a chromosome of a file may be halved or lost.
     pub(super) fn add_ploidy(&mut self, file: &GenotypeFile, on: &ChromosomeKey, why: PloidyDoubt) {
         let verdict = match why {
             PloidyDoubt::NoCalls => {
@@ -193,6 +193,14 @@ impl<'a> ImportWarnings<'a> {
                 "males' dosages on chromosome X seem to be halved: GT is diploid but DS has the \
                  haploid scale, as after `bcftools +fixploidy`; the site should import the file \
                  with its original ploidy"
+            }
+            PloidyDoubt::HeterozygousCalls => {
+                "males' dosages on chromosome X seem to be halved: many people have calls such as \
+                 0|1 and never 1|1; the site should write males as 1 or 1|1, and import again"
+            }
+            PloidyDoubt::HalfCalls => {
+                "males seem to have no dosages on chromosome X: many people have calls such as 1/., \
+                 which are read as missing; the site should write males as 1 or 1/1, and import again"
             }
         };
         let detail = format!("in {}", file.paths[0].display());

@@ -13,6 +13,8 @@ const MAX_ODD_PERCENT: usize = 5;
 /// Males count as doubled if the samples without a homozygous DS are under this share of those
 /// expected. The share is near 1 or above if males are halved, and nearer one half if not.
 const MAX_SHARE_OF_EXPECTED: f64 = 0.8;
+/// The number of calls of one kind from which a person counts as often having them. Not tuned.
+const MIN_TELLING_CALLS: u32 = 10;
 
 /// What a sample of records shows about one person.
 #[derive(Clone, Default)]
@@ -23,6 +25,10 @@ struct PersonEvidence {
     has_ds_without_ploidy: bool,
     has_ds_above_1: bool,
     has_homozygous_ds: bool,
+    has_homozygous_gt: bool,
+    heterozygous_calls: u32,
+    /// The calls such as `1/.` that have no dosage beside them, and so are missing.
+    half_calls: u32,
 }
 
 /// Collects evidence on each sample's ploidy from records of one sex chromosome.
@@ -63,6 +69,12 @@ impl PloidySurvey {
         person.has_diploid_gt |= gt.ploidy == 2 && (gt.has_missing_allele || gt.copies != 1);
         person.has_lone_dot |= gt.ploidy == 1 && gt.has_missing_allele;
         self.has_double_dot |= gt.ploidy == 2 && gt.has_missing_allele;
+        if gt.ploidy == 2 && gt.is_called() {
+            person.has_homozygous_gt |= gt.copies == 2;
+            person.heterozygous_calls += u32::from(gt.copies == 1);
+        } else if gt.ploidy == 2 && fields.ds.is_none() && fields.expected.is_none() {
+            person.half_calls += gt.copies;
+        }
         if let Some(ds) = fields.ds {
             person.has_ds_without_ploidy |= fields.ploidy().is_none();
             person.has_ds_above_1 |= ds > 1.0;
@@ -75,17 +87,35 @@ impl PloidySurvey {
         }
     }
 
+    fn are_many(&self, has_sign: impl Fn(&PersonEvidence) -> bool) -> bool {
+        let count = self.people.iter().filter(|person| has_sign(person)).count();
+        100 * count > MAX_ODD_PERCENT * self.people.len()
+    }
+
+    /// Returns whether males seem to be written as heterozygous where they have ALT.
+    ///
+    /// On a short stretch, many females are never homozygous for ALT either. But others are then never
+    /// heterozygous, as are males who are written correctly.
+    fn has_heterozygous_males(&self) -> bool {
+        let is_never_heterozygous = |person: &PersonEvidence| {
+            person.has_haploid_call || person.has_homozygous_gt && person.heterozygous_calls == 0
+        };
+        let is_never_homozygous = |person: &PersonEvidence| {
+            person.heterozygous_calls >= MIN_TELLING_CALLS && !person.has_homozygous_gt
+        };
+        self.are_many(is_never_homozygous) && !self.are_many(is_never_heterozygous)
+    }
+
     /// Returns whether each sample is haploid, and any sign that dosages will still be halved.
     pub(super) fn finish(self) -> (Vec<bool>, Option<PloidyDoubt>) {
         let is_haploid = |person: &PersonEvidence| {
             person.has_haploid_call
                 || (self.has_double_dot && person.has_lone_dot && !person.has_diploid_gt)
         };
-        let looks_halved = |person: &&PersonEvidence| {
+        let looks_halved = |person: &PersonEvidence| {
             person.has_ds_without_ploidy
                 && !(person.has_ds_above_1 || person.has_diploid_gt || is_haploid(person))
         };
-        let halved = self.people.iter().filter(looks_halved).count();
         // With few records, many females never exceed 1 either. Males who are coded 0 or 2 then
         // show as more people with a homozygous DS than diploid samples would give.
         let never_homozygous = self.people.iter().filter(|p| !p.has_homozygous_ds).count() as f64;
@@ -94,9 +124,12 @@ impl PloidySurvey {
         let [homozygous, low] = self.homozygous_calls;
         let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
             Some(PloidyDoubt::CallsDisagree)
+        } else if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
+            Some(PloidyDoubt::HalfCalls)
+        } else if self.has_heterozygous_males() {
+            Some(PloidyDoubt::HeterozygousCalls)
         } else {
-            (100 * halved > MAX_ODD_PERCENT * self.people.len() && !has_doubled_males)
-                .then_some(PloidyDoubt::NoCalls)
+            (self.are_many(looks_halved) && !has_doubled_males).then_some(PloidyDoubt::NoCalls)
         };
         (self.people.iter().map(is_haploid).collect(), doubt)
     }

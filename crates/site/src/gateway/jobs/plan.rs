@@ -113,12 +113,14 @@ async fn fit(
         let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
             gather(mine, sum).await.into_iter().unzip();
         let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
+        let contributing: SiteSet = contributing.map(|(site, _)| site.clone()).collect();
         let CheckedScan { mut recipe, voters, approvals, .. } = checked;
         notices.extend(approvals);
         recipe.model.add_notices(notices);
+        recipe.model.note_empty_sites(sites.difference(&contributing));
         return Ok(Verdict::Admitted(Box::new(Admitted {
             recipe,
-            contributing: contributing.map(|(site, _)| site.clone()).collect(),
+            contributing,
             columns: digests,
             voters,
             conditioning_means,
