@@ -67,10 +67,12 @@ fn make_mistakes(cluster: &mut Cluster) {
     cluster.start("d");
     assert_ne!(cluster.final_state(&scan), "complete");
 
-    for line in [format!("{person}\t{age}\n"), format!("x\t{age} years, {person}\t1\t1\t1\n")] {
+    // A short line may be a file that is still being copied, so it is waited for.
+    let short = (format!("{person}\t{age}\n"), "incomplete");
+    for (line, state) in [short, (format!("x\t{age} years, {person}\t1\t1\t1\n"), "failed")] {
         cluster.add_to_phenotypes("d", &line);
-        let scan = cluster.submit(&format!("--pheno disease {MODEL}"));
-        assert_eq!(cluster.final_state(&scan), "failed", "{line}");
+        let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
+        assert_eq!(cluster.final_state(&scan), state, "{line}");
     }
     cluster.add_to_phenotypes("d", "");
     let by_label = ["IID", "height"].map(|column| format!("disease --cat-covar {column}"));
