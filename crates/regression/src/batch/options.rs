@@ -1,7 +1,9 @@
 //! The stages that only some analyses ask for: the filter for each sex, INFO, and Firth's fit on
 //! request.
 
-use cofit_core::{DisclosureThresholds, Firth, Method, Outcome, Row, SecureSum, VariantIndex};
+use cofit_core::{
+    DisclosureThresholds, Estimate, Firth, Method, Outcome, Row, SecureSum, VariantIndex,
+};
 
 use super::calls::{self, GenotypeColumn};
 use super::context::{BatchContext, BatchError};
@@ -67,16 +69,16 @@ pub(super) fn choose_for_firth(
     columns: &mut Vec<GenotypeColumn>,
     rows: &mut Vec<Row>,
 ) {
-    let Firth::Below(p) = firth else { return columns.clear() };
-    let is_below = |row: &mut Row| match row.outcome {
-        Outcome::Fitted(_, fit) => {
-            fit.method == Method::MaximumLikelihood
-                && normal_log10p(fit.beta / fit.se) > -libm::log10(p)
-        }
-        _ => false,
-    };
+    let is_below =
+        |row: &mut Row| matches!(row.outcome, Outcome::Fitted(_, fit) if wants_firth(firth, &fit));
     let chosen: Vec<VariantIndex> = rows.extract_if(.., is_below).map(|row| row.variant).collect();
     columns.retain(|column| chosen.contains(&column.variant));
+}
+
+/// Returns whether the analysis wants Firth's fit in place of this estimate.
+pub(crate) fn wants_firth(firth: Firth, fit: &Estimate) -> bool {
+    let Firth::Below(p) = firth else { return false };
+    fit.method == Method::MaximumLikelihood && normal_log10p(fit.beta / fit.se) > -libm::log10(p)
 }
 
 /// Fits the variants by Firth's method, without trying maximum likelihood first.

@@ -186,7 +186,7 @@ impl Projected {
         null.family == Family::Logistic
             || self.least_squares(null).is_some_and(|estimate| {
                 let relative = self.errors[0] / self.unexplained;
-                let absolute = trait_length(null) * self.errors[1] / self.unexplained;
+                let absolute = null.trait_unit() * self.errors[1] / self.unexplained;
                 // The p-value does not depend on the trait's units. It needs the share of the trait
                 // that is left unexplained, which is a difference that can cancel.
                 let explained = self.with_outcome * self.with_outcome / self.unexplained;
@@ -204,8 +204,8 @@ impl Projected {
         let slope = self.with_outcome / self.unexplained;
         let left = 1.0 - slope * self.with_outcome;
         let freedom = f64::from(null.residual_freedom());
-        let beta = trait_length(null) * slope;
-        let se = trait_length(null) * (left / freedom / self.unexplained).sqrt();
+        let beta = null.trait_unit() * slope;
+        let se = null.trait_unit() * (left / freedom / self.unexplained).sqrt();
         // This is a typical error and not a bound, because a bound would reject many correct
         // estimates.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
@@ -222,9 +222,4 @@ impl Projected {
             }
         })
     }
-}
-
-/// Returns the length of the null fit's residual, in the trait's own units.
-fn trait_length(null: &NullModel) -> f64 {
-    null.outcome_scale.spread * null.loss.sqrt()
 }

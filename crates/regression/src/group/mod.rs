@@ -1,17 +1,27 @@
 //! Fits one batch of variants for all scans of a scan group, with one message in each round.
+//!
+//! Scans with similar covariates form a [`subgroup`], and take their [`first_visit`] together. What
+//! that leaves [`unfinished`], and every scan that is in no subgroup, takes the [`per_scan`] stages.
 
 mod columns;
+mod first_visit;
+pub(crate) mod packing;
 mod per_scan;
+mod subgroup;
 mod task;
+mod unfinished;
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use cofit_core::{DisclosureThresholds, Row, SecureSum, VariantIndex};
 
 pub use self::columns::DirectionColumns;
+use self::subgroup::Subgroup;
 pub use self::task::{
     GroupShape, SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, series,
 };
+use crate::batch::{BatchContext, Called, fit_called};
 use crate::{BatchError, IterationBudget, Partials, SiteModel, Task};
 
 /// One scan of a scan group, with its share of a batch.
@@ -71,10 +81,27 @@ pub async fn fit_group(
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
 ) -> Result<Vec<Vec<Row>>, GroupError> {
+    let mut dither = first_visit::dither_for(members, sum.site_index());
+    let subgroups = Subgroup::divide(members);
+    let visits = first_visit::run(subgroups, thresholds, &mut dither, sum, workers).await?;
+    let mut visited: Vec<Option<(Vec<Row>, Vec<Called>)>> = members.iter().map(|_| None).collect();
+    for visit in visits.into_iter().flatten() {
+        let unfinished = unfinished::collect(&visit);
+        for (&member, both) in zip(&*visit.subgroup.indices, zip(visit.rows, unfinished)) {
+            visited[member] = Some(both);
+        }
+    }
     per_scan::for_each_member(members.len(), sum, workers, |member, mut sum, mut workers| {
-        let GroupMember { model, variants } = members[member];
+        let (GroupMember { model, variants }, visited) = (members[member], visited[member].take());
         async move {
-            crate::fit_batch(model, thresholds, variants, budget, &mut sum, &mut workers).await
+            let (sum, workers) = (&mut sum, &mut workers);
+            let Some((mut rows, unfinished)) = visited else {
+                return crate::fit_batch(model, thresholds, variants, budget, sum, workers).await;
+            };
+            let mut context = BatchContext { model, sum, workers };
+            fit_called(&mut context, unfinished, None, budget, &mut rows).await?;
+            rows.sort_by_key(|row| row.variant);
+            Ok(rows)
         }
     })
     .await

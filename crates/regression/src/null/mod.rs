@@ -14,6 +14,7 @@ mod segments;
 mod separation;
 mod sharing;
 mod site_model;
+mod site_norms;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub use self::separation::{Separation, leave_out_separated};
 pub(crate) use self::sharing::MIN_VOTERS;
 pub use self::sharing::fit_null_if_shared;
 pub use self::site_model::SiteModel;
+pub(crate) use self::site_norms::{Norms, SiteNorms};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
 /// The fitted null model of a scan.
@@ -113,6 +115,31 @@ impl NullModel {
     /// where the males' dosages are halved.
     pub(crate) fn uses_sparse_shortcuts(&self) -> bool {
         self.shortcuts && self.male_share.is_none()
+    }
+
+    /// Returns the pooled sum of the null weights, each of which is 1 for a quantitative trait.
+    pub(crate) fn weight(&self) -> f64 {
+        match self.family {
+            Family::Logistic => self.leverage.weight,
+            Family::Linear => self.samples.into(),
+        }
+    }
+
+    /// Returns the factor that turns an effect on the design's outcome into the trait's own units.
+    pub(crate) fn trait_unit(&self) -> f64 {
+        match self.family {
+            Family::Logistic => 1.0,
+            Family::Linear => self.outcome_scale.spread * self.loss.sqrt(),
+        }
+    }
+
+    /// Returns the standard error, on the design's scale, of a variant that has this information and
+    /// no effect.
+    pub(crate) fn standard_error(&self, information: f64) -> f64 {
+        match self.family {
+            Family::Logistic => 1.0 / information.sqrt(),
+            Family::Linear => 1.0 / (information * f64::from(self.residual_freedom())).sqrt(),
+        }
     }
 
     /// Estimates Σ w' / Σ w from the case rate and from how much the samples' risks vary around it.

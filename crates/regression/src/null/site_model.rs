@@ -4,7 +4,7 @@ use cofit_core::{Columns, Digest, Family};
 
 use super::leverage::{longest, squared_lengths};
 use super::sharing::votes_for_partly_shared;
-use super::{AnalysedData, NullModel, named_covariates};
+use super::{AnalysedData, NullModel, SiteNorms, named_covariates};
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
@@ -24,6 +24,8 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
+    /// What the bound of the first visit needs to know about this site's rows of the design.
+    pub(crate) norms: SiteNorms,
 }
 
 impl SiteModel {
@@ -87,7 +89,8 @@ impl SiteModel {
         let (shape, ones_products) = (design.shape(), products_of_ones(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
-        Self { null: null.clone(), design, shape, unweighted, longest_row, votes, ones_products }
+        let (null, norms) = (null.clone(), SiteNorms::new(&design));
+        Self { null, design, shape, unweighted, longest_row, votes, ones_products, norms }
     }
 
     /// Sets [`Design::dither_key`], which a gateway must do before it fits a batch.

@@ -110,6 +110,12 @@ async fn sums(
     Ok(all_derivatives.into_iter().map(sums).collect())
 }
 
+/// Returns whether a variant is so far from collinear that sums in float32 can fit it.
+pub(crate) fn is_clear_of_covariates(information: f64, raw_squares: f64, length: f64) -> bool {
+    MAX_CANCELLATION_RATIO * information > raw_squares
+        && information > MIN_RELATIVE_INFORMATION * length * length
+}
+
 /// Returns a variant's regression on the design, or `None` if the variant may be collinear.
 fn start(
     model: &SiteModel,
@@ -121,8 +127,7 @@ fn start(
     let information = totals[SQUARES_WITHIN_SITES] - dot(shared, shared);
     let raw_squares =
         totals[SQUARES] + null.leverage.weight * column.minor_mean() * column.minor_mean();
-    let is_clear = MAX_CANCELLATION_RATIO * information > raw_squares
-        && information > MIN_RELATIVE_INFORMATION * column.length * column.length;
+    let is_clear = is_clear_of_covariates(information, raw_squares, column.length);
     let covariates = &shared[usize::from(!null.site_intercepts)..];
     let own_length = (totals[SQUARES] - totals[SQUARES_WITHIN_SITES]).max(0.0).sqrt();
     is_clear.then(|| NullProjection {

@@ -60,7 +60,7 @@ const MAX_TRIMMED_INFORMATION_SHARE: f64 = 3e-5;
 const MAX_LOG_INFORMATION_CHANGE: f64 = 2.0;
 
 /// One variant's regression on the design with the null fit's weights, from the first round.
-pub(super) struct NullProjection {
+pub(crate) struct NullProjection {
     /// The coefficients of the design's columns at this site.
     pub projection_coefficients: Vec<f64>,
     /// An upper bound on the absolute value of any sample's residualised genotype.
@@ -73,6 +73,17 @@ pub(super) struct NullProjection {
     pub third_moment: f64,
     /// The raw sum of squares divided by the information.
     pub cancellation: f64,
+}
+
+/// What the first visit has found out about one variant, from which its profile rounds start.
+pub(crate) struct SeriesStart {
+    pub projection: NullProjection,
+    /// The estimate of β, if the series gave a good one.
+    pub beta: Option<f64>,
+    /// The slope in β of the projection's coefficients.
+    pub slope: Vec<f64>,
+    /// An upper bound on the absolute value of that combination of the columns, for any sample.
+    pub max_slope: f64,
 }
 
 /// One variant's fit while it is in profile rounds.
@@ -148,6 +159,19 @@ impl ProfileFit {
         }
     }
 
+    /// Starts a fit at the estimate of the first visit.
+    pub(super) fn resume(null: &NullModel, column: GenotypeColumn, start: SeriesStart) -> Self {
+        let NullProjection { score, information, third_moment, .. } = start.projection;
+        let mut fit = Self::new(null, column, start.projection);
+        fit.growth = third_moment / information;
+        fit.beta = start.beta.unwrap_or_else(|| exponential_step(score / information, fit.growth));
+        fit.max_predictor_change = fit.beta.abs() * fit.max_genotype;
+        if fit.is_in_range() {
+            fit.move_along(&start.slope, start.max_slope);
+        }
+        fit
+    }
+
     /// Returns whether β and SE are small enough for profile rounds.
     pub(super) fn is_in_range(&self) -> bool {
         self.beta.abs() < MAX_BETA_OR_SE && self.se < MAX_BETA_OR_SE
@@ -195,7 +219,18 @@ impl ProfileFit {
     /// slope is then that multiple of the projection coefficients, plus a constant. A wrong guess
     /// can cost a round, but never accuracy.
     pub(super) fn warm_start(&mut self, model: &SiteModel) {
-        let (null, beta, change) = (&model.null, self.beta, self.growth * self.beta);
+        let null = &model.null;
+        let constant = null.weight_growth() * self.scale / null.leverage.weight;
+        let mut cross_information_slope: Vec<f64> =
+            self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
+        cross_information_slope[0] += constant / model.shape().constant;
+        let largest = self.growth.abs() * self.max_projection + constant.abs();
+        self.move_along(&cross_information_slope, largest);
+    }
+
+    /// Does that for a given slope, whose combination of the columns is nowhere beyond `largest`.
+    fn move_along(&mut self, cross_information_slope: &[f64], largest: f64) {
+        let (beta, change) = (self.beta, self.growth * self.beta);
         if change.abs() > MAX_LOG_INFORMATION_CHANGE {
             return;
         }
@@ -206,15 +241,10 @@ impl ProfileFit {
                 (cross_information_after, (beta - cross_information_after) / self.growth)
             }
         };
-        let constant = null.weight_growth() * self.scale / null.leverage.weight;
-        let mut cross_information_slope: Vec<f64> =
-            self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
-        cross_information_slope[0] += constant / model.shape().constant;
-        let largest = self.growth.abs() * self.max_projection + constant.abs();
         add_scaled(
             &mut self.residualised.projection_coefficients,
             cross_information_after,
-            &cross_information_slope,
+            cross_information_slope,
         );
         self.covariate_change = cross_information_slope
             .iter()

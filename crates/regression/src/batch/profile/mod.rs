@@ -18,13 +18,15 @@ use std::iter::{repeat, zip};
 
 use cofit_core::{Outcome, Row, SecureSum};
 
+pub(crate) use self::first_round::is_clear_of_covariates;
+pub(crate) use self::fit::{NullProjection, SeriesStart};
 use self::fit::{ProfileFit, StepResult};
 use self::pooled::{DerivativesLayout, ExpansionPoint, Precision};
-use super::IterationBudget;
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError, tasks};
 use super::newton::NewtonFit;
 use super::null_stats::BatchNullStats;
+use super::{Called, IterationBudget};
 use crate::{Derivatives, Partials, Work, Workers};
 
 /// A variant that has not converged after this many rounds of derivatives falls back to
@@ -43,12 +45,19 @@ pub(crate) struct Unfinished {
 /// Runs the profile rounds, and adds a row for each variant that converges.
 pub(crate) async fn run(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    columns: Vec<GenotypeColumn>,
+    called: Vec<Called>,
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<Unfinished, BatchError> {
     let model = context.model;
+    let (mut columns, mut resumed) = (Vec::new(), Vec::new());
+    for Called { column, start } in called {
+        match start {
+            Some(start) => resumed.push(ProfileFit::resume(&model.null, column, start)),
+            None => columns.push(column),
+        }
+    }
     let (fits, maybe_collinear) = first_round::run(context, columns, null_stats).await?;
     let (in_range, mut fallbacks): (Vec<_>, Vec<_>) =
         fits.into_iter().partition(ProfileFit::is_in_range);
@@ -56,6 +65,9 @@ pub(crate) async fn run(
         in_range.into_iter().partition(|fit| fit.suits_null_expansion(&model.null));
     common.iter_mut().for_each(|fit| fit.trim(model));
     active.iter_mut().for_each(|fit| fit.warm_start(model));
+    fallbacks.extend(resumed.extract_if(.., |fit| !fit.is_in_range()));
+    active.append(&mut resumed);
+    active.sort_by_key(|fit| fit.column.variant);
     active = round(context, Precision::Coarse, common, active, rows, &mut fallbacks).await?;
     for _ in 1..MAX_PROFILE_ROUNDS {
         active = round(context, Precision::Fine, Vec::new(), active, rows, &mut fallbacks).await?;

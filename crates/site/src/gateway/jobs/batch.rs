@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
-use cofit_core::{Outcome, Row, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader};
 use cofit_regression::{GroupMember, IterationBudget, SiteModel, fit_group};
 
@@ -106,7 +106,8 @@ async fn build_model(
         None => &plan.admitted.null_model,
         Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
     };
-    let model = SiteModel::new(null_model, &columns);
+    let dither_key = Digest::of("cofit dither key", &(site.history_secret(), plan.digest));
+    let model = SiteModel::new(null_model, &columns).with_dither_key(dither_key);
     let reservation = plan.scan.link.reserve(columns.size_bytes());
     Ok((site.pool.register_model(plan.digest, manifest, model), Arc::new(reservation)))
 }

@@ -1,0 +1,94 @@
+//! Divides a scan group into subgroups, each of which shares one residualised genotype.
+//!
+//! The division uses only what all sites know, so they all make the same one.
+
+use std::sync::Arc;
+
+use cofit_core::{CHUNK_VARIANTS, Family, Firth, VariantIndex};
+
+use super::{GroupMember, GroupShape, SharedTask, SharedWork};
+use crate::{Design, SiteModel};
+
+/// A member may have this many shared covariates that the rest of its subgroup lacks. Tuned for
+/// speed: the residualised genotype ignores them, and what they explain of it widens the bound.
+const MAX_UNSHARED_COVARIATES: usize = 3;
+
+/// Some members of a scan group, which share their tasks.
+pub(super) struct Subgroup<'a> {
+    /// The members' indices in the group. The first is the leader, which has the largest weight.
+    pub indices: Arc<[usize]>,
+    pub members: Vec<GroupMember<'a>>,
+    pub shape: GroupShape,
+}
+
+impl<'a> Subgroup<'a> {
+    /// Returns the subgroups. A member that is in none takes the stages for one scan.
+    pub(super) fn divide(members: &[GroupMember<'a>]) -> Vec<Self> {
+        let mut order: Vec<usize> = (0..members.len()).filter(|&i| can_share(members[i])).collect();
+        let rank = |i: usize| {
+            let null = &members[i].model.null;
+            (null.family == Family::Logistic, null.weight() as u64)
+        };
+        order.sort_by_key(|&i| std::cmp::Reverse(rank(i)));
+        let design = |&i: &usize| members[i].model.design();
+        let mut lists: Vec<Vec<usize>> = Vec::new();
+        for i in order {
+            let suits = |list: &&mut Vec<usize>| {
+                are_alike(&list.iter().chain([&i]).map(design).collect::<Vec<_>>())
+            };
+            match lists.iter_mut().find(suits) {
+                Some(list) => list.push(i),
+                None => lists.push(vec![i]),
+            }
+        }
+        lists.retain(|list| is_worth_sharing(list.iter().map(|&i| members[i].model)));
+        let subgroup = |list: Vec<usize>| Self {
+            shape: GroupShape::of(&list.iter().map(design).collect::<Vec<_>>()),
+            members: list.iter().map(|&i| members[i]).collect(),
+            indices: list.into(),
+        };
+        lists.into_iter().map(subgroup).collect()
+    }
+
+    /// Returns the members' designs, without their values.
+    pub(super) fn designs(&self) -> Vec<&'a Design> {
+        self.members.iter().map(|member| member.model.design()).collect()
+    }
+
+    /// Returns one task for each run of `variants` in the same chunk. `work` is given the run's place.
+    pub(super) fn tasks(
+        &self,
+        variants: &[VariantIndex],
+        work: impl Fn(std::ops::Range<usize>) -> SharedWork,
+    ) -> Vec<SharedTask> {
+        let mut end = 0;
+        let task = |run: &[VariantIndex]| {
+            end += run.len();
+            let (chunk, work) = (run[0] / CHUNK_VARIANTS, work(end - run.len()..end));
+            SharedTask { chunk, variants: run.into(), work }
+        };
+        variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS).map(task).collect()
+    }
+}
+
+/// Returns whether the shared stages can give this member's rows.
+fn can_share(member: GroupMember) -> bool {
+    let null = &member.model.null;
+    let is_all_firth = null.family == Family::Logistic && null.firth == Firth::All;
+    null.uses_sparse_shortcuts() && !null.info && !is_all_firth && !member.variants.is_empty()
+}
+
+/// Returns whether the shared stages are faster for these scans than their own stages are.
+fn is_worth_sharing<'a>(models: impl ExactSizeIterator<Item = &'a SiteModel>) -> bool {
+    models.len() > 1
+}
+
+/// Returns whether one residualised genotype suits all of these designs.
+fn are_alike(designs: &[&Design]) -> bool {
+    let shared = |design: &Design| design.covariates.iter().filter(|one| !one.is_own).count();
+    let common = super::columns::named_by_all(designs).iter().filter(|one| !one.is_own).count();
+    designs.iter().all(|design| {
+        design.site_intercepts == designs[0].site_intercepts
+            && shared(design) <= common + MAX_UNSHARED_COVARIATES
+    })
+}
