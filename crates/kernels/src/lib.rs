@@ -33,6 +33,7 @@
 mod carriers;
 mod reference;
 mod simd;
+mod sparse;
 mod tiled;
 
 use cofit_core::Family;
@@ -42,6 +43,7 @@ use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
 pub use self::reference::shared::ReferenceGroup;
+pub use self::sparse::SparseGroup;
 use self::tiled::{RowMajorDesign, SampleBlock};
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.

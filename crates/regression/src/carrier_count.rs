@@ -90,7 +90,7 @@ impl CarrierLimit {
                 }
             }
             // The RSS is at most `squares`, so most prefixes need no regression.
-            if end < self.included.len() && count_for(squares) < carriers {
+            if end < self.included.len() && Self::count_for(squares) < carriers {
                 continue;
             }
             let Prefix { gram, factor } = prefix.get_or_init(|| self.prefix(end));
@@ -98,12 +98,18 @@ impl CarrierLimit {
                 None => explained(factor, &products),
                 Some(missing) => explained(&factor_without(gram, missing), &products),
             };
-            allowed = count_for(squares - explained);
+            allowed = Self::count_for(squares - explained);
             if allowed >= carriers {
                 break;
             }
         }
         allowed.min(carriers)
+    }
+
+    /// Returns how many carriers an RSS allows. It rounds down, and gives zero for NaN or a negative
+    /// value.
+    pub fn count_for(residual_squares: f64) -> u32 {
+        (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
     }
 
     fn row(&self, sample: usize) -> &[f64] {
@@ -130,11 +136,6 @@ impl CarrierLimit {
         (0..end).filter(|&i| self.included[i]).for_each(|i| self.add_sample(&mut gram, i));
         Prefix { factor: factor_without(&gram, &self.empty_gram()), gram }
     }
-}
-
-/// Returns how many carriers an RSS allows. The cast rounds down, and turns a negative value to zero.
-fn count_for(residual_squares: f64) -> u32 {
-    (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
 }
 
 /// Returns the Cholesky factor of `gram - missing`.

@@ -50,8 +50,8 @@ pub use carrier_count::CarrierLimit;
 pub use conditioning::mean_if_enough_carriers;
 pub use design::{Design, DesignShape, MaleSamples, NamedCovariate, NullTerms};
 pub use group::{
-    DirectionColumns, GroupError, GroupMember, GroupShape, GroupWorkers, SeriesRequest,
-    SharedPartials, SharedTask, SharedWork, Tally, fit_group, series,
+    CovariateUnion, DirectionColumns, GroupError, GroupMember, GroupShape, GroupWorkers,
+    SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, fit_group, series,
 };
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,

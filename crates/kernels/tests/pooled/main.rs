@@ -6,6 +6,7 @@ mod fused;
 mod oracle;
 mod site_covariates;
 mod sites;
+mod sparse;
 mod uploads;
 
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -159,9 +159,9 @@ pub(crate) fn columns_of(cohort: &PooledCohort, samples: &[usize]) -> Columns {
     });
     let levels = cohort.site_levels.iter();
     let levels = levels.map(|all| SiteValues::Levels(samples.iter().map(|&i| all[i]).collect()));
-    let site_covariate = |values| SiteCovariate { name: "own".into(), values };
+    let site_covariate = |(place, values)| SiteCovariate { name: format!("own{place}"), values };
     Columns {
-        site_covariates: numbers.chain(levels).map(site_covariate).collect(),
+        site_covariates: numbers.chain(levels).enumerate().map(site_covariate).collect(),
         family: cohort.family,
         site_intercepts: cohort.site_intercepts,
         analysed: samples.iter().map(|&i| cohort.analysed[i]).collect(),

@@ -9,7 +9,7 @@ use crate::linalg::add_scaled;
 
 /// Two members' values of a standardised covariate are the same if they differ by less than this
 /// share of 1 + |value|. Derived: it is well below the rounding of a float32.
-const MAX_VALUE_DIFFERENCE: f64 = 1e-8;
+pub(super) const MAX_VALUE_DIFFERENCE: f64 = 1e-8;
 
 /// The columns from which the residualised genotype of a [`SharedTask`](crate::SharedTask) is formed.
 pub struct DirectionColumns {
@@ -93,7 +93,7 @@ pub(super) fn named_by_all<'a>(designs: &[&'a Design]) -> Vec<&'a NamedCovariate
 }
 
 /// Returns each analysed sample's index in the design, with its index in the store.
-fn places(design: &Design) -> impl Iterator<Item = (usize, usize)> {
+pub(super) fn places(design: &Design) -> impl Iterator<Item = (usize, usize)> {
     (0..design.analysed.len()).filter(|&sample| design.analysed[sample]).enumerate()
 }
 

@@ -10,6 +10,7 @@ mod per_scan;
 mod subgroup;
 mod task;
 mod unfinished;
+mod union;
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::subgroup::Subgroup;
 pub use self::task::{
     GroupShape, SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, series,
 };
+pub use self::union::CovariateUnion;
 use crate::batch::{BatchContext, Called, fit_called};
 use crate::{BatchError, IterationBudget, Partials, SiteModel, Task};
 
