@@ -3,6 +3,7 @@
 
 mod cohort;
 mod fused;
+mod groups;
 mod oracle;
 mod site_covariates;
 mod sites;

@@ -1,0 +1,273 @@
+//! Checks the stages that a scan group shares, against the pooled fit of each member.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cofit_core::sum::{LocalSum, local_sums};
+use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum};
+use cofit_genotypes::Store;
+use cofit_kernels::{PreparedDesign, ReferenceGroup, Scratch};
+use cofit_regression::{
+    BatchError, Design, GroupError, GroupMember, GroupWorkers, IterationBudget, Partials,
+    SharedPartials, SharedTask, SharedWork, SiteModel, Task, fit_group, fit_null,
+};
+use fastrand::Rng;
+use futures::executor::block_on;
+use rayon::prelude::*;
+
+use crate::cohort::{CohortShape, PooledCohort, normal};
+use crate::oracle::Oracle;
+use crate::sites::{columns_of, store_of};
+use crate::{ORDINARY, error, rng};
+
+/// The accuracy that the shared stages aim at.
+const TOLERANCE: f64 = 3e-7;
+const MIN_CARRIERS: u32 = 30;
+const LARGE: CohortShape =
+    CohortShape { sizes: &[14_000, 8_000, 5_000, 2_500, 500], covariates: 4, ..ORDINARY };
+
+/// Changes a shared task's reply at one site.
+type Tamper = fn(&mut SharedPartials);
+
+struct GroupWorker {
+    store: Store,
+    designs: Vec<Design>,
+    prepared: Vec<PreparedDesign>,
+    tamper: Tamper,
+    /// The members and variants that needed a task of their own.
+    revisited: BTreeSet<(usize, u32)>,
+    /// The members and variants whose series was asked for.
+    in_series: BTreeSet<(usize, u32)>,
+}
+
+impl GroupWorkers for GroupWorker {
+    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
+        let answer = |(member, task): &(usize, Task)| {
+            self.revisited.extend(task.variants().iter().map(|&variant| (*member, variant)));
+            let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
+            let work = [(&self.prepared[*member], task)];
+            cofit_kernels::run(&chunk, &work, &mut Scratch::default()).unwrap()
+        };
+        tasks.iter().flat_map(answer).collect()
+    }
+
+    async fn run_shared(
+        &mut self,
+        tasks: Vec<(Arc<[usize]>, SharedTask)>,
+    ) -> Option<Vec<SharedPartials>> {
+        let answer = |(members, task): &(Arc<[usize]>, SharedTask)| {
+            if let SharedWork::Series(request) = &task.work {
+                let all = task.variants.iter().flat_map(|&v| members.iter().map(move |&m| (m, v)));
+                let wanted = all.zip(&request.means).filter(|(_, mean)| !mean.is_nan());
+                self.in_series.extend(wanted.map(|(pair, _)| pair));
+            }
+            let designs: Vec<&Design> = members.iter().map(|&m| &self.designs[m]).collect();
+            let chunk = self.store.read(task.chunk, &task.variants).unwrap();
+            let mut reply = ReferenceGroup::new(&designs).answer(&chunk, task).unwrap();
+            (self.tamper)(&mut reply);
+            reply
+        };
+        Some(tasks.iter().map(answer).collect())
+    }
+}
+
+/// Records the words that a site uploads.
+struct RecordedSum(LocalSum, Vec<i64>);
+
+impl SecureSum for RecordedSum {
+    fn site_count(&self) -> usize {
+        self.0.site_count()
+    }
+
+    fn site_index(&self) -> usize {
+        self.0.site_index()
+    }
+
+    async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
+        self.1.extend(&mine);
+        self.0.sum_i64(mine).await
+    }
+
+    async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
+        self.0.sum_f64(mine).await
+    }
+}
+
+struct SiteResult {
+    rows: Result<Vec<Vec<Row>>, GroupError>,
+    uploaded: Vec<i64>,
+    worker: GroupWorker,
+}
+
+/// Returns the variants that a member asks for. The last member skips every third.
+fn variants_of(members: &[PooledCohort], member: usize) -> Vec<u32> {
+    let all = 0..members[0].variants.len() as u32;
+    all.filter(|variant| member + 1 < members.len() || variant % 3 > 0).collect()
+}
+
+async fn fit_at(
+    members: &[PooledCohort],
+    key: u8,
+    tamper: Tamper,
+    mut sum: LocalSum,
+) -> SiteResult {
+    let samples = members[0].samples_at(sum.site_index());
+    let mut models = Vec::new();
+    for cohort in members {
+        let columns = columns_of(cohort, &samples);
+        let null = fit_null(&columns, &mut sum).await.unwrap();
+        let key = Digest::of("a test's key", &(key, sum.site_index()));
+        models.push(SiteModel::new(&null, &columns).with_dither_key(key));
+    }
+    let designs: Vec<Design> = models.iter().map(|model| model.design().clone()).collect();
+    models.iter_mut().for_each(SiteModel::drop_design_values);
+    let (_folder, store) = store_of(&members[0], &samples);
+    let prepared = designs.iter().cloned().map(PreparedDesign::new).collect();
+    let (revisited, in_series) = Default::default();
+    let mut worker = GroupWorker { store, designs, prepared, tamper, revisited, in_series };
+    let variants: Vec<Vec<u32>> = (0..members.len()).map(|m| variants_of(members, m)).collect();
+    let group =
+        models.iter().zip(&variants).map(|(model, variants)| GroupMember { model, variants });
+    let rules = DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() };
+    let (group, mut sum) = (group.collect::<Vec<_>>(), RecordedSum(sum, Vec::new()));
+    let rows =
+        fit_group(&group, &rules, IterationBudget::UntilConverged, &mut sum, &mut worker).await;
+    SiteResult { rows, uploaded: sum.1, worker }
+}
+
+/// Fits the group at every site, and returns the first site's result.
+fn fit(members: &[PooledCohort], key: u8, tamper: Tamper) -> SiteResult {
+    let mut results: Vec<SiteResult> = std::thread::scope(|threads| {
+        let spawn = |sum| threads.spawn(move || block_on(fit_at(members, key, tamper, sum)));
+        let sites: Vec<_> = local_sums(members[0].sites).into_iter().map(spawn).collect();
+        sites.into_iter().map(|site| site.join().unwrap()).collect()
+    });
+    assert!(results.iter().all(|site| site.rows == results[0].rows), "the sites disagree");
+    results.swap_remove(0)
+}
+
+/// Returns the worst error of any row, and the share of each member's fitted rows that the first
+/// visit finished.
+fn compare(members: &[PooledCohort], result: &SiteResult) -> (f64, Vec<f64>) {
+    let of_member = |(member, rows): (usize, &Vec<Row>)| {
+        assert!(rows.iter().map(|row| row.variant).eq(variants_of(members, member)));
+        let oracle = Oracle::new(&members[member]);
+        let expected = |row: &Row| oracle.fit(row.variant as usize, MIN_CARRIERS as usize);
+        let errors = rows.par_iter().map(|row| error(row, &oracle, expected(row)));
+        let worst = errors.reduce(|| 0.0, f64::max);
+        let fitted = rows.iter().filter(|row| row.outcome != Outcome::Withheld);
+        let fitted: BTreeSet<(usize, u32)> = fitted.map(|row| (member, row.variant)).collect();
+        let in_series = result.worker.in_series.iter().filter(|pair| pair.0 == member);
+        assert!(
+            in_series.into_iter().all(|pair| fitted.contains(pair)),
+            "a withheld row was summed"
+        );
+        let share =
+            fitted.difference(&result.worker.revisited).count() as f64 / fitted.len() as f64;
+        println!("member {member}: {share:.2} of {} finished, worst {worst:.1e}", fitted.len());
+        (worst, share)
+    };
+    let all = result.rows.as_ref().unwrap().par_iter().enumerate().map(of_member);
+    let (errors, shares): (Vec<f64>, Vec<f64>) = all.unzip();
+    let rows: usize = result.rows.iter().flatten().map(Vec::len).sum();
+    println!("{} bytes a row", 8 * result.uploaded.len() / rows);
+    (errors.into_iter().fold(0.0, f64::max), shares)
+}
+
+fn check(members: &[PooledCohort]) -> Vec<f64> {
+    let (worst, shares) = compare(members, &fit(members, 0, |_| ()));
+    assert!(worst < TOLERANCE);
+    shares
+}
+
+/// Draws common variants whose frequencies follow the sites and the covariates. Some are imputed, off
+/// the 16-bit grid, partly missing, or lacking at a site. Nine hostile ones follow.
+fn add_variants(cohort: &mut PooledCohort, count: usize, rng: &mut Rng) {
+    for index in 0..count {
+        let shifts: Vec<f64> = (0..cohort.sites).map(|_| 0.2 * normal(rng)).collect();
+        let (level, slope, lacking) = (normal(rng), 0.2 * normal(rng), rng.usize(..20));
+        let ancestry = cohort.site_covariates.first().unwrap_or(&cohort.covariates[0]);
+        let dosage = |(&site, ancestry): (&usize, &f64)| {
+            let frequency = 1.0 / (1.0 + (level + shifts[site] + slope * ancestry).exp());
+            let call = f64::from(rng.f64() < frequency) + f64::from(rng.f64() < frequency);
+            match index % 4 {
+                _ if site == lacking => f64::NAN,
+                1 => 0.8 * call + 0.3 * rng.f64(),
+                2 if rng.f64() < 0.1 => f64::NAN,
+                _ => call,
+            }
+        };
+        let dosages = cohort.site.iter().zip(ancestry).map(dosage).collect();
+        cohort.variants.push(dosages);
+    }
+    cohort.add_hostile_variants(9, rng);
+}
+
+/// Returns `cohort` with another trait and other missing people. `Err` gives a quantitative trait's unit.
+fn with_trait(cohort: &PooledCohort, kind: Result<f64, f64>, rng: &mut Rng) -> PooledCohort {
+    let shape =
+        CohortShape { case_rate: kind.ok(), site_intercepts: cohort.site_intercepts, ..LARGE };
+    let PooledCohort { family, mut outcome, mut analysed, .. } = PooledCohort::new(shape, rng);
+    outcome.iter_mut().for_each(|value| *value *= kind.err().unwrap_or(1.0));
+    analysed.iter_mut().for_each(|analysed| *analysed &= rng.f64() > 0.1);
+    PooledCohort { family, outcome, analysed, ..cohort.clone() }
+}
+
+/// Returns scans of a balanced, a common and a rare trait, and of traits in small and large units.
+/// The second lacks a covariate.
+fn week(site_intercepts: bool, site_covariates: usize, variants: usize) -> Vec<PooledCohort> {
+    let rng = &mut rng();
+    let mut cohort = PooledCohort::new(CohortShape { site_intercepts, ..LARGE }, rng);
+    let column = |_| cohort.site.iter().map(|_| normal(rng)).collect();
+    cohort.site_covariates = (0..site_covariates).map(column).collect();
+    add_variants(&mut cohort, variants, rng);
+    let kinds = [Ok(0.5), Ok(0.3), Ok(0.02), Err(1e-4), Err(10.0)];
+    let mut members = kinds.map(|kind| with_trait(&cohort, kind, rng)).to_vec();
+    members[1].covariates.pop();
+    members
+}
+
+#[test]
+fn the_first_visit_finishes_most_rows_of_common_and_quantitative_traits() {
+    for (site_intercepts, site_covariates) in [(true, 0), (false, 0), (true, 3)] {
+        let shares = check(&week(site_intercepts, site_covariates, 32));
+        assert!(shares[0] > 0.4 && shares[1] > 0.3 && shares[3] > 0.8 && shares[4] > 0.7);
+    }
+}
+
+#[test]
+fn members_that_disagree_on_a_covariate_or_have_other_people() {
+    let mut members = week(true, 1, 16);
+    let (site, ancestry) = (members[0].site.clone(), members[0].site_covariates[0].clone());
+    for (i, (&site, &ancestry)) in site.iter().zip(&ancestry).enumerate() {
+        members[0].analysed[i] &= site != 2;
+        members[1].analysed[i] &= ancestry > 0.5;
+        members[3].covariates[0][i] += if site == 1 { ancestry.powi(3) } else { 0.0 };
+        members[4].site_covariates[0][i] = ancestry.exp();
+    }
+    assert!(check(&members)[3] > 0.7);
+}
+
+#[test]
+fn a_batch_that_is_repeated_uploads_the_same_words_under_the_same_key() {
+    let members = &week(true, 0, 4)[3..];
+    let [first, again, other] = [0, 0, 1].map(|key| fit(members, key, |_| ()).uploaded);
+    assert!(first == again && first != other);
+}
+
+#[test]
+fn faulty_sums_stop_the_batch_or_are_noticed_by_the_comparison() {
+    let members = &week(true, 0, 4)[3..];
+    let not_finite: Tamper = |reply| {
+        if let SharedPartials::Series(sums) = reply {
+            sums.fill(f64::NAN);
+        }
+    };
+    assert_eq!(fit(members, 0, not_finite).rows.unwrap_err().cause, BatchError::SumOutOfRange);
+    let slightly_off: Tamper = |reply| {
+        if let SharedPartials::Series(sums) = reply {
+            sums.iter_mut().for_each(|sum| *sum *= 1.0001);
+        }
+    };
+    assert!(compare(members, &fit(members, 0, slightly_off)).0 > TOLERANCE);
+}
