@@ -42,6 +42,9 @@ pub struct Design {
     /// The site's secret from which every dither derives. It is the same for every attempt at a
     /// batch.
     pub dither_key: Digest,
+    /// Whether rounding the columns of the cross information to one byte may fail many bounds, as it
+    /// does for a rare trait or a trait in large units. It follows from pooled totals.
+    pub needs_fine_cross: bool,
 }
 
 /// One covariate of a [`Design`], by which scans find the covariates that they have in common.

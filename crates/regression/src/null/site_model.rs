@@ -11,6 +11,11 @@ use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
 
+/// A binary trait with less pooled weight than this sets [`Design::needs_fine_cross`]. Tuned for speed.
+const MIN_WEIGHT_FOR_ONE_BYTE: f64 = 10_000.0;
+/// So does a quantitative trait whose residuals have a larger standard deviation than this.
+const MAX_SPREAD_FOR_ONE_BYTE: f64 = 3.0;
+
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
     pub(crate) null: NullModel,
@@ -84,6 +89,12 @@ impl SiteModel {
             males,
             covariates: Vec::new(),
             dither_key: Digest::default(),
+            needs_fine_cross: match family {
+                Family::Logistic => null.weight() < MIN_WEIGHT_FOR_ONE_BYTE,
+                Family::Linear => {
+                    null.trait_unit() > MAX_SPREAD_FOR_ONE_BYTE * null.weight().sqrt()
+                }
+            },
         };
         design.covariates = named_covariates::list(null, columns, &design);
         let (shape, ones_products) = (design.shape(), products_of_ones(&design));
