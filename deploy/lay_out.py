@@ -29,14 +29,25 @@ GENOTYPE_SUFFIXES = (".pgen", ".bed", ".bgen", ".vcf.gz", ".bcf")
 
 START = """#!/bin/sh
 # Starts the nodes of one machine, or one node by its name. COFIT names the program.
+# It fails if a node stops within a second.
 cd "$(dirname "$0")" || exit
+started=
 start() {{
     mkdir -p {state}/"$2" {state}/run
     setsid "${{COFIT:-cofit}}" "$1" --config "$2.toml" --pid-file {state}/run/"$2.pid" \\
         </dev/null >>{state}/"$2"/node.log 2>&1 &
+    started="$started $2:$!"
 }}
 {nodes}
-exit 0
+[ -n "$started" ] || {{ echo "no node has the name or the address $1" >&2; exit 1; }}
+sleep 1
+for node in $started; do
+    kill -0 "${{node#*:}}" 2>/dev/null && continue
+    echo "${{node%:*}} has stopped:" >&2
+    tail -n 3 {state}/"${{node%:*}}"/node.log >&2
+    failed=1
+done
+exit "${{failed:-0}}"
 """
 
 
@@ -96,6 +107,7 @@ class Bundle:
             elif node["role"] == "coordinator":
                 address = f"{node['machine']}:{node['port']}"
                 words += ["--coordinator", f"{name},{self.key(name)},{address}"]
+        words += ["--register", self.options.register] if self.options.register else []
         words += [word for rule in self.options.rule for word in ("--rule", rule)]
         self.cofit("charter", "init", "--out", self.folder / "charter.toml", *words)
         for analyst in ("analyst", "second-analyst"):
@@ -113,6 +125,7 @@ class Bundle:
                 "worker_keys": [self.key(f"{site}-workers")],
                 "phenotypes": f"{data}/sites/{site}/phenotypes.tsv",
                 "history_dir": f"{state}/archive/{site}",
+                "delegate_consent": True,
             }
         listen = f"0.0.0.0:{node['port']}"
         self.write(name, charter="charter.toml", key=f"keys/{name}.key", listen=listen, **own)
@@ -163,6 +176,7 @@ def parser():
     parser.add_argument("--state", required=True, help="where nodes write, as an absolute path")
     parser.add_argument("--ledger", help="a postgres:// URL; by default embedded, in STATE/ledger")
     parser.add_argument("--policy", default="standard", choices=["standard", "strict"])
+    parser.add_argument("--register", metavar="A,B,C", help="the usual covariates")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--cofit", default="cofit", help="the program")

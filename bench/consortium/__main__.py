@@ -44,6 +44,7 @@ command(
     preset="borealis",
     coordinators=1,
     workers=112,
+    policy="strict",
     min_carriers=1000,
     ledger="",
     state="/srv/cofit",
@@ -54,7 +55,7 @@ command(machines.usage, "address")
 command(machines.slow, "address", site="site01", factor=3.0, seconds=600.0)
 command(machines.churn, "address", every=10.0, seconds=600.0)
 command(load.freeze)
-command(load.run, load="one", region="", scans=4, interloper=0.0)
+command(load.run, load="one", region="", scans=4, interloper=0.0, rate_every=30.0)
 command(checks.sample, "scan", out="rows.tsv", rows=2000)
 command(checks.check, "rows", "oracle_options+")
 

@@ -12,9 +12,12 @@ from contextlib import suppress
 from pathlib import Path
 
 from bundle import COFIT, REPOSITORY, Bundle, cofit
+from load import COVARIATES
 
 
-def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, state, port, **cohorts):
+def lay_out(
+    bundle, addresses, coordinators, workers, policy, min_carriers, ledger, state, port, **cohorts
+):
     """Addresses go to the coordinators, the gateways, then the workers, and round again."""
     options = [f"--{name}={value}" for name, value in cohorts.items() if value != ""]
     people = site_sizes([option for option in options if not option.startswith("--variants")])
@@ -37,7 +40,7 @@ def lay_out(bundle, addresses, coordinators, workers, min_carriers, ledger, stat
             "--rule",
             f"min_carriers={min_carriers}",
         ]
-        words += ["--rule", "min_group_size=3"]
+        words += ["--policy", policy, "--register", ",".join([*COVARIATES, "PC10"])]
         words += ["--ledger", ledger] if ledger else []
         script = REPOSITORY / "deploy/lay_out.py"
         subprocess.run([sys.executable, script, listing.name, *words], check=True)
