@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use cofit_core::SiteWarning;
 use cofit_genotypes::{Store, VariantList};
 use cofit_phenotypes::{PhenotypeFiles, PhenotypeTable};
-use cofit_qc::{Findings, SexColumn, Survey, is_sex_column, surveyed_chunks};
+use cofit_qc::{QualityFindings, SexColumn, Survey, is_sex_column, surveyed_chunks};
 use cofit_report::{Axis, Figure, Page, rounded};
 use rayon::prelude::*;
 use serde_json::json;
@@ -32,9 +32,9 @@ pub(crate) struct QcArgs {
 }
 
 /// All that the report shows.
-struct SiteData {
+struct ReportContents {
     /// What earlier scans found, with a fresh survey if the store is on this machine.
-    findings: Findings,
+    findings: QualityFindings,
     list: Option<VariantList>,
     table: PhenotypeTable,
     /// The genotyped samples, or none if only the workers have stores.
@@ -45,7 +45,7 @@ struct SiteData {
 
 /// Writes the report, and prints its warnings.
 pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
-    let data = SiteData::read(&Loaded::read(&args.gateway)?)?;
+    let data = ReportContents::read(&Loaded::read(&args.gateway)?)?;
     let warnings = data.warnings();
     let mut page = Page::new("Quality control of this site's data");
     page.note("This page describes your participants. Keep it within your site.");
@@ -68,17 +68,17 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     )
 }
 
-impl SiteData {
+impl ReportContents {
     fn read(config: &Loaded<GatewayConfig>) -> Result<Self> {
         let settings = &config.settings;
-        let kept = Findings::load(&config.path(&settings.state_dir))
+        let kept = QualityFindings::load(&config.path(&settings.state_dir))
             .context("cannot read what earlier scans found; the next scan replaces it")?;
         let imported = settings.genotypes.as_ref().map(|genotypes| &genotypes.variants);
         let list = imported.or(settings.imputation.as_ref().map(|table| &table.variants));
         let list = list.map(|path| VariantList::read_tsv(&config.path(path))).transpose()?;
         let store = list.as_ref().map(|_| Store::open(&config.store())).transpose();
         let store = store.context("the site has no store yet; run `cofit import` first")?;
-        let findings = kept.or_else(|| store.as_ref().map(|_| Findings::default()));
+        let findings = kept.or_else(|| store.as_ref().map(|_| QualityFindings::default()));
         let mut findings = findings.context("only the workers have stores, so run a scan first")?;
         if let Some((store, list)) = store.as_ref().zip(list.as_ref()) {
             findings.survey = survey(store, list)?;

@@ -2,7 +2,7 @@
 //! page.
 
 use anyhow::{Context, Result, bail};
-use cofit_web::{Certificate, Listener};
+use cofit_web::{Certificate, WebListener};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, CoordinatorConfig, Loaded};
@@ -35,7 +35,7 @@ pub(crate) async fn run(args: WebArgs, profile: &AnalystProfile, output: &Printe
 
 /// Creates the web page's listener from a coordinator's settings, or returns `None` if `web` is not
 /// set.
-pub(crate) fn listener(config: &Loaded<CoordinatorConfig>) -> Result<Option<Listener>> {
+pub(crate) fn listener(config: &Loaded<CoordinatorConfig>) -> Result<Option<WebListener>> {
     let CoordinatorConfig { web, web_url, web_certificate, web_key, .. } = &config.settings;
     let Some(address) = web else { return Ok(None) };
     let certificate = match (web_certificate, web_key) {
@@ -45,5 +45,5 @@ pub(crate) fn listener(config: &Loaded<CoordinatorConfig>) -> Result<Option<List
         (None, None) => None,
         _ => bail!("the settings need both `web_certificate` and `web_key`, or neither"),
     };
-    Ok(Some(Listener::new(address, web_url.as_deref(), certificate)?))
+    Ok(Some(WebListener::new(address, web_url.as_deref(), certificate)?))
 }

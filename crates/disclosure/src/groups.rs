@@ -12,7 +12,7 @@ const MAX_SITE_PERCENT: u128 = 80;
 
 /// Why a charter's privacy groups are not allowed.
 #[derive(Debug, PartialEq, thiserror::Error)]
-pub enum GroupError {
+pub enum PrivacyGroupError {
     /// A site is in no group.
     #[error("site {0} is in no privacy group; add it to one in the charter")]
     Ungrouped(SiteName),
@@ -48,25 +48,29 @@ pub fn check_groups(
     groups: &[SiteSet],
     sites: &SiteSet,
     rules: &DisclosureThresholds,
-) -> Result<(), GroupError> {
+) -> Result<(), PrivacyGroupError> {
     if let Some(site) = groups.iter().flat_map(|group| group.iter()).find(|s| !sites.contains(s)) {
-        return Err(GroupError::Unknown(site.clone()));
+        return Err(PrivacyGroupError::Unknown(site.clone()));
     }
     for site in sites.iter() {
         match groups.iter().filter(|group| group.contains(site)).count() {
-            0 => return Err(GroupError::Ungrouped(site.clone())),
+            0 => return Err(PrivacyGroupError::Ungrouped(site.clone())),
             1 => {}
-            _ => return Err(GroupError::Repeated(site.clone())),
+            _ => return Err(PrivacyGroupError::Repeated(site.clone())),
         }
     }
     if (rules.min_group_size as usize) < MIN_SITES {
-        return Err(GroupError::GroupSize);
+        return Err(PrivacyGroupError::GroupSize);
     }
     let sites_need_no_hiding = !rules.policy.has_checks() && rules.min_carriers == 0;
     match groups.iter().find(|group| group.len() < rules.min_group_size as usize) {
-        Some(group) if groups.len() > 1 => Err(GroupError::TooSmall(group.clone())),
-        _ if groups.len() > 1 && rules.policy == Policy::Strict => Err(GroupError::SeveralGroups),
-        _ if sites.len() < MIN_SITES && !sites_need_no_hiding => Err(GroupError::TooFewSites),
+        Some(group) if groups.len() > 1 => Err(PrivacyGroupError::TooSmall(group.clone())),
+        _ if groups.len() > 1 && rules.policy == Policy::Strict => {
+            Err(PrivacyGroupError::SeveralGroups)
+        }
+        _ if sites.len() < MIN_SITES && !sites_need_no_hiding => {
+            Err(PrivacyGroupError::TooFewSites)
+        }
         _ => Ok(()),
     }
 }
@@ -193,11 +197,14 @@ mod tests {
     fn bad_groups_are_named() {
         let (sites, rules) = (set("a,b,c,d,e"), groups_of(3));
         let check = |groups: &[SiteSet]| check_groups(groups, &sites, &rules).unwrap_err();
-        assert_eq!(check(&[set("a,b,c"), set("d,e")]), GroupError::TooSmall(set("d,e")));
-        assert_eq!(check(&[set("a,b,c,d")]), GroupError::Ungrouped("e".into()));
-        assert_eq!(check(&[set("a,b,c"), set("c,d,e")]), GroupError::Repeated("c".into()));
-        assert_eq!(check(&[set("a,b,c,d,e,f")]), GroupError::Unknown("f".into()));
-        assert_eq!(check_groups(&[set("a,b")], &set("a,b"), &rules), Err(GroupError::TooFewSites));
+        assert_eq!(check(&[set("a,b,c"), set("d,e")]), PrivacyGroupError::TooSmall(set("d,e")));
+        assert_eq!(check(&[set("a,b,c,d")]), PrivacyGroupError::Ungrouped("e".into()));
+        assert_eq!(check(&[set("a,b,c"), set("c,d,e")]), PrivacyGroupError::Repeated("c".into()));
+        assert_eq!(check(&[set("a,b,c,d,e,f")]), PrivacyGroupError::Unknown("f".into()));
+        assert_eq!(
+            check_groups(&[set("a,b")], &set("a,b"), &rules),
+            Err(PrivacyGroupError::TooFewSites)
+        );
         let groups = [set("a,b,c"), set("d,e,f")];
         assert!(is_union_of_groups(&groups, &set("d,e,f")));
         assert!(!is_union_of_groups(&groups, &set("a,b,c,d")));

@@ -29,7 +29,7 @@ mod counts;
 mod groups;
 
 pub use census::{VariantCounts, VariantEligibility, take_census};
-pub use groups::{GroupError, check_groups, dominates, form_groups, is_union_of_groups};
+pub use groups::{PrivacyGroupError, check_groups, dominates, form_groups, is_union_of_groups};
 
 use cofit_core::{DisclosureThresholds, SiteName, SiteSet};
 

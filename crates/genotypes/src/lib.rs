@@ -39,7 +39,8 @@ mod store;
 mod variants;
 
 pub use alleles::{
-    AlleleKind, AlleleMatch, AlleleOrder, Counterpart, Mismatch, Orientation, OrientationVotes,
+    AlleleKind, AlleleMatch, AlleleMismatch, AlleleOrder, Counterpart, Orientation,
+    OrientationVotes,
 };
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};

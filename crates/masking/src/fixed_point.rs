@@ -9,11 +9,11 @@ const FRACTION_BITS: i32 = 256;
 /// Inputs stay below 2^240, which leaves room for the total of 32,768 sites.
 const WHOLE_BITS: i32 = 240;
 
-pub(crate) type Real = [u64; REAL_LIMBS];
+pub(crate) type WideFixedPoint = [u64; REAL_LIMBS];
 
 /// Encodes `value`, or returns `None` unless it is finite and in range. Bits below 2^-256 are
 /// truncated towards zero.
-fn encode(value: f64) -> Option<Real> {
+fn encode(value: f64) -> Option<WideFixedPoint> {
     let exponent = (value.to_bits() >> 52 & 0x7ff) as i32 - 1023;
     if exponent >= WHOLE_BITS {
         return None;
@@ -32,7 +32,7 @@ fn encode(value: f64) -> Option<Real> {
 }
 
 /// Returns the nearest `f64`, with ties rounded to even.
-fn decode(real: &Real) -> f64 {
+fn decode(real: &WideFixedPoint) -> f64 {
     let negative = limbs::is_negative(real);
     let magnitude = if negative { negated(real) } else { *real };
     let top = magnitude.iter().rposition(|&limb| limb != 0).unwrap_or(0).max(1);
@@ -48,7 +48,7 @@ fn power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((exponent + 1023) as u64) << 52)
 }
 
-fn negated(real: &Real) -> Real {
+fn negated(real: &WideFixedPoint) -> WideFixedPoint {
     let mut negated = [0; REAL_LIMBS];
     limbs::add(&mut negated, Sign::Minus, real);
     negated
@@ -58,7 +58,7 @@ fn negated(real: &Real) -> Real {
 ///
 /// In a total, that word counts the sites that had such a value.
 pub(crate) fn encode_all(values: &[f64]) -> Vec<u64> {
-    let encoded: Option<Vec<Real>> = values.iter().map(|&value| encode(value)).collect();
+    let encoded: Option<Vec<WideFixedPoint>> = values.iter().map(|&value| encode(value)).collect();
     let out_of_range = u64::from(encoded.is_none());
     let mut reals = encoded.unwrap_or_else(|| noise(values.len()));
     reals.push([out_of_range, 0, 0, 0, 0, 0, 0, 0]);
@@ -69,7 +69,7 @@ pub(crate) fn encode_all(values: &[f64]) -> Vec<u64> {
 ///
 /// Sending zeros would reveal the sum over all the other sites, which are not a union of privacy
 /// groups.
-fn noise(count: usize) -> Vec<Real> {
+fn noise(count: usize) -> Vec<WideFixedPoint> {
     let mut reals = vec![[0; REAL_LIMBS]; count];
     getrandom::fill(bytemuck::cast_slice_mut(&mut reals))
         .expect("the operating system has randomness");

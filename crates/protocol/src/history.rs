@@ -3,7 +3,7 @@
 
 use cofit_core::format::Stored;
 use cofit_core::{ContextId, Digest, SiteSet};
-use cofit_disclosure::checks::{Fingerprints, Record, Voters};
+use cofit_disclosure::checks::{Fingerprints, HistoryRecord, Voters};
 use cofit_phenotypes::ResolvedModel;
 use serde::{Deserialize, Serialize};
 
@@ -187,7 +187,7 @@ pub struct HistoryUpdate {
     /// The sites that ran the job.
     pub sites: SiteSet,
     /// What the job added to the history. Each site stored it before signing.
-    pub record: Option<Record>,
+    pub record: Option<HistoryRecord>,
     /// What the sites decided.
     pub outcome: HistoryOutcome,
 }

@@ -12,7 +12,7 @@ use crate::{FrequencyPair, OwnEffect, Survey};
 
 /// All that the checks have found about one set of genotypes. It must not leave the site.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Findings {
+pub struct QualityFindings {
     /// The digest of those genotypes, and of where the chromosomes lie among them.
     pub genotypes: Digest,
     /// The counts of the genotypes.
@@ -36,12 +36,12 @@ pub struct TraitFindings {
     pub warnings: Vec<SiteWarning>,
 }
 
-impl Stored for Findings {
+impl Stored for QualityFindings {
     const NAME: &'static str = "the findings of quality control";
     const FORMAT: u8 = 1;
 }
 
-impl Findings {
+impl QualityFindings {
     /// Reads the findings in a gateway's `state_dir`. Returns `None` if no scan has left any.
     ///
     /// # Errors

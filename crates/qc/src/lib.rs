@@ -4,7 +4,7 @@
 //! all its rows, the site compares its own data with the [`ScanDigest`] of those rows. Where the
 //! right answer is whatever most sites have, the sites count their votes in a secure sum. Each check
 //! ends in at most one [`SiteWarning`](cofit_core::SiteWarning), and all that it rests on stays in
-//! the site's [`Findings`].
+//! the site's [`QualityFindings`].
 //!
 //! The thresholds are judgements. `journal/site-errors.md` has their false alarms and their power.
 //!
@@ -30,7 +30,7 @@ mod trait_scale;
 mod votes;
 
 pub use effects::{HitScore, OwnEffect, compare_effects};
-pub use findings::{Findings, TraitFindings};
+pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};
 pub use sex::{SexColumn, compare_sex_codes, is_sex_column};

@@ -153,7 +153,7 @@ fn last_hash(path: &Path) -> io::Result<Option<String>> {
 
 /// What [`check`] found in an audit log.
 #[derive(Default, serde::Serialize)]
-pub struct AuditReport {
+pub struct ChainReport {
     /// The number of lines that the chain covers.
     pub lines: u64,
     /// The number of lines without a hash that were left by a crash or written by release 0.1.0.
@@ -170,9 +170,9 @@ pub struct AuditReport {
 ///
 /// # Errors
 ///
-/// Fails if a file cannot be read. A broken chain is reported in [`AuditReport::breaks`].
-pub fn check(directory: &Path) -> io::Result<AuditReport> {
-    let mut report = AuditReport::default();
+/// Fails if a file cannot be read. A broken chain is reported in [`ChainReport::breaks`].
+pub fn check(directory: &Path) -> io::Result<ChainReport> {
+    let mut report = ChainReport::default();
     // Lines without a hash are in order only if the gateway opened the log right after them.
     let mut first_unchained = None;
     for path in log_files(directory)? {

@@ -10,13 +10,13 @@
 //! # Example
 //!
 //! ```
-//! use cofit_web::{Listener, SettingsError};
+//! use cofit_web::{WebListener, SettingsError};
 //!
 //! // The coordinator validates its settings at start-up, and passes the listener to `serve`.
-//! assert!(Listener::new("127.0.0.1:8080", None, None).is_ok());
+//! assert!(WebListener::new("127.0.0.1:8080", None, None).is_ok());
 //!
 //! // Results never cross a network unencrypted.
-//! let public = Listener::new("0.0.0.0:8080", None, None);
+//! let public = WebListener::new("0.0.0.0:8080", None, None);
 //! assert!(matches!(public, Err(SettingsError::Unencrypted(_))));
 //! ```
 
@@ -43,7 +43,7 @@ use cofit_transport::Live;
 use tokio::sync::Semaphore;
 
 use access::{AccessControl, TokenPurpose};
-pub use listener::{Certificate, Listener, SettingsError};
+pub use listener::{Certificate, SettingsError, WebListener};
 use local_client::LocalClient;
 use scan_cache::ScanCache;
 
@@ -82,7 +82,7 @@ impl AppState {
 ///
 /// Dropping the future closes the port. Connections that are already open continue.
 pub async fn serve(
-    listener: Listener,
+    listener: WebListener,
     coordinator: Arc<Coordinator>,
     charter: Live<CharterChain>,
     identity: Live<Identity>,

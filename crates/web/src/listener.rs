@@ -37,7 +37,7 @@ pub struct Certificate {
 
 /// Validated settings for the page's address, URL and TLS. The port is bound only by
 /// [`serve`](crate::serve).
-pub struct Listener {
+pub struct WebListener {
     address: SocketAddr,
     pub(crate) url: String,
     tls: Option<TlsAcceptor>,
@@ -63,7 +63,7 @@ pub enum SettingsError {
     Certificate(PathBuf, String),
 }
 
-impl Listener {
+impl WebListener {
     /// Validates the settings. `url` is where analysts reach the page, if that differs from
     /// `address`.
     ///
@@ -170,7 +170,7 @@ mod tests {
 
     #[test]
     fn plain_http_stays_on_loopback() {
-        let url = |address, url| Listener::new(address, url, None).map(|listener| listener.url);
+        let url = |address, url| WebListener::new(address, url, None).map(|listener| listener.url);
         assert_eq!(url("127.0.0.1:80", None).unwrap(), "http://127.0.0.1:80");
         assert_eq!(url("[::1]:80", Some("https://a.org/gwas/")).unwrap(), "https://a.org/gwas");
         assert!(matches!(url("127.0.0.1:80", Some("http://a.org")), Err(SettingsError::Url)));

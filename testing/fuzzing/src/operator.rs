@@ -21,7 +21,8 @@ pub(crate) fn settings(input: &[u8]) {
     let file = file_of(input, ".toml");
     let path = file.path();
     let samples = &crate::fixture::sample_ids();
-    let cohort = cofit_phenotypes::Cohort { digest: Default::default(), samples, families: &[] };
+    let cohort =
+        cofit_phenotypes::GenotypedSamples { digest: Default::default(), samples, families: &[] };
     let folder = cofit_core::durable::folder_of(path);
     let withdrawals = cofit_phenotypes::WithdrawalList::new(Some(path), path, folder, folder);
     let _ = (Identity::load(path), withdrawals.inspect(cohort));

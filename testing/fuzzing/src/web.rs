@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
-use cofit_web::Listener;
+use cofit_web::WebListener;
 
 use crate::consortium::{BASELINE, Consortium, folder_of};
 use crate::fixture::{charter, identity};
@@ -31,7 +31,7 @@ static PAGE: LazyLock<(SocketAddr, String)> = LazyLock::new(|| {
 async fn serve(address: SocketAddr, login_sender: mpsc::Sender<String>) {
     let (folder, entries) = (folder_of(&BASELINE.files), BASELINE.entries.clone());
     let mut consortium = Consortium::start(folder, entries, RecordingNetwork::default()).await;
-    let listener = Listener::new(&address.to_string(), None, None).expect("it is on loopback");
+    let listener = WebListener::new(&address.to_string(), None, None).expect("it is on loopback");
     let coordinator = consortium.coordinator.clone();
     let page = tokio::spawn(cofit_web::serve(
         listener,

@@ -18,7 +18,7 @@ use crate::output::Printer;
 #[derive(clap::Args)]
 pub(crate) struct AddArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// A new analyst and their public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["site", "coordinator", "approver", "register"])]
     analyst: Vec<String>,
@@ -41,7 +41,7 @@ pub(crate) struct AddArgs {
 #[derive(clap::Args)]
 pub(crate) struct RotateArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// A site and its new public key
     #[arg(long, value_name = "NAME,KEY", required_unless_present_any = ["analyst", "coordinator"])]
     site: Vec<String>,
@@ -57,7 +57,7 @@ pub(crate) struct RotateArgs {
 #[derive(clap::Args)]
 pub(crate) struct RevokeArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// An analyst's current public key, or a former key of any member
     key: String,
 }
@@ -66,7 +66,7 @@ pub(crate) struct RevokeArgs {
 #[derive(clap::Args)]
 pub(crate) struct RemoveArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// Sites that leave. A privacy group that becomes too small is merged with another
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     site: Vec<String>,
@@ -85,7 +85,7 @@ pub(crate) struct RemoveArgs {
 #[derive(clap::Args)]
 pub(crate) struct AmendArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// Take the new edition from this edited copy of the charter
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
@@ -100,7 +100,7 @@ pub(crate) struct AmendArgs {
 #[derive(clap::Args)]
 pub(crate) struct ReimputeArgs {
     #[command(flatten)]
-    pub target: Target,
+    pub target: AmendOptions,
     /// The sites that will replace their genotypes
     #[arg(long, required = true, value_name = "A,B,C", value_delimiter = ',')]
     pub site: Vec<String>,
@@ -111,7 +111,7 @@ pub(crate) struct ReimputeArgs {
 
 /// The options that every amending command has.
 #[derive(clap::Args)]
-pub(crate) struct Target {
+pub(crate) struct AmendOptions {
     /// The charter, which is changed in place
     file: PathBuf,
     /// Only say what would change, and what that needs
@@ -122,7 +122,7 @@ pub(crate) struct Target {
     sign: Option<PathBuf>,
 }
 
-impl Target {
+impl AmendOptions {
     /// Adds the edition that `change` makes, if it is valid and different, and prints its review.
     pub(crate) fn amend(
         &self,

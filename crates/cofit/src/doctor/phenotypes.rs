@@ -1,13 +1,13 @@
 //! The doctor's checks of a site's phenotype files and withdrawal list.
 
 use cofit_core::Digest;
-use cofit_phenotypes::{Cohort, PhenotypeFiles, WithdrawalList};
+use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList};
 
 use super::Findings;
 use crate::config::{GatewayConfig, Loaded};
 
 /// Checks that the files can be read, are whole, have the allowed columns, and name the genotyped
-/// `samples`, if those are known. `families` is as in [`Cohort`].
+/// `samples`, if those are known. `families` is as in [`GenotypedSamples`].
 pub(super) fn check(
     config: &Loaded<GatewayConfig>,
     samples: Option<&[String]>,
@@ -17,8 +17,11 @@ pub(super) fn check(
     let settings = &config.settings;
     let (path, history_dir) =
         (config.path(&settings.phenotypes), config.path(&settings.history_dir));
-    let cohort =
-        Cohort { digest: Digest::default(), samples: samples.unwrap_or_default(), families };
+    let cohort = GenotypedSamples {
+        digest: Digest::default(),
+        samples: samples.unwrap_or_default(),
+        families,
+    };
 
     let list = settings.withdrawn.as_ref().map(|path| config.path(path));
     let list = WithdrawalList::new(

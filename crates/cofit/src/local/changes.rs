@@ -9,7 +9,7 @@ use cofit_genotypes::{Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use rayon::prelude::*;
 
-use super::init::{SiteFiles, find_sites, variant_list};
+use super::init::{SiteInputs, find_sites, variant_list};
 use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, GatewayConfig, Loaded};
 
@@ -83,7 +83,7 @@ impl LocalCluster {
     /// A union only grows, so that a site's leaving does not make the others import again.
     pub(super) fn update_variant_list(
         &self,
-        sites: &[SiteFiles],
+        sites: &[SiteInputs],
         model: Option<&Model>,
     ) -> Result<()> {
         let (data, old_list) =

@@ -10,7 +10,7 @@ use cofit_core::{DisclosureThresholds, Policy, SiteName};
 use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
-use cofit_phenotypes::{Cohort, PhenotypeFiles, WithdrawalList, find_table};
+use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList, find_table};
 use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
@@ -25,7 +25,7 @@ use crate::config::{
 };
 
 /// The input files of one site.
-pub(super) struct SiteFiles {
+pub(super) struct SiteInputs {
     pub name: String,
     /// The genotype files. There are none at a site that imputes from an array.
     genotypes: Vec<PathBuf>,
@@ -35,7 +35,7 @@ pub(super) struct SiteFiles {
     phenotypes: PathBuf,
 }
 
-impl SiteFiles {
+impl SiteInputs {
     fn gateway(&self) -> LocalNode {
         LocalNode {
             name: format!("{}-gateway", self.name),
@@ -116,7 +116,7 @@ pub(super) fn site_folders(data: &Path) -> Result<BTreeSet<PathBuf>> {
 }
 
 /// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
-pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
+pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let phenotypes = find_table(&folder, "phenotypes").unwrap_or(folder.join("phenotypes.tsv"));
@@ -127,7 +127,7 @@ pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
                 (genotypes, _) => (genotypes?, None),
             };
         let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
-        Ok(SiteFiles { name, genotypes, array, exclude, phenotypes })
+        Ok(SiteInputs { name, genotypes, array, exclude, phenotypes })
     };
     site_folders(data)?.into_par_iter().map(site).collect()
 }
@@ -136,7 +136,7 @@ pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteFiles>> {
 /// which include the model's if any site imputes.
 pub(super) fn variant_list(
     data: &Path,
-    sites: &[SiteFiles],
+    sites: &[SiteInputs],
     model: Option<&Model>,
 ) -> Result<VariantList> {
     let given = data.join("variants.tsv");
@@ -170,7 +170,7 @@ impl LocalCluster {
         self.directory.join("variants.tsv")
     }
 
-    fn store(&self, site: &SiteFiles) -> PathBuf {
+    fn store(&self, site: &SiteInputs) -> PathBuf {
         self.state_dir(&site.gateway()).join("store")
     }
 
@@ -185,7 +185,7 @@ impl LocalCluster {
     }
 
     /// Imports a site's genotypes, or checks its array. Returns its number of samples.
-    pub(super) fn import(&self, site: &SiteFiles, model: Option<&Model>) -> Result<u64> {
+    pub(super) fn import(&self, site: &SiteInputs, model: Option<&Model>) -> Result<u64> {
         if let Some(array) = &site.array {
             return self.check_array(&site.name, array, model);
         }
@@ -204,12 +204,15 @@ impl LocalCluster {
         }
         let store = Store::open(&self.store(site))?;
         let (samples, families) = (&store.inventory().sample_ids, &store.inventory().family_ids);
-        self.check_people(site, Cohort { digest: Default::default(), samples, families })?;
+        self.check_people(
+            site,
+            GenotypedSamples { digest: Default::default(), samples, families },
+        )?;
         Ok(samples.len() as u64)
     }
 
     /// Prints the warnings about how a site's phenotypes and withdrawals match its genotypes.
-    fn check_people(&self, site: &SiteFiles, cohort: Cohort) -> Result<()> {
+    fn check_people(&self, site: &SiteInputs, cohort: GenotypedSamples) -> Result<()> {
         let state_dir = self.state_dir(&site.gateway());
         let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
         let withdrawn = list.inspect(cohort)?;
@@ -258,7 +261,7 @@ impl LocalCluster {
     /// the charter.
     pub(super) fn add_site(
         &mut self,
-        site: &SiteFiles,
+        site: &SiteInputs,
         ports: &mut PortAllocator,
         workers: u32,
         threads: u32,

@@ -23,7 +23,7 @@ mod network;
 use std::collections::BTreeMap;
 use std::error::Error;
 
-use cofit_disclosure::checks::{Cause, Decision, Submission, Verdict};
+use cofit_disclosure::checks::{Cause, CheckResult, CheckVerdict, Submission};
 
 use self::analyst::{Analyst, SHARES, add_columns};
 use self::network::{Cost, Network, approved};
@@ -88,9 +88,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 /// A held scan, the same scan with an approval, and the cause of the hold.
 type HeldScan = (Submission, Submission, Cause);
 
-fn holds(submissions: Vec<Submission>, decisions: Vec<Decision>) -> Vec<HeldScan> {
-    let hold = |(submission, decision): (Submission, Decision)| match &decision.verdict {
-        Verdict::Held(hold) => {
+fn holds(submissions: Vec<Submission>, decisions: Vec<CheckResult>) -> Vec<HeldScan> {
+    let hold = |(submission, decision): (Submission, CheckResult)| match &decision.verdict {
+        CheckVerdict::Held(hold) => {
             Some((submission.clone(), approved(&submission, &decision), hold.cause.clone()))
         }
         _ => None,
@@ -115,7 +115,8 @@ fn approve_all(network: &mut Network, held: Vec<HeldScan>) -> usize {
     }
     let submissions = [approved, others].concat();
     let decisions = network.decide(&submissions);
-    let is_admitted = |decision: &Decision| matches!(decision.verdict, Verdict::Admitted(_));
+    let is_admitted =
+        |decision: &CheckResult| matches!(decision.verdict, CheckVerdict::Admitted(_));
     assert!(decisions[..causes.len()].iter().all(is_admitted), "an approved scan was held");
     causes.len() + approve_all(network, holds(submissions, decisions))
 }

@@ -7,32 +7,33 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::column::ColumnSource;
-use super::decide::{Evidence, Outcome, decide};
+use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::distance::Distances;
 use super::evaluate::Evaluator;
 use super::history::{
-    Body, Entry, EntryRef, Event, History, HistoryError, Part, Record, View, agree,
+    Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
+    agree,
 };
-use super::job::{Job, Submission, Target};
+use super::job::{CheckJob, Submission, Target};
 use super::messages::gather;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
-use super::verdict::{Cause, Decision, Hold, Verdict};
+use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
 /// The result of an admission job, which is the same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Admissions {
     /// The decision on each scan, in the order of submission.
-    pub decisions: Vec<Decision>,
+    pub decisions: Vec<CheckResult>,
     /// What the job added to the history, if anything. This site has stored it. No admitted scan
     /// may run before all sites have signed that they did so too.
-    pub record: Option<Record>,
+    pub record: Option<HistoryRecord>,
 }
 
 /// What each site tells the others at the end of the job.
 #[derive(Serialize, Deserialize)]
-struct Report {
+struct ClosingStatement {
     /// For each scan, the site's fingerprint, and whether the scan waits for its consent.
     scans: Vec<(Digest, bool)>,
     part: ByteBuf,
@@ -61,11 +62,12 @@ pub async fn admit(
     let scans: Vec<_> = submissions.iter().map(|submission| &submission.scan).collect();
     let evaluated = evaluator.scans(&scans, sum).await?;
     let job =
-        Job::new(consortium, &view, submissions, &evaluated, || evaluator.everyone(), sum).await;
+        CheckJob::new(consortium, &view, submissions, &evaluated, || evaluator.everyone(), sum)
+            .await;
 
     // Each check is run only on the scans that have passed those before it.
     let pairs = Pairs::sum(&job, sum).await;
-    let mut evidence = Evidence { pairs: &pairs, distances: None, outliers: None };
+    let mut evidence = CheckTotals { pairs: &pairs, distances: None, outliers: None };
     let distances = match &evaluator.values {
         Some(values) => {
             let columns = passing_columns(&job, evidence);
@@ -76,7 +78,7 @@ pub async fn admit(
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
     let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
-    let outcome = decide(&job, Evidence { outliers: Some(&outliers), ..evidence });
+    let outcome = decide(&job, CheckTotals { outliers: Some(&outliers), ..evidence });
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);
     let (mut part, max_consents) = enter_columns(&job, &pairs, &outcome, &mut body);
@@ -87,7 +89,7 @@ pub async fn admit(
     let has_record = submissions.iter().any(|submission| !submission.dry_run)
         && (!body.entries.is_empty() || max_consents > 0);
     let scans = evaluated.iter().enumerate();
-    let report = Report {
+    let report = ClosingStatement {
         scans: scans
             .map(|(i, scan)| (scan.fingerprint, withholds_consent(&job, &outcome, i)))
             .collect(),
@@ -104,16 +106,21 @@ pub async fn admit(
 }
 
 /// Returns the columns of the scans that would be admitted on this evidence.
-fn passing_columns(job: &Job, evidence: Evidence) -> Vec<usize> {
+fn passing_columns(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
     let scans = job.scans.iter().zip(decide(job, evidence).verdicts);
-    let passing = scans.filter(|(_, verdict)| matches!(verdict, Verdict::Admitted(_)));
+    let passing = scans.filter(|(_, verdict)| matches!(verdict, CheckVerdict::Admitted(_)));
     passing.flat_map(|(scan, _)| scan.columns.clone()).collect()
 }
 
 /// Adds the admitted columns to `body`. Returns this site's part, and the most consents that any
 /// site's part can hold.
-fn enter_columns(job: &Job, pairs: &Pairs, outcome: &Outcome, body: &mut Body) -> (Part, usize) {
-    let mut part = Part::default();
+fn enter_columns(
+    job: &CheckJob,
+    pairs: &Pairs,
+    outcome: &JobVerdicts,
+    body: &mut Body,
+) -> (PrivatePart, usize) {
+    let mut part = PrivatePart::default();
     let mut references = BTreeMap::new();
     for (index, column) in job.columns.iter().enumerate() {
         let Some(standing) = &outcome.standings[index] else { continue };
@@ -138,7 +145,7 @@ fn enter_columns(job: &Job, pairs: &Pairs, outcome: &Outcome, body: &mut Body) -
                 body.scans.len() - 1
             });
             let (spec, standing) = (column.spec.clone(), standing.clone());
-            body.entries.push(Entry { scan, spec, nonzero: totals.nonzero, standing });
+            body.entries.push(HistoryEntry { scan, spec, nonzero: totals.nonzero, standing });
             part.digests.push(Some(column.summary.digests));
         }
     }
@@ -162,7 +169,7 @@ fn enter_columns(job: &Job, pairs: &Pairs, outcome: &Outcome, body: &mut Body) -
 }
 
 /// Returns those of `pairs` to which this site objects, by the consents already in the history.
-fn objections(job: &Job, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usize, Target)> {
+fn objections(job: &CheckJob, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usize, Target)> {
     pairs.chunk_by(|a, b| a.0 == b.0).flat_map(|of_one_column| {
         let comparer = Comparer::new(job, of_one_column[0].0);
         of_one_column.iter().copied().filter(move |&(_, target)| comparer.compare(target)[2])
@@ -170,22 +177,26 @@ fn objections(job: &Job, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usi
 }
 
 /// Returns whether an approved scan is held for want of this site's consent.
-fn withholds_consent(job: &Job, outcome: &Outcome, scan: usize) -> bool {
+fn withholds_consent(job: &CheckJob, outcome: &JobVerdicts, scan: usize) -> bool {
     !job.scans[scan].has_consent() && objections(job, &outcome.consent_pairs[scan]).next().is_some()
 }
 
 /// Completes the verdicts with what the sites reported.
-fn decisions(job: &Job, verdicts: Vec<Verdict>, reports: &[Report]) -> Vec<Decision> {
-    let decision = |(index, mut verdict): (usize, Verdict)| {
+fn decisions(
+    job: &CheckJob,
+    verdicts: Vec<CheckVerdict>,
+    reports: &[ClosingStatement],
+) -> Vec<CheckResult> {
+    let decision = |(index, mut verdict): (usize, CheckVerdict)| {
         let answers =
             || job.consortium.sites.iter().cloned().zip(reports.iter().map(|r| r.scans[index]));
-        if let Verdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) = &mut verdict {
+        if let CheckVerdict::Held(Hold { cause: Cause::Consent { sites, .. }, .. }) = &mut verdict {
             *sites =
                 answers().filter(|(_, (_, withholds))| *withholds).map(|(site, _)| site).collect();
         }
         let in_scan =
             answers().filter(|(site, _)| job.scans[index].submission.scan.sites.contains(site));
-        Decision {
+        CheckResult {
             verdict,
             fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
         }

@@ -9,15 +9,15 @@ use cofit_core::SiteSet;
 
 use super::distance::Distances;
 use super::history::{Known, Standing};
-use super::job::{Job, Scan, Target};
+use super::job::{CheckJob, Scan, Target};
 use super::pair::Pairs;
-use super::verdict::{Cause, Earlier, Verdict, Voters};
+use super::verdict::{Cause, CheckVerdict, Earlier, Voters};
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 
 /// The totals from which verdicts are reached. A check that has not yet run is assumed to pass.
 #[derive(Clone, Copy)]
-pub(crate) struct Evidence<'a> {
+pub(crate) struct CheckTotals<'a> {
     pub(crate) pairs: &'a Pairs,
     pub(crate) distances: Option<&'a Distances>,
     /// Whether each column that was tested has an outlier.
@@ -25,9 +25,9 @@ pub(crate) struct Evidence<'a> {
 }
 
 /// The verdicts of a job.
-pub(crate) struct Outcome {
+pub(crate) struct JobVerdicts {
     /// Each scan's verdict. A hold for consent does not name its sites yet.
-    pub(crate) verdicts: Vec<Verdict>,
+    pub(crate) verdicts: Vec<CheckVerdict>,
     /// The standing of each column that joins the history.
     pub(crate) standings: Vec<Option<Standing>>,
     /// For each scan, its pairs that pass or fail by consent. Only an approved scan has any.
@@ -35,14 +35,14 @@ pub(crate) struct Outcome {
 }
 
 struct Decider<'a> {
-    job: &'a Job<'a>,
-    evidence: Evidence<'a>,
+    job: &'a CheckJob<'a>,
+    evidence: CheckTotals<'a>,
     standings: Vec<Option<Standing>>,
     /// Whether some earlier scan's columns were compared but do not join the history.
     has_dropped_columns: bool,
 }
 
-pub(crate) fn decide(job: &Job, evidence: Evidence) -> Outcome {
+pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
     let built_in = job.columns.iter().map(|c| c.scan.is_none().then(|| Standing::exempt(&c.spec)));
     let mut decider =
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
@@ -56,14 +56,14 @@ pub(crate) fn decide(job: &Job, evidence: Evidence) -> Outcome {
             decider.standings[scan.columns.clone()].fill(None);
             decider.has_dropped_columns |= !scan.columns.is_empty();
         }
-        verdicts.push(verdict.map_or_else(|verdict| verdict, Verdict::Admitted));
+        verdicts.push(verdict.map_or_else(|verdict| verdict, CheckVerdict::Admitted));
     }
-    Outcome { verdicts, standings: decider.standings, consent_pairs }
+    JobVerdicts { verdicts, standings: decider.standings, consent_pairs }
 }
 
 impl Decider<'_> {
     /// Admits a scan and returns its voters, or returns its other verdict as the error.
-    fn admit(&mut self, scan: &Scan) -> Result<Voters, Verdict> {
+    fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         self.check_pairs(scan).map_err(|cause| scan.held(cause))?;
         let mut all_voters = Voters::default();
         for column in scan.columns.clone() {
@@ -125,7 +125,7 @@ impl Decider<'_> {
     }
 
     /// Returns a column's votes, or `None` for a site covariate, which needs none.
-    fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, Verdict> {
+    fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, CheckVerdict> {
         let spec = &self.job.columns[column].spec;
         let Some(distances) = self.evidence.distances.filter(|_| !spec.role.is_local()) else {
             return Ok(Standing::exempt(spec).voters);
@@ -135,7 +135,7 @@ impl Decider<'_> {
             return Ok(Some(voters.clone()));
         }
         // A column has no result only if its scan failed the pair check before another was held.
-        let result = distances.of(column).ok_or(Verdict::Deferred)?;
+        let result = distances.of(column).ok_or(CheckVerdict::Deferred)?;
         let combined = |terms: &Vec<Target>| {
             terms.iter().try_fold(Voters::default(), |mut all, &term| {
                 all.include(self.voters_of(term)?);
@@ -145,13 +145,15 @@ impl Decider<'_> {
         match result.voters.clone().or_else(|| result.combinations.iter().find_map(combined)) {
             Some(voters) => Ok(Some(voters)),
             None if scan.is_approved => Ok(Some(Voters::default())),
-            None if self.has_dropped_columns && result.may_pass_alone => Err(Verdict::Deferred),
+            None if self.has_dropped_columns && result.may_pass_alone => {
+                Err(CheckVerdict::Deferred)
+            }
             None => Err(scan.held(Cause::Distance { column: spec.name.clone(), role: spec.role })),
         }
     }
 
     /// Returns whether a column's outliers are approved, or the scan's verdict if they stop it.
-    fn check_outliers(&self, scan: &Scan, column: usize) -> Result<bool, Verdict> {
+    fn check_outliers(&self, scan: &Scan, column: usize) -> Result<bool, CheckVerdict> {
         let Some(outliers) = self.evidence.outliers else { return Ok(false) };
         let (spec, definition) = (&self.job.columns[column].spec, &scan.submission.scan);
         // A rerun on fewer sites repeats no column, but keeps what was approved for the whole scan.
@@ -170,7 +172,7 @@ impl Decider<'_> {
         {
             return Ok(true);
         }
-        match *outliers.get(&column).ok_or(Verdict::Deferred)? {
+        match *outliers.get(&column).ok_or(CheckVerdict::Deferred)? {
             true if !scan.is_approved => {
                 Err(scan.held(Cause::Outlier { column: spec.name.clone(), role: spec.role }))
             }

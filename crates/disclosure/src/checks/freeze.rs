@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cofit_core::{Digest, SecureSum, SiteSet};
 use serde_bytes::ByteBuf;
 
-use super::history::{Body, Event, History, HistoryError, Record, agree};
+use super::history::{Body, Event, History, HistoryError, HistoryRecord, agree};
 use super::messages::gather;
 use crate::Consortium;
 
@@ -16,7 +16,7 @@ use crate::Consortium;
 #[derive(Clone, Debug, PartialEq)]
 pub enum FreezeVerdict {
     /// The freeze may be taken. There is a record unless nothing has changed.
-    Accepted(Option<Record>),
+    Accepted(Option<HistoryRecord>),
     /// No approver has signed the freeze, although it changes genotypes or sites.
     NeedsApproval {
         /// The sites that have changed their genotypes, joined or left.

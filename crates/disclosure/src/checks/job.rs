@@ -8,7 +8,7 @@ use cofit_core::{Policy, SecureSum};
 use super::column::{ColumnSpec, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
-use super::verdict::{Cause, Fingerprints, Hold, Verdict};
+use super::verdict::{Cause, CheckVerdict, Fingerprints, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
 
@@ -24,12 +24,12 @@ pub struct Submission {
     /// Whether the scan is only checked, and leaves no trace in the history.
     pub dry_run: bool,
     /// The approval of an earlier hold of this scan, if it has one.
-    pub approval: Option<Approval>,
+    pub approval: Option<ApprovedHold>,
 }
 
 /// An approver's decision that a held scan may run on the data on which it was held.
 #[derive(Clone, Debug)]
-pub struct Approval {
+pub struct ApprovedHold {
     /// The fingerprints of the hold that was approved.
     pub fingerprints: Fingerprints,
     /// Whether this site agrees to be singled out by the scan. Each site gives its own value.
@@ -37,28 +37,28 @@ pub struct Approval {
 }
 
 /// Everything that the checks of one job work on.
-pub(crate) struct Job<'a> {
+pub(crate) struct CheckJob<'a> {
     pub(crate) consortium: &'a Consortium<'a>,
     pub(crate) view: &'a View<'a>,
     pub(crate) scans: Vec<Scan<'a>>,
     /// The columns of the scans that passed the size check, in order. They follow the column of
     /// everyone if this is the first job on its site set.
-    pub(crate) columns: Vec<Candidate>,
+    pub(crate) columns: Vec<NewColumn>,
 }
 
 /// One scan of a job.
 pub(crate) struct Scan<'a> {
     pub(crate) submission: &'a Submission,
-    /// The scan's positions in [`Job::columns`].
+    /// The scan's positions in [`CheckJob::columns`].
     pub(crate) columns: Range<usize>,
     /// The verdict, if it was reached before the columns were compared.
-    pub(crate) early_verdict: Option<Verdict>,
+    pub(crate) early_verdict: Option<CheckVerdict>,
     /// Whether the scan has an approval that matches every site's data.
     pub(crate) is_approved: bool,
 }
 
 /// One new column of a job.
-pub(crate) struct Candidate {
+pub(crate) struct NewColumn {
     /// The index of its scan, or `None` for the column of everyone.
     pub(crate) scan: Option<usize>,
     pub(crate) spec: ColumnSpec,
@@ -73,7 +73,7 @@ pub(crate) enum Target {
     Zero,
     /// An index into [`View::entries`].
     Entry(usize),
-    /// An index into [`Job::columns`].
+    /// An index into [`CheckJob::columns`].
     Column(usize),
 }
 
@@ -84,13 +84,13 @@ impl Scan<'_> {
             && self.submission.approval.as_ref().is_some_and(|approval| approval.consent)
     }
 
-    pub(crate) fn held(&self, cause: Cause) -> Verdict {
+    pub(crate) fn held(&self, cause: Cause) -> CheckVerdict {
         let approval_lapsed = self.submission.approval.is_some() && !self.is_approved;
-        Verdict::Held(Hold { cause, approval_lapsed })
+        CheckVerdict::Held(Hold { cause, approval_lapsed })
     }
 }
 
-impl<'a> Job<'a> {
+impl<'a> CheckJob<'a> {
     /// Applies the size check and verifies the approvals, in one round, and lists the columns of
     /// the scans that go on. `everyone` is asked for only if the history lacks that column.
     pub(crate) async fn new(
@@ -115,7 +115,7 @@ impl<'a> Job<'a> {
         let is_everyone =
             |known: &Known| known.scan().is_none() && known.sites() == consortium.sites;
         if !view.entries.iter().any(is_everyone) {
-            job.columns.push(Candidate {
+            job.columns.push(NewColumn {
                 scan: None,
                 spec: ColumnSpec::everyone(),
                 summary: everyone(),
@@ -128,13 +128,13 @@ impl<'a> Job<'a> {
             let mut scan =
                 Scan { submission, columns: start..start, early_verdict: None, is_approved };
             if let Some(failure) = &evaluated.failure {
-                scan.early_verdict = Some(Verdict::Failed(failure.clone()));
+                scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
             } else if large_sites < MIN_SITES && !is_approved {
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
             } else {
                 let columns =
                     evaluated.specs.iter().cloned().zip(evaluated.summaries.iter().flatten());
-                job.columns.extend(columns.map(|(spec, &summary)| Candidate {
+                job.columns.extend(columns.map(|(spec, &summary)| NewColumn {
                     scan: Some(index),
                     spec,
                     summary,

@@ -10,7 +10,7 @@ use cofit_core::SecureSum;
 
 use super::column::Role;
 use super::distance::Values;
-use super::job::{Candidate, Job};
+use super::job::{CheckJob, NewColumn};
 use super::pair::Pairs;
 use crate::counts::count_sites;
 
@@ -118,7 +118,7 @@ impl Spread {
 
 /// Tests the `columns` of the job, in at most two rounds, and returns whether each has an outlier.
 pub(crate) async fn find_outliers(
-    job: &Job<'_>,
+    job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
     values: Option<&Values<'_>>,
@@ -153,13 +153,13 @@ pub(crate) async fn find_outliers(
 /// with the same value, in a column whose outliers were approved. A skewed trait then needs one
 /// approval, and not another for each stratum and each set of covariates.
 fn are_approved_outliers(
-    job: &Job,
+    job: &CheckJob,
     column: usize,
     mean: f64,
     variance: f64,
     values: &Values,
 ) -> bool {
-    let Candidate { spec, summary, .. } = &job.columns[column];
+    let NewColumn { spec, summary, .. } = &job.columns[column];
     let read = |digest| Some(values.read(digest).ok()?.to_vec(values.people));
     let is_far = |x: f64| (x - mean).powi(2) > MAX_DEVIATIONS.powi(2) * variance;
     // The stored values do not tell an analysed zero from a person who is left out.

@@ -17,7 +17,7 @@ use cofit_core::{SecureSum, SiteSet};
 
 use super::digest::{ColumnDigest, Digests};
 use super::history::Known;
-use super::job::{Job, Target};
+use super::job::{CheckJob, Target};
 use crate::counts::Counts;
 use crate::{Consortium, MIN_SITES};
 
@@ -65,13 +65,13 @@ pub(crate) struct ColumnTotals {
 
 /// One new column at this site, ready to be compared.
 pub(crate) struct Comparer<'a> {
-    job: &'a Job<'a>,
+    job: &'a CheckJob<'a>,
     digests: Digests,
     consented: BTreeSet<ColumnDigest>,
 }
 
 impl<'a> Comparer<'a> {
-    pub(crate) fn new(job: &'a Job<'a>, column: usize) -> Self {
+    pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
         let digests = job.columns[column].summary.digests;
         Self { job, digests, consented: job.view.consented_against(digests.used) }
     }
@@ -107,7 +107,7 @@ impl<'a> Comparer<'a> {
 
 impl Pairs {
     /// Compares every column of the job with everything before it, in one round.
-    pub(crate) async fn sum(job: &Job<'_>, sum: &mut impl SecureSum) -> Self {
+    pub(crate) async fn sum(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Self {
         let Consortium { groups, me, .. } = *job.consortium;
         let entries = &job.view.entries;
         let mut mine = Counts::new(sum.site_count());

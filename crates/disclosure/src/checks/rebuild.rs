@@ -9,7 +9,8 @@ use super::digest::ColumnDigest;
 use super::distance::update_span;
 use super::evaluate::Evaluator;
 use super::history::{
-    Body, Entry, Event, History, HistoryError, Known, Part, Record, Standing, View, agree,
+    Body, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart, Standing,
+    View, agree,
 };
 use super::messages::gather;
 use crate::Consortium;
@@ -19,7 +20,7 @@ use crate::counts::count_sites;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rebuilt {
     /// The record, which this site has stored.
-    pub record: Record,
+    pub record: HistoryRecord,
     /// The sites whose data had changed, and which consented.
     pub accepted: SiteSet,
     /// The sites whose data have changed, but which did not consent.
@@ -102,7 +103,7 @@ pub async fn rebuild(
 }
 
 impl Rebuilt {
-    fn of(record: Record, changed_here: Vec<String>) -> Self {
+    fn of(record: HistoryRecord, changed_here: Vec<String>) -> Self {
         let (accepted, without_consent) = match record.body.event.clone() {
             Event::Rebuild { accepted, without_consent, .. } => (accepted, without_consent),
             Event::Admission | Event::Freeze(_) => Default::default(),
@@ -118,15 +119,20 @@ async fn enter_scans(
     scans: &[&ScanDefinition],
     body: &mut Body,
     sum: &mut impl SecureSum,
-) -> Result<Part, HistoryError> {
-    let mut part = Part::default();
+) -> Result<PrivatePart, HistoryError> {
+    let mut part = PrivatePart::default();
     for (index, scan) in evaluator.scans(scans, sum).await?.into_iter().enumerate() {
         body.scans.push(scans[index].clone());
         for (position, spec) in scan.specs.into_iter().enumerate() {
             part.digests
                 .push(scan.summaries.as_ref().and_then(|all| Some(all.get(position)?.digests)));
             let standing = Standing::exempt(&spec);
-            body.entries.push(Entry { scan: Some(index), spec, nonzero: Vec::new(), standing });
+            body.entries.push(HistoryEntry {
+                scan: Some(index),
+                spec,
+                nonzero: Vec::new(),
+                standing,
+            });
         }
     }
     let mut flags = Vec::new();

@@ -14,16 +14,16 @@ pub type Fingerprints = BTreeMap<SiteName, Digest>;
 
 /// The result of checking one scan, which is the same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Decision {
+pub struct CheckResult {
     /// Whether the scan may run.
-    pub verdict: Verdict,
+    pub verdict: CheckVerdict,
     /// The data on which the verdict was reached.
     pub fingerprints: Fingerprints,
 }
 
 /// Whether a scan may run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum CheckVerdict {
     /// The scan may run on the variants that its voters allow. A dry run would have been admitted.
     Admitted(Voters),
     /// The scan waits for an approval, a site's consent or a rebuild.

@@ -2,7 +2,7 @@
 
 use cofit_core::Digest;
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::{FreezeVerdict, Hold, Verdict, accept_freeze, rebuild};
+use cofit_disclosure::checks::{CheckVerdict, FreezeVerdict, Hold, accept_freeze, rebuild};
 
 use crate::cohort::Model;
 use crate::network::{Network, approved};
@@ -45,7 +45,7 @@ fn an_approval_lapses_if_any_site_changes_its_data() {
     let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
     network.sites[0].files.withdrawn[0] = true;
     let again = network.decide(&[approved(&submission, &hold)]).remove(0);
-    assert!(matches!(again.verdict, Verdict::Held(Hold { approval_lapsed: true, .. })));
+    assert!(matches!(again.verdict, CheckVerdict::Held(Hold { approval_lapsed: true, .. })));
     assert_eq!(summary(&network.decide(&[approved(&submission, &again)])[0].verdict), "admitted");
 }
 

@@ -123,7 +123,7 @@ fn a_covariate_that_two_sites_have_is_held_with_the_remedy() {
     let submission = network.submission(&Model::of("y").and("array"));
     let verdict = network.decide(&[submission]).remove(0).verdict;
     assert_eq!(summary(&verdict), "pair array: Zero");
-    let cofit_disclosure::checks::Verdict::Held(hold) = verdict else { unreachable!() };
+    let cofit_disclosure::checks::CheckVerdict::Held(hold) = verdict else { unreachable!() };
     assert!(
         ["pair check", "covariate array", "--site-covar"]
             .iter()

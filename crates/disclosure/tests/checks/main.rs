@@ -9,7 +9,7 @@ mod sequences;
 mod strict;
 
 use cofit_core::{Policy, SiteName, SiteSet};
-use cofit_disclosure::checks::{Cause, Earlier, Hold, Verdict};
+use cofit_disclosure::checks::{Cause, CheckVerdict, Earlier, Hold};
 
 use self::cohort::Model;
 use self::network::{Network, approved};
@@ -28,9 +28,9 @@ fn sites(letters: &str) -> SiteSet {
 }
 
 /// Summarises a verdict as `admitted`, or as its check, its column and what that is too close to.
-fn summary(verdict: &Verdict) -> String {
-    let Verdict::Held(Hold { cause, .. }) = verdict else {
-        return if matches!(verdict, Verdict::Admitted(_)) {
+fn summary(verdict: &CheckVerdict) -> String {
+    let CheckVerdict::Held(Hold { cause, .. }) = verdict else {
+        return if matches!(verdict, CheckVerdict::Admitted(_)) {
             "admitted".into()
         } else {
             format!("{verdict:?}")
@@ -63,7 +63,7 @@ impl Network {
     fn approve(&mut self, model: &Model) -> String {
         let submission = self.submission(model);
         let hold = self.decide(std::slice::from_ref(&submission)).remove(0);
-        assert!(matches!(hold.verdict, Verdict::Held(_)), "{model:?} was not held");
+        assert!(matches!(hold.verdict, CheckVerdict::Held(_)), "{model:?} was not held");
         summary(&self.decide(&[approved(&submission, &hold)])[0].verdict)
     }
 

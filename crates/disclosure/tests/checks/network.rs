@@ -89,7 +89,7 @@ pub(crate) struct Network {
     /// The sites of the next jobs.
     pub(crate) present: SiteSet,
     /// The records of the jobs that all their sites finished.
-    pub(crate) ledger: Vec<Record>,
+    pub(crate) ledger: Vec<HistoryRecord>,
     /// Whether the next job is abandoned as soon as one site has finished it.
     pub(crate) crashes: bool,
     pub(crate) cost: Cost,
@@ -192,7 +192,10 @@ impl Network {
     }
 
     /// Runs one admission job.
-    pub(crate) fn admit(&mut self, submissions: &[Submission]) -> Result<Vec<Decision>, Stopped> {
+    pub(crate) fn admit(
+        &mut self,
+        submissions: &[Submission],
+    ) -> Result<Vec<CheckResult>, Stopped> {
         let admissions = self.run(async |consortium, site, sum| {
             let mut submissions = submissions.to_vec();
             submissions
@@ -206,7 +209,7 @@ impl Network {
     }
 
     /// Appends a record to the ledger, and shows it to its sites.
-    fn append(&mut self, record: &Record) {
+    fn append(&mut self, record: &HistoryRecord) {
         self.ledger.push(record.clone());
         for site in self.sites.iter_mut().filter(|site| record.sites().contains(&site.name)) {
             site.history.insert(record.clone()).unwrap();
@@ -214,11 +217,12 @@ impl Network {
     }
 
     /// Runs admission jobs until no scan is deferred.
-    pub(crate) fn decide(&mut self, submissions: &[Submission]) -> Vec<Decision> {
+    pub(crate) fn decide(&mut self, submissions: &[Submission]) -> Vec<CheckResult> {
         let mut decisions = self.admit(submissions).unwrap();
-        assert_ne!(decisions[0].verdict, Verdict::Deferred);
-        let deferred: Vec<_> =
-            (0..decisions.len()).filter(|&i| decisions[i].verdict == Verdict::Deferred).collect();
+        assert_ne!(decisions[0].verdict, CheckVerdict::Deferred);
+        let deferred: Vec<_> = (0..decisions.len())
+            .filter(|&i| decisions[i].verdict == CheckVerdict::Deferred)
+            .collect();
         if !deferred.is_empty() {
             let again =
                 self.decide(&deferred.iter().map(|&i| submissions[i].clone()).collect::<Vec<_>>());
@@ -247,7 +251,7 @@ impl Network {
 }
 
 /// Returns `submission` with an approval of its hold.
-pub(crate) fn approved(submission: &Submission, hold: &Decision) -> Submission {
-    let approval = Approval { fingerprints: hold.fingerprints.clone(), consent: false };
+pub(crate) fn approved(submission: &Submission, hold: &CheckResult) -> Submission {
+    let approval = ApprovedHold { fingerprints: hold.fingerprints.clone(), consent: false };
     Submission { approval: Some(approval), ..submission.clone() }
 }

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::{HistoryError, Submission, Verdict, agree};
+use cofit_disclosure::checks::{CheckVerdict, HistoryError, Submission, agree};
 
 use self::auditor::Auditor;
 use crate::cohort::{Model, Random};
@@ -136,10 +136,10 @@ impl Sequence {
         let decisions = self.retry(|network| network.admit(&submissions))?;
         for ((model, submission), decision) in scans.into_iter().zip(decisions) {
             match &decision.verdict {
-                Verdict::Admitted(_) => {
+                CheckVerdict::Admitted(_) => {
                     let twin =
                         self.intact.decide(std::slice::from_ref(&submission)).remove(0).verdict;
-                    if !matches!(twin, Verdict::Admitted(_)) {
+                    if !matches!(twin, CheckVerdict::Admitted(_)) {
                         return Err(format!("an intact history holds {model:?}: {twin:?}"));
                     }
                     let approval =
@@ -151,7 +151,7 @@ impl Sequence {
                     )?;
                     self.admitted += 1;
                 }
-                Verdict::Held(hold) => {
+                CheckVerdict::Held(hold) => {
                     let is_agreed =
                         submission.approval.is_some() && self.consents.iter().all(|&is| is);
                     if is_agreed && !hold.approval_lapsed {
@@ -159,7 +159,7 @@ impl Sequence {
                     }
                     self.held.push((model, approved(&submission, &decision)));
                 }
-                Verdict::Deferred | Verdict::Failed(_) => {}
+                CheckVerdict::Deferred | CheckVerdict::Failed(_) => {}
             }
         }
         Ok(())

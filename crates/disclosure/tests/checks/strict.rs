@@ -1,7 +1,7 @@
 //! The distance check.
 
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::Verdict;
+use cofit_disclosure::checks::CheckVerdict;
 use cofit_disclosure::{Consortium, VariantCounts, take_census};
 
 use crate::cohort::Model;
@@ -120,7 +120,7 @@ fn a_variant_is_allowed_only_if_three_voters_hold_it() {
     // The second scan is a repeat, and takes the votes of the first.
     for _ in 0..2 {
         let submission = network.submission(&Model::of("rare"));
-        let Verdict::Admitted(voters) = network.decide(&[submission]).remove(0).verdict else {
+        let CheckVerdict::Admitted(voters) = network.decide(&[submission]).remove(0).verdict else {
             panic!("held")
         };
         assert_eq!(

@@ -137,7 +137,7 @@ pub struct Counterpart {
 
 /// The reason why a record is none of the listed variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mismatch {
+pub enum AlleleMismatch {
     /// No listed variant has its position and alleles.
     NotListed,
     /// It is an indel, and only its mirror is listed.
@@ -196,7 +196,7 @@ impl AlleleMatch {
     /// # Errors
     ///
     /// Says why the record has none.
-    pub fn resolve(&self, file: Orientation) -> Result<Counterpart, Mismatch> {
+    pub fn resolve(&self, file: Orientation) -> Result<Counterpart, AlleleMismatch> {
         // Tools that flip a file's strand often leave all but its SNPs alone.
         let is_snp = matches!(self.kind, AlleleKind::Snp | AlleleKind::PalindromicSnp);
         let is_flipped = file.is_on_other_strand && (is_snp || self.forward == [None; 2]);
@@ -208,11 +208,11 @@ impl AlleleMatch {
         let (is_indel, is_mixed) =
             (self.kind == AlleleKind::Indel, file.order == AlleleOrder::Mixed);
         match (expected, other) {
-            (Some(_), Some(_)) if is_indel && is_mixed => Err(Mismatch::MirroredPair),
-            (None, Some(_)) if is_indel && !is_mixed => Err(Mismatch::MirrorListed),
+            (Some(_), Some(_)) if is_indel && is_mixed => Err(AlleleMismatch::MirroredPair),
+            (None, Some(_)) if is_indel && !is_mixed => Err(AlleleMismatch::MirrorListed),
             (Some(counterpart), _) | (None, Some(counterpart)) => Ok(counterpart),
-            (None, None) if self.is_empty() => Err(Mismatch::NotListed),
-            (None, None) => Err(Mismatch::OtherStrand),
+            (None, None) if self.is_empty() => Err(AlleleMismatch::NotListed),
+            (None, None) => Err(AlleleMismatch::OtherStrand),
         }
     }
 }

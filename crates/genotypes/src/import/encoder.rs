@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use cofit_core::CHUNK_VARIANTS;
 
 use super::matching::SourceRecord;
-use super::report::{LeftOut, Reason};
+use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
 use super::warnings::within;
 use crate::formats::{DosageReader, OddRecord};
@@ -23,7 +23,7 @@ pub(super) struct ChunkEncoder<'a> {
     site: &'a SiteFiles,
     list: &'a VariantList,
     variants_read: AtomicU64,
-    left_out: Mutex<LeftOut>,
+    left_out: Mutex<OmittedRecords>,
 }
 
 impl<'a> ChunkEncoder<'a> {
@@ -36,7 +36,7 @@ impl<'a> ChunkEncoder<'a> {
     }
 
     /// Returns the records that were left out so far, and the number of variants that were read.
-    pub(super) fn finish(self) -> (LeftOut, u64) {
+    pub(super) fn finish(self) -> (OmittedRecords, u64) {
         (self.left_out.into_inner().expect("no thread panicked"), self.variants_read.into_inner())
     }
 

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::report::{LeftOut, Reason};
+use super::report::{OmittedRecords, Reason};
 use crate::alleles::{ListMatcher, is_unknown};
 use crate::formats::Locator;
 use crate::{
-    AlleleKind, AlleleMatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile, GenotypeFormat,
-    InputError, Mismatch, Orientation, OrientationVotes, Variant, VariantList, chromosome_key,
+    AlleleKind, AlleleMatch, AlleleMismatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile,
+    GenotypeFormat, InputError, Orientation, OrientationVotes, Variant, VariantList,
+    chromosome_key,
 };
 
 /// The number of a `.bed`'s SNPs that must go against the list's order before the file is taken to
@@ -33,7 +34,7 @@ pub(super) struct FileMatches {
     /// The records that supply a variant, in the list's order.
     pub sources: Vec<SourceRecord>,
     pub votes: OrientationVotes,
-    pub left_out: LeftOut,
+    pub left_out: OmittedRecords,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
 }
@@ -81,7 +82,7 @@ pub(super) fn match_file(
     // PLINK 1 puts the major allele first, and so agrees with a list from other such files except
     // near a frequency of one half. Its SNPs then dissent more often than its indels do.
     let mirrors =
-        candidates.iter().filter(|c| c.0.resolve(orientation) == Err(Mismatch::MirrorListed));
+        candidates.iter().filter(|c| c.0.resolve(orientation) == Err(AlleleMismatch::MirrorListed));
     if genotypes.format == GenotypeFormat::Bed
         && matches.votes.dissent() >= MIN_DISSENT_OF_FREQUENCY_ORDER.max(mirrors.count() as u64)
     {
@@ -99,10 +100,10 @@ pub(super) fn match_file(
                 matches.sources.push(SourceRecord { variant, file, at, swapped });
                 continue;
             }
-            Err(Mismatch::NotListed) => Reason::NotListed,
-            Err(Mismatch::MirrorListed) => Reason::MirrorListed,
-            Err(Mismatch::MirroredPair) => Reason::MirroredPair,
-            Err(Mismatch::OtherStrand) => Reason::OtherStrand,
+            Err(AlleleMismatch::NotListed) => Reason::NotListed,
+            Err(AlleleMismatch::MirrorListed) => Reason::MirrorListed,
+            Err(AlleleMismatch::MirroredPair) => Reason::MirroredPair,
+            Err(AlleleMismatch::OtherStrand) => Reason::OtherStrand,
         };
         matches.left_out.add(reason, list.get(example));
     }

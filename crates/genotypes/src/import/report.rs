@@ -59,9 +59,9 @@ pub(super) struct VariantCount {
 
 /// The records that were left out, counted by reason.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub(super) struct LeftOut(BTreeMap<Reason, VariantCount>);
+pub(super) struct OmittedRecords(BTreeMap<Reason, VariantCount>);
 
-impl LeftOut {
+impl OmittedRecords {
     pub(super) fn add(&mut self, reason: Reason, variant: Variant) {
         let counted = self.0.entry(reason).or_default();
         counted.count += 1;
@@ -118,7 +118,7 @@ pub struct ImportReport {
     pub unmatched_examples: Vec<String>,
     /// The first few duplicated variants.
     pub duplicate_examples: Vec<String>,
-    pub(super) left_out: LeftOut,
+    pub(super) left_out: OmittedRecords,
 }
 
 impl ImportReport {
@@ -128,7 +128,7 @@ impl ImportReport {
     }
 
     /// Adds to the records that were left out.
-    pub(super) fn note_left_out(&mut self, more: &LeftOut) {
+    pub(super) fn note_left_out(&mut self, more: &OmittedRecords) {
         self.left_out.merge(more);
         let of = |reason| self.left_out.get(reason).cloned().unwrap_or_default();
         let (unmatched, duplicates) = (of(Reason::NotListed), of(Reason::Duplicate));

@@ -7,7 +7,7 @@ use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
 use super::matching::{SourceRecord, match_file};
-use super::report::{LeftOut, Reason};
+use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport};
@@ -98,7 +98,7 @@ impl SiteFiles {
 
     /// Removes the excluded variants from the sources, and completes the report.
     fn exclude_and_count(&mut self, Import { list, exclusions, .. }: &Import) {
-        let mut left_out = LeftOut::default();
+        let mut left_out = OmittedRecords::default();
         if !exclusions.is_empty() {
             self.sources.retain(|source| {
                 let is_excluded = exclusions.contains(list.get(source.variant));

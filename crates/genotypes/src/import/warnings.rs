@@ -8,7 +8,7 @@ use std::ops::Range;
 use cofit_core::SiteWarning;
 
 use super::matching::{FileMatches, SourceRecord};
-use super::report::{LeftOut, Reason};
+use super::report::{OmittedRecords, Reason};
 use crate::formats::PloidyDoubt;
 use crate::{ChromosomeKey, GenotypeFile, VariantList};
 
@@ -96,7 +96,7 @@ impl<'a> ImportWarnings<'a> {
     }
 
     /// Warns where more than a small share of `records` records were left out for one reason.
-    pub(super) fn check_left_out(&mut self, left_out: &LeftOut, records: u64) {
+    pub(super) fn check_left_out(&mut self, left_out: &OmittedRecords, records: u64) {
         for (reason, check, thousandths, verdict) in LEFT_OUT_CHECKS {
             if let Some(found) = left_out.get(reason)
                 && 1000 * found.count > thousandths * records

@@ -12,7 +12,7 @@ use crate::{AlleleKind, AlleleOrder};
 
 /// One list's variant at the position that is being merged.
 #[derive(Clone, Copy)]
-struct Entry<'a> {
+struct UnionCandidate<'a> {
     site: usize,
     /// The variant, turned round if its list is reversed.
     variant: Variant<'a>,
@@ -83,7 +83,7 @@ impl VariantList {
                             variant = variant.swapped();
                         }
                         let is_oriented = cursor.order != AlleleOrder::Mixed;
-                        locus.push(Entry { site, variant, is_oriented });
+                        locus.push(UnionCandidate { site, variant, is_oriented });
                         cursor.rest.start += 1;
                     }
                 }
@@ -109,12 +109,12 @@ impl VariantList {
 }
 
 /// Merges all sites' variants at one position, in order of first appearance.
-fn merge_locus<'a>(locus: &[Entry<'a>]) -> Vec<Variant<'a>> {
+fn merge_locus<'a>(locus: &[UnionCandidate<'a>]) -> Vec<Variant<'a>> {
     if locus.iter().all(|entry| entry.variant.same_alleles(&locus[0].variant)) {
         return vec![with_majority_id(locus)];
     }
     let mut places = BTreeMap::new();
-    let mut pairs: Vec<Vec<Entry>> = Vec::new();
+    let mut pairs: Vec<Vec<UnionCandidate>> = Vec::new();
     for &entry in locus {
         let key = entry.variant.alleles_key().min(entry.variant.swapped().alleles_key());
         let place = *places.entry(key).or_insert(pairs.len());
@@ -124,7 +124,7 @@ fn merge_locus<'a>(locus: &[Entry<'a>]) -> Vec<Variant<'a>> {
     let mut merged = Vec::new();
     for (place, pair) in pairs.iter().enumerate() {
         let first = pair[0].variant;
-        let outvotes = |(other_place, other): (usize, &Vec<Entry>)| {
+        let outvotes = |(other_place, other): (usize, &Vec<UnionCandidate>)| {
             let theirs = other[0].variant;
             (first.complements(&theirs) || first.swapped().complements(&theirs))
                 && (other.len(), Reverse(other_place)) > (pair.len(), Reverse(place))
@@ -133,7 +133,7 @@ fn merge_locus<'a>(locus: &[Entry<'a>]) -> Vec<Variant<'a>> {
         if first.kind() != AlleleKind::Other && pairs.iter().enumerate().any(outvotes) {
             continue;
         }
-        let (forward, reverse): (Vec<Entry>, Vec<Entry>) =
+        let (forward, reverse): (Vec<UnionCandidate>, Vec<UnionCandidate>) =
             pair.iter().partition(|entry| entry.variant.same_alleles(&first));
         let [ours, theirs] = [&forward, &reverse]
             .map(|entries| (entries.iter().filter(|e| e.is_oriented).count(), entries.len()));
@@ -149,7 +149,7 @@ fn merge_locus<'a>(locus: &[Entry<'a>]) -> Vec<Variant<'a>> {
 }
 
 /// Returns the first of the variants, with their most common ID.
-fn with_majority_id<'a>(entries: &[Entry<'a>]) -> Variant<'a> {
+fn with_majority_id<'a>(entries: &[UnionCandidate<'a>]) -> Variant<'a> {
     let ids = entries.iter().map(|entry| entry.variant.id).filter(|&id| id != ".");
     Variant { id: most_common(ids).unwrap_or("."), ..entries[0].variant }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    ArrayWarning, ChromosomeKey, Counterpart, HaplotypeFile, Mismatch, Orientation,
+    AlleleMismatch, ArrayWarning, ChromosomeKey, Counterpart, HaplotypeFile, Orientation,
     OrientationVotes, PhasedVariant, VariantList, chromosome_key,
 };
 
@@ -182,7 +182,9 @@ fn resolve(chromosomes: &mut [ChromosomeMarkers], model: &Model) -> Result<(), E
         let on = |marker: &Marker, is_on_other_strand| {
             marker.found.resolve(Orientation { order, is_on_other_strand })
         };
-        markers.iter_mut().for_each(|m| m.is_flipped = on(m, false) == Err(Mismatch::OtherStrand));
+        markers
+            .iter_mut()
+            .for_each(|m| m.is_flipped = on(m, false) == Err(AlleleMismatch::OtherStrand));
         let stretches = flipped_stretches(markers);
         for (index, marker) in markers.iter_mut().enumerate() {
             let is_in_stretch = stretches.binary_search(&index).is_ok();

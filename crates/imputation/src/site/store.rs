@@ -1,7 +1,9 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
 use cofit_core::CHUNK_VARIANTS;
-use cofit_genotypes::{AlleleMatch, Counterpart, Dosages, Mismatch, OrientationVotes, VariantList};
+use cofit_genotypes::{
+    AlleleMatch, AlleleMismatch, Counterpart, Dosages, OrientationVotes, VariantList,
+};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
@@ -67,7 +69,7 @@ impl Imputer {
             Some(WindowPosition { window: window as u32, variant, swapped })
         };
         let is_mirror =
-            |found: &&AlleleMatch| found.resolve(orientation) == Err(Mismatch::MirrorListed);
+            |found: &&AlleleMatch| found.resolve(orientation) == Err(AlleleMismatch::MirrorListed);
         let mirrored_indels = matches.iter().flatten().filter(is_mirror).count();
         let positions = matches.into_iter().map(|found| found.and_then(position)).collect();
         Ok(Self { model, array, windows, positions, mirrored_indels, current: None })

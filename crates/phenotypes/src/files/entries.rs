@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::Cohort;
+use super::GenotypedSamples;
 use crate::table::matching::{as_number, split_id};
 
 /// Returns the lines that are not blank, comments or a header, with their numbers. Returns `None` if
@@ -24,14 +24,14 @@ fn fields(entry: &str) -> Vec<&str> {
 
 /// Finds the samples that an entry names. Where it is in doubt, it errs towards withdrawing.
 pub(super) struct SampleIndex<'a> {
-    cohort: Cohort<'a>,
+    cohort: GenotypedSamples<'a>,
     by_id: HashMap<&'a str, Vec<usize>>,
     /// The samples by the other forms of their IID: as a number, and without the FID of `FID_IID`.
     by_alias: HashMap<&'a str, Vec<usize>>,
 }
 
 impl<'a> SampleIndex<'a> {
-    pub(super) fn new(cohort: Cohort<'a>) -> Self {
+    pub(super) fn new(cohort: GenotypedSamples<'a>) -> Self {
         let mut index = Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new() };
         for (sample, id) in cohort.samples.iter().map(|id| split_id(id, None).1).enumerate() {
             index.by_id.entry(id).or_default().push(sample);
@@ -64,7 +64,7 @@ impl<'a> SampleIndex<'a> {
     /// Returns those of the `namesakes` that are in `family`. A unique IID needs no FID, so it is
     /// returned whatever its family.
     fn of_family(&self, namesakes: Vec<usize>, family: &str) -> Vec<usize> {
-        let Cohort { samples, families, .. } = self.cohort;
+        let GenotypedSamples { samples, families, .. } = self.cohort;
         let is_member =
             |&sample: &usize| split_id(&samples[sample], families.get(sample)).0 == family;
         let members: Vec<_> = namesakes.iter().copied().filter(is_member).collect();

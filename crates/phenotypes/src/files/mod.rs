@@ -26,7 +26,7 @@ const ROLES: [&str; 2] = ["phenotype file", "covariate file"];
 
 /// A site's genotyped samples.
 #[derive(Clone, Copy)]
-pub struct Cohort<'a> {
+pub struct GenotypedSamples<'a> {
     /// A digest that changes whenever the other fields do.
     pub digest: Digest,
     /// Each sample's IID, or its FID, a tab and its IID where that IID repeats.
@@ -57,7 +57,7 @@ pub struct PhenotypeFiles {
 }
 
 /// The bytes of the files, as they were at one moment.
-struct Snapshot {
+struct InputBytes {
     tables: Vec<FileContents>,
     recode: Option<FileContents>,
     digest: Digest,
@@ -75,13 +75,13 @@ impl PhenotypeFiles {
     }
 
     /// Returns the table in the files, without comparing them with what was seen before. `families`
-    /// is as in [`Cohort`].
+    /// is as in [`GenotypedSamples`].
     ///
     /// # Errors
     ///
     /// Fails if a file cannot be read or split into columns, or if its ids are at fault.
     pub fn parse(path: &Path, families: &[String]) -> Result<PhenotypeTable, TableError> {
-        let Snapshot { tables, recode, .. } = Snapshot::take(path)?;
+        let InputBytes { tables, recode, .. } = InputBytes::take(path)?;
         let table = PhenotypeTable::new(tables, recode, families.into())?;
         table.check_ids().map(|()| table)
     }
@@ -95,7 +95,7 @@ impl PhenotypeFiles {
     /// lost the line of somebody who has not `withdrawn`, unless the operator has confirmed that.
     pub fn read(
         &self,
-        cohort: Cohort,
+        cohort: GenotypedSamples,
         withdrawn: &[bool],
     ) -> Result<Arc<PhenotypeTable>, TableError> {
         self.read_checked(cohort, withdrawn, true)
@@ -106,17 +106,17 @@ impl PhenotypeFiles {
     /// # Errors
     ///
     /// Fails as [`Self::read`] does.
-    pub fn inspect(&self, cohort: Cohort, withdrawn: &[bool]) -> Result<(), TableError> {
+    pub fn inspect(&self, cohort: GenotypedSamples, withdrawn: &[bool]) -> Result<(), TableError> {
         self.read_checked(cohort, withdrawn, false).map(drop)
     }
 
     fn read_checked(
         &self,
-        cohort: Cohort,
+        cohort: GenotypedSamples,
         withdrawn: &[bool],
         remembers: bool,
     ) -> Result<Arc<PhenotypeTable>, TableError> {
-        let Snapshot { tables, recode, digest } = Snapshot::take(&self.path)?;
+        let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
         let (key, has_recode) = ([digest, cohort.digest], recode.is_some());
         let is_small =
             tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
@@ -143,7 +143,7 @@ impl PhenotypeFiles {
     ///
     /// Fails if a file cannot be read.
     pub fn digest(&self) -> Result<Digest, TableError> {
-        Ok(Snapshot::take(&self.path)?.digest)
+        Ok(InputBytes::take(&self.path)?.digest)
     }
 
     /// Records the operator's word that the files are whole as they are now, and returns their table.
@@ -153,14 +153,14 @@ impl PhenotypeFiles {
     ///
     /// Fails as [`Self::parse`] does, or if the confirmation cannot be saved.
     pub fn confirm(&self) -> Result<PhenotypeTable, TableError> {
-        let Snapshot { tables, recode, digest } = Snapshot::take(&self.path)?;
+        let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
         let table = PhenotypeTable::new(tables, recode, Vec::new())?;
         table.check_ids()?;
         whole::confirm(&self.memory_dir, digest).map(|()| table)
     }
 }
 
-impl Snapshot {
+impl InputBytes {
     fn take(path: &Path) -> Result<Self, TableError> {
         let read = |path: PathBuf| match text::read_bytes(&path) {
             Ok(bytes) => Ok((path, bytes)),

@@ -10,7 +10,7 @@ use cofit_core::{Digest, SiteWarning};
 use serde::{Deserialize, Serialize};
 
 use super::entries::{SampleIndex, entries};
-use super::{Cohort, is_there, remembered};
+use super::{GenotypedSamples, is_there, remembered};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -26,7 +26,7 @@ pub struct WithdrawalList {
 #[derive(Default)]
 struct State {
     /// The record as it is on the disk, once it has been loaded.
-    record: Option<Record>,
+    record: Option<RememberedWithdrawals>,
     /// The list's bytes when they were last read, and its entries with their line numbers.
     last_read: (Vec<u8>, Vec<(usize, String)>),
     /// The samples that the record names, for the cohort with this digest.
@@ -34,14 +34,14 @@ struct State {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Record {
+struct RememberedWithdrawals {
     /// Whether the list has ever existed. From then on, it must.
     has_existed: bool,
     /// Each entry that was ever seen, with the number of the edit that added it, counted from 1.
     entries: BTreeMap<String, u32>,
 }
 
-impl Stored for Record {
+impl Stored for RememberedWithdrawals {
     const NAME: &'static str = "the record of withdrawals";
     const FORMAT: u8 = 1;
 }
@@ -101,7 +101,7 @@ impl WithdrawalList {
     /// # Errors
     ///
     /// Fails as [`Self::refresh`] does.
-    pub fn read(&self, cohort: Cohort) -> Result<Arc<Withdrawn>, TableError> {
+    pub fn read(&self, cohort: GenotypedSamples) -> Result<Arc<Withdrawn>, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state, true)?;
         let cached = state.resolved.take().filter(|(digest, _)| *digest == cohort.digest);
@@ -115,7 +115,7 @@ impl WithdrawalList {
     /// # Errors
     ///
     /// Fails if the list or the record of earlier entries cannot be read.
-    pub fn inspect(&self, cohort: Cohort) -> Result<Withdrawn, TableError> {
+    pub fn inspect(&self, cohort: GenotypedSamples) -> Result<Withdrawn, TableError> {
         let mut state = State::default();
         self.refresh_state(&mut state, false)?;
         Ok(Withdrawn::new(&state, cohort))
@@ -156,21 +156,21 @@ impl WithdrawalList {
     }
 
     /// Returns the union of the two copies. One may be unreadable if the other exists.
-    fn load(&self) -> Result<Record, TableError> {
-        match self.copies.each_ref().map(|path| remembered::load::<Record>(path)) {
+    fn load(&self) -> Result<RememberedWithdrawals, TableError> {
+        match self.copies.each_ref().map(|path| remembered::load::<RememberedWithdrawals>(path)) {
             [Ok(Some(mut first)), Ok(Some(second))] => {
                 first.entries.extend(second.entries);
                 Ok(first)
             }
             [Ok(Some(only)), _] | [_, Ok(Some(only))] => Ok(only),
             [Err(error), _] | [_, Err(error)] => Err(error),
-            [Ok(None), Ok(None)] => Ok(Record::default()),
+            [Ok(None), Ok(None)] => Ok(RememberedWithdrawals::default()),
         }
     }
 }
 
 impl Withdrawn {
-    fn new(state: &State, cohort: Cohort) -> Self {
+    fn new(state: &State, cohort: GenotypedSamples) -> Self {
         let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
         let (mut unmatched, entries) =
             (Vec::<usize>::new(), state.record.as_ref().map(|all| &all.entries));
@@ -210,8 +210,11 @@ mod tests {
 
     fn withdrawn(list: &WithdrawalList) -> Result<(Vec<usize>, bool), TableError> {
         let samples = ["a", "f\t1", "g\t1", "h_b", "0600"].map(String::from);
-        let withdrawn =
-            list.read(Cohort { digest: Digest::default(), samples: &samples, families: &[] })?;
+        let withdrawn = list.read(GenotypedSamples {
+            digest: Digest::default(),
+            samples: &samples,
+            families: &[],
+        })?;
         let flagged = (0..samples.len()).filter(|&sample| withdrawn.flags[sample]);
         Ok((flagged.collect(), withdrawn.warning.is_some()))
     }

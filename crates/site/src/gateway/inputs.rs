@@ -6,7 +6,8 @@ use std::time::Duration;
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, SiteWarning};
 use cofit_phenotypes::{
-    Cohort, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalList, Withdrawn,
+    GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalList,
+    Withdrawn,
 };
 use cofit_protocol::ScanId;
 
@@ -120,8 +121,12 @@ impl Inputs {
     }
 }
 
-fn cohort(manifest: &SiteManifest) -> Cohort<'_> {
-    Cohort { digest: manifest.digest, samples: &manifest.samples, families: &manifest.family_ids }
+fn cohort(manifest: &SiteManifest) -> GenotypedSamples<'_> {
+    GenotypedSamples {
+        digest: manifest.digest,
+        samples: &manifest.samples,
+        families: &manifest.family_ids,
+    }
 }
 
 fn unknown_withdrawals(error: TableError) -> DeclineReason {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
 use cofit_core::{ChromosomeLayout, Digest, Row};
-use cofit_qc::{Findings, ScanDigest, ScanObserver};
+use cofit_qc::{QualityFindings, ScanDigest, ScanObserver};
 
 use super::GatewayState;
 use super::context_cache::VerifiedScan;
@@ -78,21 +78,21 @@ impl GatewayState {
         &self,
         manifest: &SiteManifest,
         layout: &ChromosomeLayout,
-        change: impl FnOnce(&mut Findings),
-    ) -> Findings {
+        change: impl FnOnce(&mut QualityFindings),
+    ) -> QualityFindings {
         let _one_at_a_time = self.quality.findings_lock.lock().await;
         let state_dir = &self.settings.state_dir;
         let genotypes = Digest::of("cofit surveyed genotypes", &(manifest.digest, layout));
-        let kept = Findings::load(state_dir).unwrap_or_else(|error| {
+        let kept = QualityFindings::load(state_dir).unwrap_or_else(|error| {
             tracing::warn!("will survey the genotypes again: {error}");
             None
         });
         let mut findings = match kept.filter(|kept| kept.genotypes == genotypes) {
             Some(kept) => kept,
-            None => Findings {
+            None => QualityFindings {
                 genotypes,
                 survey: self.pool.survey(manifest, layout).await,
-                ..Findings::default()
+                ..QualityFindings::default()
             },
         };
         change(&mut findings);

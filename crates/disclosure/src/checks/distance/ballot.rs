@@ -12,7 +12,7 @@ use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::HistoryError;
-use crate::checks::job::{Job, Target};
+use crate::checks::job::{CheckJob, Target};
 
 /// The most terms that a combination may have, and the largest size of a coefficient.
 const MAX_TERMS: usize = 64;
@@ -35,7 +35,7 @@ pub(super) struct Ballot {
 
 /// This site's view of the columns of a job.
 pub(super) struct Voter<'a> {
-    job: &'a Job<'a>,
+    job: &'a CheckJob<'a>,
     values: &'a Values<'a>,
     /// The factorised columns, or `None` if some of the history's values are lost.
     span: Option<Span>,
@@ -45,7 +45,7 @@ pub(super) struct Voter<'a> {
 
 impl<'a> Voter<'a> {
     pub(super) fn new(
-        job: &'a Job<'a>,
+        job: &'a CheckJob<'a>,
         columns: &'a [usize],
         evaluator: &Evaluator,
         values: &'a Values<'a>,

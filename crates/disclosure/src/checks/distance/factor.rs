@@ -31,13 +31,13 @@ impl<F: Fn(usize) -> Result<Vector, HistoryError> + Sync> Reader for F {}
 /// The Cholesky factor of a list of columns, with one row for each.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Factor {
-    rows: Vec<Row>,
+    rows: Vec<FactorRow>,
     /// The positions of the columns that are independent of those before them.
     basis: Vec<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Row {
+struct FactorRow {
     /// The column's coordinates in the orthonormal basis of the columns before it.
     coordinates: Vec<f64>,
     /// The length of its residual, which is zero if it depends on them.
@@ -81,7 +81,7 @@ impl Factor {
                     self.basis.push(self.rows.len());
                 }
                 let residual_length = if is_independent { left.sqrt() } else { 0.0 };
-                self.rows.push(Row { coordinates, residual_length });
+                self.rows.push(FactorRow { coordinates, residual_length });
             }
         }
         Ok(())
@@ -89,7 +89,7 @@ impl Factor {
 
     /// Returns the residual sum of squares of a column, regressed on the first `length` columns.
     pub(super) fn residual_squares(&self, position: usize, length: usize) -> f64 {
-        let Row { coordinates, residual_length } = &self.rows[position];
+        let FactorRow { coordinates, residual_length } = &self.rows[position];
         let rank = self.basis.partition_point(|&at| at < length);
         let rest = coordinates.get(rank..).unwrap_or_default();
         if position < length { 0.0 } else { dot(rest, rest) + residual_length.powi(2) }

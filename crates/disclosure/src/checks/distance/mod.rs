@@ -20,7 +20,7 @@ pub(crate) use self::values::{ValueCache, Values};
 use super::column::Role;
 use super::evaluate::Evaluator;
 use super::history::HistoryError;
-use super::job::{Job, Target};
+use super::job::{CheckJob, Target};
 use super::messages::gather;
 use super::outlier::Spread;
 use super::pair::Pairs;
@@ -78,7 +78,7 @@ pub(crate) struct Distance {
 impl Distances {
     /// Applies the check to these `columns` of the job, in at most four rounds.
     pub(crate) async fn sum(
-        job: &Job<'_>,
+        job: &CheckJob<'_>,
         pairs: &Pairs,
         columns: &[usize],
         evaluator: &Evaluator<'_>,
@@ -151,7 +151,7 @@ impl Distances {
 
 /// Returns those of `columns` that need a test of their own, and which test serves each column.
 fn choose_tested(
-    job: &Job,
+    job: &CheckJob,
     pairs: &Pairs,
     columns: &[usize],
 ) -> (Vec<usize>, BTreeMap<usize, usize>) {
@@ -174,7 +174,7 @@ fn choose_tested(
 
 /// Returns whether a column's threshold grows with its weight, which holds for all but who is
 /// analysed and the registered covariates.
-fn has_relative_threshold(job: &Job, column: usize) -> bool {
+fn has_relative_threshold(job: &CheckJob, column: usize) -> bool {
     let spec = &job.columns[column].spec;
     spec.role != Role::Analysed && !spec.registered
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SecureSum};
 
-use super::{History, HistoryError, Record};
+use super::{History, HistoryError, HistoryRecord};
 use crate::checks::messages::gather;
 
 /// The most records that are sent at once, which bounds the memory of a site that lost them all.
@@ -29,7 +29,7 @@ pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<()
             holders.iter().filter(|(_, at)| at.len() < sum.site_count()).collect();
         for batch in missing.chunks(MAX_RECORDS_PER_GATHER) {
             let mine = batch.iter().filter(|(_, holders)| holders[0] == sum.site_index());
-            let mine: Vec<Record> =
+            let mine: Vec<HistoryRecord> =
                 mine.map(|(id, _)| history.read(&id.to_string())).collect::<Result<_, _>>()?;
             for record in gather(mine, sum).await?.into_iter().flatten() {
                 history.store(record)?;

@@ -17,8 +17,8 @@ use cofit_core::{Digest, SiteName, durable};
 use serde_bytes::ByteBuf;
 
 pub use self::agree::agree;
-pub use self::record::Record;
-pub(crate) use self::record::{Body, Entry, EntryRef, Event, Part, Standing};
+pub use self::record::HistoryRecord;
+pub(crate) use self::record::{Body, EntryRef, Event, HistoryEntry, PrivatePart, Standing};
 pub(crate) use self::view::{Known, View};
 use super::column::Column;
 use super::digest::Digester;
@@ -69,7 +69,7 @@ pub struct History {
 struct Opened {
     body: Body,
     /// This site's part, which is empty if it took no part, or `None` if it cannot be decrypted.
-    part: Option<Part>,
+    part: Option<PrivatePart>,
 }
 
 impl History {
@@ -112,7 +112,7 @@ impl History {
     /// # Errors
     ///
     /// Fails if the record is malformed or cannot be written.
-    pub fn insert(&mut self, record: Record) -> Result<(), HistoryError> {
+    pub fn insert(&mut self, record: HistoryRecord) -> Result<(), HistoryError> {
         let marker = self.ledger_marker(record.id());
         self.store(record)?;
         fs::write(&marker, []).map_err(io_error(&marker))
@@ -146,7 +146,7 @@ impl History {
     }
 
     /// Stores a record durably, unless it is here already.
-    fn store(&mut self, record: Record) -> Result<(), HistoryError> {
+    fn store(&mut self, record: HistoryRecord) -> Result<(), HistoryError> {
         let id = record.id();
         if !record.is_well_formed() {
             return Err(HistoryError::Peer);
@@ -174,7 +174,7 @@ impl History {
     }
 
     /// Encrypts this site's part of the record with this body.
-    pub(crate) fn seal(&self, part: &Part, body: &Body, max_consents: usize) -> ByteBuf {
+    pub(crate) fn seal(&self, part: &PrivatePart, body: &Body, max_consents: usize) -> ByteBuf {
         part.seal(&self.secret, &self.me, body, max_consents)
     }
 
@@ -183,8 +183,8 @@ impl History {
         &mut self,
         body: Body,
         parts: Vec<ByteBuf>,
-    ) -> Result<Record, HistoryError> {
-        let record = Record { body, parts };
+    ) -> Result<HistoryRecord, HistoryError> {
+        let record = HistoryRecord { body, parts };
         self.store(record.clone())?;
         Ok(record)
     }
@@ -205,9 +205,9 @@ impl History {
 
     /// Reads a whole record from the disk. One that fails is forgotten, so that the next job fetches
     /// it from another site.
-    pub(crate) fn read(&mut self, name: &str) -> Result<Record, HistoryError> {
+    pub(crate) fn read(&mut self, name: &str) -> Result<HistoryRecord, HistoryError> {
         let path = self.path(name);
-        let record = fs::read(&path).ok().and_then(|bytes| Record::from_stored(&bytes).ok());
+        let record = fs::read(&path).ok().and_then(|bytes| HistoryRecord::from_stored(&bytes).ok());
         let record =
             record.filter(|record| record.is_well_formed() && record.id().to_string() == name);
         record.ok_or_else(|| {
@@ -218,11 +218,11 @@ impl History {
         })
     }
 
-    fn remember(&mut self, id: Digest, Record { body, parts }: Record) {
+    fn remember(&mut self, id: Digest, HistoryRecord { body, parts }: HistoryRecord) {
         let sealed = body.sites.index_of(&self.me).map(|index| &parts[index]);
         let part = match sealed.filter(|sealed| !sealed.is_empty()) {
-            Some(sealed) => Part::open(sealed, &self.secret, &self.me, &body),
-            None => Some(Part::default()),
+            Some(sealed) => PrivatePart::open(sealed, &self.secret, &self.me, &body),
+            None => Some(PrivatePart::default()),
         };
         self.damaged.remove(&id.to_string());
         self.records.insert(id, Opened { body, part });

@@ -22,13 +22,13 @@ const WITHDRAWAL_STEP: usize = 1024;
 
 /// What one job added to the history. It holds nothing that the coordinator may not see.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Record {
+pub struct HistoryRecord {
     pub(crate) body: Body,
-    /// Each site's encrypted [`Part`], in the order of `body.sites`.
+    /// Each site's encrypted [`PrivatePart`], in the order of `body.sites`.
     pub(crate) parts: Vec<ByteBuf>,
 }
 
-/// The public contents of a [`Record`].
+/// The public contents of a [`HistoryRecord`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Body {
     /// One more than the largest number among the records that the job knew.
@@ -39,7 +39,7 @@ pub(crate) struct Body {
     pub(crate) groups: Vec<SiteSet>,
     pub(crate) event: Event,
     pub(crate) scans: Vec<ScanDefinition>,
-    pub(crate) entries: Vec<Entry>,
+    pub(crate) entries: Vec<HistoryEntry>,
 }
 
 /// The kind of job that made a record.
@@ -59,7 +59,7 @@ pub(crate) enum Event {
 
 /// The public description of one column in the history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct HistoryEntry {
     /// The column's scan, as an index into the record's scans, or `None` for the column of everyone.
     pub(crate) scan: Option<usize>,
     pub(crate) spec: ColumnSpec,
@@ -84,7 +84,7 @@ impl Standing {
     }
 }
 
-/// Identifies an entry from within a [`Part`].
+/// Identifies an entry from within a [`PrivatePart`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum EntryRef {
     /// The column of zeros, which no record holds.
@@ -97,7 +97,7 @@ pub(crate) enum EntryRef {
 
 /// What one site keeps to itself about a record.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Part {
+pub(crate) struct PrivatePart {
     /// The digests of each of the record's entries, or `None` where the site could not compute them.
     pub(crate) digests: Vec<Option<Digests>>,
     /// The pairs of columns whose difference at this site the site has agreed to.
@@ -108,12 +108,12 @@ pub(crate) struct Part {
     pub(crate) withdrawals: Option<Vec<Pseudonym>>,
 }
 
-impl Stored for Record {
+impl Stored for HistoryRecord {
     const NAME: &'static str = "a record of the history of scans";
     const FORMAT: u8 = 1;
 }
 
-impl Record {
+impl HistoryRecord {
     /// Returns the hash that identifies the record.
     pub fn id(&self) -> Digest {
         Digest::of("cofit history record", self)
@@ -127,7 +127,7 @@ impl Record {
     /// Returns whether every index and length in the record is in range.
     pub(super) fn is_well_formed(&self) -> bool {
         let Body { sites, groups, scans, entries, .. } = &self.body;
-        let fits = |entry: &Entry| {
+        let fits = |entry: &HistoryEntry| {
             entry.nonzero.len() == groups.len() && entry.scan.is_none_or(|scan| scan < scans.len())
         };
         self.parts.len() == sites.len() && entries.iter().all(fits)
@@ -142,7 +142,7 @@ impl Body {
     }
 }
 
-impl Part {
+impl PrivatePart {
     /// Encrypts the part with XChaCha20-Poly1305, bound to the site and the record's body.
     ///
     /// The length shows neither which digests changed nor what the site consented to, since room is
@@ -208,7 +208,7 @@ mod tests {
             Body::new(&Consortium { rules, groups: &[], sites, me }, number, Event::Admission)
         };
         let far = EntryRef::In(Digest([255; 32]), u32::MAX as usize);
-        let part = |full: bool| Part {
+        let part = |full: bool| PrivatePart {
             digests: vec![full.then(Digests::default); 300],
             consents: vec![(far, far); if full { 200 } else { 0 }],
             recomputed: vec![(Digest::default(), vec![full.then(ColumnDigest::default); 200]); 200],
@@ -216,9 +216,9 @@ mod tests {
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));
         assert_eq!(empty.len(), full.len());
-        assert_eq!(Part::open(&full, &[1; 32], me, &body(1)).unwrap().consents.len(), 200);
-        assert!(Part::open(&full, &[2; 32], me, &body(1)).is_none());
-        assert!(Part::open(&full, &[1; 32], &"b".into(), &body(1)).is_none());
-        assert!(Part::open(&full, &[1; 32], me, &body(2)).is_none());
+        assert_eq!(PrivatePart::open(&full, &[1; 32], me, &body(1)).unwrap().consents.len(), 200);
+        assert!(PrivatePart::open(&full, &[2; 32], me, &body(1)).is_none());
+        assert!(PrivatePart::open(&full, &[1; 32], &"b".into(), &body(1)).is_none());
+        assert!(PrivatePart::open(&full, &[1; 32], me, &body(2)).is_none());
     }
 }

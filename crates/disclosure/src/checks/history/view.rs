@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Digest, SiteSet};
 
-use super::{Body, Entry, EntryRef, History};
+use super::{Body, EntryRef, History, HistoryEntry};
 use crate::checks::column::ScanDefinition;
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::verdict::Voters;
@@ -28,7 +28,7 @@ pub(crate) struct Known<'a> {
     pub(crate) record: Digest,
     pub(crate) index: usize,
     pub(crate) body: &'a Body,
-    pub(crate) entry: &'a Entry,
+    pub(crate) entry: &'a HistoryEntry,
     /// The digests at admission, or `None` if they are lost.
     pub(crate) original: Option<Digests>,
     /// The digest from the last accepted rebuild that could compute the column.

@@ -87,7 +87,7 @@ impl HaplotypeFile {
         stream: &mut InputStream,
         number: &mut u32,
         record: &mut Vec<u8>,
-    ) -> Result<Option<Vec<ListedVariant>>, ParseError> {
+    ) -> Result<Option<Vec<RecordAllele>>, ParseError> {
         next_number(number)?;
         if stream.at_end()? {
             return Ok(None);
@@ -109,4 +109,4 @@ impl HaplotypeFile {
 }
 
 /// A variant's CHROM, ID, REF and ALT, its position, and which allele of the record it is.
-type ListedVariant = ([String; 4], u32, Locator);
+type RecordAllele = ([String; 4], u32, Locator);

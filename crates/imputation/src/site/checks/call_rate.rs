@@ -4,7 +4,7 @@
 //! others', and if the batch is mostly cases, that difference looks like an association.
 
 use super::super::markers::{CallFile, ChromosomeMarkers, Fault, Marker};
-use super::{ArrayChecks, Findings, percentile};
+use super::{ArrayChecks, FlaggedMarkers, percentile};
 use crate::Error;
 
 /// A marker is left out if its missing rate is this much above the median marker's.
@@ -67,7 +67,7 @@ impl ArrayChecks<'_> {
     /// is then imputed from the same markers.
     pub(super) fn check_call_rates(&mut self) -> Result<(), Error> {
         let (blocks, everyone, matched) = (self.blocks()?, self.calls.people, self.matched());
-        let mut lacked = Findings::default();
+        let mut lacked = FlaggedMarkers::default();
         for ChromosomeMarkers { name, markers, .. } in self.chromosomes.iter_mut() {
             for marker in markers.iter_mut().filter(|_| !blocks.is_empty()) {
                 let missing = MissingCalls::of(marker, self.calls)?;

@@ -3,7 +3,7 @@
 //! Gaps are measured in the model's variants and not in bases, so a centromere is no gap.
 
 use super::super::markers::ChromosomeMarkers;
-use super::{ArrayChecks, Findings, percentile};
+use super::{ArrayChecks, FlaggedMarkers, percentile};
 
 /// A gap is uncovered if it is this many times the upper quartile of the array's gaps. Randomly
 /// placed markers leave such a gap about once in 10^9.
@@ -49,7 +49,7 @@ impl ArrayChecks<'_> {
         let lengths = typed.iter().flat_map(|c| gaps(c)).map(|gap| f64::from(gap.variants));
         let Some(quartile) = percentile(lengths.collect(), 75) else { return };
         let limit = MIN_UNCOVERED_VARIANTS.max(MAX_GAP_QUARTILES * quartile);
-        let (mut other_build, mut untyped) = (Findings::default(), Findings::default());
+        let (mut other_build, mut untyped) = (FlaggedMarkers::default(), FlaggedMarkers::default());
         for chromosome in typed {
             let (gaps, variants) = (gaps(chromosome), chromosome.variants.len() as u64);
             let uncovered = gaps.iter().filter(|gap| f64::from(gap.variants) > limit);

@@ -4,7 +4,7 @@
 //! the spread of all the site's differences, and not against a fixed limit alone.
 
 use super::super::markers::{ChromosomeMarkers, Fault, Marker};
-use super::{ArrayChecks, Findings, percentile};
+use super::{ArrayChecks, FlaggedMarkers, percentile};
 
 /// With fewer called haplotypes, a marker's frequency is too uncertain to be judged.
 const MIN_HAPLOTYPES: u32 = 60;
@@ -69,7 +69,7 @@ impl ArrayChecks<'_> {
     /// array or on a chromosome. Frequency cannot tell which markers near one half were exchanged,
     /// so only those with a clear minor allele in the right place are kept.
     pub(super) fn check_major_and_minor(&mut self) {
-        let (everywhere, mut found) = (always_minor(self.markers()), Findings::default());
+        let (everywhere, mut found) = (always_minor(self.markers()), FlaggedMarkers::default());
         for ChromosomeMarkers { name, markers, .. } in self.chromosomes.iter_mut() {
             let Some(allele) = everywhere.or_else(|| always_minor(markers.iter())) else {
                 continue;

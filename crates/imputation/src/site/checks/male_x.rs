@@ -2,7 +2,7 @@
 
 use cofit_genotypes::{ChromosomeKey, HAPLOID_X, chromosome_key};
 
-use super::{ArrayChecks, Findings};
+use super::{ArrayChecks, FlaggedMarkers};
 use crate::Error;
 use crate::hmm::LANES;
 
@@ -45,9 +45,9 @@ impl ArrayChecks<'_> {
             let verdict = "its males' dosages on chromosome X seem to be halved, because its array \
                            gives them a second copy that always has REF, as in `0|1`; the site \
                            should write males as haploid or homozygous, and impute again";
-            let mut found = Findings::default();
+            let mut found = FlaggedMarkers::default();
             found.add(&x.name, markers[0].position);
-            let found = Findings { count: suggestive.max(conclusive), ..found };
+            let found = FlaggedMarkers { count: suggestive.max(conclusive), ..found };
             self.warn("array ploidy", verdict, "people have such calls", found);
         }
         Ok(())

@@ -31,7 +31,7 @@ pub(super) struct ArrayChecks<'a> {
 
 /// Some markers that a check has found.
 #[derive(Default)]
-struct Findings {
+struct FlaggedMarkers {
     count: usize,
     /// The chromosomes that they are on, in the model's order.
     chromosomes: Vec<String>,
@@ -39,7 +39,7 @@ struct Findings {
     first: String,
 }
 
-impl Findings {
+impl FlaggedMarkers {
     fn add(&mut self, chromosome: &str, position: u32) {
         if self.count == 0 {
             self.first = format!("{chromosome}:{position}");
@@ -83,8 +83,8 @@ impl<'a> ArrayChecks<'a> {
     }
 
     /// Returns the markers that pass `test`.
-    fn find(&self, test: impl Fn(&Marker) -> bool) -> Findings {
-        let mut found = Findings::default();
+    fn find(&self, test: impl Fn(&Marker) -> bool) -> FlaggedMarkers {
+        let mut found = FlaggedMarkers::default();
         for ChromosomeMarkers { name, markers, .. } in self.chromosomes.iter() {
             markers.iter().filter(|m| test(m)).for_each(|marker| found.add(name, marker.position));
         }
@@ -92,8 +92,8 @@ impl<'a> ArrayChecks<'a> {
     }
 
     /// Leaves out the usable markers that pass `test`, and returns them.
-    fn leave_out(&mut self, fault: Fault, test: impl Fn(&Marker) -> bool) -> Findings {
-        let mut found = Findings::default();
+    fn leave_out(&mut self, fault: Fault, test: impl Fn(&Marker) -> bool) -> FlaggedMarkers {
+        let mut found = FlaggedMarkers::default();
         for ChromosomeMarkers { name, markers, .. } in self.chromosomes.iter_mut() {
             for marker in markers {
                 if test(marker) && marker.leave_out(fault) {
@@ -105,7 +105,7 @@ impl<'a> ArrayChecks<'a> {
     }
 
     /// Warns about the chromosomes of `found`. `what` says what it counts.
-    fn warn(&mut self, check: &str, verdict: &str, what: &str, found: Findings) {
+    fn warn(&mut self, check: &str, verdict: &str, what: &str, found: FlaggedMarkers) {
         let detail = format!("{} {what}, the first at {}", found.count, found.first);
         let warning = SiteWarning::new(check, verdict, detail);
         self.warnings.push(ArrayWarning { warning, chromosomes: found.chromosomes });

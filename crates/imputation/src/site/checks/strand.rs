@@ -5,7 +5,7 @@
 use cofit_genotypes::AlleleKind;
 
 use super::super::markers::{ChromosomeMarkers, Fault, Marker};
-use super::{ArrayChecks, Findings};
+use super::{ArrayChecks, FlaggedMarkers};
 
 /// This many flipped SNPs in a row are a stretch, and no chance mismatch of alleles.
 const MIN_STRETCH_SNPS: usize = 3;
@@ -33,7 +33,7 @@ impl ArrayChecks<'_> {
     /// Leaves out the A/T and C/G SNPs next to flipped markers, or all of them if flips are
     /// scattered over the array.
     pub(super) fn check_strand(&mut self) {
-        let mut stretches = Findings::default();
+        let mut stretches = FlaggedMarkers::default();
         for ChromosomeMarkers { name, markers, .. } in self.chromosomes.iter_mut() {
             for index in flipped_stretches(markers) {
                 stretches.add(name, markers[index].position);

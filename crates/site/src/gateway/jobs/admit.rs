@@ -5,11 +5,11 @@ use std::sync::Arc;
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
-use cofit_disclosure::checks::{self, Cause, Hold, ScanDefinition, Submission, Verdict};
+use cofit_disclosure::checks::{self, Cause, CheckVerdict, Hold, ScanDefinition, Submission};
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
 use super::columns::SiteData;
-use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, VerifiedScan, frozen_genotypes};
 use crate::ConsentRequest;
@@ -19,7 +19,7 @@ const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier relea
     `cofit history rebuild`, which also checks this scan again";
 
 /// A candidate whose signatures have been verified.
-struct Applicant<'a> {
+struct VerifiedCandidate<'a> {
     scan: &'a VerifiedScan,
     /// The sites on which the scan would run. An approved scan's job may have more.
     sites: SiteSet,
@@ -34,11 +34,11 @@ pub(super) async fn decide(
     candidates: &[Candidate],
     scans: &[Arc<VerifiedScan>],
     sum: &mut impl SecureSum,
-) -> Result<Outcome, Interruption> {
+) -> Result<HistoryJobResult, Interruption> {
     let site = run.site;
     let applicants =
         candidates.iter().zip(scans).map(|(candidate, scan)| verify(run, candidate, scan));
-    let applicants: Vec<Applicant> = applicants.collect::<Result<_, _>>()?;
+    let applicants: Vec<VerifiedCandidate> = applicants.collect::<Result<_, _>>()?;
     let freeze = &scans.first().ok_or("an admission needs a scan")?.freeze;
     run.audit(&format!("checking {} scans against the history", scans.len()))?;
     let manifest = frozen_genotypes(site, freeze).await?;
@@ -99,7 +99,7 @@ fn verify<'a>(
     run: &HistoryRun,
     candidate: &Candidate,
     scan: &'a VerifiedScan,
-) -> Result<Applicant<'a>, DeclineReason> {
+) -> Result<VerifiedCandidate<'a>, DeclineReason> {
     let (charter, id) = (run.site.charter(), scan.request.id());
     let (sites, earlier) = match &candidate.basis {
         Basis::Request => (run.sites.clone(), None),
@@ -138,7 +138,7 @@ fn verify<'a>(
         return Err("the analyst did not ask for this site set".into());
     }
     run.sender.audit(&format!("admission of {}", scan.description));
-    Ok(Applicant {
+    Ok(VerifiedCandidate {
         scan,
         sites,
         earlier,
@@ -151,9 +151,13 @@ fn consent_subject(checked: &CheckedScan) -> Digest {
     Digest::of("cofit consent to a scan", &checked.fingerprints)
 }
 
-fn submission(run: &HistoryRun, applicant: &Applicant, checked: &CheckedScan) -> Submission {
+fn submission(
+    run: &HistoryRun,
+    applicant: &VerifiedCandidate,
+    checked: &CheckedScan,
+) -> Submission {
     let request = &applicant.scan.request;
-    let approval = applicant.is_approved.then(|| checks::Approval {
+    let approval = applicant.is_approved.then(|| checks::ApprovedHold {
         fingerprints: checked.fingerprints.clone(),
         consent: run.site.consents_to(consent_subject(checked)),
     });
@@ -165,9 +169,9 @@ fn submission(run: &HistoryRun, applicant: &Applicant, checked: &CheckedScan) ->
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
 fn ruling(
     run: &HistoryRun,
-    applicant: &Applicant,
+    applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
-    checks::Decision { verdict, fingerprints }: checks::Decision,
+    checks::CheckResult { verdict, fingerprints }: checks::CheckResult,
 ) -> Result<Ruling, DeclineReason> {
     if applicant.is_approved && fingerprints != checked.fingerprints {
         return Ok(Ruling::ApprovalLapsed);
@@ -175,10 +179,12 @@ fn ruling(
     checked.fingerprints = fingerprints;
     let id = applicant.scan.request.id();
     Ok(match verdict {
-        Verdict::Admitted(voters) => Ruling::Admitted(Box::new(CheckedScan { voters, ..checked })),
-        Verdict::Deferred => Ruling::Deferred,
-        Verdict::Failed(reason) => Ruling::Failed(reason),
-        Verdict::Held(hold) => match &hold {
+        CheckVerdict::Admitted(voters) => {
+            Ruling::Admitted(Box::new(CheckedScan { voters, ..checked }))
+        }
+        CheckVerdict::Deferred => Ruling::Deferred,
+        CheckVerdict::Failed(reason) => Ruling::Failed(reason),
+        CheckVerdict::Held(hold) => match &hold {
             Hold { cause: Cause::Consent { sites, absent }, .. } => {
                 if sites.contains(&run.site.name) {
                     let (scan, approvals) =

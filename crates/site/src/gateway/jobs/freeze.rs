@@ -11,7 +11,7 @@ use cofit_transport::Sender;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
 use crate::ConsentRequest;
 use crate::gateway::worker_pool::SiteManifest;
@@ -22,7 +22,7 @@ pub(super) async fn accept(
     run: &HistoryRun<'_>,
     request: &Signed<FreezeRequest>,
     sum: &mut impl SecureSum,
-) -> Result<Outcome, Interruption> {
+) -> Result<HistoryJobResult, Interruption> {
     let (site, consortium) = (run.site, run.site.consortium(run.sites));
     let store = requested_genotypes(site, request, run.sites).await?.digest;
     let (approver, subject) =

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet};
-use cofit_disclosure::checks::{History, HistoryError, Record};
+use cofit_disclosure::checks::{History, HistoryError, HistoryRecord};
 use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
 use tokio::sync::MutexGuard;
 
@@ -16,7 +16,7 @@ use crate::gateway::audit::AuditedSender;
 const MAX_LACKING: usize = 4096;
 
 /// The new record of the history, if there is one, and what the sites decided.
-pub(super) type Outcome = (Option<Record>, HistoryOutcome);
+pub(super) type HistoryJobResult = (Option<HistoryRecord>, HistoryOutcome);
 
 /// Why a job on the history ends before it has decided anything.
 pub(super) enum Interruption {

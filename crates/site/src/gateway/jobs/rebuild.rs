@@ -9,7 +9,7 @@ use cofit_protocol::history::{HistoryOutcome, RebuildReport, RebuildRequest, Rec
 use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
 
 use super::columns::SiteData;
-use super::history::{HistoryRun, Interruption, Outcome, unusable};
+use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, recipe};
 
 /// Recomputes the history from this site's present files, and enters the `earlier` scans that
@@ -19,7 +19,7 @@ pub(super) async fn run(
     request: &Signed<RebuildRequest>,
     earlier: &[(Signed<ScanRequest>, Certified<Plan>)],
     sum: &mut impl SecureSum,
-) -> Result<Outcome, Interruption> {
+) -> Result<HistoryJobResult, Interruption> {
     let site = run.site;
     let approver = request.approver(site.charter())?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
