@@ -4,9 +4,9 @@
 use std::sync::OnceLock;
 
 use cofit_core::Family;
-use cofit_regression::Design;
-use cofit_regression::linalg::total;
+use cofit_regression::linalg::{add_scaled, dot, total};
 use cofit_regression::logistic::LogisticTerms;
+use cofit_regression::{Design, ProfilePoint};
 
 use super::non_carriers::NonCarrierExpansion;
 use super::rows::SplitRows;
@@ -14,6 +14,12 @@ use super::rows::SplitRows;
 /// The smallest magnitude of a stored logistic residual. It keeps the residual's sign, which
 /// encodes the outcome, in float32.
 pub(super) const MIN_RESIDUAL: f64 = 1e-25;
+/// A sample is poorly fitted if its logistic residual is larger than this. Derived: float32 gives
+/// any other sample's likelihood to within ten times its own precision.
+const MIN_POORLY_FITTED_RESIDUAL: f64 = 0.9;
+/// The largest change of a poorly fitted sample's log odds for which float32 is accurate enough.
+/// Derived: the change multiplies the rounding error of the residual by up to its exponential.
+const MAX_F32_PREDICTOR_CHANGE: f64 = 2.5;
 
 // These are the indices within a row. The covariates come last, followed by an indicator of males
 // if their dosages are halved.
@@ -49,6 +55,8 @@ pub(crate) struct RowMajorDesign {
     pub(super) males: Option<f64>,
     /// The negative log-likelihood at the null fit.
     pub(super) null_loss: f64,
+    /// The largest length of a poorly fitted sample's covariates, or zero if there is no such sample.
+    longest_poorly_fitted: f64,
     /// The non-carrier expansion, which is computed when a rare variant first needs it.
     pub(super) non_carriers: OnceLock<NonCarrierExpansion>,
 }
@@ -62,7 +70,7 @@ impl RowMajorDesign {
         let constant = design.constant();
         let (mut rows, mut row) = (SplitRows::zeros(samples, width), vec![0.0; width]);
         let mut weights = Vec::with_capacity(design.outcome.len());
-        let mut losses = Vec::new();
+        let (mut losses, mut longest_poorly_fitted) = (Vec::new(), 0.0);
         for (index, sample) in (0..samples).filter(|&sample| design.analysed[sample]).enumerate() {
             (row[RESIDUAL], row[PREDICTOR]) = (design.outcome[index], 1.0);
             if logistic {
@@ -78,6 +86,11 @@ impl RowMajorDesign {
                 .zip(others)
                 .for_each(|(value, column)| *value = column[index]);
             rows.set(sample, &row);
+            if logistic && row[RESIDUAL].abs() > MIN_POORLY_FITTED_RESIDUAL {
+                let covariates = &row[COVARIATES..=columns];
+                longest_poorly_fitted =
+                    dot(covariates, covariates).sqrt().max(longest_poorly_fitted);
+            }
         }
         Self {
             family: design.family,
@@ -88,8 +101,21 @@ impl RowMajorDesign {
             analysed: weights.len() as u32,
             males: males.map(|males| males.share),
             null_loss: total(&losses),
+            longest_poorly_fitted,
             non_carriers: OnceLock::new(),
         }
+    }
+
+    /// Returns whether the derivatives at this point need float64 because of a poorly fitted sample.
+    ///
+    /// Such a sample's likelihood is one minus its residual, which float32 may round to zero. That
+    /// is harmless unless the likelihood grows by much, as it can for an outlying covariate.
+    pub(super) fn cancels_in_f32(&self, point: &ProfilePoint) -> bool {
+        let mut change = vec![0.0; self.columns];
+        add_scaled(&mut change, 1.0, &point.covariate_change);
+        add_scaled(&mut change, -point.beta, &point.genotype.projection_coefficients);
+        let from_covariates = dot(&change[1..], &change[1..]).sqrt() * self.longest_poorly_fitted;
+        from_covariates + 2.0 * point.beta.abs() > MAX_F32_PREDICTOR_CHANGE
     }
 
     /// Returns the number of samples in the store, analysed or not.

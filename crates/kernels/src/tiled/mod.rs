@@ -125,8 +125,7 @@ struct RequestsByKind<'a> {
     null_stats: Vec<VariantRequest<'a, u32>>,
     products: Vec<VariantRequest<'a, GenotypeCoding>>,
     null_derivatives: Vec<VariantRequest<'a, GenotypeCoding>>,
-    /// The requests to be computed in float32, and those to be computed in float64.
-    profile_points: [Vec<VariantRequest<'a, ProfilePoint>>; 2],
+    profile_points: Vec<VariantRequest<'a, ProfilePoint>>,
     newton_points: Vec<VariantRequest<'a, NewtonPoint>>,
 }
 
@@ -147,12 +146,7 @@ impl<'a> RequestsByKind<'a> {
                 self.null_derivatives.push(VariantRequest { id, slot, parameters: &all[index] })
             }
             Work::DerivativesAt(all) => {
-                let parameters = &all[index];
-                self.profile_points[usize::from(parameters.precise)].push(VariantRequest {
-                    id,
-                    slot,
-                    parameters,
-                });
+                self.profile_points.push(VariantRequest { id, slot, parameters: &all[index] })
             }
             Work::Evaluate(all) => {
                 self.newton_points.push(VariantRequest { id, slot, parameters: &all[index] })
@@ -182,7 +176,9 @@ impl<'a> RequestsByKind<'a> {
             Family::Logistic => null_stats::plan::<V>,
             Family::Linear => null_stats::plan::<V::Wide>,
         };
-        let [singles, doubles] = self.profile_points;
+        let needs_f64 = |point: &ProfilePoint| point.precise || design.cancels_in_f32(point);
+        let (doubles, singles) =
+            self.profile_points.into_iter().partition(|request| needs_f64(request.parameters));
         let groups = [SampleGroup::All, SampleGroup::Males, SampleGroup::Females];
         for (group, requests) in groups.into_iter().zip(self.counts) {
             if !requests.is_empty() {

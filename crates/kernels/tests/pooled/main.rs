@@ -198,6 +198,26 @@ fn covariates_on_raw_scales_and_with_outliers() {
     }
 }
 
+/// The null fit gives one control a probability of under 1e-7, and each variant raises that by orders
+/// of magnitude through the covariate that it follows.
+#[test]
+fn an_outlier_whom_the_null_fit_finds_nearly_impossible() {
+    let shape = CohortShape { sizes: &[9000, 6000, 5000], covariates: 1, ..ORDINARY };
+    check_hostile(CohortShape { case_rate: Some(0.1), ..shape }, 0, |cohort, rng| {
+        let control = (0..).find(|&i| cohort.analysed[i] && cohort.outcome[i] <= 0.0).unwrap();
+        for number in 0..16 {
+            let effect = 0.2 + 0.01 * f64::from(number);
+            let dosage = |(x, y): (&f64, &f64)| {
+                let frequency = 1.0 / (1.0 + (-2.0 * x - effect * y).exp());
+                f64::from(rng.f64() < frequency) + f64::from(rng.f64() < frequency)
+            };
+            let people = cohort.covariates[0].iter().zip(&cohort.outcome);
+            cohort.variants.push(people.map(dosage).collect());
+        }
+        cohort.covariates[0][control] = 38.0;
+    });
+}
+
 #[test]
 fn a_quantitative_trait_in_any_units() {
     for (unit, origin) in [(1.0, 0.0), (1e-9, 0.0), (1e5, 1e9)] {
