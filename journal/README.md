@@ -9,6 +9,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 |---|---|
 | **Running a scan** | |
 | [jobs-and-epochs](jobs-and-epochs.md) | How can one mechanism recover every joint computation? |
+| [scan-groups](scan-groups.md) | Why is a batch of many scans one job, and what happens when one of them fails? |
 | [shared-pass](shared-pass.md) | How do scans share their reading, and how much is in flight? |
 | [thread-scaling](thread-scaling.md) | What keeps a worker's threads busy, and what does a gateway cost? |
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |

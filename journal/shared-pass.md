@@ -1,5 +1,8 @@
 # Scheduling: the shared pass and its window
 
+[Scan groups](scan-groups.md) have since replaced the separate jobs and the companies described here. The cursor, the fairness and the
+window remain.
+
 ## Sharing the reading
 
 Scans that run together should read and decode each chunk once. One job for several scans would do

@@ -17,7 +17,8 @@ from .checker import Verdict
 from .record import Record
 
 EPOCH = re.compile(r"#(\d+) is an epoch of (\S+)")
-JOB = re.compile(r"#(\d+) in epoch #(\d+) is (?:\d+ variants of scan (\w+), from number (\d+))?")
+JOB = re.compile(r"#(\d+) in epoch #(\d+) is ")
+MEMBER = re.compile(r"\d+ variants of scan (\w+), from number (\d+)")
 ROUND = re.compile(r"#(\d+) sent round (\d+):")
 SIGNED = re.compile(r"#(\d+) sent its signature")
 
@@ -33,6 +34,8 @@ class Epoch:
 
 @dataclass
 class Job:
+    """A job, or one scan's part of a scan group's job."""
+
     log: str
     epoch: Epoch
     # Both None unless it is a batch.
@@ -58,12 +61,16 @@ def read_jobs(history):
                 start = datetime.fromisoformat(time).timestamp()
                 epochs[peer, found[1]] = Epoch(start, set(found[2].split(",")))
             elif (found := JOB.match(event)) and (epoch := epochs.get((peer, found[2]))):
-                jobs[peer, found[1]] = Job(path.name, epoch, found[3], found[4] and int(found[4]))
-                begun.append(jobs[peer, found[1]])
-            elif (found := ROUND.match(event)) and (peer, found[1]) in jobs:
-                jobs[peer, found[1]].rounds.append(int(found[2]))
-            elif (found := SIGNED.match(event)) and (peer, found[1]) in jobs:
-                jobs[peer, found[1]].signed = True
+                members = [(scan, int(first)) for scan, first in MEMBER.findall(event)]
+                parts = [Job(path.name, epoch, *member) for member in members or [(None, None)]]
+                jobs[peer, found[1]] = parts
+                begun += parts
+            elif found := ROUND.match(event):
+                for job in jobs.get((peer, found[1]), []):
+                    job.rounds.append(int(found[2]))
+            elif found := SIGNED.match(event):
+                for job in jobs.get((peer, found[1]), []):
+                    job.signed = True
         yield from begun
 
 

@@ -180,6 +180,15 @@ impl LedgerView {
         fence: Option<&Lease>,
         entries: Vec<Entry>,
     ) -> Result<LedgerPosition, LedgerError> {
+        self.append_fenced(fence.cloned().as_slice(), entries).await
+    }
+
+    /// Does what [`Self::append`] does, under all of `fences`.
+    pub(crate) async fn append_fenced(
+        &self,
+        fences: &[Lease],
+        entries: Vec<Entry>,
+    ) -> Result<LedgerPosition, LedgerError> {
         if *self.status.borrow() != LedgerStatus::Verified {
             return Err(LedgerError::Unavailable(
                 "the sites have not confirmed its position yet".into(),
@@ -188,7 +197,7 @@ impl LedgerView {
         if let Some(sequence) = *lock(&self.damaged_event) {
             return Err(damaged_event(sequence));
         }
-        self.record_write_error(self.ledger.append(fence, entries).await)
+        self.record_write_error(self.ledger.append_fenced(fences, entries).await)
     }
 
     /// Stores the error of a failed write for status reports, and returns the result unchanged.

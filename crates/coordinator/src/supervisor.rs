@@ -1,7 +1,8 @@
 //! Decides which scans run now, and which of those this coordinator drives.
 //!
 //! Coordinators do not talk to each other. Each reads the leases in the ledger and computes the
-//! same assignment, in which the coordinators with the most connected sites share the scans evenly.
+//! same assignment, in which the coordinators with the most connected sites share the scans. A scan
+//! goes to the coordinator that has others of its pass, because only there can they share jobs.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -90,6 +91,15 @@ fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
     running.chain(declined).map(|scan| scan.id.clone()).collect()
 }
 
+/// Returns, for each of `scans`, a value that is equal for the scans which can share a pass.
+fn pass_keys(registry: &ScanRegistry, scans: &[ScanId]) -> BTreeMap<ScanId, impl Ord + use<>> {
+    let key = |scan: &RegisteredScan| {
+        let request = &scan.request.body;
+        (scan.analyst.clone(), request.sites.clone(), request.freeze, request.is_look_up(u32::MAX))
+    };
+    scans.iter().filter_map(|id| Some((id.clone(), key(registry.scans.get(id)?)))).collect()
+}
+
 /// The drivers that this coordinator runs, and what it needs to share scans with the others.
 struct Supervisor {
     coordinator: Arc<Coordinator>,
@@ -131,12 +141,21 @@ impl Supervisor {
             .filter(|id| !self.drivers.contains_key(id) && !is_held_by_other(id))
             .collect();
         self.unclaimed.retain(|id, _| free.contains(&id));
+        let passes = pass_keys(&self.coordinator.view.registry.borrow(), wanted);
+        let holder = |id: &ScanId| {
+            let (_, by) = leases.iter().find(|(name, _)| *name == lease_name(id))?;
+            loads.contains_key(by).then(|| by.clone())
+        };
+        let mut homes: BTreeMap<_, _> =
+            passes.iter().filter_map(|(id, pass)| Some((pass, holder(id)?))).collect();
         // Every coordinator computes the same assignment of the free scans, and takes its own
         // share.
         for id in free.into_iter().filter(|_| is_best_connected) {
-            let (assignee, load) =
-                loads.iter_mut().min_by_key(|(_, load)| **load).expect("we are among them");
-            *load += 1;
+            let (least_busy, _) =
+                loads.iter().min_by_key(|(_, load)| **load).expect("we are among them");
+            let Some(pass) = passes.get(id) else { continue };
+            let assignee = homes.entry(pass).or_insert_with(|| least_busy.clone());
+            loads.entry(assignee.clone()).and_modify(|load| *load += 1);
             let waited = self.unclaimed.entry(id.clone()).or_insert_with(Instant::now).elapsed();
             if *assignee == me || waited > MAX_UNCLAIMED_TIME {
                 self.drive(id).await?;

@@ -93,9 +93,14 @@ pub trait Ledger: Send + Sync {
     ///
     /// # Errors
     ///
-    /// Returns [`LedgerError::Fenced`] if `fence` has been released or taken by another holder, and
-    /// [`LedgerError::AlreadyPublished`] if a batch repeats a variant of its scan.
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition>;
+    /// Returns [`LedgerError::Fenced`] if one of `fences` has been released or taken by another
+    /// holder, and [`LedgerError::AlreadyPublished`] if a batch repeats a variant of its scan.
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition>;
+
+    /// Does what [`Ledger::append_fenced`] does, under at most one lease.
+    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
+        self.append_fenced(fence.cloned().as_slice(), entries).await
+    }
 
     /// Returns the position of the newest entry. Unlike [`Ledger::confirm`], it need not write.
     async fn head(&self) -> Result<LedgerPosition>;

@@ -125,10 +125,10 @@ impl MemorySnapshot {
 
 #[async_trait]
 impl Ledger for MemoryLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = EntryColumns::all(entries)?;
         self.write(|disk| {
-            if fence.is_some_and(|lease| !disk.holds(lease)) {
+            if !fences.iter().all(|lease| disk.holds(lease)) {
                 return Err(LedgerError::Fenced);
             }
             disk.claim(&contents)?;

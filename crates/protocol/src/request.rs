@@ -109,7 +109,16 @@ impl Signable for ScanRequest {
     const DOMAIN: &'static str = "cofit scan request";
 }
 
+/// The most variants in a look-up. The value is a choice: it covers a locus and its surroundings.
+const MAX_LOOK_UP_VARIANTS: u64 = 10_000;
+
 impl ScanRequest {
+    /// Returns whether this is a look-up: a scan of so small a part of a freeze with
+    /// `freeze_variants` that it should not wait for longer scans.
+    pub fn is_look_up(&self, freeze_variants: u32) -> bool {
+        self.variants.count() <= MAX_LOOK_UP_VARIANTS.min(u64::from(freeze_variants / 2))
+    }
+
     /// Returns the id that the scan gets if this release signs the request. For a request from the
     /// ledger, use [`Signed::id`].
     pub fn id(&self) -> ScanId {

@@ -4,7 +4,7 @@
 //! context, an epoch or a job. The gateway forgets all of them when the link ends.
 
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
-use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet, VariantIndex};
+use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet};
 use cofit_masking::{KeyShare, Masked, Offer, Signature};
 pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,8 @@ use serde_bytes::ByteBuf;
 
 use crate::history::{HistoryJob, HistoryUpdate};
 use crate::{
-    Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Signed, WitnessedPosition,
+    Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Selection, Signed,
+    WitnessedPosition,
 };
 
 /// A message from a coordinator to a gateway.
@@ -92,12 +93,11 @@ pub enum Job {
         /// The update that admitted the scan. There is none if the policy has no checks.
         admission: Option<Certified<HistoryUpdate>>,
     },
-    /// Fits some variants, and produces a [`Batch`](crate::Batch).
+    /// Fits some variants for each member of a scan group, and produces one [`Batch`](crate::Batch)
+    /// for each member.
     Batch {
-        /// The context that holds the scan's plan.
-        plan: ContextId,
-        /// The variants to fit.
-        variants: Vec<VariantIndex>,
+        /// The members' parts. They are of different scans, with one freeze and one site set.
+        parts: Vec<BatchPart>,
         /// Whether variants that converge slowly are deferred or fitted to the end.
         budget: IterationBudget,
     },
@@ -111,6 +111,25 @@ pub enum Job {
         /// The context that holds the scan's plan.
         plan: ContextId,
     },
+}
+
+impl Job {
+    /// Returns the number of records that the job produces.
+    pub fn record_count(&self) -> usize {
+        if let Self::Batch { parts, .. } = self { parts.len() } else { 1 }
+    }
+}
+
+/// The most scans in one batch job.
+pub const MAX_GROUP_MEMBERS: usize = 64;
+
+/// One scan's part of a batch job.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BatchPart {
+    /// The context that holds the scan's plan.
+    pub plan: ContextId,
+    /// The variants to fit, at most [`BATCH_VARIANTS`](crate::BATCH_VARIANTS) of them.
+    pub variants: Selection,
 }
 
 /// A message from a gateway to a coordinator.
@@ -161,17 +180,24 @@ pub enum Reply {
         /// The masked contribution.
         masked: Masked,
     },
-    /// The site has finished the job.
-    Finished {
-        /// The site's signature on the job's record.
-        signature: Signature,
-        /// The encoded record, which only the site chosen by [`record_sender`] includes.
-        record: Option<ByteBuf>,
-    },
+    /// The site has finished the job, and signs each of its records in order.
+    Finished(Vec<SignedRecord>),
     /// The site will not finish the job.
     Declined(DeclineReason),
     /// A message failed one of the site's checks. The job may succeed in a new epoch.
     CheckFailed(String),
+    /// The site will not finish a batch job with the members at these indices. It may do so without
+    /// them.
+    DeclinedMembers(Vec<(usize, DeclineReason)>),
+}
+
+/// A site's signature on one of a job's records.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignedRecord {
+    /// The signature.
+    pub signature: Signature,
+    /// The encoded record, which only the site chosen by [`record_sender`] includes.
+    pub record: Option<ByteBuf>,
 }
 
 /// Says why a site will not finish a job, and whether asking again can help.
@@ -201,15 +227,15 @@ impl std::fmt::Display for DeclineReason {
     }
 }
 
-/// Returns the index of the site that sends a job's record.
+/// Returns the index of the site that sends the record of a job at `index`.
 ///
-/// Rotating by job id spreads the bytes over the sites' links.
+/// Rotating by job and record spreads the bytes over the sites' links.
 ///
 /// # Panics
 ///
 /// Panics if `site_count` is zero.
-pub fn record_sender(job: JobId, site_count: usize) -> usize {
-    (job.0 % site_count as u64) as usize
+pub fn record_sender(job: JobId, index: usize, site_count: usize) -> usize {
+    (job.0.wrapping_add(index as u64) % site_count as u64) as usize
 }
 
 /// Returns the hash that a site's key offer is bound to: the protocol version, the consortium, its

@@ -56,16 +56,16 @@ impl FlakyLedger {
 
 #[async_trait]
 impl Ledger for FlakyLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
         self.call(async {
-            let fence = fence.filter(|_| self.bug != Some(InjectedBug::NoFencingToken));
-            let head = self.server.append(fence, entries.clone()).await;
+            let fences = if self.bug == Some(InjectedBug::NoFencingToken) { &[] } else { fences };
+            let head = self.server.append_fenced(fences, entries.clone()).await;
             if let (Ok(head), Some(InjectedBug::UnwitnessedRows)) = (&head, self.bug) {
                 self.server.confirm(head.sequence).await?;
             }
             let mut trace = lock(&self.trace);
             match &head {
-                Ok(head) => trace.record_commit(fence, entries, head.sequence),
+                Ok(head) => trace.record_commit(fences, entries, head.sequence),
                 Err(LedgerError::Fenced) => trace.count("writes fenced off"),
                 Err(_) => {}
             }

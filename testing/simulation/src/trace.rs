@@ -10,7 +10,7 @@ use cofit_ledger::{Entry, Lease};
 use cofit_masking::Masked;
 use cofit_protocol::analyst::{self, Response, ScanStatus};
 use cofit_protocol::site::{ContextId, EpochId, FromSite, Job, JobContext, JobId, Reply, ToSite};
-use cofit_protocol::{ScanId, ScanRequest};
+use cofit_protocol::{ScanId, ScanRequest, Selection};
 use tokio::time::Instant;
 
 use crate::dataset::SITES;
@@ -69,7 +69,8 @@ pub(crate) struct ObservedJob {
     /// When each site sent its first upload.
     pub first_uploads: BTreeMap<SiteName, Instant>,
     pub sites: SiteSet,
-    pub batch: Option<(ScanId, Vec<VariantIndex>)>,
+    /// The variants of each scan, if this is a batch job.
+    pub batch: Vec<(ScanId, Selection)>,
     pub rounds: BTreeMap<u32, ObservedRound>,
 }
 
@@ -135,10 +136,10 @@ impl Trace {
     }
 
     /// Records an append, whose last entry got the sequence number `head`.
-    pub(crate) fn record_commit(&mut self, fence: Option<&Lease>, entries: Vec<Entry>, head: u64) {
+    pub(crate) fn record_commit(&mut self, fences: &[Lease], entries: Vec<Entry>, head: u64) {
         for (entry, sequence) in entries.into_iter().rev().zip((1..=head).rev()) {
             let Entry::Batch { scan, variants, .. } = entry else { continue };
-            let is_fenced = fence.is_some_and(|lease| lease.name.ends_with(&scan));
+            let is_fenced = fences.iter().any(|lease| lease.name.ends_with(&scan));
             let (at, scan) = (Instant::now(), ScanId(scan));
             let commit = |variant| Commit { at, scan: scan.clone(), variant, sequence, is_fenced };
             self.commits.extend(variants.into_iter().map(commit));
@@ -187,8 +188,10 @@ impl Trace {
                 let seen = self.jobs.entry((incarnation, id)).or_default();
                 seen.started.get_or_insert_with(Instant::now);
                 seen.sites = self.epochs[&(incarnation, epoch)].clone();
-                if let Job::Batch { plan, variants, .. } = job {
-                    seen.batch = Some((self.contexts[&(incarnation, plan)].clone(), variants));
+                if let Job::Batch { parts, .. } = job {
+                    let scan_of = |plan| self.contexts[&(incarnation, plan)].clone();
+                    seen.batch =
+                        parts.into_iter().map(|part| (scan_of(part.plan), part.variants)).collect();
                 }
             }
             ToSite::Total { id, round, total } => {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::SiteSet;
+use cofit_core::{Digest, SiteSet};
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, ToSite};
@@ -26,7 +26,11 @@ const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub(super) struct ScanDriver {
     pub coordinator: Arc<Coordinator>,
     pub scan: RegisteredScan,
+    /// The digest of the scan's request.
+    pub digest: Digest,
     pub lease: Lease,
+    /// Held for reading by each commit that may carry rows of this scan.
+    pub appending: tokio::sync::RwLock<()>,
     pub freeze: Arc<CachedFreeze>,
     pub context: Arc<SharedJobContext>,
     pub uploaded: UploadedBytes,
@@ -94,9 +98,19 @@ async fn drive_from_ledger(
                 let note = view.ledger.progress(&id.0, u64::MAX).await?.note;
                 let uploaded = UploadedBytes::new(ProgressStats::from_note(&note)?.bytes_up);
                 let (coordinator, lease) = (coordinator.clone(), lease.clone());
-                Arc::new(ScanDriver { coordinator, scan, lease, freeze, context, uploaded })
-                    .run_while_allowed()
-                    .await?
+                let appending = Default::default();
+                Arc::new(ScanDriver {
+                    coordinator,
+                    scan,
+                    digest,
+                    lease,
+                    appending,
+                    freeze,
+                    context,
+                    uploaded,
+                })
+                .run_while_allowed()
+                .await?
             }
         };
     // The rows are witnessed first, so that a client that sees the scan end can fetch them all.
@@ -169,6 +183,7 @@ impl ScanDriver {
         tokio::select! {
             biased;
             status = self.coordinator.charter.wait_for_some(obstacle) => {
+                self.wait_for_commit().await;
                 let is_whole = self.count_published().await? == self.request().variants.count();
                 Ok(if is_whole { TerminalStatus { state: ScanState::Complete, reason: None } } else { status })
             }
@@ -186,11 +201,12 @@ impl ScanDriver {
                 return self.conclude(detector.describe()).await;
             };
             let attempt = async {
+                let was_declined = retry_pause.is_some();
                 if let Some(pause) = retry_pause.take() {
                     tokio::time::sleep(pause).await;
                 }
                 tracing::info!(scan = %self.scan.id, %sites, "running");
-                self.run_on(&sites).await
+                self.run_on(&sites, was_declined).await
             };
             let site_set_changes = async {
                 while self.site_set(&detector).as_ref() == Some(&sites) {
@@ -223,6 +239,7 @@ impl ScanDriver {
                     self.record_waits(&mut detector, &mut recorder).await?;
                 }
                 Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {
+                    self.wait_for_commit().await;
                     return Ok(ended(ScanState::Failed, failure.to_string()));
                 }
                 Err(RunError::Job(failure)) => return self.conclude(failure.to_string()).await,
@@ -243,10 +260,14 @@ impl ScanDriver {
 
     /// Publishes every row that these sites may compute, and returns `None`. If their plan's
     /// verdict ends the scan instead, it returns that status.
-    async fn run_on(self: &Arc<Self>, sites: &SiteSet) -> Result<Option<TerminalStatus>, RunError> {
+    async fn run_on(
+        self: &Arc<Self>,
+        sites: &SiteSet,
+        was_declined: bool,
+    ) -> Result<Option<TerminalStatus>, RunError> {
         self.check_analyst_is_known(sites)?;
-        let scheduler = self.coordinator.schedulers.for_sites(sites);
-        let registration = (!self.request().dry_run).then(|| scheduler.reserve(&self.scan.analyst));
+        let schedulers = &self.coordinator.schedulers;
+        let registration = (!self.request().dry_run).then(|| schedulers.reserve(self, sites));
         let plan = match self.plan(sites).await? {
             Ok(plan) => plan,
             Err(reason) => return Ok(Some(ended(ScanState::Refused, reason))),
@@ -260,8 +281,9 @@ impl ScanDriver {
             (Verdict::Admissible(_), _) | (Verdict::Admitted(_), None) => {
                 Ok(Some(TerminalStatus { state: ScanState::Complete, reason: None }))
             }
-            (Verdict::Admitted(_), Some(registration)) => {
-                self.run_batches(sites, plan.certified, registration).await.map(|()| None)
+            (Verdict::Admitted(admitted), Some(registration)) => {
+                let plan = (plan.certified, *admitted);
+                self.run_batches(sites, plan, registration, was_declined).await.map(|()| None)
             }
         }
     }
@@ -293,6 +315,7 @@ impl ScanDriver {
     /// Returns `Complete` if the ledger has every row, and otherwise `Incomplete` because of
     /// `cause`.
     async fn conclude(&self, cause: String) -> Result<TerminalStatus, LedgerError> {
+        self.wait_for_commit().await;
         if self.count_published().await? == self.request().variants.count() {
             return Ok(TerminalStatus { state: ScanState::Complete, reason: None });
         }

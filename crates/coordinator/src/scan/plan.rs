@@ -67,7 +67,7 @@ impl ScanDriver {
                 }
             }
             let job = Job::Plan { scan: self.context.id, admission };
-            let mut attempts = JobAttempts::new(sites, job, Some(&self.context), uploaded);
+            let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             let plan = loop {
                 if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
                     break plan;

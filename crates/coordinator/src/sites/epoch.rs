@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
-use cofit_protocol::site::{EpochId, Job, JobId, Reply, ToSite, record_sender};
+use cofit_protocol::site::{
+    DeclineReason, EpochId, Job, JobId, Reply, SignedRecord, ToSite, record_sender,
+};
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
 
-use super::exchange::{Exchange, ExchangeError};
+use super::exchange::{Exchange, ExchangeError, sanitise};
 use super::{SharedJobContext, SiteConnections};
 use crate::lock;
 
@@ -53,8 +55,14 @@ pub(crate) type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 pub(crate) struct JobAttempts<'a> {
     sites: &'a SiteSet,
     job: Job,
-    context: Option<&'a SharedJobContext>,
+    contexts: Vec<&'a SharedJobContext>,
     uploaded: &'a UploadedBytes,
+    pub history: AttemptHistory,
+}
+
+/// What a job's earlier attempts came to.
+#[derive(Default)]
+pub(crate) struct AttemptHistory {
     /// The most rounds that each site has completed in any attempt, in site order. Repeating those
     /// rounds does not count as progress.
     rounds_completed: Vec<u32>,
@@ -68,7 +76,7 @@ pub(crate) struct CertifiedOutput<R> {
 }
 
 /// A failure of a job that an immediate retry would not fix.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum JobFailure {
     #[error("site {0} declined: {1}")]
     Declined(SiteName, String),
@@ -76,23 +84,39 @@ pub(crate) enum JobFailure {
     Stopped(SiteName, String),
     #[error("a job keeps failing its checks ({0})")]
     CheckFailed(String),
+    /// The failures of some members of a scan group, by their index in the job. It has at least one.
+    #[error("a site declined some of a job's scans")]
+    OfMembers(Vec<(usize, JobFailure)>),
+}
+
+impl JobFailure {
+    fn declined(site: SiteName, reason: DeclineReason) -> Self {
+        match reason {
+            DeclineReason::UntilFixed(reason) => Self::Declined(site, sanitise(reason)),
+            DeclineReason::Permanent(reason) => Self::Stopped(site, sanitise(reason)),
+        }
+    }
+
+    /// Converts a site's list of declined members, which must be some of those of `job`.
+    fn of_members(site: SiteName, declines: Vec<(usize, DeclineReason)>, job: &Job) -> Self {
+        let members = if matches!(job, Job::Batch { .. }) { job.record_count() } else { 0 };
+        if !(1..=members).contains(&declines.len()) || declines.iter().any(|d| d.0 >= members) {
+            return Self::Declined(site, "it named scans that are not in the job".into());
+        }
+        let failure = |(member, reason)| (member, Self::declined(site.clone(), reason));
+        Self::OfMembers(declines.into_iter().map(failure).collect())
+    }
 }
 
 impl<'a> JobAttempts<'a> {
     pub(crate) fn new(
         sites: &'a SiteSet,
         job: Job,
-        context: Option<&'a SharedJobContext>,
+        contexts: impl IntoIterator<Item = &'a SharedJobContext>,
         uploaded: &'a UploadedBytes,
     ) -> Self {
-        Self {
-            sites,
-            job,
-            context,
-            uploaded,
-            rounds_completed: vec![0; sites.len()],
-            failed_checks: 0,
-        }
+        let contexts = contexts.into_iter().collect();
+        Self { sites, job, contexts, uploaded, history: AttemptHistory::default() }
     }
 }
 
@@ -108,6 +132,14 @@ impl EpochManager {
         &self,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Option<CertifiedOutput<R>>, JobFailure> {
+        Ok(self.attempt_each(attempts).await?.and_then(|mut records| records.pop()))
+    }
+
+    /// Does what [`Self::attempt`] does, for a job with any number of records.
+    pub(crate) async fn attempt_each<R: JobRecord>(
+        &self,
+        attempts: &mut JobAttempts<'_>,
+    ) -> Result<Option<Vec<CertifiedOutput<R>>>, JobFailure> {
         let error = match self.epoch(attempts.sites).await {
             Err(error) => error,
             Ok(epoch) => match self.run(&epoch, attempts).await {
@@ -122,15 +154,19 @@ impl EpochManager {
         };
         match error {
             ExchangeError::ConnectionClosed => Ok(None),
-            ExchangeError::Declined(site, reason) => Err(JobFailure::Declined(site, reason)),
-            ExchangeError::Stopped(site, reason) => Err(JobFailure::Stopped(site, reason)),
-            ExchangeError::CheckFailed(reason) if attempts.failed_checks == MAX_FAILED_CHECKS => {
+            ExchangeError::Declined(site, reason) => Err(JobFailure::declined(site, reason)),
+            ExchangeError::DeclinedMembers(site, declines) => {
+                Err(JobFailure::of_members(site, declines, &attempts.job))
+            }
+            ExchangeError::CheckFailed(reason)
+                if attempts.history.failed_checks == MAX_FAILED_CHECKS =>
+            {
                 Err(JobFailure::CheckFailed(reason))
             }
             ExchangeError::CheckFailed(reason) => {
                 tracing::warn!("a job failed a check, and runs again: {reason}");
-                attempts.failed_checks += 1;
-                tokio::time::sleep(FAILED_CHECK_PAUSE * attempts.failed_checks).await;
+                attempts.history.failed_checks += 1;
+                tokio::time::sleep(FAILED_CHECK_PAUSE * attempts.history.failed_checks).await;
                 Ok(None)
             }
         }
@@ -191,34 +227,24 @@ impl EpochManager {
         })
     }
 
-    /// Adds each round's uploads and broadcasts the total, until every site signs the job's record.
+    /// Adds each round's uploads and broadcasts the total, until every site signs the job's records.
     async fn run<R: JobRecord>(
         &self,
         epoch: &ActiveEpoch,
         attempts: &mut JobAttempts<'_>,
-    ) -> Result<CertifiedOutput<R>, ExchangeError> {
+    ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
         let mut exchange = self.start(epoch, attempts);
         let (id, site_count) = (JobId::from(exchange.id), exchange.connections.len());
+        attempts.history.rounds_completed.resize(site_count, 0);
         let mut round = 0;
         loop {
-            let RoundReplies { total, signatures, record } =
+            let RoundReplies { total, signed } =
                 RoundReplies::collect(&mut exchange, round, attempts).await?;
-            match (total, record) {
-                (Some(total), _) if signatures.is_empty() && total.masks_cancel() => {
+            match total {
+                Some(total) if signed.is_empty() && total.masks_cancel() => {
                     exchange.broadcast(&ToSite::Total { id, round, total });
                 }
-                (None, Some(record)) if signatures.len() == site_count => {
-                    let certified = Certified::<R>::new(record, signatures.into_values().collect());
-                    let record = certified
-                        .verify(&self.charter.get())
-                        .map_err(|e| ExchangeError::CheckFailed(e.to_string()))?;
-                    if record.sites() != attempts.sites {
-                        return Err(ExchangeError::CheckFailed(
-                            "the sites signed for another site set".into(),
-                        ));
-                    }
-                    return Ok(CertifiedOutput { certified, record });
-                }
+                None => return self.certify(id, signed.into_values().collect(), attempts),
                 _ => {
                     return Err(ExchangeError::CheckFailed(format!(
                         "the masks of round {round} do not cancel"
@@ -229,9 +255,36 @@ impl EpochManager {
         }
     }
 
+    /// Combines each record with its signatures, and verifies it. `signed` is in site order.
+    fn certify<R: JobRecord>(
+        &self,
+        id: JobId,
+        mut signed: Vec<Vec<SignedRecord>>,
+        attempts: &JobAttempts,
+    ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
+        let (count, charter) = (attempts.job.record_count(), self.charter.get());
+        let failed = |reason: &str| ExchangeError::CheckFailed(reason.into());
+        if signed.iter().any(|records| records.len() != count) {
+            return Err(failed("a site signed the wrong number of records"));
+        }
+        let certify = |index: usize| {
+            let sender = record_sender(id, index, signed.len());
+            let record =
+                signed[sender][index].record.take().ok_or_else(|| failed("a record is missing"))?;
+            let signatures = signed.iter().map(|records| records[index].signature).collect();
+            let certified = Certified::<R>::new(record.into_vec(), signatures);
+            let record = certified.verify(&charter).map_err(|e| failed(&e.to_string()))?;
+            if record.sites() != attempts.sites {
+                return Err(failed("the sites signed for another site set"));
+            }
+            Ok(CertifiedOutput { certified, record })
+        };
+        (0..count).map(certify).collect()
+    }
+
     fn start(&self, epoch: &ActiveEpoch, attempts: &JobAttempts) -> Exchange {
         let connections = &epoch.key_exchange.connections;
-        if let Some(context) = attempts.context {
+        for context in &attempts.contexts {
             connections.iter().for_each(|connection| context.send_once(connection));
         }
         let _in_order = lock(&epoch.starting);
@@ -246,8 +299,8 @@ impl EpochManager {
 #[derive(Default)]
 struct RoundReplies {
     total: Option<Masked>,
-    signatures: BTreeMap<usize, cofit_masking::Signature>,
-    record: Option<Vec<u8>>,
+    /// The signatures of the sites that have finished, by site index.
+    signed: BTreeMap<usize, Vec<SignedRecord>>,
 }
 
 impl RoundReplies {
@@ -257,10 +310,8 @@ impl RoundReplies {
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Self, ExchangeError> {
         let mut round = Self::default();
-        let (connections, record_sender) = (
-            exchange.connections.clone(),
-            record_sender(exchange.id.into(), exchange.connections.len()),
-        );
+        let (connections, id) = (exchange.connections.clone(), JobId::from(exchange.id));
+        let record_count = attempts.job.record_count();
         let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {
@@ -269,19 +320,23 @@ impl RoundReplies {
                 (Reply::Upload { round, masked }, total) if round == number => {
                     *total = Some(masked)
                 }
-                (Reply::Finished { signature, record }, _) => {
-                    round.signatures.insert(site_index, signature);
-                    if site_index == record_sender {
-                        round.record = record.map(|record| record.into_vec());
+                (Reply::Finished(mut signed), _) => {
+                    // Nothing that the site was not asked for is kept.
+                    signed.truncate(record_count + 1);
+                    signed.shrink_to_fit();
+                    for (index, one) in signed.iter_mut().enumerate() {
+                        one.record
+                            .take_if(|_| record_sender(id, index, connections.len()) != site_index);
                     }
+                    round.signed.insert(site_index, signed);
                 }
                 _ => return Ok(false),
             }
             let connection = &connections[site_index];
             *lock(attempts.uploaded).entry(connection.site.clone()).or_default() += bytes as u64;
             connection.counters.replies.fetch_add(1, Relaxed);
-            if attempts.rounds_completed[site_index] <= number {
-                attempts.rounds_completed[site_index] = number + 1;
+            if attempts.history.rounds_completed[site_index] <= number {
+                attempts.history.rounds_completed[site_index] = number + 1;
                 connection.counters.useful_uploads.fetch_add(1, Relaxed);
             }
             Ok(true)

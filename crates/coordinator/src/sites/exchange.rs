@@ -25,10 +25,10 @@ pub(crate) struct Exchange {
 pub(crate) enum ExchangeError {
     /// One of its connections closed.
     ConnectionClosed,
-    /// A site declined to take part until its operator has fixed the given problem.
-    Declined(SiteName, String),
-    /// A site found that the scan can never continue, for the given reason.
-    Stopped(SiteName, String),
+    /// A site declined to take part.
+    Declined(SiteName, DeclineReason),
+    /// A site declined these members of a scan group, which it names by their index in the job.
+    DeclinedMembers(SiteName, Vec<(usize, DeclineReason)>),
     /// A site or the coordinator found a message to be inconsistent.
     CheckFailed(String),
 }
@@ -78,11 +78,11 @@ impl Exchange {
             };
             let site = &self.connections[site_index].site;
             match reply {
-                Reply::Declined(DeclineReason::Permanent(reason)) => {
-                    return Err(ExchangeError::Stopped(site.clone(), sanitise(reason)));
+                Reply::Declined(reason) => {
+                    return Err(ExchangeError::Declined(site.clone(), reason));
                 }
-                Reply::Declined(DeclineReason::UntilFixed(reason)) => {
-                    return Err(ExchangeError::Declined(site.clone(), sanitise(reason)));
+                Reply::DeclinedMembers(declines) => {
+                    return Err(ExchangeError::DeclinedMembers(site.clone(), declines));
                 }
                 Reply::CheckFailed(reason) => {
                     return Err(ExchangeError::CheckFailed(format!(
@@ -136,6 +136,6 @@ impl Drop for Exchange {
 
 /// Removes control characters from a site's text and limits its length, because it will be stored
 /// in the ledger.
-fn sanitise(text: String) -> String {
+pub(super) fn sanitise(text: String) -> String {
     text.chars().filter(|c| !c.is_control()).take(1000).collect()
 }

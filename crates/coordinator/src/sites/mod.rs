@@ -9,5 +9,7 @@ mod exchange;
 mod job_context;
 
 pub(crate) use connections::{SiteActivity, SiteConnections};
-pub(crate) use epoch::{CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes};
+pub(crate) use epoch::{
+    AttemptHistory, CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes,
+};
 pub(crate) use job_context::SharedJobContext;

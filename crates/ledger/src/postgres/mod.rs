@@ -147,9 +147,9 @@ macro_rules! with_connection {
 
 #[async_trait]
 impl Ledger for PostgresLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = EntryColumns::all(entries)?;
-        with_connection!(self.writes, append(fence, &contents))
+        with_connection!(self.writes, append(fences, &contents))
     }
 
     async fn head(&self) -> Result<LedgerPosition> {

@@ -20,6 +20,16 @@ pub(super) const RECORD_COLUMNS: &str =
 /// The most rows that one statement returns. A longer read uses several statements.
 const MAX_PAGE_ROWS: usize = 1000;
 
+/// Appends under the first lease of the arrays `$3` and `$4`, or under none if they are empty.
+const APPEND: &str = "cofit.append($1, $2, $3[1], $4[1], $5, $6, $7, $8, $9, $10, $11)";
+/// Appends under all of those leases. An empty append takes the writers' lock and tests each lease.
+/// The real one, in the same transaction, then names a lease that failed if there is any.
+const APPEND_UNDER_LEASES: &str = "
+    (SELECT name, token FROM unnest($3, $4) AS lease (name, token),
+        cofit.append($1, $2, name, token, '{}', '{}', '{}', '{}', '{}', '{}', '{}') AS test
+     ORDER BY test.outcome = 'done' LIMIT 1) AS fence,
+    cofit.append($1, $2, fence.name, fence.token, $5, $6, $7, $8, $9, $10, $11)";
+
 /// The ledger's operations on one connection.
 #[derive(Clone, Copy)]
 pub(super) struct Queries<'a> {
@@ -53,17 +63,28 @@ impl Queries<'_> {
         arguments: &[SqlParameter<'_>],
         bytes: usize,
     ) -> Result<(LedgerPosition, Option<u64>)> {
+        let placeholders: Vec<_> = (1..=arguments.len() + 2).map(|n| format!("${n}")).collect();
+        self.write_by(&format!("cofit.{function}({})", placeholders.join(", ")), arguments, bytes)
+            .await
+    }
+
+    /// Does what [`Self::write`] does, with `call` as the statement's `FROM` clause. Its first two
+    /// parameters are the acknowledged position, and `arguments` follow.
+    async fn write_by(
+        self,
+        call: &str,
+        arguments: &[SqlParameter<'_>],
+        bytes: usize,
+    ) -> Result<(LedgerPosition, Option<u64>)> {
         let known = self.acknowledged.get();
         let (sequence, hash) = (to_sql_integer(known.sequence), known.hash.0);
         let mut parameters: Vec<SqlParameter> = vec![(&sequence, Type::INT8), (&hash, Type::BYTEA)];
         parameters.extend_from_slice(arguments);
-        let placeholders =
-            (1..=parameters.len()).map(|n| format!("${n}")).collect::<Vec<_>>().join(", ");
         // The setting is made in the statement's own transaction, because a connection pooler does
         // not keep a session's settings.
         let sql = format!(
             "SELECT sequence, hash, outcome, value, set_config('synchronous_commit', 'on', true)
-             FROM cofit.{function}({placeholders})"
+             FROM {call}"
         );
         let row = self.connection.row(&sql, &parameters, bytes).await?;
         let (head, outcome) = (position(&row)?, column(&row, 2)?);
@@ -82,7 +103,7 @@ impl Queries<'_> {
 
     pub(super) async fn append(
         self,
-        fence: Option<&Lease>,
+        fences: &[Lease],
         contents: &[EntryColumns],
     ) -> Result<LedgerPosition> {
         fn each<'a, T>(
@@ -91,9 +112,12 @@ impl Queries<'_> {
         ) -> Vec<T> {
             contents.iter().map(field).collect()
         }
+        let names: Vec<_> = fences.iter().map(|lease| &lease.name).collect();
+        let tokens: Vec<_> = fences.iter().map(|lease| to_sql_integer(lease.token)).collect();
+        let call = if fences.len() > 1 { APPEND_UNDER_LEASES } else { APPEND };
         let arguments: [SqlParameter; 9] = [
-            (&fence.map(|lease| &lease.name), Type::TEXT),
-            (&fence.map(|lease| to_sql_integer(lease.token)), Type::INT8),
+            (&names, Type::TEXT_ARRAY),
+            (&tokens, Type::INT8_ARRAY),
             (&each(contents, |c| &c.kind), Type::TEXT_ARRAY),
             (&each(contents, |c| &c.name), Type::TEXT_ARRAY),
             (&each(contents, |c| &c.variants), Type::TEXT_ARRAY),
@@ -103,7 +127,7 @@ impl Queries<'_> {
             (&each(contents, |c| &c.body), Type::BYTEA_ARRAY),
         ];
         let bytes = contents.iter().map(|content| content.body.len()).sum();
-        Ok(self.write("append", &arguments, bytes).await?.0)
+        Ok(self.write_by(call, &arguments, bytes).await?.0)
     }
 
     pub(super) async fn confirm(self, watermark: u64) -> Result<Confirmed> {

@@ -181,8 +181,8 @@ pub(super) fn check_version(connection: &Connection) -> Result<()> {
 fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
     Ok(match request {
         SqliteRequest::Create => encode_ok(()),
-        SqliteRequest::Append { fence, contents } => {
-            encode_ok(queries::append(db, fence, contents)?)
+        SqliteRequest::Append { fences, contents } => {
+            encode_ok(queries::append(db, fences, contents)?)
         }
         SqliteRequest::Confirm { witnessed } => encode_ok(queries::confirm(db, witnessed)?),
         SqliteRequest::Lease { name, holder, ttl } => {

@@ -30,7 +30,7 @@ pub(crate) use maintenance::{SqliteCopy, correct, insert_verbatim};
 #[derive(Serialize, Deserialize)]
 enum SqliteRequest {
     Create,
-    Append { fence: Option<Lease>, contents: Vec<EntryColumns> },
+    Append { fences: Vec<Lease>, contents: Vec<EntryColumns> },
     Confirm { witnessed: u64 },
     Lease { name: String, holder: String, ttl: Duration },
     Release(Lease),
@@ -96,9 +96,9 @@ impl SqliteLedger {
 
 #[async_trait]
 impl Ledger for SqliteLedger {
-    async fn append(&self, fence: Option<&Lease>, entries: Vec<Entry>) -> Result<LedgerPosition> {
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
         let contents = EntryColumns::all(entries)?;
-        let head = self.call(SqliteRequest::Append { fence: fence.cloned(), contents }).await?;
+        let head = self.call(SqliteRequest::Append { fences: fences.to_vec(), contents }).await?;
         self.acknowledged.raise(head);
         Ok(head)
     }

@@ -10,10 +10,10 @@ use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordF
 
 pub(super) fn append(
     db: &Connection,
-    fence: Option<Lease>,
+    fences: Vec<Lease>,
     contents: Vec<EntryColumns>,
 ) -> Result<LedgerPosition> {
-    if let Some(Lease { name, token }) = fence {
+    for Lease { name, token } in fences {
         let sql = "SELECT 1 FROM leases WHERE name = ?1 AND token = ?2 AND holder IS NOT NULL";
         if !db.prepare_cached(sql)?.exists(params![name, to_sql_integer(token)])? {
             return Err(LedgerError::Fenced);

@@ -11,7 +11,7 @@ macro_rules! conformance {
     ($fresh:ident) => {
         conformance!($fresh: starts_empty, reads_back_ranges, a_key_is_written_once,
             a_variant_is_published_once, racing_writers_publish_each_variant_once,
-            pages_are_bounded, leases_fence, the_watermark_only_rises,
+            pages_are_bounded, leases_fence, every_lease_of_a_commit_fences, the_watermark_only_rises,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain);
     };
     ($fresh:ident: $($check:ident),*) => {$(
@@ -153,6 +153,23 @@ pub(crate) async fn leases_fence([one, two]: Handles) {
     two.release(&second).await.unwrap();
     assert_eq!(two.append(Some(&second), vec![]).await, Err(LedgerError::Fenced));
     assert!(two.lease("a", "two", LONG).await.unwrap().unwrap().token > second.token);
+}
+
+pub(crate) async fn every_lease_of_a_commit_fences([one, _]: Handles) {
+    let mut leases = Vec::new();
+    for name in ["a", "b", "c"] {
+        leases.push(one.lease(name, "one", LONG).await.unwrap().unwrap());
+    }
+    let entries = |variant| vec![batch("a", [variant], ""), batch("c", [variant], "")];
+    let head = one.append_fenced(&leases, entries(0)).await.unwrap();
+    assert_eq!(head.sequence, 2);
+
+    one.release(&leases[1]).await.unwrap();
+    for _position_of_the_lost_lease in 0..3 {
+        assert_eq!(one.append_fenced(&leases, entries(1)).await, Err(LedgerError::Fenced));
+        leases.rotate_left(1);
+    }
+    assert_eq!(one.head().await, Ok(head));
 }
 
 pub(crate) async fn the_watermark_only_rises([one, two]: Handles) {

@@ -7,6 +7,7 @@ mod columns;
 mod first_visit;
 pub(crate) mod packing;
 mod per_scan;
+mod row_bytes;
 mod subgroup;
 mod task;
 mod unfinished;

@@ -73,8 +73,10 @@ fn update_metrics(message: &FromSite) {
             counter!("cofit_upload_bytes_total").increment(masked.size_bytes() as u64);
         }
         Reply::Offer(_) => counter!("cofit_epochs_total").increment(1),
-        Reply::Finished { .. } => counter!("cofit_jobs_total", "outcome" => "signed").increment(1),
-        Reply::Declined(_) => counter!("cofit_jobs_total", "outcome" => "declined").increment(1),
+        Reply::Finished(_) => counter!("cofit_jobs_total", "outcome" => "signed").increment(1),
+        Reply::Declined(_) | Reply::DeclinedMembers(_) => {
+            counter!("cofit_jobs_total", "outcome" => "declined").increment(1)
+        }
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
         Reply::KeyShares(_) => {}
     }
@@ -102,9 +104,17 @@ fn describe(message: &FromSite) -> String {
         Reply::Upload { round, masked } => {
             format!("round {round}: {} masked words", masked.words())
         }
-        Reply::Finished { record: None, .. } => "its signature".into(),
-        Reply::Finished { record: Some(record), .. } => {
-            format!("its signature and the pooled result, {} bytes", record.len())
+        Reply::Finished(signed) => {
+            match signed.iter().flat_map(|one| &one.record).map(|record| record.len()).sum() {
+                0_usize => "its signature".into(),
+                bytes => format!("its signature and the pooled result, {bytes} bytes"),
+            }
+        }
+        Reply::DeclinedMembers(declines) => {
+            let describe = |(member, reason): &(usize, _)| {
+                format!("{reason} (scan {} of the job)", member + 1)
+            };
+            format!("a refusal: {}", declines.iter().map(describe).collect::<Vec<_>>().join("; "))
         }
         Reply::Declined(reason) => format!("a refusal: {reason}"),
         Reply::CheckFailed(reason) => format!("an error: {reason}"),

@@ -74,15 +74,34 @@ impl GatewayState {
         self.input_files.withdrawals.read(cohort(manifest)).map_err(unknown_withdrawals)
     }
 
-    /// Stops a scan for good if one of its `analysed` samples has withdrawn. All of a scan's rows
-    /// describe the same people, so it cannot continue without that one.
+    /// Does what [`Self::withdrawn`] does, and returns the result in a form that checks many scans
+    /// quickly.
+    pub(super) fn withdrawn_samples(
+        &self,
+        manifest: &SiteManifest,
+    ) -> Result<WithdrawnSamples, DeclineReason> {
+        let flags = &self.withdrawn(manifest)?.flags;
+        Ok(WithdrawnSamples((0..flags.len()).filter(|&sample| flags[sample]).collect()))
+    }
+
+    /// Reads the withdrawal list, and applies [`WithdrawnSamples::check_consent`].
     pub(super) fn check_consent(
         &self,
         manifest: &SiteManifest,
         analysed: &[bool],
     ) -> Result<(), DeclineReason> {
-        let withdrawn = self.withdrawn(manifest)?;
-        let is_affected = analysed.iter().zip(&withdrawn.flags).any(|(&is, &has)| is && has);
+        self.withdrawn_samples(manifest)?.check_consent(analysed)
+    }
+}
+
+/// The indices of the samples that have withdrawn.
+pub(super) struct WithdrawnSamples(Vec<usize>);
+
+impl WithdrawnSamples {
+    /// Stops a scan for good if one of its `analysed` samples has withdrawn. All of a scan's rows
+    /// describe the same people, so it cannot continue without that one.
+    pub(super) fn check_consent(&self, analysed: &[bool]) -> Result<(), DeclineReason> {
+        let is_affected = self.0.iter().any(|&sample| analysed.get(sample) == Some(&true));
         if is_affected && Defence::Withdrawals.is_enabled() {
             return Err(DeclineReason::Permanent(
                 "somebody has withdrawn since the scan was admitted. Its published rows remain; \

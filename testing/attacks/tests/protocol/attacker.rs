@@ -8,7 +8,8 @@ use cofit_core::{Digest, Row, VariantIndex};
 use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::history::{Basis, Candidate, HistoryJob, HistoryTask};
 use cofit_protocol::site::{
-    AnyId, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
+    AnyId, BatchPart, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply,
+    SignedRecord, ToSite,
 };
 use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, JobRecord, ScanRequest, Signed};
 use cofit_transport::{Link, handshake};
@@ -66,12 +67,17 @@ pub(crate) struct SentContext {
 
 impl SentContext {
     pub(crate) fn batch(self, variant: VariantIndex) -> Job {
-        Job::Batch {
-            plan: self.id,
-            variants: vec![variant],
-            budget: IterationBudget::UntilConverged,
-        }
+        batch_job(self.id, [variant], IterationBudget::UntilConverged)
     }
+}
+
+/// Returns a batch job for one scan.
+pub(crate) fn batch_job(
+    plan: ContextId,
+    variants: impl IntoIterator<Item = VariantIndex>,
+    budget: IterationBudget,
+) -> Job {
+    Job::Batch { parts: vec![BatchPart { plan, variants: variants.into_iter().collect() }], budget }
 }
 
 pub(crate) fn signed(request: ScanRequest) -> Signed<ScanRequest> {
@@ -144,11 +150,11 @@ impl MaliciousCoordinator {
         freeze: SentContext,
         request: ScanRequest,
     ) -> Result<Vec<Row>, String> {
-        let variants = request.variants.iter().collect();
+        let variants = request.variants.clone();
         let scan = self.send_scan(freeze, signed(request));
         let plan = self.plan(epoch, scan).await?.id;
         let batch =
-            self.run(epoch, Job::Batch { plan, variants, budget: IterationBudget::UntilConverged });
+            self.run(epoch, batch_job(plan, variants.iter(), IterationBudget::UntilConverged));
         Ok(batch.await?.decode::<Batch>().rows())
     }
 
@@ -215,6 +221,10 @@ impl MaliciousCoordinator {
                 FromSite::Reply(to, Reply::CheckFailed(why)) if to == id => return Err(why),
                 FromSite::Reply(to, Reply::Declined(why)) if to == id => {
                     return Err(why.to_string());
+                }
+                FromSite::Reply(to, Reply::DeclinedMembers(why)) if to == id => {
+                    let reasons = why.iter().map(|(member, why)| format!("member {member}: {why}"));
+                    return Err(reasons.collect::<Vec<_>>().join("; "));
                 }
                 FromSite::Reply(to, reply) if to == id => return Ok(reply),
                 _ => {}
@@ -361,7 +371,8 @@ impl MaliciousCoordinator {
             for site in sites {
                 match self.receive_reply(site, id).await? {
                     Reply::Upload { masked, .. } => uploads.push(masked),
-                    Reply::Finished { signature, record } => {
+                    Reply::Finished(mut signed) => {
+                        let SignedRecord { signature, record } = signed.remove(0);
                         finished.signatures.push(signature);
                         finished.record.extend(record.into_iter().flatten());
                     }

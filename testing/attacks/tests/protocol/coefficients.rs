@@ -10,7 +10,7 @@ use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite};
 use cofit_protocol::{Plan, Verdict};
 use serde_json::json;
 
-use crate::attacker::{Finished, MaliciousCoordinator, add, copies, limbs, signed};
+use crate::attacker::{Finished, MaliciousCoordinator, add, batch_job, copies, limbs, signed};
 use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage, measurements};
 use crate::{AttackResult, achieved, run};
 
@@ -50,9 +50,8 @@ async fn read_a_genome() -> AttackResult {
     let scan = attacker.send_scan(freeze, signed(request));
     let honest = attacker.run(epoch, Job::Plan { scan, admission: None }).await?;
     let plan = attacker.send_plan(scan, &target_victim(honest)).id;
-    let variants = (COMMON..VARIANTS).collect();
-    let id =
-        attacker.start(epoch, Job::Batch { plan, variants, budget: IterationBudget::FirstPass });
+    let variants = COMMON..VARIANTS;
+    let id = attacker.start(epoch, batch_job(plan, variants, IterationBudget::FirstPass));
     let mut words = Vec::new();
     // The three rounds are the minimum-carrier filter, the call statistics, and the first weighted
     // sums.

@@ -3,6 +3,7 @@
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_masking::{Contribution, KeyExchange, KeyShare, Masked};
+use cofit_protocol::Selection;
 use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite, epoch_context};
 
 use crate::attacker::{Epoch, MaliciousCoordinator, add, limbs, signed};
@@ -41,7 +42,7 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
 
         let subject = Digest::of(
             "cofit batch job",
-            &(plan.digest, vec![COMMON], IterationBudget::UntilConverged),
+            &(vec![(plan.digest, Selection::from_iter([COMMON]))], IterationBudget::UntilConverged),
         );
         let (mut uploads, mut last) = (vec![masked], None);
         for (impostor, key) in impostors.into_iter().zip(&shares) {

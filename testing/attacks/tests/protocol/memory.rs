@@ -9,15 +9,14 @@ use cofit_core::{Digest, DisclosureThresholds, defence};
 use cofit_masking::{KeyExchange, Masked};
 use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::site::{
-    AnyId, ContextId, FromSite, IterationBudget, Job, JobContext, JobId, Reply, ToSite,
-    WitnessState,
+    AnyId, ContextId, FromSite, IterationBudget, JobContext, JobId, Reply, ToSite, WitnessState,
 };
 use cofit_protocol::{FreezeRequest, Signed, keys};
 use cofit_transport::{AbortOnDrop, Frame, Link, handshake, spawn};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use crate::attacker::{MaliciousCoordinator, signed};
+use crate::attacker::{MaliciousCoordinator, batch_job, signed};
 use crate::testbed::{COMMON, SITES, Testbed, identity};
 
 const MIB: usize = 1 << 20;
@@ -69,11 +68,7 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
         let scan =
             attacker.send_scan(freeze, signed(attacker.testbed.request(freeze.digest, "disease")));
         let plan = attacker.plan(epoch, scan).await.unwrap().id;
-        let job = Job::Batch {
-            plan,
-            variants: (COMMON..128).collect(),
-            budget: IterationBudget::UntilConverged,
-        };
+        let job = batch_job(plan, COMMON..128, IterationBudget::UntilConverged);
         for id in (1000..3500).map(JobId) {
             attacker.send_to(&["a"], &ToSite::Start { id, epoch: epoch.id, job: job.clone() });
             attacker.drain("a").await;

@@ -4,7 +4,7 @@
 use cofit_core::VariantIndex;
 use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::OnSiteLoss;
-use cofit_protocol::site::Job;
+use cofit_protocol::site::{BatchPart, IterationBudget, Job};
 
 use crate::attacker::{Epoch, Finished, MaliciousCoordinator, copies, signed};
 use crate::testbed::{
@@ -129,6 +129,23 @@ fn a_variant_that_the_freeze_made_ineligible() {
     needs(Defence::VariantEligibility, "nothing was revealed", async || {
         let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         reveals_a_count(&mut attacker, epoch, plan.batch(SINGLETON)).await
+    });
+}
+
+#[test]
+fn a_variant_that_only_another_member_of_the_scan_group_selected() {
+    needs(Defence::AsRequested, "member 1: a batch does not belong to its plan", async || {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let mut parts = Vec::new();
+        for selected in [COMMON + 1, COMMON] {
+            let mut request = attacker.testbed.request(freeze.digest, "disease");
+            request.variants = [selected].into_iter().collect();
+            let scan = attacker.send_scan(freeze, signed(request));
+            let plan = attacker.plan(epoch, scan).await?.id;
+            parts.push(BatchPart { plan, variants: [COMMON + 1].into_iter().collect() });
+        }
+        let job = Job::Batch { parts, budget: IterationBudget::UntilConverged };
+        reveals_a_count(&mut attacker, epoch, job).await
     });
 }
 

@@ -73,10 +73,10 @@ pub(super) fn unmixed(trace: &Trace) -> CheckResult {
             let is_their_sum = round.totals == Vec::from_iter(sum(round.uploads.iter()));
             require!(is_their_sum, "a total of job {id:?} is not the sum of its round's uploads");
         }
-        let Some((scan, variants)) = &job.batch else { continue };
-        for variant in variants {
+        let fitted = job.batch.iter().flat_map(|(scan, all)| all.iter().map(move |v| (scan, v)));
+        for (scan, variant) in fitted {
             let was_done = committed
-                .get(&(scan, variant))
+                .get(&(scan, &variant))
                 .is_some_and(|&&at| at < trace.start_times[incarnation]);
             require!(
                 !was_done,
@@ -90,7 +90,7 @@ pub(super) fn unmixed(trace: &Trace) -> CheckResult {
 pub(super) fn fails_closed(trace: &Trace) -> CheckResult {
     for (site, period) in &trace.unreadable_withdrawals {
         let is_within = |at: &Instant| period.start < *at && *at < period.end;
-        for (id, job) in trace.jobs.iter().filter(|(_, job)| job.batch.is_some()) {
+        for (id, job) in trace.jobs.iter().filter(|(_, job)| !job.batch.is_empty()) {
             let has_uploaded = job.first_uploads.get(site).is_some_and(is_within);
             require!(
                 !(has_uploaded && job.started.as_ref().is_some_and(is_within)),

@@ -1,96 +1,248 @@
-//! The batch job, which fits some of a scan's variants under its plan.
+//! The batch job, which fits some variants for each scan of a scan group, under that scan's plan.
+//!
+//! Every member passes the same checks as if it were alone. If some do not, the site names them and
+//! stops before its next upload, and the coordinator starts the job again without them.
 
+use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
-use cofit_core::{Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
-use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader};
-use cofit_regression::{GroupMember, IterationBudget, SiteModel, fit_group};
+use cofit_core::{CHUNK_VARIANTS, Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
+use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
+use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
+use cofit_regression::{GroupError, GroupMember, IterationBudget, SiteModel, fit_group};
 
 use super::recipe::{disallowed_column, is_eligible};
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::blocking::block_in_place_future;
+use crate::gateway::context_cache::ContextCache;
 use crate::gateway::models::ReservedModel;
 use crate::gateway::worker_pool::SharedModel;
 
-/// Fits `variants`, and returns one row for each. A variant that the disclosure rules do not allow
-/// gets a withheld row.
-///
-/// # Errors
-///
-/// Declines if the batch is not part of the plan, or if the site's files, allowed columns or
-/// withdrawals no longer agree with the plan.
-pub(super) async fn fit(
-    site: &GatewayState,
-    plan: &VerifiedPlan,
-    variants: &[VariantIndex],
+/// The members for which this site declines a job, by their index in it, each with the reason.
+pub(super) type Declines = Vec<(usize, DeclineReason)>;
+
+/// A batch job whose plans have been verified.
+pub(in crate::gateway) struct BatchJob {
+    members: Vec<Member>,
     budget: IterationBudget,
-    sites: SiteSet,
-    sum: &mut impl SecureSum,
-) -> Result<Batch, DeclineReason> {
-    let request = &plan.scan.request;
-    let is_requested = variants.len() <= BATCH_VARIANTS as usize
-        && variants.is_sorted_by(|a, b| a < b)
-        && variants.iter().all(|&variant| request.variants.contains(variant));
-    if (!is_requested || sites != plan.sites) && Defence::AsRequested.is_enabled() {
-        return Err("a batch does not belong to its plan".into());
-    }
-    // Check again here: a coordinator can replay an old plan after the site has disallowed a
-    // column.
-    let refusal = disallowed_column(site, &request.analysis);
-    if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
-        return Err(refusal.into());
-    }
-    let census = &plan.scan.freeze.record.eligibility;
-    let (analysis, voters) = (&request.analysis, &plan.admitted.voters);
-    let must_wait = sites != request.sites && variants.iter().any(|&v| census.needs_every_group(v));
-    if must_wait && Defence::VariantEligibility.is_enabled() {
-        return Err("a batch holds variants that must wait for the full site set".into());
-    }
-    let may_reveal = |&variant: &VariantIndex| {
-        (is_eligible(site, &plan.scan, &sites, variant)
-            && voters.allow(census, &plan.scan.freeze.record.sites, variant))
-            || !Defence::VariantEligibility.is_enabled()
-    };
-    let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().copied().partition(may_reveal);
-
-    let mut session = site.pool.start_batch();
-    let mut rows: Vec<Row> = disallowed.into_iter().map(withheld).collect();
-    for part in allowed.chunk_by(|&a, &b| analysis.segment_of(a) == analysis.segment_of(b)) {
-        let segment = analysis.segment_of(part[0]);
-        let (shared, _reservation) = plan
-            .models
-            .get(segment, block_in_place_future(build_model(site, plan, segment)))
-            .await?;
-        check_consent(site, &shared).await?;
-        let (rules, mut workers) =
-            (&site.charter().rules, session.workers(std::slice::from_ref(&shared)));
-        let members = [GroupMember { model: &shared.model, variants: part }];
-        let fitted = fit_group(&members, rules, budget, sum, &mut workers).await;
-        rows.extend(fitted.map_err(|error| error.to_string())?.concat());
-        // No row is signed after a withdrawal, even if its rounds began before.
-        check_consent(site, &shared).await?;
-    }
-    session.finish();
-    rows.sort_by_key(|row| row.variant);
-    site.quality.observe(&plan.scan, &rows);
-    let header = BatchHeader {
-        scan: plan.scan.digest,
-        identities: plan.scan.freeze.record.request.identities,
-        cohort: plan.admitted.cohort(),
-        freedom: plan.admitted.null_model.residual_freedom(),
-    };
-    Ok(Batch::new(plan.digest, sites, header, &rows))
 }
 
-/// Declines if the withdrawal list is unreadable, or names somebody whom `model` analyses.
-async fn check_consent(site: &GatewayState, model: &SharedModel) -> Result<(), DeclineReason> {
-    let check = async { site.check_consent(&model.manifest, &model.model.design().analysed) };
-    block_in_place_future(check).await
+/// One scan's part of a batch job.
+struct Member {
+    plan: Arc<VerifiedPlan>,
+    variants: Selection,
 }
 
-fn withheld(variant: VariantIndex) -> Row {
-    Row { variant, outcome: Outcome::Withheld }
+impl BatchJob {
+    /// Looks up the plan of each part. Fails unless the parts are well formed, and are of different
+    /// scans of one freeze.
+    pub(super) fn new(
+        contexts: &ContextCache,
+        parts: Vec<BatchPart>,
+        budget: IterationBudget,
+    ) -> Result<Self, String> {
+        let is_batch = |BatchPart { variants, .. }: &BatchPart| {
+            variants.is_within(VariantIndex::MAX) && variants.count() <= u64::from(BATCH_VARIANTS)
+        };
+        if parts.len() > MAX_GROUP_MEMBERS || !parts.iter().all(is_batch) {
+            return Err("a batch is too large, or its variants are out of order".into());
+        }
+        let resolve =
+            |BatchPart { plan, variants }| Ok(Member { plan: contexts.plan(plan)?, variants });
+        let members: Vec<_> = parts.into_iter().map(resolve).collect::<Result<_, String>>()?;
+        let scans = || members.iter().map(|member| &member.plan.scan);
+        if scans().map(|scan| scan.digest).collect::<BTreeSet<_>>().len() != members.len()
+            || scans().map(|scan| scan.request.freeze).collect::<BTreeSet<_>>().len() != 1
+        {
+            return Err("a scan group must consist of different scans of one freeze".into());
+        }
+        Ok(Self { members, budget })
+    }
+
+    /// Returns a digest of what the job computes.
+    pub(super) fn subject(&self) -> Digest {
+        let parts: Vec<_> = self.members.iter().map(|m| (m.plan.digest, &m.variants)).collect();
+        Digest::of("cofit batch job", &(parts, self.budget))
+    }
+
+    /// Returns the indices of the members that read this chunk of the store.
+    pub(super) fn readers_of(&self, chunk: u32) -> impl Iterator<Item = usize> {
+        let in_chunk = chunk * CHUNK_VARIANTS..(chunk + 1) * CHUNK_VARIANTS;
+        (0..self.members.len()).filter(move |&index| {
+            let Member { plan, variants } = &self.members[index];
+            let conditioning = &plan.scan.request.analysis.conditioning;
+            variants.overlaps(&in_chunk)
+                || conditioning.iter().any(|c| in_chunk.contains(&c.variant))
+        })
+    }
+
+    /// Returns whether the job computes for so long between two rounds that it must not do so on one
+    /// of the runtime's threads.
+    pub(super) fn is_large(&self) -> bool {
+        self.members.iter().map(|member| member.variants.count()).sum::<u64>()
+            > 2 * u64::from(BATCH_VARIANTS)
+    }
+
+    /// Fits every member's variants, and returns one record for each member. A variant that the
+    /// disclosure rules do not allow gets a withheld row.
+    ///
+    /// # Errors
+    ///
+    /// Declines the members whose variants are not part of their plan, or whose plan no longer agrees
+    /// with the site's files, allowed columns or withdrawals.
+    pub(super) async fn fit(
+        &self,
+        site: &GatewayState,
+        sites: &SiteSet,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<Batch>, Declines> {
+        let checked = self.members.iter().map(|member| member.check(site, sites));
+        let (allowed, mut rows): (Vec<_>, Vec<_>) =
+            all_or_declines((0..).zip(checked))?.into_iter().unzip();
+
+        // Each segment of the genome has its own model, so a member's variants may take several steps.
+        let mut left: Vec<&[VariantIndex]> = allowed.iter().map(Vec::as_slice).collect();
+        let mut session = site.pool.start_batch();
+        while left.iter().any(|variants| !variants.is_empty()) {
+            let (mut indices, mut parts, mut models) = (Vec::new(), Vec::new(), Vec::new());
+            for (index, Member { plan, .. }) in self.members.iter().enumerate() {
+                let Some((segment, part)) = take_segment(plan, &mut left[index]) else { continue };
+                let build = block_in_place_future(build_model(site, plan, segment));
+                models.push((index, plan.models.get(segment, build).await));
+                indices.push(index);
+                parts.push(part);
+            }
+            let (models, _reservations): (Vec<_>, Vec<_>) =
+                all_or_declines(models)?.into_iter().unzip();
+            check_consent(site, &indices, &models).await?;
+
+            let members = models.iter().zip(parts);
+            let members: Vec<_> = members
+                .map(|(shared, variants)| GroupMember { model: &shared.model, variants })
+                .collect();
+            let (rules, mut workers) = (&site.charter().rules, session.workers(&models));
+            let fitted = fit_group(&members, rules, self.budget, sum, &mut workers).await;
+            let fitted = fitted.map_err(|GroupError { member, cause }| {
+                let failed = member.map_or(&indices[..], |member| &indices[member..=member]);
+                failed.iter().map(|&index| (index, cause.to_string().into())).collect::<Declines>()
+            })?;
+            indices.iter().zip(fitted).for_each(|(&index, fitted)| rows[index].extend(fitted));
+            // No row is signed after a withdrawal, even if its rounds began before.
+            check_consent(site, &indices, &models).await?;
+        }
+        session.finish();
+        Ok(self
+            .members
+            .iter()
+            .zip(rows)
+            .map(|(member, rows)| member.record(site, sites, rows))
+            .collect())
+    }
+}
+
+/// Names every scan and its variants, for the audit log.
+impl fmt::Display for BatchJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, Member { plan, variants }) in self.members.iter().enumerate() {
+            let (count, first) = (variants.count(), variants.iter().next().unwrap_or(0));
+            let (separator, scan) = (if index == 0 { "" } else { "; " }, plan.scan.digest);
+            write!(f, "{separator}{count} variants of scan {scan:.12}, from number {first}")?;
+        }
+        Ok(())
+    }
+}
+
+impl Member {
+    /// Checks the variants against the plan. Returns those that may be fitted, and withheld rows for
+    /// the others.
+    fn check(
+        &self,
+        site: &GatewayState,
+        sites: &SiteSet,
+    ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
+        let Self { plan, variants } = self;
+        let (request, freeze) = (&plan.scan.request, &plan.scan.freeze.record);
+        let is_requested = variants.iter().all(|variant| request.variants.contains(variant));
+        if (!is_requested || *sites != plan.sites) && Defence::AsRequested.is_enabled() {
+            return Err("a batch does not belong to its plan".into());
+        }
+        // Check again here: a coordinator can replay an old plan after the site has disallowed a
+        // column.
+        let refusal = disallowed_column(site, &request.analysis);
+        if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
+            return Err(refusal.into());
+        }
+        let census = &freeze.eligibility;
+        let must_wait =
+            *sites != request.sites && variants.iter().any(|v| census.needs_every_group(v));
+        if must_wait && Defence::VariantEligibility.is_enabled() {
+            return Err("a batch holds variants that must wait for the full site set".into());
+        }
+        let may_reveal = |&variant: &VariantIndex| {
+            (is_eligible(site, &plan.scan, sites, variant)
+                && plan.admitted.voters.allow(census, &freeze.sites, variant))
+                || !Defence::VariantEligibility.is_enabled()
+        };
+        let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().partition(may_reveal);
+        let withheld = |variant| Row { variant, outcome: Outcome::Withheld };
+        Ok((allowed, disallowed.into_iter().map(withheld).collect()))
+    }
+
+    fn record(&self, site: &GatewayState, sites: &SiteSet, mut rows: Vec<Row>) -> Batch {
+        let plan = &self.plan;
+        rows.sort_by_key(|row| row.variant);
+        site.quality.observe(&plan.scan, &rows);
+        let header = BatchHeader {
+            scan: plan.scan.digest,
+            identities: plan.scan.freeze.record.request.identities,
+            cohort: plan.admitted.cohort(),
+            freedom: plan.admitted.null_model.residual_freedom(),
+        };
+        Batch::new(plan.digest, sites.clone(), header, &rows)
+    }
+}
+
+/// Splits off the first of `variants` that share a segment, and returns them with that segment.
+fn take_segment<'a>(
+    plan: &VerifiedPlan,
+    variants: &mut &'a [VariantIndex],
+) -> Option<(Option<usize>, &'a [VariantIndex])> {
+    let analysis = &plan.scan.request.analysis;
+    let segment = analysis.segment_of(*variants.first()?);
+    let count = variants.iter().take_while(|&&v| analysis.segment_of(v) == segment).count();
+    Some((segment, variants.split_off(..count)?))
+}
+
+/// Returns every member's value, or else every member that has a reason to be declined.
+fn all_or_declines<T>(
+    results: impl IntoIterator<Item = (usize, Result<T, DeclineReason>)>,
+) -> Result<Vec<T>, Declines> {
+    let (mut values, mut declines) = (Vec::new(), Vec::new());
+    for (index, result) in results {
+        match result {
+            Ok(value) => values.push(value),
+            Err(reason) => declines.push((index, reason)),
+        }
+    }
+    if declines.is_empty() { Ok(values) } else { Err(declines) }
+}
+
+/// Declines the members whose model analyses somebody who has withdrawn, or all of them if the
+/// withdrawal list is unreadable. The members share a freeze, and so have the same samples.
+async fn check_consent(
+    site: &GatewayState,
+    indices: &[usize],
+    models: &[Arc<SharedModel>],
+) -> Result<(), Declines> {
+    let withdrawn =
+        block_in_place_future(async { site.withdrawn_samples(&models[0].manifest) }).await;
+    let check = |shared: &Arc<SharedModel>| match &withdrawn {
+        Ok(withdrawn) => withdrawn.check_consent(&shared.model.design().analysed),
+        Err(reason) => Err(reason.clone()),
+    };
+    all_or_declines(indices.iter().copied().zip(models.iter().map(check))).map(drop)
 }
 
 /// Builds the site's model for `segment` from the signed plan and the admitted columns.

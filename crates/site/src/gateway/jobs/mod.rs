@@ -17,18 +17,17 @@ mod rebuild;
 mod recipe;
 mod traits;
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use cofit_core::{Digest, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Digest, SecureSum, SiteSet};
 use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
-use cofit_protocol::site::{Job, Reply, record_sender};
+use cofit_protocol::site::{Job, Reply, SignedRecord, record_sender};
 use cofit_protocol::{Certified, FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
-use cofit_regression::IterationBudget;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::batch::{BatchJob, Declines};
 use self::history::HistoryRun;
 use super::GatewayState;
 use super::audit::AuditedSender;
@@ -47,8 +46,8 @@ pub(super) enum ResolvedJob {
     History(Box<HistoryJob>, Vec<Arc<VerifiedScan>>),
     /// Fits the null model of a scan, which this update has admitted.
     Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>),
-    /// Fits these variants under an admitted plan.
-    Batch(Arc<VerifiedPlan>, Vec<VariantIndex>, IterationBudget),
+    /// Fits some variants for each scan of a scan group.
+    Batch(BatchJob),
     /// Checks the sites' data against the rows of this plan's scan.
     Quality(Arc<VerifiedPlan>),
     /// Lists the columns that the sites can scan.
@@ -94,9 +93,7 @@ impl ResolvedJob {
                 }
                 Self::Plan(scan, admission)
             }
-            Job::Batch { plan, variants, budget } => {
-                Self::Batch(contexts.plan(plan)?, variants, budget)
-            }
+            Job::Batch { parts, budget } => Self::Batch(BatchJob::new(contexts, parts, budget)?),
         })
     }
 
@@ -110,9 +107,7 @@ impl ResolvedJob {
             Self::Freeze(request) => request.body.digest(),
             Self::History(job, _) => Digest::of("cofit history job", job),
             Self::Plan(scan, admission) => Digest::of("cofit plan job", &(scan.digest, admission)),
-            Self::Batch(plan, variants, budget) => {
-                Digest::of("cofit batch job", &(plan.digest, variants, budget))
-            }
+            Self::Batch(job) => job.subject(),
         }
     }
 
@@ -123,33 +118,36 @@ impl ResolvedJob {
     ///
     /// The session drops this future whenever the coordinator ends the job or the link fails.
     pub(super) async fn run(self, sites: SiteSet, sum: RemoteSum) {
-        let (sender, id, chunks) = (sum.sender.clone(), sum.id, self.chunks());
-        let is_needed = |chunk| chunks.as_ref().is_none_or(|chunks| chunks.contains(&chunk));
+        let (sender, id) = (sum.sender.clone(), sum.id);
         tokio::select! {
             biased;
-            chunk = sender.site.pool.unreadable_chunk(is_needed) => {
-                let reason = format!(
+            chunk = sender.site.pool.unreadable_chunk(|chunk| self.reads(chunk)) => {
+                let reason = DeclineReason::from(format!(
                     "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
                      repaired; its operator should restore the store or the genotype files"
-                );
+                ));
                 tracing::error!("declined a job: {reason}");
-                sender.reply(id, Reply::Declined(reason.into()));
+                sender.reply(id, match &self {
+                    Self::Batch(job) => Reply::DeclinedMembers(
+                        job.readers_of(chunk).map(|member| (member, reason.clone())).collect(),
+                    ),
+                    _ => Reply::Declined(reason),
+                });
             }
             () = self.run_to_end(sites, sum) => {}
         }
     }
 
-    /// Returns the chunks of the store that the job reads, or `None` if it may read any.
-    fn chunks(&self) -> Option<BTreeSet<u32>> {
-        let (scans, variants) = match self {
-            Self::Batch(plan, variants, _) => (std::slice::from_ref(&plan.scan), &variants[..]),
-            Self::Plan(scan, _) => (std::slice::from_ref(scan), &[][..]),
-            Self::History(_, scans) if !scans.is_empty() => (&scans[..], &[][..]),
-            _ => return None,
+    /// Returns whether the job may read this chunk of the store.
+    fn reads(&self, chunk: u32) -> bool {
+        let scans = match self {
+            Self::Batch(job) => return job.readers_of(chunk).next().is_some(),
+            Self::Plan(scan, _) => std::slice::from_ref(scan),
+            Self::History(_, scans) if !scans.is_empty() => scans,
+            _ => return true,
         };
-        let conditioning = scans.iter().flat_map(|scan| &scan.request.analysis.conditioning);
-        let variants = conditioning.map(|named| &named.variant).chain(variants);
-        Some(variants.map(|variant| variant / cofit_core::CHUNK_VARIANTS).collect())
+        let mut conditioning = scans.iter().flat_map(|scan| &scan.request.analysis.conditioning);
+        conditioning.any(|named| named.variant / cofit_core::CHUNK_VARIANTS == chunk)
     }
 
     /// Returns whether the job's uploads depend on who has withdrawn. A freeze describes the stores,
@@ -162,7 +160,7 @@ impl ResolvedJob {
         }
     }
 
-    async fn run_to_end(self, sites: SiteSet, mut sum: RemoteSum) {
+    async fn run_to_end(&self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         if self.honours_withdrawals() {
             match count_withdrawals(&site).await {
@@ -172,40 +170,53 @@ impl ResolvedJob {
         }
         match self {
             Self::Quality(plan) => {
-                let record = block_in_place_future(quality::check(&site, &plan, sites, &mut sum));
+                let record = block_in_place_future(quality::check(&site, plan, sites, &mut sum));
                 let record = record.await;
                 finish(&sum, record);
             }
             Self::Traits(request) => {
-                let list = traits::list(&site, &request, sites, &mut sum);
+                let list = traits::list(&site, request, sites, &mut sum);
                 let record = block_in_place_future(list).await;
                 finish(&sum, record);
             }
             Self::Freeze(request) => {
                 let link = sum.sender.link.clone();
-                let record =
-                    block_in_place_future(freeze::take(&site, *request, sites, &link, &mut sum))
-                        .await;
+                let record = block_in_place_future(freeze::take(
+                    &site,
+                    (**request).clone(),
+                    sites,
+                    &link,
+                    &mut sum,
+                ))
+                .await;
                 finish(&sum, record);
             }
             Self::History(job, scans) => {
                 let sender = sum.sender.clone();
-                let run = HistoryRun { site: &site, sender: &sender, sites: &sites, job: &job };
-                let record = block_in_place_future(run.run(&scans, &mut sum)).await;
+                let run = HistoryRun { site: &site, sender: &sender, sites: &sites, job };
+                let record = block_in_place_future(run.run(scans, &mut sum)).await;
                 finish(&sum, record);
             }
             Self::Plan(scan, admission) => {
-                let record =
-                    block_in_place_future(plan::make(&site, &scan, admission, sites, &mut sum))
-                        .await;
+                let record = block_in_place_future(plan::make(
+                    &site,
+                    scan,
+                    admission.clone(),
+                    sites,
+                    &mut sum,
+                ))
+                .await;
                 if let Ok(Plan { verdict, .. }) = &record {
                     sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
                 }
                 finish(&sum, record);
             }
-            Self::Batch(plan, variants, budget) => {
-                let record = batch::fit(&site, &plan, &variants, budget, sites, &mut sum).await;
-                finish(&sum, record);
+            Self::Batch(job) => {
+                let fit = async {
+                    let records = job.fit(&site, &sites, &mut sum).await;
+                    finish_group(&sum, records);
+                };
+                if job.is_large() { block_in_place_future(fit).await } else { fit.await }
             }
         }
     }
@@ -225,26 +236,39 @@ impl fmt::Display for ResolvedJob {
                 HistoryTask::Freeze(_) => write!(f, "the acceptance of a freeze"),
             },
             Self::Plan(scan, _) => write!(f, "the null fit of scan {:.12}", scan.digest),
-            Self::Batch(plan, variants, _) => {
-                let (count, first) = (variants.len(), variants.first().unwrap_or(&0));
-                write!(f, "{count} variants of scan {:.12}, from number {first}", plan.scan.digest)
-            }
+            Self::Batch(job) => job.fmt(f),
         }
     }
 }
 
-/// Sends a job's last reply. Every site sends its signature, and one of them also sends the record.
+/// Sends the last reply of a job that has one record.
 fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
-    let reply = match record {
-        Ok(record) => {
-            let bytes = postcard::to_stdvec(&record).expect("our own records serialise");
-            let signature = sum.sender.site.identity().sign(&R::digest_of(R::FORMAT, &bytes));
-            let sends_record = sum.site_index == record_sender(sum.id, sum.site_count);
-            Reply::Finished { signature, record: sends_record.then(|| bytes.into()) }
+    match record {
+        Ok(record) => sign(sum, &[record]),
+        Err(reason) => sum.decline(reason),
+    }
+}
+
+/// Sends the last reply of a job that has one record for each member of a scan group.
+fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Declines>) {
+    match records {
+        Ok(records) => sign(sum, &records),
+        Err(declines) => {
+            declines.iter().for_each(|(_, reason)| tracing::warn!("declined a job: {reason}"));
+            sum.sender.reply(sum.id, Reply::DeclinedMembers(declines));
         }
-        Err(reason) => return sum.decline(reason),
+    }
+}
+
+/// Sends this site's signature of each record. One of the sites also sends the record itself.
+fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
+    let sign = |(index, record)| {
+        let bytes = postcard::to_stdvec(record).expect("our own records serialise");
+        let signature = sum.sender.site.identity().sign(&R::digest_of(R::FORMAT, &bytes));
+        let sends_record = sum.site_index == record_sender(sum.id, index, sum.site_count);
+        SignedRecord { signature, record: sends_record.then(|| bytes.into()) }
     };
-    sum.sender.reply(sum.id, reply);
+    sum.sender.reply(sum.id, Reply::Finished(records.iter().enumerate().map(sign).collect()));
 }
 
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that

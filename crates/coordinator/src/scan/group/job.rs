@@ -1,0 +1,106 @@
+//! Runs one attempt at a scan group's job, and divides its records and its bytes among the members.
+
+use std::sync::Arc;
+
+use cofit_core::{RowCounts, SiteSet, VariantIndex};
+use cofit_protocol::site::{BatchPart, IterationBudget, Job};
+use cofit_protocol::{Batch, Selection};
+
+use super::{GroupMember, MemberId};
+use crate::sites::{AttemptHistory, CertifiedOutput, JobAttempts, JobFailure, UploadedBytes};
+use crate::{Coordinator, lock};
+
+/// One member's variants in a job.
+#[derive(Clone)]
+pub(super) struct JobPart {
+    pub id: MemberId,
+    pub member: Arc<GroupMember>,
+    pub variants: Selection,
+}
+
+/// One member's outcome of a job.
+pub(super) struct FittedPart {
+    pub id: MemberId,
+    /// The signed rows, as the ledger stores them.
+    pub body: Vec<u8>,
+    pub counts: RowCounts,
+    pub done: Vec<VariantIndex>,
+    pub deferred: Vec<VariantIndex>,
+}
+
+/// The outcome of an attempt. `Ok(None)` means that the job should run again.
+pub(super) type AttemptOutcome = Result<Option<Vec<FittedPart>>, JobFailure>;
+
+/// Runs the job once, in the current epoch of `sites`.
+pub(super) async fn attempt(
+    coordinator: &Coordinator,
+    sites: &SiteSet,
+    parts: &[JobPart],
+    budget: IterationBudget,
+    history: &mut AttemptHistory,
+) -> AttemptOutcome {
+    let on_wire =
+        |part: &JobPart| BatchPart { plan: part.member.plan.id, variants: part.variants.clone() };
+    let job = Job::Batch { parts: parts.iter().map(on_wire).collect(), budget };
+    let uploaded = UploadedBytes::default();
+    let plans = parts.iter().map(|part| &*part.member.plan);
+    let mut attempts = JobAttempts::new(sites, job, plans, &uploaded);
+    std::mem::swap(&mut attempts.history, history);
+    let outcome = coordinator.epochs.attempt_each::<Batch>(&mut attempts).await;
+    *history = attempts.history;
+    share_bytes(&uploaded, parts);
+    let Some(records) = outcome? else { return Ok(None) };
+    let fitted = parts.iter().zip(records).map(|(part, record)| part.fitted(record, budget));
+    fitted.collect::<Result<_, _>>().map(Some)
+}
+
+impl JobPart {
+    /// Checks that the sites signed rows for this part, and finds the variants that they deferred.
+    fn fitted(
+        &self,
+        CertifiedOutput { certified, record }: CertifiedOutput<Batch>,
+        budget: IterationBudget,
+    ) -> Result<FittedPart, JobFailure> {
+        let done: Vec<_> = record.variants().collect();
+        let mut unmatched = done.iter().peekable();
+        let deferred: Vec<_> =
+            self.variants.iter().filter(|v| unmatched.next_if_eq(&v).is_none()).collect();
+        if unmatched.peek().is_some()
+            || (budget == IterationBudget::UntilConverged && !deferred.is_empty())
+            || record.header.scan != self.member.driver.digest
+        {
+            return Err(JobFailure::CheckFailed("the sites signed rows for other variants".into()));
+        }
+        let (body, counts) = (certified.to_bytes(), record.counts());
+        Ok(FittedPart { id: self.id, body, counts, done, deferred })
+    }
+}
+
+/// Charges each member with a share of every site's bytes, in proportion to its variants.
+fn share_bytes(uploaded: &UploadedBytes, parts: &[JobPart]) {
+    let (uploaded, sizes) = (lock(uploaded), parts.iter().map(|part| part.variants.count()));
+    let (all, mut before) = (sizes.clone().sum(), 0);
+    for (part, size) in parts.iter().zip(sizes) {
+        let mut charged = lock(&part.member.driver.uploaded);
+        for (site, &bytes) in uploaded.iter() {
+            *charged.entry(site.clone()).or_default() += share(bytes, before..before + size, all);
+        }
+        before += size;
+    }
+}
+
+/// Returns the part of `bytes` that falls to `rows` out of `all` rows. Rounding both ends of the range
+/// makes the shares add up exactly.
+fn share(bytes: u64, rows: std::ops::Range<u64>, all: u64) -> u64 {
+    bytes * rows.end / all - bytes * rows.start / all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_add_up_to_what_was_sent() {
+        assert_eq!([0..1, 1..2, 2..7].map(|rows| share(100, rows, 7)), [14, 14, 72]);
+    }
+}

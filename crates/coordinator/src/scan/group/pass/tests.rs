@@ -1,0 +1,92 @@
+use std::ops::Range;
+
+use IterationBudget::{FirstPass, UntilConverged};
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+fn work(batches: Range<u32>) -> ScanWork {
+    ScanWork {
+        batches: batches.collect(),
+        variants_of: Box::new(|batch| (batch * BATCH_VARIANTS..).take(512).collect()),
+        row_bytes: Box::new(|_| 100),
+        priority: 0,
+        is_on_trial: false,
+    }
+}
+
+fn pass_of(scans: impl IntoIterator<Item = ScanWork>) -> Pass {
+    let mut pass = Pass::default();
+    (0..).zip(scans).for_each(|(id, work)| pass.join(MemberId(id), work));
+    pass
+}
+
+/// Takes up to `count` jobs, and returns the batch and the members of each.
+fn take(pass: &mut Pass, count: usize) -> Vec<(u32, Vec<u64>)> {
+    let describe = |(parts, _): (Parts, _)| {
+        let batch = parts[0].1.iter().next().unwrap() / BATCH_VARIANTS;
+        (batch, parts.iter().map(|(id, _)| id.0).collect())
+    };
+    std::iter::from_fn(|| pass.next_batch()).take(count).map(describe).collect()
+}
+
+#[test]
+fn a_late_scan_starts_at_the_cursor_and_wraps_around() {
+    let mut pass = pass_of([work(0..4)]);
+    assert_eq!(take(&mut pass, 2), [(0, vec![0]), (1, vec![0])]);
+    pass.join(MemberId(1), work(0..4));
+    assert_eq!(take(&mut pass, 9), [(2, vec![0, 1]), (3, vec![0, 1]), (0, vec![1]), (1, vec![1])]);
+}
+
+#[test]
+fn scans_share_the_batches_that_they_have_in_common_and_a_higher_priority_goes_first() {
+    let mut pass = pass_of([work(0..2), work(1..3), ScanWork { priority: 1, ..work(7..8) }]);
+    assert_eq!(take(&mut pass, 9), [(7, vec![2]), (0, vec![0]), (1, vec![0, 1]), (2, vec![1])]);
+}
+
+#[test]
+fn a_scan_on_trial_shares_no_job_until_one_of_its_own_has_finished() {
+    let mut pass = pass_of([work(0..9), ScanWork { is_on_trial: true, ..work(0..9) }]);
+    assert_eq!(take(&mut pass, 3), [(0, vec![1]), (0, vec![0]), (1, vec![0])]);
+    pass.note_published(MemberId(1), FirstPass, &[]);
+    assert_eq!(take(&mut pass, 1), [(2, vec![0, 1])]);
+}
+
+#[test]
+fn a_batch_that_is_too_large_for_one_job_is_divided_by_scans() {
+    let heavy = || ScanWork { row_bytes: Box::new(|_| MAX_JOB_BYTES / 1024), ..work(0..2) };
+    let mut pass = pass_of([heavy(), heavy(), heavy()]);
+    assert_eq!(take(&mut pass, 3), [(0, vec![0, 1]), (0, vec![2]), (1, vec![0, 1])]);
+}
+
+#[test]
+fn the_deferred_variants_of_all_scans_share_a_job() {
+    let mut pass = pass_of([work(0..2), work(0..2)]);
+    let (a, b) = (MemberId(0), MemberId(1));
+    take(&mut pass, 2);
+    pass.note_published(a, FirstPass, &[600]);
+    pass.note_published(b, FirstPass, &[700]);
+    assert!(pass.next_deferred().is_none());
+    pass.note_published(a, FirstPass, &[5]);
+    let (parts, _) = pass.next_deferred().unwrap();
+    assert_eq!(parts, [(a, [5, 600].into_iter().collect()), (b, [700].into_iter().collect())]);
+    assert!(!pass.is_finished(a));
+    [a, b].into_iter().for_each(|id| pass.note_published(id, UntilConverged, &[]));
+    assert!(pass.is_finished(a) && !pass.is_finished(b));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_new_pass_waits_for_an_admission_and_not_for_ever() {
+    let mut pass = pass_of([work(0..9)]);
+    pass.reserve(MemberId(1));
+    assert!(pass.awaits_admission(PATIENCE));
+    tokio::time::advance(PATIENCE).await;
+    assert!(!pass.awaits_admission(PATIENCE));
+
+    take(&mut pass, 1);
+    pass.join(MemberId(2), work(0..9));
+    assert!(pass.awaits_admission(PATIENCE));
+    tokio::time::advance(MAX_PAUSE_AGE).await;
+    assert!(!pass.awaits_admission(PATIENCE));
+}

@@ -1,0 +1,19 @@
+//! Estimates how large a scan's rounds are, so that a coordinator can limit the work in flight.
+
+use cofit_core::{Family, Firth};
+
+use crate::{IterationBudget, NullModel};
+
+impl NullModel {
+    /// Returns roughly how many bytes a site uploads for one row: in all of the short rounds together,
+    /// or in one full Newton-Raphson round if the row needs those.
+    pub fn expected_row_bytes(&self, budget: IterationBudget) -> usize {
+        let columns = self.coefficients.len();
+        let needs_newton = self.family == Family::Logistic
+            && (budget == IterationBudget::UntilConverged
+                || !self.shortcuts
+                || self.firth == Firth::All);
+        // A full round carries the score and a triangle of the information matrix, in 8-byte words.
+        48 + if needs_newton { 4 * (columns + 1) * (columns + 4) } else { 4 * columns }
+    }
+}

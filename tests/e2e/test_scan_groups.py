@@ -1,0 +1,135 @@
+"""Scans that run together share their jobs, and one's end does not disturb the others.
+
+A paused worker holds the first batches in flight, so no test depends on the machine's speed.
+"""
+
+import re
+from contextlib import contextmanager
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+
+import pytest
+from oracle import read_results
+
+from .cluster import NO_ADMISSION, Cluster, synth, until
+from .cohorts import read_phenotypes, write_phenotypes
+
+WORKER, VARIANTS, BATCH = "site01-worker-1", 16_384, 512
+EVERY_BATCH = list(range(0, VARIANTS, BATCH))
+MEMBER = re.compile(r"\d+ variants of scan (\w+), from number (\d+)")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """One person, `leaver`, has a height but none of the traits `one`, `two` and `three`."""
+    folder = tmp_path_factory.mktemp("groups")
+    synth(folder / "data", sites=3, people=1500, variants=VARIANTS)
+    for site in sorted((folder / "data/sites").iterdir(), reverse=True):
+        table = read_phenotypes(site)
+        leaver = table.dropna(subset=["height", "age"])["IID"].iloc[0]
+        height = table["height"].where(table["IID"] != leaver)
+        write_phenotypes(site, table.assign(one=height, two=height**2, three=height**3))
+    options = {"workers": 1, "threads": 1, "coordinators": 2}
+    with Cluster(folder / "data", folder / "state", NO_ADMISSION, **options) as cluster:
+        cluster.leaver = leaver
+        cluster.audit = Path(cluster.node(name="site01-gateway")["state_dir"]) / "audit"
+        yield cluster
+
+
+def audit_log(cluster):
+    return "".join(day.read_text() for day in sorted(cluster.audit.iterdir()))
+
+
+def words_sent(cluster):
+    return sum(map(int, re.findall(r"(\d+) masked words", audit_log(cluster))))
+
+
+def jobs_of(cluster, scan):
+    """Returns the scan's batch jobs in order, each as the first variant of every member."""
+    jobs = (dict(MEMBER.findall(line)) for line in audit_log(cluster).splitlines())
+    return [{member: int(first) for member, first in job.items()} for job in jobs if scan in job]
+
+
+def start(cluster, trait, *options):
+    """Submits a scan, and waits until it has joined its pass or is about to."""
+    scan = cluster.submit("--pheno", trait, "--covar", "age", *options)
+    until(lambda: cluster.scan_status(scan)["people"], f"the plan of {trait}")
+    return scan
+
+
+@contextmanager
+def paused_pass(cluster, trait):
+    """Yields a scan whose first batches fill the window."""
+    cluster.signal(WORKER, SIGSTOP)
+    try:
+        scan = start(cluster, trait)
+        until(lambda: len(jobs_of(cluster, scan)) >= 16, "a full window")
+        yield scan
+    finally:
+        cluster.signal(WORKER, SIGCONT)
+
+
+def betas(cluster, scan):
+    cluster.wait(scan)
+    rows = read_results(cluster.results(scan))
+    assert len(rows) == VARIANTS
+    return {row["ID"]: float(row["BETA"]) for row in rows if row["BETA"] != "NA"}
+
+
+@pytest.fixture(scope="module")
+def alone(cluster):
+    """The estimates for the trait `two`, from a scan that shared no job."""
+    estimates = betas(cluster, start(cluster, "two"))
+    assert len(estimates) > 1000
+    return pytest.approx(estimates, rel=1e-6, abs=1e-6)
+
+
+def test_a_late_scan_joins_the_pass_where_it_is_and_wraps_around(cluster, alone):
+    before = words_sent(cluster)
+    with paused_pass(cluster, "one") as early:
+        late = start(cluster, "two")
+    assert betas(cluster, late) == alone
+    cluster.wait(early)
+
+    jobs = jobs_of(cluster, late)
+    firsts = [job[late] for job in jobs]
+    assert firsts[0] > 0 and sorted(firsts) == EVERY_BATCH
+    assert all(job.get(early) == job[late] for job in jobs if job[late] >= firsts[0])
+    assert sorted(job[early] for job in jobs_of(cluster, early)) == EVERY_BATCH
+
+    shares = [cluster.scan_status(scan)["bytes_up"]["site01"] for scan in (early, late)]
+    assert shares[0] == pytest.approx(shares[1], rel=0.2)
+    # Besides the words, a site sends signatures and a third of the rows.
+    assert 0.9 < sum(shares) / (8 * (words_sent(cluster) - before)) < 1.4
+
+
+def test_a_look_up_starts_although_its_analysts_pass_fills_the_window(cluster):
+    with paused_pass(cluster, "one") as long:
+        look_up = start(cluster, "two", "--region", "1:1-3000000")
+        until(lambda: jobs_of(cluster, look_up), "the look-up's job")
+        assert cluster.scan_status(long)["published"] == 0
+    cluster.wait(look_up)
+    cluster.wait(long)
+
+
+def test_a_cancellation_and_a_withdrawal_end_only_their_own_scans(cluster, alone):
+    # The first scan fills the window, so the others have all joined when it makes room.
+    with paused_pass(cluster, "one") as first:
+        scans = [start(cluster, trait) for trait in ("two", "three", "height")]
+        kept, cancelled, withdrawn = scans
+        cluster.run("scan", "cancel", first)
+        until(lambda: jobs_of(cluster, kept), "a shared job")
+        assert set(jobs_of(cluster, kept)[0]) == set(scans)
+        cluster.run("scan", "cancel", cancelled)
+        (cluster.data / "sites/site01/withdrawn.txt").write_text(f"{cluster.leaver}\n")
+    assert betas(cluster, kept) == alone
+    cluster.wait(withdrawn, check=False)
+    status = cluster.scan_status(withdrawn)
+    assert (status["state"], status["published"]) == ("failed", 0)
+    assert "withdrawn" in status["reason"]
+    assert cluster.scan_status(cancelled)["state"] == "cancelled"
+    runs = sum(
+        cluster.log(n["name"]).count(f"running scan={kept}")
+        for n in cluster.nodes(role="coordinator")
+    )
+    assert runs == 1, "the scan that was kept never had to start again"
