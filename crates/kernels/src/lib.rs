@@ -31,6 +31,7 @@
 //! ```
 
 mod carriers;
+mod group;
 mod reference;
 mod simd;
 mod sparse;
@@ -42,6 +43,7 @@ use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
+pub use self::group::PreparedGroup;
 pub use self::reference::shared::ReferenceGroup;
 pub use self::sparse::SparseGroup;
 use self::tiled::{RowMajorDesign, SampleBlock};
@@ -60,7 +62,7 @@ impl Engine {
     pub fn from_env() -> Self {
         match std::env::var("COFIT_SIMD").as_deref() {
             Ok("reference") => Self::Reference,
-            _ => Self::Tiled(SimdLevel::from_env().min(simd::detected_level())),
+            _ => Self::Tiled(SimdLevel::from_env()),
         }
     }
 }
@@ -135,6 +137,7 @@ impl PreparedDesign {
 #[derive(Default)]
 pub struct Scratch {
     blocks: Vec<SampleBlock>,
+    planes: tiled::shared::PlaneBuffers,
 }
 
 /// The reason why a task could not be answered.

@@ -26,6 +26,7 @@ mod null_derivatives;
 mod null_stats;
 mod products;
 mod rows;
+pub(crate) mod shared;
 mod tile;
 mod tile_loop;
 

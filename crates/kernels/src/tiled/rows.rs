@@ -11,7 +11,7 @@ use crate::simd::{MAX_LANES, Real, SimdVector, join, prefetch, split};
 
 /// Maps this many zeroed 32-bit words. It asks for huge pages, because carriers' rows are read at
 /// random and would otherwise miss the TLB.
-fn zeros(words: usize) -> MmapMut {
+pub(super) fn zeros(words: usize) -> MmapMut {
     let pages = MmapMut::map_anon(4 * words).expect("there is memory for the design");
     #[cfg(target_os = "linux")]
     let _ = pages.advise(memmap2::Advice::HugePage);
