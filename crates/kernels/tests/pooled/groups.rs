@@ -125,14 +125,31 @@ async fn fit_at(
     let prepared = designs.iter().cloned().map(PreparedDesign::new).collect();
     let (revisited, in_series) = Default::default();
     let mut worker = GroupWorker { store, designs, prepared, tamper, revisited, in_series };
-    let variants: Vec<Vec<u32>> = (0..members.len()).map(|m| variants_of(members, m)).collect();
-    let group =
-        models.iter().zip(&variants).map(|(model, variants)| GroupMember { model, variants });
-    let rules = DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() };
-    let (group, mut sum) = (group.collect::<Vec<_>>(), RecordedSum(sum, Vec::new()));
-    let rows =
-        fit_group(&group, &rules, IterationBudget::UntilConverged, &mut sum, &mut worker).await;
+    let variants = (0..members.len()).map(|member| variants_of(members, member)).collect();
+    let mut sum = RecordedSum(sum, Vec::new());
+    let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
     SiteResult { rows, uploaded: sum.1, worker }
+}
+
+async fn fit_in_two_passes(
+    models: &[SiteModel],
+    mut variants: Vec<Vec<u32>>,
+    sum: &mut RecordedSum,
+    worker: &mut GroupWorker,
+) -> Result<Vec<Vec<Row>>, GroupError> {
+    let rules = DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() };
+    let mut all: Vec<Vec<Row>> = vec![Vec::new(); models.len()];
+    for budget in [IterationBudget::FirstPass, IterationBudget::UntilConverged] {
+        let member = |(model, variants)| GroupMember { model, variants };
+        let group = Vec::from_iter(models.iter().zip(variants.iter().map(Vec::as_slice)).map(member));
+        let fitted = fit_group(&group, &rules, budget, sum, worker).await?;
+        for ((all, variants), rows) in all.iter_mut().zip(&mut variants).zip(fitted) {
+            variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
+            all.extend(rows);
+            all.sort_by_key(|row| row.variant);
+        }
+    }
+    Ok(all)
 }
 
 /// Fits the group at every site, and returns the first site's result.
