@@ -141,7 +141,8 @@ async fn fit_in_two_passes(
     let mut all: Vec<Vec<Row>> = vec![Vec::new(); models.len()];
     for budget in [IterationBudget::FirstPass, IterationBudget::UntilConverged] {
         let member = |(model, variants)| GroupMember { model, variants };
-        let group = Vec::from_iter(models.iter().zip(variants.iter().map(Vec::as_slice)).map(member));
+        let group =
+            Vec::from_iter(models.iter().zip(variants.iter().map(Vec::as_slice)).map(member));
         let fitted = fit_group(&group, &rules, budget, sum, worker).await?;
         for ((all, variants), rows) in all.iter_mut().zip(&mut variants).zip(fitted) {
             variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));

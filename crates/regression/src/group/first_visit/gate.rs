@@ -12,6 +12,8 @@ use crate::{BatchError, SiteModel};
 /// The width of a sum of dosages. Derived: it is exact for 16-bit dosages of 100 million people, and
 /// shares a word with the number of calls of up to a million.
 const DOSAGE_BITS: u32 = 43;
+/// Its width for a trait in very large units. Derived: a field must fit a word.
+const MAX_DOSAGE_BITS: u32 = 62;
 
 impl FirstVisit<'_> {
     pub(super) fn tally_tasks(&self, thresholds: &DisclosureThresholds) -> Vec<SharedTask> {
@@ -103,7 +105,11 @@ impl FirstVisit<'_> {
     fn call_fields(&self) -> Vec<[Field; 2]> {
         let fields = |model: &SiteModel| {
             let samples = model.null.sample_count();
-            let dosage = Field::binary_fraction(2.0 * f64::from(samples), DOSAGE_BITS);
+            // The mean replaces missing dosages, so its error reaches β in the trait's units.
+            let spread = model.null.trait_unit() / f64::from(samples).sqrt();
+            let bits = DOSAGE_BITS + (spread as u64).max(1).ilog2();
+            let dosage =
+                Field::binary_fraction(2.0 * f64::from(samples), bits.min(MAX_DOSAGE_BITS));
             [Field::count(samples.into()), dosage]
         };
         self.subgroup.members.iter().map(|member| fields(member.model)).collect()
