@@ -12,7 +12,7 @@ mod recode;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 pub use self::copy::TableCopy;
@@ -40,8 +40,7 @@ pub struct PhenotypeTable {
     /// The FID of each genotyped sample, or nothing if they are not known.
     families: Vec<String>,
     ids_are_sound: Result<(), TableError>,
-    /// Each file's columns as numbers, once they have been asked for.
-    parsed: Vec<Vec<OnceLock<NumericColumn>>>,
+    parsed: numbers::ParsedColumns,
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
 
@@ -83,14 +82,13 @@ impl PhenotypeTable {
         };
         let mut seen = BTreeSet::from(["FID", "IID"]);
         let names = files.iter().flat_map(|file| &file.names).filter(|name| seen.insert(name));
-        let unparsed = |file: &TableFile| file.names.iter().map(|_| OnceLock::new()).collect();
         Ok(Self {
             names: names.cloned().collect(),
             replacements,
             recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),
-            parsed: files.iter().map(unparsed).collect(),
+            parsed: numbers::ParsedColumns::default(),
             last_matches: Mutex::default(),
             files,
         })
@@ -144,9 +142,9 @@ impl PhenotypeTable {
         names: &[&str],
         samples: &[String],
     ) -> Result<Vec<Vec<f64>>, TableError> {
-        self.parse_numbers(names)?;
+        let parsed = self.numeric_columns(names)?;
         let value = |file: usize, column: usize, line: usize| {
-            Some(self.parsed[file][column].get()?.values[line]).filter(|value| !value.is_nan())
+            Some(parsed.get(&(file, column))?.values[line]).filter(|value| !value.is_nan())
         };
         let numbers = |name: &&str| {
             let values = self.gather(name, samples, value)?.into_iter();
@@ -179,10 +177,8 @@ impl PhenotypeTable {
 
     /// Returns the undeclared codes for a missing value in a numeric column.
     pub(crate) fn missing_codes(&self, name: &str) -> Result<MissingCodes, TableError> {
-        self.parse_numbers(&[name])?;
-        let first = self.locations(name)?.into_iter().next();
-        let parsed = first.and_then(|(file, column)| self.parsed[file][column].get());
-        Ok(parsed.map(|parsed| parsed.codes).unwrap_or_default())
+        let in_first_file = self.numeric_columns(&[name])?.into_values().next();
+        Ok(in_first_file.map(|parsed| parsed.codes).unwrap_or_default())
     }
 
     /// Returns each sample's `value(file, column, line)` for the named column. Where both files have

@@ -1,31 +1,71 @@
 //! Parses a table's columns as numbers, and applies the codes for missing values.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::cell::{label_of, number, unquoted};
 use super::file::TableFile;
 use super::missing_codes::{MissingCodes, PLINK_MISSING, has_other_code, has_plink_code};
 use super::{NumericColumn, PhenotypeTable, TableError, TableErrorKind};
 
+/// The most columns that stay parsed, unless one request needs more. A week's thirty traits and
+/// their covariates fit. Without a limit, a gateway would grow with every trait that is scanned.
+const MAX_PARSED_COLUMNS: usize = 64;
+
+/// The index of a file, and of a column in it.
+type Location = (usize, usize);
+
+/// The columns that were asked for last, with the least recently used first.
+#[derive(Default)]
+pub(super) struct ParsedColumns(Mutex<Vec<(Location, Arc<NumericColumn>)>>);
+
+impl ParsedColumns {
+    fn lock(&self) -> MutexGuard<'_, Vec<(Location, Arc<NumericColumn>)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get(&self, wanted: Location) -> Option<Arc<NumericColumn>> {
+        self.lock().iter().find(|(at, _)| *at == wanted).map(|(_, column)| column.clone())
+    }
+
+    fn keep(&self, used: &BTreeMap<Location, Arc<NumericColumn>>) {
+        let mut columns = self.lock();
+        columns.retain(|(at, _)| !used.contains_key(at));
+        let excess = columns.len().saturating_sub(MAX_PARSED_COLUMNS.saturating_sub(used.len()));
+        columns.drain(..excess);
+        columns.extend(used.clone());
+    }
+}
+
 impl PhenotypeTable {
-    /// Parses those of the columns that are not parsed yet, in one pass over each file.
-    pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
-        let mut wanted = vec![BTreeSet::new(); self.files.len()];
+    /// Returns the named columns as numbers. Those that are not cached are parsed in one pass over
+    /// each file.
+    pub(super) fn numeric_columns(
+        &self,
+        names: &[&str],
+    ) -> Result<BTreeMap<Location, Arc<NumericColumn>>, TableError> {
+        let (mut found, mut wanted) = (BTreeMap::new(), vec![BTreeSet::new(); self.files.len()]);
         for name in names {
             for (file, column) in self.locations(name)? {
-                if self.parsed[file][column].get().is_none() {
-                    wanted[file].insert(column);
+                match self.parsed.get((file, column)) {
+                    Some(values) => _ = found.insert((file, column), values),
+                    None => _ = wanted[file].insert(column),
                 }
             }
         }
-        for ((file, parsed), columns) in self.files.iter().zip(&self.parsed).zip(wanted) {
+        for (index, (file, columns)) in self.files.iter().zip(wanted).enumerate() {
             let columns = Vec::from_iter(columns);
             for (&column, result) in columns.iter().zip(self.parse_columns(file, &columns)) {
-                let values = result?;
-                parsed[column].get_or_init(|| values);
+                found.insert((index, column), Arc::new(result?));
             }
         }
-        Ok(())
+        self.parsed.keep(&found);
+        Ok(found)
+    }
+
+    /// Parses columns together, ahead of their use one by one.
+    pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
+        self.numeric_columns(names).map(drop)
     }
 
     /// Calls `visit` with each column's name, codes and numbers in the order of `samples`, or with `None`
@@ -93,5 +133,25 @@ impl PhenotypeTable {
             Ok(NumericColumn { values, codes: MissingCodes { has_plink_code, has_other_code } })
         };
         columns.iter().zip(parsed).map(finish).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_columns_that_were_used_last_stay_parsed() {
+        let names: Vec<_> = (0..3 * MAX_PARSED_COLUMNS).map(|index| format!("x{index}")).collect();
+        let values: Vec<_> = (0..names.len()).map(|index| index.to_string()).collect();
+        let text = format!("IID {}\nonly {}\n", names.join(" "), values.join(" "));
+        let table = PhenotypeTable::new(vec![("file".into(), text.into())], None, vec![]).unwrap();
+        let covariate = table.numeric_columns(&["x0"]).unwrap().pop_first().unwrap();
+        for (index, name) in names.iter().enumerate() {
+            let numbers = table.numbers(&[name, "x0"], &["only".into()]).unwrap();
+            assert_eq!(numbers, [[index as f64], [0.0]]);
+        }
+        assert_eq!(table.parsed.lock().len(), MAX_PARSED_COLUMNS);
+        assert!(Arc::ptr_eq(&table.parsed.get(covariate.0).unwrap(), &covariate.1));
     }
 }
