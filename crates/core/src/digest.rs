@@ -1,6 +1,6 @@
 //! Defines the hash by which requests, records and files are identified.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,15 @@ impl Digest {
     /// Hashes `bytes` in the given domain, as [`Digest::of`] does with an encoded value.
     pub fn of_bytes(domain: &str, bytes: &[u8]) -> Self {
         Self(blake3::derive_key(domain, bytes))
+    }
+
+    /// Returns what [`Digest::of_bytes`] would for all that `reader` gives, in constant memory.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the reader does.
+    pub fn of_reader(domain: &str, reader: impl io::Read) -> io::Result<Self> {
+        Ok(Self(blake3::Hasher::new_derive_key(domain).update_reader(reader)?.finalize().into()))
     }
 }
 

@@ -58,3 +58,10 @@ fn a_rotated_key_signs_as_another_and_keeps_its_keyed_digests() {
     assert_eq!(digest(&new), digest(&old));
     assert_ne!(digest(&Identity::generate()), digest(&old));
 }
+
+#[test]
+fn only_a_rotated_key_is_a_rotation() {
+    let identity = Identity::generate();
+    assert!(identity.rotated().is_rotation_of(&identity));
+    assert!(!Identity::generate().is_rotation_of(&identity));
+}

@@ -249,3 +249,15 @@ fn a_key_share_is_accepted_only_at_its_own_site_in_its_own_epoch() {
         assert_eq!(error, Some(MaskError::ForgedShare { site_index: 0 }));
     }
 }
+
+#[test]
+fn an_upload_is_decoded_only_if_it_has_whole_words_and_a_trailer() {
+    let upload = mask(&mut job(&mut epochs(3), 0), |_| Reals(vec![1.0])).remove(0);
+    let (kind, whole) = (postcard::to_stdvec(&upload).unwrap()[0], upload.bytes());
+    let decodes = |length: &usize| {
+        let encoded = postcard::to_stdvec(&(kind, &whole[..*length])).unwrap();
+        postcard::from_bytes::<Masked>(&encoded).is_ok()
+    };
+    let lengths: Vec<_> = (0..=whole.len()).filter(decodes).collect();
+    assert_eq!(lengths.len(), 2, "only the trailer alone, and the whole upload: {lengths:?}");
+}

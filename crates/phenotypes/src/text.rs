@@ -9,13 +9,19 @@ use flate2::read::MultiGzDecoder;
 /// small file can take.
 const MAX_COMPRESSION_RATIO: u64 = 300;
 
-/// Returns a file's bytes. Anything but a regular file is an error, because reading a pipe could
-/// block for ever.
-pub(crate) fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
+/// Opens a file. Anything but a regular file is an error, because reading a pipe could block for
+/// ever.
+pub(crate) fn open(path: &Path) -> io::Result<std::fs::File> {
     if !std::fs::metadata(path)?.is_file() {
         return Err(io::Error::other("it is not a regular file"));
     }
-    std::fs::read(path)
+    std::fs::File::open(path)
+}
+
+/// Returns the bytes of a regular file.
+pub(crate) fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open(path)?.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Returns the text in `bytes`, with line feeds for line ends and without byte-order marks.

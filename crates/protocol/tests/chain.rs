@@ -145,3 +145,10 @@ fn a_deadline_is_signed_but_is_no_part_of_the_digest() {
     extended.signature = past.signature;
     assert!(extended.analyst(&first()).is_err());
 }
+
+#[test]
+fn a_record_of_a_newer_format_is_reported_as_that() {
+    let bytes = cofit_core::format::encode(Record::FORMAT + 1, &([0_u8; 0], "another layout"));
+    let error = Certified::<Record>::from_bytes(&bytes).err().unwrap().to_string();
+    assert!(error.contains("newer"), "{error}");
+}

@@ -79,6 +79,9 @@ impl Ledger for FlakyLedger {
     }
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
+        if witnessed > 0 {
+            lock(&self.trace).record_served(witnessed);
+        }
         self.call(self.server.confirm(witnessed)).await
     }
 

@@ -160,10 +160,15 @@ impl Trace {
             Ok(analyst::Reply::Status(status)) => last_counted(&status),
             _ => None,
         };
+        served.into_iter().for_each(|sequence| self.record_served(sequence));
+    }
+
+    /// Notes that the ledger's entries up to `sequence` were served, or marked as fit to be.
+    pub(crate) fn record_served(&mut self, sequence: u64) {
         let sites = self.groupings.iter().map(|groups| groups.iter().map(|g| g.len()).sum());
         let half = sites.min().map_or(0, |sites: usize| sites.div_ceil(2));
-        if served.is_some_and(|sequence| !self.saved_positions.have_saved(sequence, half)) {
-            self.served_unwitnessed = self.served_unwitnessed.or(served);
+        if !self.saved_positions.have_saved(sequence, half) {
+            self.served_unwitnessed.get_or_insert(sequence);
         }
     }
 

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair};
-use cofit_ledger::{Ledger, RecordFilter, SqliteLedger};
+use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair, restore};
+use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 
 use crate::conformance::{ALL, batch, event};
 
@@ -81,4 +81,40 @@ async fn a_flip_in_the_log_that_hides_later_commits_is_found() {
     // The end of a scan is an event, which moves everything out of the log.
     ledger.append(None, vec![event(None, "ended")]).await.unwrap();
     assert_eq!(log_bytes(), 0);
+}
+
+/// Makes a ledger of three events, and then changes its table of entries with `sql`. That can read
+/// the entries of a ledger with another first event from `fork.entries`.
+async fn altered(sql: &str) -> (tempfile::TempDir, LedgerCopy) {
+    let [directory, fork] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    for (directory, first) in [(&directory, "ours"), (&fork, "theirs")] {
+        let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+        ledger.append(None, [first, "2", "3"].map(|body| event(None, body)).into()).await.unwrap();
+    }
+    let database = rusqlite::Connection::open(directory.path().join("ledger.sqlite")).unwrap();
+    let fork = fork.path().join("ledger.sqlite");
+    database.execute("ATTACH ?1 AS fork", [fork.to_str()]).unwrap();
+    database.execute_batch(&format!("DROP TRIGGER main.entries_never_change; {sql}")).unwrap();
+    let copy = LedgerCopy::open_directory(directory.path()).unwrap();
+    (directory, copy)
+}
+
+#[tokio::test]
+async fn a_sound_entry_of_another_chain_is_found_and_not_restored() {
+    let (_directory, copy) = altered(
+        "UPDATE main.entries SET (hash, previous) =
+         (SELECT hash, previous FROM fork.entries WHERE sequence = 2) WHERE sequence = 2",
+    )
+    .await;
+    assert_eq!(check(&copy).await.unwrap().damaged_entries, [2]);
+    let error = restore(&copy, &MemoryLedger::new()).await.unwrap_err().to_string();
+    assert!(error.contains("entry 2 of the backup is damaged"), "{error}");
+}
+
+#[tokio::test]
+async fn a_huge_sequence_number_is_not_taken_for_that_many_lost_entries() {
+    let (_directory, copy) =
+        altered("UPDATE main.entries SET sequence = 1000000 WHERE sequence = 3").await;
+    let report = check(&copy).await.unwrap();
+    assert!(report.damaged_entries.is_empty() && report.require_sound().is_err());
 }

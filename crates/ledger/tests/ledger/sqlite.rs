@@ -73,3 +73,15 @@ async fn a_directory_swapped_or_emptied_is_noticed() {
     fs::rename(&aside, &live).unwrap();
     assert_eq!(ledger.append(None, vec![]).await, Ok(head));
 }
+
+/// Published results must stay readable when the disk is full.
+#[tokio::test]
+async fn reading_writes_nothing() {
+    let (directory, [ledger, _]) = fresh().await;
+    ledger.append(None, vec![batch("a", [0], "rows")]).await.unwrap();
+    let log = || fs::read(directory.path().join("ledger.sqlite-wal")).unwrap();
+    let before = log();
+    ledger.batches("a", 0, ALL, usize::MAX).await.unwrap();
+    ledger.witnessed().await.unwrap();
+    assert!(log() == before);
+}

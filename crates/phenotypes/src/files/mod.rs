@@ -56,6 +56,9 @@ pub struct PhenotypeFiles {
     cache: Mutex<Option<([Digest; 2], Arc<PhenotypeTable>)>>,
 }
 
+/// The hash domain of one file's contents.
+const FILE_DOMAIN: &str = "cofit input file";
+
 /// The bytes of the files, as they were at one moment.
 struct InputBytes {
     tables: Vec<FileContents>,
@@ -116,25 +119,40 @@ impl PhenotypeFiles {
         withdrawn: &[bool],
         remembers: bool,
     ) -> Result<Arc<PhenotypeTable>, TableError> {
+        let (digest, table) = self.table(cohort)?;
+        if table.check_ids().is_err() {
+            // No column can be read, so the scan fails and names the line. Copying never causes this.
+            return Ok(table);
+        }
+        let seen = whole::Seen::new(&table, cohort.samples, table.has_recode());
+        if whole::check(&self.path, &self.memory_dir, digest, &seen, withdrawn)? && remembers {
+            whole::remember(&self.memory_dir, &seen)?;
+        }
+        Ok(table)
+    }
+
+    /// Returns the files' digest and their table.
+    ///
+    /// Files that have not changed are only hashed, a piece at a time. The allocator would keep a
+    /// buffer of their size for every thread that had read them whole.
+    fn table(&self, cohort: GenotypedSamples) -> Result<(Digest, Arc<PhenotypeTable>), TableError> {
+        let cache = || self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let cached = cache().clone();
+        if let Some((key, table)) = cached
+            && key == [self.digest()?, cohort.digest]
+        {
+            return Ok((key[0], table));
+        }
         let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
-        let (key, has_recode) = ([digest, cohort.digest], recode.is_some());
         let is_small =
             tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
-        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let (key, mut cache) = ([digest, cohort.digest], cache());
         let table = match cache.take().filter(|(cached, _)| *cached == key) {
             Some((_, table)) => table,
             None => Arc::new(PhenotypeTable::new(tables, recode, cohort.families.into())?),
         };
         *cache = is_small.then(|| (key, table.clone()));
-        if table.check_ids().is_err() {
-            // No column can be read, so the scan fails and names the line. Copying never causes this.
-            return Ok(table);
-        }
-        let seen = whole::Seen::new(&table, cohort.samples, has_recode);
-        if whole::check(&self.path, &self.memory_dir, digest, &seen, withdrawn)? && remembers {
-            whole::remember(&self.memory_dir, &seen)?;
-        }
-        Ok(table)
+        Ok((digest, table))
     }
 
     /// Returns a digest of the files' present contents.
@@ -143,7 +161,13 @@ impl PhenotypeFiles {
     ///
     /// Fails if a file cannot be read.
     pub fn digest(&self) -> Result<Digest, TableError> {
-        Ok(InputBytes::take(&self.path)?.digest)
+        let digest = |path: &PathBuf| {
+            let digest = text::open(path).and_then(|file| Digest::of_reader(FILE_DOMAIN, file));
+            digest.map_err(|error| TableError::io(path, &error))
+        };
+        let (tables, recode) = paths(&self.path);
+        let tables = tables.iter().map(digest).collect::<Result<_, _>>()?;
+        Ok(combined_digest(tables, recode.as_ref().map(digest).transpose()?))
     }
 
     /// Records the operator's word that the files are whole as they are now, and returns their table.
@@ -160,20 +184,30 @@ impl PhenotypeFiles {
     }
 }
 
+/// Returns the paths of the tables that go with a phenotype file, and of its `recode.txt`.
+fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
+    let covariates = find_table(cofit_core::durable::folder_of(path), "covariates");
+    let tables = [path.to_owned()].into_iter().chain(covariates.filter(|other| other != path));
+    (tables.collect(), Some(path.with_file_name("recode.txt")).filter(|path| is_there(path)))
+}
+
+fn combined_digest(tables: Vec<Digest>, recode: Option<Digest>) -> Digest {
+    Digest::of("cofit input files", &(tables, recode))
+}
+
 impl InputBytes {
     fn take(path: &Path) -> Result<Self, TableError> {
         let read = |path: PathBuf| match text::read_bytes(&path) {
             Ok(bytes) => Ok((path, bytes)),
             Err(error) => Err(TableError::io(&path, &error)),
         };
-        let covariates = find_table(cofit_core::durable::folder_of(path), "covariates");
-        let paths = [path.to_owned()].into_iter().chain(covariates.filter(|other| other != path));
-        let tables = paths.map(read).collect::<Result<Vec<_>, _>>()?;
-        let recode = Some(path.with_file_name("recode.txt")).filter(|path| is_there(path));
+        let (tables, recode) = paths(path);
+        let tables = tables.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let recode = recode.map(read).transpose()?;
-        let digest = |(_, bytes): &FileContents| Digest::of_bytes("cofit input file", bytes);
-        let digests = (tables.iter().map(digest).collect::<Vec<_>>(), recode.as_ref().map(digest));
-        Ok(Self { tables, recode, digest: Digest::of("cofit input files", &digests) })
+        let digest = |(_, bytes): &FileContents| Digest::of_bytes(FILE_DOMAIN, bytes);
+        let digest =
+            combined_digest(tables.iter().map(digest).collect(), recode.as_ref().map(digest));
+        Ok(Self { tables, recode, digest })
     }
 }
 

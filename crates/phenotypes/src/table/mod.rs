@@ -135,6 +135,10 @@ impl PhenotypeTable {
         last.insert(matches).clone()
     }
 
+    pub(crate) fn has_recode(&self) -> bool {
+        self.recode.is_some()
+    }
+
     /// Returns one vector per name, in the order of `samples`. An entry is NaN if the value is
     /// missing, or if the table lacks the sample or the column.
     pub(crate) fn numbers(

@@ -17,6 +17,7 @@ mod oracles;
 mod readers;
 mod scope;
 mod totals;
+mod witnesses;
 
 mod attacker;
 mod network;

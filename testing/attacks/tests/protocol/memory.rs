@@ -76,7 +76,8 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
     });
 }
 
-async fn dial(testbed: &Testbed, name: &str) -> Link {
+/// Opens a link to the coordinator as the member `name`.
+pub(crate) async fn dial(testbed: &Testbed, name: &str) -> Link {
     let coordinator = identity("coordinator").public();
     let stream = testbed.network.connect_raw(identity(name).public(), coordinator);
     let mut link = Link::over(stream, coordinator);

@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, prove, read_results};
 use cofit_core::format;
+use cofit_core::{Digest, format};
 use cofit_genotypes::{Variant, VariantList};
 use cofit_ledger::{Entry, Ledger, MemoryLedger};
+use cofit_masking::Signature;
 use cofit_protocol::analyst::{Reply, Request};
-use cofit_protocol::{CharterChain, ScanId};
+use cofit_protocol::{BATCH_VARIANTS, Batch, Certified, CharterChain, ScanId};
 use cofit_report::Sidecar;
+use serde_bytes::ByteBuf;
 
 use crate::run;
 use crate::testbed::Testbed;
@@ -30,10 +33,10 @@ impl<A: Fn(&mut Request) + Send, R: Fn(&mut Reply) + Send> CoordinatorApi for Ly
     }
 }
 
-/// Runs `attack` once scans of two traits are complete.
+/// Runs `attack` once scans of two traits are complete. Each has two batches.
 fn with_two_scans(attack: impl AsyncFnOnce(&mut Analyst, [ScanId; 2])) {
     run(None, async {
-        let mut testbed = Testbed::without_admission();
+        let mut testbed = Testbed::without_admission_with(BATCH_VARIANTS + 8);
         testbed.start_sites();
         let (_coordinator, mut analyst) =
             (testbed.honest_coordinator(), testbed.analyst("analyst"));
@@ -127,5 +130,104 @@ fn an_exporter_cannot_relabel_rows() {
 
         let flip = |evidence: &mut Evidence| evidence.batches[0][120] ^= 1;
         assert!(verify_forged(analyst, &ours, flip).await.unwrap_err().contains("was altered"));
+    });
+}
+
+#[test]
+fn another_scans_snapshot() {
+    with_two_scans(async |analyst, [ours, theirs]| {
+        let swap = |request: &mut Request| match request {
+            Request::Snapshot(id) | Request::Batches { scan: id, .. } => *id = theirs.clone(),
+            _ => {}
+        };
+        let reason = rejection(&mut Lying(analyst, swap, |_: &mut Reply| {}), &ours).await;
+        assert!(reason.contains("describes another scan"), "{reason}");
+    });
+}
+
+#[test]
+fn a_variant_list_with_other_names() {
+    with_two_scans(async |analyst, [id, _]| {
+        let rename = |reply: &mut Reply| {
+            if let Reply::Document(bytes) = reply
+                && let Ok(list) = VariantList::from_bytes(bytes)
+            {
+                let renamed = list.iter().map(|variant| Variant { id: "rs429358", ..variant });
+                *bytes = renamed.collect::<VariantList>().to_bytes().into();
+            }
+        };
+        let reason = rejection(&mut Lying(analyst, |_: &mut Request| {}, rename), &id).await;
+        assert!(reason.contains("list is not the freeze's"), "{reason}");
+    });
+}
+
+#[test]
+fn batches_that_are_left_out_or_sent_twice() {
+    with_two_scans(async |analyst, [id, _]| {
+        for (copies, expected) in [(0, "rows that it does not have"), (2, "published twice")] {
+            let repeat = |reply: &mut Reply| {
+                if let Reply::Batches(batches) = reply {
+                    *batches = vec![batches.clone(); copies].concat();
+                }
+            };
+            let reason = rejection(&mut Lying(analyst, |_: &mut Request| {}, repeat), &id).await;
+            assert!(reason.contains(expected), "{reason}");
+        }
+    });
+}
+
+/// The sites of one group are all honest members, but they cannot vouch for a batch of both groups.
+#[test]
+fn a_batch_that_only_some_of_its_sites_signed() {
+    with_two_scans(async |analyst, [id, _]| {
+        for signers in [0, 1, 3] {
+            let strip = |reply: &mut Reply| {
+                let Reply::Batches(batches) = reply else { return };
+                for (_, bytes) in batches {
+                    let (record, mut signatures): (ByteBuf, Vec<Signature>) =
+                        format::decode("a batch", format::split(bytes).1).unwrap();
+                    signatures.truncate(signers);
+                    *bytes =
+                        Certified::<Batch>::new(record.into_vec(), signatures).to_bytes().into();
+                }
+            };
+            let reason = rejection(&mut Lying(analyst, |_: &mut Request| {}, strip), &id).await;
+            assert!(reason.contains("cannot be trusted"), "{reason}");
+        }
+    });
+}
+
+#[test]
+fn a_sidecar_cannot_describe_another_scan() {
+    with_two_scans(async |analyst, [ours, theirs]| {
+        let (other, ..) = analyst.results_with_evidence(&theirs).await.unwrap();
+        let forgeries: [&dyn Fn(&mut Sidecar); 3] = [
+            &|sidecar| sidecar.description = Digest::of("another description", &()),
+            &|sidecar| sidecar.provenance.scan = theirs.0.clone(),
+            &|sidecar| sidecar.provenance.fields = other.provenance.fields.clone(),
+        ];
+        for forge in forgeries {
+            let (results, evidence, _) = analyst.results_with_evidence(&ours).await.unwrap();
+            let description = Digest::default();
+            let evidence = analyst.sign_evidence(evidence, description);
+            let mut sidecar = Sidecar { provenance: results.provenance, description, evidence };
+            forge(&mut sidecar);
+            let reason = prove(&sidecar, analyst.charter()).err().expect("it was believed");
+            assert!(reason.to_string().contains("description of the scan was altered"));
+        }
+    });
+}
+
+#[test]
+fn a_coordinator_may_send_one_batch_at_a_time() {
+    with_two_scans(async |analyst, [id, _]| {
+        let shorten = |reply: &mut Reply| {
+            if let Reply::Batches(batches) = reply {
+                batches.truncate(1);
+            }
+        };
+        let mut source = Lying(analyst, |_: &mut Request| {}, shorten);
+        let (results, _) = read_results(&mut source, &id, |_| false).await.unwrap();
+        assert_eq!(results.published(), u64::from(results.list.len()));
     });
 }

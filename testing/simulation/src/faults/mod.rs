@@ -34,6 +34,8 @@ enum Fault {
     /// A gateway restarts with an earlier copy of its state folder.
     OldDisk,
     Isolate,
+    /// All but one or two sites are cut off, so too few are left to witness the ledger.
+    IsolateMostSites,
     /// A node receives nothing, but can still send.
     BlockInbound,
     /// One site is partitioned from one coordinator.
@@ -100,7 +102,7 @@ async fn flap_beside_a_slow_site(cluster: &Cluster, mut rng: Rng) {
     let (length, longest_uptime_ms) = (4 * FLAPPING_SITE_TIMEOUT, rng.u64(1000..6000));
     let flap = async {
         if cluster.bug == Some(InjectedBug::SlowSiteDropped) {
-            return hold(cluster, &[(slow, "*"), ("*", slow)], length).await;
+            return isolate(cluster, &[slow], length).await;
         }
         let began = Instant::now();
         while began.elapsed() < length {
@@ -135,9 +137,9 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
     let worker = format!("{site}{}", rng.u8(1..=2));
     let node = match (fault, rng.u8(..6)) {
         (Fault::EmptyDisk | Fault::OldDisk | Fault::CutOneLink | Fault::FileRead, _) => site,
-        (Fault::LedgerFailover | Fault::LedgerCutOff | Fault::LedgerDiskFull, _) | (_, 0..2) => {
-            coordinator
-        }
+        (Fault::LedgerFailover | Fault::LedgerCutOff | Fault::LedgerDiskFull, _)
+        | (Fault::IsolateMostSites, _)
+        | (_, 0..2) => coordinator,
         (_, 2) => &worker,
         _ => site,
     };
@@ -176,7 +178,12 @@ async fn one_fault(cluster: &Cluster, mut rng: Rng, after_commits: Option<usize>
                 sleep(Duration::from_millis(rng.u64(1..1500))).await;
             }
         }
-        Fault::Isolate => hold(cluster, &[(node, "*"), ("*", node)], length).await,
+        Fault::Isolate => isolate(cluster, &[node], length).await,
+        Fault::IsolateMostSites => {
+            let mut sites = FIRST_SITES.to_vec();
+            rng.shuffle(&mut sites);
+            isolate(cluster, &sites[rng.usize(1..=2)..], length).await
+        }
         Fault::BlockInbound => hold(cluster, &[("*", node)], length).await,
         Fault::CutOneLink => {
             hold(cluster, &[(site, coordinator), (coordinator, site)], length).await
@@ -221,6 +228,12 @@ fn copy_of(path: &Path) -> Disk {
         Ok(entries) => entries.flatten().flat_map(|entry| copy_of(&entry.path())).collect(),
         Err(_) => fs::read(path).into_iter().map(|bytes| (path.to_owned(), bytes)).collect(),
     }
+}
+
+/// Holds back all frames to and from `nodes` for a time.
+async fn isolate(cluster: &Cluster, nodes: &[&str], length: Duration) {
+    let pairs: Vec<_> = nodes.iter().flat_map(|&node| [(node, "*"), ("*", node)]).collect();
+    hold(cluster, &pairs, length).await
 }
 
 /// Holds back the frames between each pair of nodes for a time.

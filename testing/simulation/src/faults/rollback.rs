@@ -7,7 +7,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{Disk, copy_of, crash, hold, until_committed};
+use super::{Disk, copy_of, crash, isolate, until_committed};
 use crate::cluster::Cluster;
 use crate::dataset::{SITES, scanned_variants};
 use crate::{InjectedBug, client, lock};
@@ -59,13 +59,12 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
     if rng.bool() {
         join_all(remembering.iter().map(|site| crash(cluster, site, Duration::ZERO, None))).await;
     }
-    let cut: Vec<_> = remembering.iter().flat_map(|&site| [(site, "*"), ("*", site)]).collect();
     let absence = Duration::from_millis(rng.u64(..2) * rng.u64(..20_000));
     let read = async {
         cluster.ensure_all_running();
         client::observe_all(cluster).await;
     };
-    tokio::join!(biased; hold(cluster, &cut, absence), read);
+    tokio::join!(biased; isolate(cluster, remembering, absence), read);
 
     if !is_injected {
         cluster.ledger.restore(newest);

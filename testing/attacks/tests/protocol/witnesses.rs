@@ -1,0 +1,206 @@
+//! Scripted sites report ledger positions to a real coordinator, truthfully or not.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use cofit_client::Error;
+use cofit_core::LedgerPosition;
+use cofit_ledger::{Ledger, MemoryLedger};
+use cofit_protocol::site::{FromSite, GatewayInstance, ToSite, WitnessState};
+use cofit_protocol::{Coordinator, LedgerGeneration, LossAcceptance, Signed, WitnessedPosition};
+use cofit_transport::{AbortOnDrop, Link, spawn};
+use tokio::time::sleep;
+
+use crate::memory::dial;
+use crate::run;
+use crate::testbed::{SITES, Testbed, identity, site_set};
+
+/// Time enough for the coordinator to act on every report.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// A coordinator, its ledger, and the scripted sites that are connected to it.
+struct Witnessing {
+    testbed: Testbed,
+    ledger: MemoryLedger,
+    tasks: Vec<AbortOnDrop<()>>,
+}
+
+/// Whether a scripted site saves the positions that it is shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Saves,
+    Hangs,
+}
+
+/// Returns the state of a site that has stayed up, and has saved nothing.
+fn caught_up() -> WitnessState {
+    WitnessState { position: None, has_caught_up: true }
+}
+
+/// Returns the state of a site that remembers a position which the ledger lacks.
+fn remembering(signer: &str) -> WitnessState {
+    let position = LedgerPosition { sequence: 1000, ..LedgerPosition::default() };
+    let position = WitnessedPosition { position, ..WitnessedPosition::default() };
+    WitnessState { position: Some(Signed::new(position, &identity(signer))), ..caught_up() }
+}
+
+impl Witnessing {
+    fn start(testbed: Testbed, skipped: &[&str]) -> Self {
+        let (ledger, key) = (MemoryLedger::new(), identity("coordinator"));
+        let arrivals = testbed.network.listen(key.public());
+        let charter = (*testbed.charter).clone();
+        let coordinator =
+            cofit_coordinator::Coordinator::new(charter, key, Arc::new(ledger.clone())).unwrap();
+        coordinator.skip_witnesses(site_set(skipped));
+        Self { testbed, ledger, tasks: vec![spawn(coordinator.run(arrivals))] }
+    }
+
+    fn new() -> Self {
+        Self::start(Testbed::without_admission(), &[])
+    }
+
+    /// Connects sites that share one state, and returns it. They report it when they connect, when
+    /// they are asked, and when they have saved a position.
+    async fn connect(
+        &mut self,
+        sites: &[&str],
+        state: WitnessState,
+        disk: Disk,
+    ) -> Arc<Mutex<WitnessState>> {
+        let shared = Arc::new(Mutex::new(state.clone()));
+        for site in sites {
+            let Link { sender, mut receiver, .. } = dial(&self.testbed, site).await;
+            sender.send(&FromSite::Instance(GatewayInstance([0; 16])));
+            sender.send(&FromSite::Witnessed(state.clone()));
+            let shared = shared.clone();
+            self.tasks.push(spawn(async move {
+                while let Ok(message) = receiver.recv().await {
+                    let mut state = shared.lock().unwrap();
+                    match message {
+                        ToSite::Witness(position) if disk == Disk::Saves => {
+                            *state = WitnessState { position: Some(position), ..caught_up() }
+                        }
+                        ToSite::ReportPosition => {}
+                        _ => continue,
+                    }
+                    sender.send(&FromSite::Witnessed(state.clone()));
+                }
+            }));
+        }
+        sleep(SETTLING_TIME).await;
+        shared
+    }
+
+    /// Returns what an analyst is told who asks for the list of scans.
+    async fn serves(&self) -> Result<(), Error> {
+        let mut analyst = self.testbed.analyst("analyst");
+        analyst.retry_timeout = Duration::ZERO;
+        analyst.list().await.map(drop)
+    }
+
+    async fn reports_a_rollback(&self) -> bool {
+        matches!(self.serves().await, Err(Error::Rejected(why)) if why.contains("rolled back"))
+    }
+
+    /// Returns whether the ledger has entries, and all of them count as witnessed.
+    async fn is_witnessed(&self) -> bool {
+        let head = self.ledger.head().await.unwrap().sequence;
+        head > 0 && self.ledger.witnessed().await.unwrap() == head
+    }
+}
+
+#[test]
+fn any_half_of_the_sites_are_enough_and_fewer_are_not() {
+    for first in 0..SITES.len() {
+        run(None, async {
+            let (mut witnessing, mut sites) = (Witnessing::new(), SITES);
+            sites.rotate_left(first);
+            witnessing.connect(&sites[..2], caught_up(), Disk::Saves).await;
+            witnessing.connect(&sites[3..], caught_up(), Disk::Hangs).await;
+            assert!(witnessing.serves().await.is_ok() && !witnessing.is_witnessed().await);
+            // This site connects after the position was announced.
+            witnessing.connect(&sites[2..3], caught_up(), Disk::Saves).await;
+            assert!(witnessing.is_witnessed().await);
+        });
+    }
+}
+
+#[test]
+fn serving_takes_a_majority_that_has_caught_up_or_else_every_site_that_is_not_skipped() {
+    let restarted = WitnessState { position: None, has_caught_up: false };
+    for (reporting, state, skipped, serves) in [
+        (3, caught_up(), &[][..], false),
+        (4, caught_up(), &[], true),
+        (5, restarted.clone(), &[], false),
+        (6, restarted.clone(), &[], true),
+        (5, restarted.clone(), &["f"], true),
+        (4, restarted.clone(), &["f"], false),
+    ] {
+        run(None, async {
+            let mut witnessing = Witnessing::start(Testbed::without_admission(), skipped);
+            witnessing.connect(&SITES[..reporting], state, Disk::Saves).await;
+            assert_eq!(witnessing.serves().await.is_ok(), serves, "{reporting}, {skipped:?}");
+        });
+    }
+}
+
+#[test]
+fn only_a_position_that_a_coordinator_signed_stops_the_ledger() {
+    for (signer, stops) in [("a", false), ("coordinator", true)] {
+        run(None, async {
+            let mut witnessing = Witnessing::new();
+            witnessing.connect(&SITES[1..], caught_up(), Disk::Saves).await;
+            witnessing.connect(&SITES[..1], remembering(signer), Disk::Hangs).await;
+            assert_eq!(witnessing.reports_a_rollback().await, stops);
+        });
+    }
+}
+
+#[test]
+fn a_report_that_a_full_disk_kept_from_being_checked_is_not_forgotten() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES[1..], caught_up(), Disk::Saves).await;
+        witnessing.ledger.set_disk_full(true);
+        witnessing.connect(&SITES[..1], remembering("coordinator"), Disk::Hangs).await;
+        witnessing.ledger.set_disk_full(false);
+        sleep(SETTLING_TIME).await;
+        assert!(witnessing.reports_a_rollback().await);
+    });
+}
+
+#[test]
+fn a_coordinator_that_was_paused_asks_the_sites_what_another_has_shown_them() {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        let other = Coordinator::new("other", "elsewhere", identity("other").public());
+        testbed.amend(|charter| charter.coordinators.push(other));
+        let mut witnessing = Witnessing::start(testbed, &[]);
+        let state = witnessing.connect(&SITES, caught_up(), Disk::Hangs).await;
+        assert!(witnessing.serves().await.is_ok());
+
+        *state.lock().unwrap() = remembering("other");
+        tokio::time::advance(Duration::from_secs(11)).await;
+        sleep(SETTLING_TIME).await;
+        assert!(witnessing.reports_a_rollback().await);
+    });
+}
+
+#[test]
+fn only_an_approver_accepts_a_loss_and_then_the_lost_position_is_void() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        let loss = LossAcceptance { generation: LedgerGeneration(1), reason: "a fire".into() };
+        let (mut analyst, mut approver) =
+            (witnessing.testbed.analyst("analyst"), witnessing.testbed.analyst("approver"));
+        witnessing.connect(&SITES[2..], caught_up(), Disk::Saves).await;
+        assert!(approver.accept_loss(loss.clone()).await.is_err(), "nothing is lost yet");
+
+        witnessing.connect(&SITES[..1], remembering("coordinator"), Disk::Hangs).await;
+        assert!(analyst.accept_loss(loss.clone()).await.is_err());
+        assert!(witnessing.reports_a_rollback().await);
+        approver.accept_loss(loss).await.unwrap();
+        witnessing.connect(&SITES[1..2], remembering("coordinator"), Disk::Hangs).await;
+        assert!(witnessing.serves().await.is_ok() && witnessing.is_witnessed().await);
+    });
+}
