@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, prove, read_results};
-use cofit_core::format;
 use cofit_core::{Digest, format};
 use cofit_genotypes::{Variant, VariantList};
 use cofit_ledger::{Entry, Ledger, MemoryLedger};

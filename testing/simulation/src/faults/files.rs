@@ -13,6 +13,8 @@ use super::{copy_of, crash};
 use crate::cluster::Cluster;
 use crate::{InjectedBug, lock};
 
+const MAX_WAIT_FOR_A_BATCH: Duration = Duration::from_secs(20);
+
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum FileFault {
     PhenotypesMissing,
@@ -34,6 +36,9 @@ pub(super) async fn inject(cluster: &Cluster, site: &str, length: Duration, rng:
     // A site cannot know that a file is cut short before it has seen the whole, and it has by the
     // first freeze.
     drop(cluster.is_frozen.subscribe().wait_for(|&is_frozen| is_frozen).await);
+    if fault != FileFault::PhenotypesMissing && fault != FileFault::PhenotypesCutShort {
+        until_a_batch_starts(cluster).await;
+    }
     let _one_at_a_time = cluster.file_fault.lock().await;
     tracing::info!("FAULT: {fault:?} at {site}");
     lock(&cluster.trace).count(&format!("fault: FileRead: {fault:?}"));
@@ -74,6 +79,16 @@ pub(super) async fn inject(cluster: &Cluster, site: &str, length: Duration, rng:
     // A site can do without its kept columns, so those stay damaged.
     for (path, bytes) in originals.iter().filter(|_| fault != FileFault::ColumnsDamaged) {
         overwrite(path, bytes).expect("scratch is writable");
+    }
+}
+
+/// Waits until a coordinator starts another batch job, or for a while if none does. Only those jobs
+/// read the store and the kept columns.
+async fn until_a_batch_starts(cluster: &Cluster) {
+    let batches = || lock(&cluster.trace).jobs.values().filter(|job| job.batch.is_some()).count();
+    let (before, end) = (batches(), Instant::now() + MAX_WAIT_FOR_A_BATCH);
+    while batches() == before && Instant::now() < end {
+        sleep(Duration::from_millis(20)).await;
     }
 }
 

@@ -53,10 +53,12 @@ enum Fault {
 }
 
 impl Fault {
-    /// Draws a fault. The first, a plain crash, is twice as likely as each of the others.
+    /// Draws a fault. A plain crash is twice as likely as the others, and a failing read, which has
+    /// several kinds, three times.
     fn draw(rng: &mut Rng) -> Self {
-        let faults = Self::value_variants();
-        faults[rng.usize(..faults.len() + 1).saturating_sub(1)]
+        let faults =
+            [Self::value_variants(), &[Self::Crash, Self::FileRead, Self::FileRead]].concat();
+        faults[rng.usize(..faults.len())]
     }
 }
 
