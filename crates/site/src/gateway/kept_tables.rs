@@ -9,7 +9,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
-use std::sync::PoisonError;
+use std::sync::{Arc, PoisonError};
 use std::time::SystemTime;
 
 use cofit_core::format::Stored;
@@ -57,22 +57,36 @@ fn link(same: &Path, path: &Path) -> io::Result<()> {
     File::open(durable::folder_of(path))?.sync_all()
 }
 
-/// Returns the table that was kept for `scan`, if there is one. This blocks the thread.
+/// Returns the table that was kept for `scan`, if there is one. A damaged copy is made again from
+/// the `present` table, if that is still the same. This blocks the thread.
 ///
 /// # Errors
 ///
-/// Ends the scan if the copy is damaged, since the present files may have been edited.
+/// Ends the scan if the copy is damaged and the files have been edited.
 pub(super) fn load(
     site: &GatewayState,
     scan: Digest,
+    present: impl FnOnce() -> Result<Arc<PhenotypeTable>, DeclineReason>,
 ) -> Result<Option<PhenotypeTable>, DeclineReason> {
     let Some(path) = files_of(site, scan).find(|path| ends_with(path, EXTENSION)) else {
         return Ok(None);
     };
-    let bytes = fs::read(&path)
+    let mut bytes = fs::read(&path)
         .map_err(|error| format!("it cannot read its copy of the scan's phenotypes: {error}"))?;
-    let copy = TableCopy::from_stored(&bytes).ok().filter(|_| ends_with(&path, &suffix(&bytes)));
-    let damaged = "its copy of the scan's phenotypes is damaged; submit the scan again";
-    let table = copy.and_then(|copy| copy.into_table().ok());
-    table.map(Some).ok_or_else(|| DeclineReason::Permanent(damaged.into()))
+    let damaged = || {
+        let reason = "its copy of the scan's phenotypes is damaged, and its files have changed; \
+                      submit the scan again";
+        DeclineReason::Permanent(reason.into())
+    };
+    if !ends_with(&path, &suffix(&bytes)) {
+        tracing::warn!("{} is damaged; reading the phenotypes again", path.display());
+        bytes = TableCopy::of(&*present()?).to_stored();
+        if !ends_with(&path, &suffix(&bytes)) {
+            return Err(damaged());
+        }
+        let _one_at_a_time = site.table_copy_lock.lock().unwrap_or_else(PoisonError::into_inner);
+        durable::write(&path, &bytes).map_err(cannot_save)?;
+    }
+    let table = TableCopy::from_stored(&bytes).ok().and_then(|copy| copy.into_table().ok());
+    table.map(Some).ok_or_else(damaged)
 }

@@ -40,7 +40,8 @@ impl SiteData {
         manifest: Arc<SiteManifest>,
         scan: &VerifiedScan,
     ) -> Result<Self, DeclineReason> {
-        let Some(table) = kept_tables::load(site, scan.digest)? else {
+        let present = || Ok(site.inputs(&manifest)?.table);
+        let Some(table) = kept_tables::load(site, scan.digest, present)? else {
             return Self::read(site, manifest);
         };
         let withdrawn = site.withdrawn(&manifest)?;
