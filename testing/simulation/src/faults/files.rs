@@ -85,7 +85,7 @@ pub(super) async fn inject(cluster: &Cluster, site: &str, length: Duration, rng:
 /// Waits until a coordinator starts another batch job, or for a while if none does. Only those jobs
 /// read the store and the kept columns.
 async fn until_a_batch_starts(cluster: &Cluster) {
-    let batches = || lock(&cluster.trace).jobs.values().filter(|job| job.batch.is_some()).count();
+    let batches = || lock(&cluster.trace).jobs.values().filter(|job| !job.batch.is_empty()).count();
     let (before, end) = (batches(), Instant::now() + MAX_WAIT_FOR_A_BATCH);
     while batches() == before && Instant::now() < end {
         sleep(Duration::from_millis(20)).await;
