@@ -51,3 +51,5 @@ def test_rules_that_would_not_apply_cause_a_warning(cluster):
     assert "warning" not in cluster.up().stderr
     cluster.options["policy"] = "strict"
     assert "keeps its own, under the policy none" in cluster.up().stderr
+    cluster.options["policy"], cluster.rules["min_difference"] = None, 0
+    assert "keeps its own" in cluster.up().stderr

@@ -27,7 +27,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
-use cofit_core::{Digest, DisclosureThresholds, Policy};
+use cofit_core::{Digest, Policy};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
@@ -237,12 +237,11 @@ impl LocalCluster {
     /// them from there.
     fn warn_of_unused_rules(&self, args: &UpArgs) -> Result<()> {
         let charter = crate::config::read_charter(&self.charter_path())?;
-        let asked = DisclosureThresholds {
-            policy: args.policy.unwrap_or(charter.rules.policy),
-            ..args.rules.apply(charter.rules)?
-        };
+        // A rule of release 0.1.0 is no error here, so that its command still starts its cluster.
+        let has_rules = args.rules.apply(charter.rules).is_ok_and(|asked| asked == charter.rules);
+        let has_policy = args.policy.is_none_or(|policy| policy == charter.rules.policy);
         let is_registered = args.rules.registered().iter().all(|c| charter.registered.contains(c));
-        if asked != charter.rules || !is_registered {
+        if !(has_rules && has_policy && is_registered) {
             eprintln!(
                 "warning: --policy, --rule and --register apply only to a new cluster, and this one \
                  keeps its own, under the policy {}; use `cofit charter amend`, or another --state",
