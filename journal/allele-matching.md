@@ -47,3 +47,10 @@ The thresholds are judgements, and were not tuned. We split three real cohorts i
 Europeans of BOLT-LMM's (54,051 variants), and the Human Liver Cohort (427 people, 358,499 variants with X). Each was written three
 ways: in six formats by plink2, with four sites ordered by frequency, and with all six so ordered. The list was the union. None of the
 54 imports gave a warning. The liver cohort's 45 unplaced SNPs were left out and counted.
+
+## Three more silent cases
+
+A second set of 31 hand-written forms of one site's files, on 410 variants, found three that ended without a notice. Males on X written
+`0|1` were halved, and males written `1/.` were missing, at 82 variants each. Indels coded `I` and `D` were lost at 30, which is too few
+for the warning about coverage. Each now has its own warning, and none is corrected, because the file alone does not say who is male or which
+bases an indel has. The thresholds are judgements, and were tried only on synthetic files.

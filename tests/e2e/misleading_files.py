@@ -133,6 +133,18 @@ def fixploidy(site, people, fault):
     return halved(people, people.dosages()) if fault else people.dosages()
 
 
+@case("their alleles are codes")
+def coded_indels(site, people, fault):
+    def is_coded(variant):
+        return fault and variant[2:] == ("CAG", "C")
+
+    def coded(record):
+        return record.where(alleles=("I", "D")) if is_coded((0, 0, *record.alleles)) else record
+
+    write(site, people, map(coded, people.calls()))
+    return without(people.dosages(), is_coded)
+
+
 def with_males_written(site, people, as_text):
     def rewritten(record):
         cells = [cell if "|" in cell else as_text.format(cell) for cell in record.cells]

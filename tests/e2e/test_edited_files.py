@@ -188,6 +188,15 @@ def test_a_batch_in_flight_uploads_nothing_more(cluster, is_readable):
     assert (cluster.wait(scan, check=False).returncode == 0) != is_readable
 
 
+def test_a_withdrawal_does_not_stop_a_scan_that_leaves_the_person_out(cluster):
+    table, undisturbed = read_phenotypes(cluster.folder), cluster.scan(*LONG).read_text()
+    with half_done(cluster) as scan:
+        left_out = table["IID"][table["disease"].isna()].iloc[0]
+        (cluster.folder / "withdrawn.txt").write_text(left_out)
+    cluster.wait(scan)
+    assert cluster.results(scan).read_text() == undisturbed
+
+
 @contextmanager
 def full_queue(cluster):
     """Fills the analyst's slots with scans of height, and gives them and one scan that waits."""

@@ -74,6 +74,12 @@ impl Variant<'_> {
         is_unknown(self.reference) || is_unknown(self.alternate)
     }
 
+    /// Returns whether an allele is one of the codes that arrays and PLINK files have for bases.
+    pub(crate) fn has_coded_allele(&self) -> bool {
+        let is_code = |allele: &&str| ["I", "D", "-", "B", "1", "2", "3", "4"].contains(allele);
+        [self.reference, self.alternate].iter().any(is_code)
+    }
+
     /// Returns whether the alleles are two different runs of bases, in which case means nothing.
     /// In codes such as `D` and `d` it tells the alleles apart.
     fn is_sequence(&self) -> bool {

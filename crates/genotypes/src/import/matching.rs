@@ -74,6 +74,9 @@ pub(super) fn match_file(
         matches.votes.add(&found);
         match found.any() {
             Some(example) => candidates.push((found, at, example)),
+            None if variant.has_coded_allele() => {
+                matches.left_out.add(Reason::CodedAlleles, variant)
+            }
             None => matches.left_out.add(Reason::NotListed, variant),
         }
     })?;

@@ -26,6 +26,7 @@ pub(super) enum Reason {
     Conflicting,
     Polyploid,
     NoGenotypes,
+    CodedAlleles,
 }
 
 impl Reason {
@@ -44,6 +45,7 @@ impl Reason {
             Self::Conflicting => "left out as their records contradict each other",
             Self::Polyploid => "left out as polyploid",
             Self::NoGenotypes => "left out for lack of genotypes",
+            Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
         }
     }
 }

@@ -22,7 +22,7 @@ const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
-const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 7] = [
+const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
     (
         Reason::OtherStrand,
         "strand",
@@ -60,6 +60,13 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 7] = [
         "variants were left out because several records have their position and alleles but \
          different dosages for the same people; the site should remove the wrong duplicates, or \
          check that its files mean the same people by the same ids, and import again",
+    ),
+    (
+        Reason::CodedAlleles,
+        "coded alleles",
+        10,
+        "many variants were left out because their alleles are codes, such as I and D, that the \
+         variant list does not use; the site should write the alleles' bases, and import again",
     ),
     (
         Reason::Polyploid,

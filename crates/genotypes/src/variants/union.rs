@@ -51,8 +51,9 @@ impl VariantList {
     /// Mirrored indels, such as A/AT and AT/A, are two variants if one list holds both, or if the
     /// lists that hold them agree on the order of their SNPs' alleles.
     ///
-    /// What a minority of the lists has on another strand or genome build is left out. The imports
-    /// of those sites then stop or warn, where they would otherwise match their own mistakes.
+    /// What a minority of the lists has on another strand or genome build, or with codes such as I
+    /// and D where the others have bases, is left out. The imports of those sites then stop or warn,
+    /// where they would otherwise match their own mistakes.
     pub fn union(lists: &[VariantList]) -> VariantList {
         let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
         let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
@@ -131,6 +132,12 @@ fn merge_locus<'a>(locus: &[UnionCandidate<'a>]) -> Vec<Variant<'a>> {
         };
         // No position has two variants with complementary alleles, as they would share no REF.
         if first.kind() != AlleleKind::Other && pairs.iter().enumerate().any(outvotes) {
+            continue;
+        }
+        let has_as_many_with_bases = |other: &Vec<UnionCandidate>| {
+            !other[0].variant.has_coded_allele() && other.len() >= pair.len()
+        };
+        if first.has_coded_allele() && pairs.iter().any(has_as_many_with_bases) {
             continue;
         }
         let (forward, reverse): (Vec<UnionCandidate>, Vec<UnionCandidate>) =
