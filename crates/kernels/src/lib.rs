@@ -123,6 +123,16 @@ impl PreparedDesign {
         Self { family, samples, columns, halves_males, layout, carrier_limits, site_covariates }
     }
 
+    /// Returns the design that this was prepared from, or `None` if it was malformed. A worker
+    /// therefore need not keep both. Only numbers below 1e-38 change, to zero.
+    pub fn to_design(&self) -> Option<Design> {
+        match &self.layout {
+            DesignLayout::Malformed => None,
+            DesignLayout::Reference(design) => Some(design.clone()),
+            DesignLayout::Tiled(rows, _) => Some(rows.to_design()),
+        }
+    }
+
     fn level(&self) -> Option<SimdLevel> {
         if let DesignLayout::Tiled(_, level) = self.layout { Some(level) } else { None }
     }

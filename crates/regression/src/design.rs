@@ -208,7 +208,7 @@ pub(crate) mod raw {
     use serde_bytes::ByteBuf;
 
     fn to_bytes(numbers: &[f64]) -> ByteBuf {
-        ByteBuf::from(numbers.iter().flat_map(|number| number.to_le_bytes()).collect::<Vec<u8>>())
+        ByteBuf::from(Vec::from_iter(numbers.iter().map(|x| x.to_le_bytes())).into_flattened())
     }
 
     fn from_bytes(bytes: ByteBuf) -> Vec<f64> {

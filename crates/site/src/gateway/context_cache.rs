@@ -154,6 +154,11 @@ impl ContextCache {
         }
     }
 
+    /// Returns whether the plan with this digest has lately been in use on this link.
+    pub(super) fn has_plan(&self, digest: &Digest) -> bool {
+        self.plans.0.contains_key(digest)
+    }
+
     fn get(&self, id: ContextId) -> Result<VerifiedContext, String> {
         self.by_id.get(&id).ok_or("no job context has this id")?.clone()
     }

@@ -124,6 +124,13 @@ struct CoordinatorSession {
     jobs: BTreeMap<JobId, RunningJob>,
 }
 
+impl Drop for CoordinatorSession {
+    fn drop(&mut self) {
+        let GatewayState { pool, settings, .. } = &*self.sender.site;
+        pool.retain_models(|plan| self.contexts.has_plan(plan), settings.peer_memory_bytes);
+    }
+}
+
 /// This site's index and keys in one epoch.
 struct EpochMembership {
     sites: SiteSet,

@@ -1,18 +1,17 @@
 //! Executes a worker's requests: reads the chunks, runs the kernels on a bounded number of threads,
 //! and repairs a chunk that cannot be read.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, Store};
-use cofit_kernels::{ChunkTask, KernelError, PreparedDesign, Scratch, limit_carriers};
+use cofit_kernels::{ChunkTask, KernelError, Scratch, limit_carriers};
 use cofit_regression::CarrierLimit;
-use cofit_regression::{Partials, Task};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::chunk_cache::ChunkCache;
-use super::messages::{ChunkQuery, DesignId, PinnedChunk, TaskOutput};
+use super::designs::{Designs, ResolvedTask};
+use super::messages::{ChunkQuery, PinnedChunk, TaskOutput, Urgency};
 use super::run_queue::RunQueue;
 use crate::blocking::run_blocking;
 use crate::{BoxError, StoreImporter};
@@ -28,9 +27,9 @@ pub(super) struct WorkerContext {
     pub store: Store,
     importer: Option<Arc<StoreImporter>>,
     threads: usize,
-    /// Has one permit for each thread that may compute.
-    thread_permits: Semaphore,
-    run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
+    bulk: Lane,
+    /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
+    look_ups: Lane,
     /// The kernels' working memory that is not in use, kept to avoid allocating it for each run.
     scratches: Mutex<Vec<Scratch>>,
     chunk_cache: Mutex<ChunkCache>,
@@ -38,12 +37,26 @@ pub(super) struct WorkerContext {
     read_locks: Vec<tokio::sync::Mutex<()>>,
 }
 
-/// The tasks of one request, each with its design.
-type FitTasks = Vec<(Arc<PreparedDesign>, Task)>;
+/// The requests of one urgency that wait, and the threads that compute them.
+struct Lane {
+    /// Has one permit for each thread that may compute.
+    thread_permits: Semaphore,
+    run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
+}
+
+impl Lane {
+    fn new(threads: u32) -> Self {
+        Self { thread_permits: Semaphore::new(threads as usize), run_queue: Mutex::default() }
+    }
+
+    fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
+        self.run_queue.lock().expect("no holder panicked")
+    }
+}
 
 /// What a request asks for, with its design ids resolved.
 pub(super) enum RequestKind {
-    Fit(FitTasks),
+    Fit(Urgency, Vec<ResolvedTask>),
     Describe(ChunkQuery),
 }
 
@@ -54,8 +67,8 @@ impl WorkerContext {
             store,
             importer,
             threads: threads as usize,
-            thread_permits: Semaphore::new(threads as usize),
-            run_queue: Mutex::default(),
+            bulk: Lane::new(threads),
+            look_ups: Lane::new(threads),
             scratches: Mutex::default(),
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
@@ -66,19 +79,9 @@ impl WorkerContext {
         self.chunk_cache.lock().expect("no holder panicked")
     }
 
-    fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
-        self.run_queue.lock().expect("no holder panicked")
-    }
-
-    /// Fits the chunk cache beside `designs`, and frees the store's spare buffers.
-    pub(super) fn resize_cache(
-        &self,
-        threads: u32,
-        designs: &BTreeMap<DesignId, Arc<PreparedDesign>>,
-    ) {
-        let design_bytes = designs.values().map(|design| design.memory_bytes()).sum();
-        self.chunk_cache().resize(threads, designs.len(), design_bytes);
-        self.store.free_spare_memory();
+    /// Fits the chunk cache beside `designs`.
+    pub(super) fn resize_cache(&self, threads: u32, designs: &Designs) {
+        self.chunk_cache().resize(threads, designs.count(), designs.memory_bytes());
     }
 
     /// Returns the `wanted` variants of a chunk, from the cache or else from the store.
@@ -110,7 +113,7 @@ impl WorkerContext {
             _ if !chunk.is_in(self.store.inventory()) => {
                 Err("this worker's store does not have the requested version of the chunk".into())
             }
-            RequestKind::Fit(tasks) => self.fit(chunk.number, tasks).await,
+            RequestKind::Fit(urgency, tasks) => self.fit(chunk.number, urgency, tasks).await,
             RequestKind::Describe(ChunkQuery::Summary { enough }) => {
                 self.summarise(chunk.number, enough).await
             }
@@ -137,7 +140,7 @@ impl WorkerContext {
         enough: u32,
     ) -> Result<Vec<TaskOutput>, BoxError> {
         let context = self.clone();
-        let _permit = self.thread_permits.acquire().await?;
+        let _permit = self.bulk.thread_permits.acquire().await?;
         run_blocking(move || {
             let (store, mut summaries) = (&context.store, context.store.summary(chunk)?);
             summaries
@@ -162,7 +165,7 @@ impl WorkerContext {
         layout: cofit_core::ChromosomeLayout,
     ) -> Result<Vec<TaskOutput>, BoxError> {
         let context = self.clone();
-        let _permit = self.thread_permits.acquire().await?;
+        let _permit = self.bulk.thread_permits.acquire().await?;
         let survey = move || cofit_qc::Survey::of_chunk(&context.store, chunk, &layout);
         Ok(vec![TaskOutput::Survey(run_blocking(survey).await?)])
     }
@@ -186,10 +189,10 @@ impl WorkerContext {
     async fn fit(
         self: &Arc<Self>,
         chunk: u32,
-        tasks: FitTasks,
+        urgency: Urgency,
+        tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
-        let mut wanted: Vec<_> =
-            tasks.iter().flat_map(|(_, task)| task.variants()).copied().collect();
+        let mut wanted: Vec<_> = tasks.iter().flat_map(ResolvedTask::variants).copied().collect();
         wanted.sort_unstable();
         wanted.dedup();
         let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
@@ -199,18 +202,19 @@ impl WorkerContext {
             let cached = self.chunk_cache().get(chunk, &wanted);
             cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
         };
-        self.run_queue().push(variants, (records, QueuedFit { tasks, reply }));
-        self.run_next().await?;
-        Ok(answer.await??.into_iter().map(TaskOutput::Partials).collect())
+        let lane = if urgency == Urgency::Bulk { &self.bulk } else { &self.look_ups };
+        lane.run_queue().push(variants, (records, QueuedFit { tasks, reply }));
+        self.run_next(lane).await?;
+        Ok(answer.await??)
     }
 
     /// Waits for a free thread, and runs the next group of queued requests on it.
     ///
     /// Every request calls this once after it is queued, and every call takes the oldest request,
     /// so none is left in the queue. The group need not include the caller's own request.
-    async fn run_next(self: &Arc<Self>) -> Result<(), BoxError> {
-        let _permit = self.thread_permits.acquire().await?;
-        let (context, group) = (self.clone(), self.run_queue().pop_group(self.threads));
+    async fn run_next(self: &Arc<Self>, lane: &Lane) -> Result<(), BoxError> {
+        let _permit = lane.thread_permits.acquire().await?;
+        let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
         if !group.is_empty() {
             run_blocking(move || {
                 let scratches = || context.scratches.lock().expect("no kernel panicked");
@@ -253,17 +257,13 @@ enum ChunkRecords {
 
 /// A request that waits in the run queue.
 struct QueuedFit {
-    tasks: FitTasks,
-    reply: oneshot::Sender<Result<Vec<Partials>, KernelError>>,
+    tasks: Vec<ResolvedTask>,
+    reply: oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>,
 }
 
 /// Runs a group of requests through the kernels together, and sends each its result.
 fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
-    let mut jobs = Vec::new();
-    for (chunk, request) in &group {
-        jobs.extend(request.tasks.iter().map(|(design, task)| ChunkTask { chunk, design, task }));
-    }
-    match cofit_kernels::run_fused(&jobs, scratch) {
+    match answer_all(&group, scratch) {
         Ok(answers) => {
             let mut answers = answers.into_iter();
             for (_, QueuedFit { tasks, reply }) in group {
@@ -274,4 +274,25 @@ fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
         // Run them one by one, so that only the request at fault fails and has its chunk repaired.
         Err(_) => group.into_iter().for_each(|request| run_fused(vec![request], scratch)),
     }
+}
+
+/// Returns the outputs of all the requests' tasks, in order. The single tasks are fused.
+fn answer_all(
+    group: &[(Arc<Chunk>, QueuedFit)],
+    scratch: &mut Scratch,
+) -> Result<Vec<TaskOutput>, KernelError> {
+    let tasks = || group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |t| (chunk, t)));
+    let singles = Vec::from_iter(tasks().filter_map(|(chunk, task)| match task {
+        ResolvedTask::Single(design, task) => Some((chunk, design.prepared(), task)),
+        ResolvedTask::Shared(..) => None,
+    }));
+    let jobs = singles.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
+    let mut fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?.into_iter();
+    let answer = |(chunk, task): (&Arc<Chunk>, &ResolvedTask)| match task {
+        ResolvedTask::Single(..) => Ok(TaskOutput::Partials(fused.next().expect("one for each"))),
+        ResolvedTask::Shared(group, task) => {
+            group.prepared()?.answer(chunk, task, scratch).map(TaskOutput::Shared)
+        }
+    };
+    tasks().map(answer).collect()
 }

@@ -8,7 +8,7 @@
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{Inventory, VariantSummary};
 use cofit_qc::Survey;
-use cofit_regression::{Design, Partials, Task};
+use cofit_regression::{Design, Partials, SharedPartials, SharedTask, Task};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a design that the gateway has sent to its workers.
@@ -47,7 +47,7 @@ pub enum ToWorker<D = Box<Design>> {
     Forget(DesignId),
     /// Requests the partial sums of several scans' tasks on one chunk, so that the chunk is read
     /// once for all of them.
-    Fit(RequestId, PinnedChunk, Vec<(DesignId, Task)>),
+    Fit(RequestId, PinnedChunk, Urgency, Vec<FitTask>),
     /// Requests the answer to a query about one chunk.
     Describe(RequestId, PinnedChunk, ChunkQuery),
     /// Answers the [`WorkerHello`].
@@ -55,6 +55,50 @@ pub enum ToWorker<D = Box<Design>> {
         /// Whether the worker's store is not this site's. The gateway then closes the link.
         is_foreign: bool,
     },
+}
+
+/// Says whether somebody is waiting for a task's result. Each kind has its own queues and threads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// The task belongs to a scan of a few variants.
+    LookUp,
+    /// The task belongs to a long scan.
+    Bulk,
+}
+
+/// A task with the designs that it needs, each of which is represented by a `D`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum FitTask<D = DesignId> {
+    /// One scan's task.
+    Single(D, Task),
+    /// A task for several scans, of which the first is the leader.
+    Shared(Vec<D>, SharedTask),
+}
+
+impl<D> FitTask<D> {
+    pub(crate) fn designs(&self) -> &[D] {
+        match self {
+            Self::Single(design, _) => std::slice::from_ref(design),
+            Self::Shared(designs, _) => designs,
+        }
+    }
+
+    pub(crate) fn variants(&self) -> &[VariantIndex] {
+        match self {
+            Self::Single(_, task) => task.variants(),
+            Self::Shared(_, task) => &task.variants,
+        }
+    }
+
+    /// Returns a copy with another representation of each design.
+    pub(crate) fn map<E>(&self, convert: impl Fn(&D) -> E) -> FitTask<E> {
+        match self {
+            Self::Single(design, task) => FitTask::Single(convert(design), task.clone()),
+            Self::Shared(designs, task) => {
+                FitTask::Shared(designs.iter().map(convert).collect(), task.clone())
+            }
+        }
+    }
 }
 
 /// Explains why a gateway has turned a worker away.
@@ -97,7 +141,7 @@ pub struct WorkerResponse {
 /// The result of one task or query.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum TaskOutput {
-    /// The partial sums of one task of a [`ToWorker::Fit`].
+    /// The partial sums of a [`FitTask::Single`].
     Partials(Partials),
     /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
     Summary(Vec<VariantSummary>),
@@ -105,6 +149,8 @@ pub enum TaskOutput {
     Dosages(Vec<f64>),
     /// The answer to [`ChunkQuery::Survey`].
     Survey(Survey),
+    /// The partial sums of a [`FitTask::Shared`].
+    Shared(SharedPartials),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

@@ -5,21 +5,21 @@
 
 mod chunk_cache;
 mod context;
+mod designs;
 pub mod messages;
 mod run_queue;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cofit_genotypes::Store;
-use cofit_kernels::PreparedDesign;
 use cofit_masking::PublicKey;
 use cofit_transport::{Dial, Link, handshake};
 use tokio::task::JoinSet;
 
 use self::context::{RequestKind, WorkerContext};
+use self::designs::Designs;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
@@ -68,9 +68,10 @@ impl Worker {
             inventory: context.store.inventory().clone(),
         });
 
-        let mut designs = BTreeMap::new();
+        let mut designs = Designs::default();
         let mut running = JoinSet::new();
         loop {
+            context.resize_cache(self.threads, &designs);
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::StoreChecked { is_foreign: true } => return Err(FOREIGN_STORE.into()),
                 ToWorker::StoreChecked { is_foreign: false } => {
@@ -80,26 +81,24 @@ impl Worker {
                     continue;
                 }
                 ToWorker::Design(id, design) => {
-                    designs
-                        .insert(id, Arc::new(run_blocking(|| PreparedDesign::new(*design)).await));
-                    context.resize_cache(self.threads, &designs);
+                    designs.insert(id, *design);
+                    context.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Forget(id) => {
-                    designs.remove(&id);
-                    context.resize_cache(self.threads, &designs);
+                    designs.remove(id);
+                    context.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Describe(request, chunk, query) => {
                     (request, chunk, RequestKind::Describe(query))
                 }
-                ToWorker::Fit(request, chunk, tasks) => {
-                    let tasks =
-                        tasks.into_iter().map(|(id, task)| Some((designs.get(&id)?.clone(), task)));
+                ToWorker::Fit(request, chunk, urgency, tasks) => {
+                    let tasks = tasks.into_iter().map(|task| designs.resolve(task));
                     let tasks = tasks
                         .collect::<Option<_>>()
                         .ok_or("the gateway sent a request for a design that it has not sent")?;
-                    (request, chunk, RequestKind::Fit(tasks))
+                    (request, chunk, RequestKind::Fit(urgency, tasks))
                 }
             };
             while running.try_join_next().is_some() {}

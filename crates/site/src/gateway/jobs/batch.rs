@@ -104,7 +104,10 @@ impl BatchJob {
 
         // Each segment of the genome has its own model, so a member's variants may take several steps.
         let mut left: Vec<&[VariantIndex]> = allowed.iter().map(Vec::as_slice).collect();
-        let mut session = site.pool.start_batch();
+        let is_look_up = |Member { plan, .. }: &Member| {
+            plan.scan.request.is_look_up(plan.scan.freeze.record.eligibility.variants())
+        };
+        let mut session = site.pool.start_batch(self.members.iter().all(is_look_up));
         while left.iter().any(|variants| !variants.is_empty()) {
             let (mut indices, mut parts, mut models) = (Vec::new(), Vec::new(), Vec::new());
             for (index, Member { plan, .. }) in self.members.iter().enumerate() {
@@ -245,13 +248,21 @@ async fn check_consent(
     all_or_declines(indices.iter().copied().zip(models.iter().map(check))).map(drop)
 }
 
-/// Builds the site's model for `segment` from the signed plan and the admitted columns.
+/// Builds the site's model for `segment` from the signed plan and the admitted columns, unless it
+/// exists already.
 async fn build_model(
     site: &GatewayState,
     plan: &VerifiedPlan,
     segment: Option<usize>,
 ) -> Result<ReservedModel, DeclineReason> {
     let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
+    let reserve = |model: Arc<SharedModel>| {
+        let reservation = plan.scan.link.reserve(model.size_bytes());
+        (model, Arc::new(reservation))
+    };
+    if let Some(model) = site.pool.find_model((plan.digest, segment)) {
+        return Ok(reserve(model));
+    }
     let _one_at_a_time = site.model_build_lock.lock().await;
     let columns = admitted_columns::get(site, plan, &manifest).await?;
     let null_model = match segment {
@@ -260,6 +271,5 @@ async fn build_model(
     };
     let dither_key = Digest::of("cofit dither key", &(site.history_secret(), plan.digest));
     let model = SiteModel::new(null_model, &columns).with_dither_key(dither_key);
-    let reservation = plan.scan.link.reserve(columns.size_bytes());
-    Ok((site.pool.register_model(plan.digest, manifest, model), Arc::new(reservation)))
+    Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }

@@ -5,27 +5,34 @@
 //! says which genotypes the workers hold between them.
 
 mod manifest;
+mod model_registry;
 mod partial_sum_cache;
 mod queue;
 mod scheduler;
+mod task;
 mod worker_links;
+mod worker_state;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
 use cofit_qc::{Survey, surveyed_chunks};
-use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
+use cofit_regression::{GroupWorkers, Partials, SharedPartials, SharedTask, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
 pub(super) use manifest::SiteManifest;
+use model_registry::{ModelKey, ModelRegistry};
 use partial_sum_cache::PartialSumCache;
-use scheduler::{PendingTask, PoolEvent, Scheduler, TaskKind};
+use scheduler::{PoolEvent, Scheduler};
+use task::{PendingTask, TaskKind};
 
 use crate::StoreImporter;
-use crate::worker::messages::{ChunkQuery, DesignId, PinnedChunk, TaskOutput, ToWorker};
+use crate::worker::messages::{
+    ChunkQuery, DesignId, FitTask, PinnedChunk, TaskOutput, ToWorker, Urgency,
+};
 
 /// A handle on all of a site's workers.
 ///
@@ -39,6 +46,7 @@ pub(super) struct WorkerPool {
     capacity: watch::Receiver<u32>,
     unreadable: broadcast::Sender<u32>,
     cache: Arc<Mutex<PartialSumCache>>,
+    models: Arc<Mutex<ModelRegistry>>,
     /// The source of design ids and of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
 }
@@ -49,12 +57,18 @@ pub(super) struct SharedModel {
     pub model: SiteModel,
     /// The genotypes that the model's samples belong to.
     pub manifest: Arc<SiteManifest>,
-    /// The plan's digest. It stays the same across links and epochs, so it is part of each cache
-    /// key.
-    plan: Digest,
+    /// It stays the same across links and epochs, so it is part of each cache key.
+    key: ModelKey,
     id: DesignId,
     /// The serialised message that gives a worker the design.
     frame: Frame,
+}
+
+impl SharedModel {
+    /// Returns roughly how much memory the model takes.
+    pub(super) fn size_bytes(&self) -> usize {
+        self.frame.size_bytes()
+    }
 }
 
 impl WorkerPool {
@@ -99,23 +113,45 @@ impl WorkerPool {
         or_pending(known).await
     }
 
-    /// Prepares a model of the plan with the digest `plan` for use by tasks. A worker is sent the
+    /// Prepares the model with this key for use by tasks. A worker is sent the
     /// design with its first such task, and is told to forget it once the result has been dropped.
     pub(super) fn register_model(
         &self,
-        plan: Digest,
+        key: ModelKey,
         manifest: Arc<SiteManifest>,
         mut model: SiteModel,
     ) -> Arc<SharedModel> {
         let id = DesignId(self.next_serial());
         let frame = Frame::of(&ToWorker::Design(id, model.design()));
         model.drop_design_values();
-        Arc::new(SharedModel { model, manifest, plan, id, frame })
+        metrics::counter!("cofit_models_built_total").increment(1);
+        let model = Arc::new(SharedModel { model, manifest, key, id, frame });
+        self.models().insert(&model);
+        model
     }
 
-    /// Starts the session of one batch job. Earlier sessions are served first.
-    pub(super) fn start_batch(&self) -> BatchSession {
-        BatchSession { pool: self.clone(), priority: self.next_serial(), cache_keys: Vec::new() }
+    /// Returns the model with this key, if it has been built for this link or for an earlier one.
+    pub(super) fn find_model(&self, key: ModelKey) -> Option<Arc<SharedModel>> {
+        self.models().take(key)
+    }
+
+    /// Keeps up to `max_bytes` of the models of a link that is ending, for the link that replaces it.
+    pub(super) fn retain_models(&self, is_of_link: impl Fn(&Digest) -> bool, max_bytes: usize) {
+        self.models().retain(is_of_link, max_bytes);
+    }
+
+    fn models(&self) -> MutexGuard<'_, ModelRegistry> {
+        self.models.lock().expect("no holder panicked")
+    }
+
+    /// Starts the session of one batch job. Look-ups are served first, and then earlier sessions.
+    pub(super) fn start_batch(&self, is_look_up: bool) -> BatchSession {
+        BatchSession {
+            pool: self.clone(),
+            priority: self.next_serial(),
+            urgency: if is_look_up { Urgency::LookUp } else { Urgency::Bulk },
+            cache_keys: Vec::new(),
+        }
     }
 
     /// Returns the summary of every variant in `manifest`, in order. Carriers are counted up to
@@ -217,6 +253,7 @@ async fn or_pending<T>(value: Option<T>) -> T {
 pub(super) struct BatchSession {
     pool: WorkerPool,
     priority: u64,
+    urgency: Urgency,
     /// The keys under which the results of this job's tasks are cached.
     cache_keys: Vec<Digest>,
 }
@@ -241,21 +278,44 @@ impl BatchSession {
     }
 }
 
-impl GroupWorkers for GroupSession<'_> {
-    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
+impl GroupSession<'_> {
+    /// Runs each task on the chunk with that number. A task names its designs by their members.
+    async fn fit(&mut self, tasks: Vec<(u32, FitTask<usize>)>) -> Vec<TaskOutput> {
         let Self(session, models) = self;
-        let tasks = tasks.into_iter().map(|(member, task)| {
-            let model = &models[member];
-            let key = Digest::of("cofit task", &(model.plan, &task));
+        let tasks = tasks.into_iter().map(|(chunk, task)| {
+            let key = Digest::of("cofit task", &task.map(|&member| models[member].key));
             session.cache_keys.push(key);
-            (model.manifest.chunk(task.chunk()), TaskKind::Fit { model: model.clone(), task, key })
+            let task = task.map(|&member| models[member].clone());
+            let chunk = task.designs()[0].manifest.chunk(chunk);
+            (chunk, TaskKind::Fit { task, urgency: session.urgency, key })
         });
         let tasks = tasks.collect();
-        let outputs = session.pool.submit(session.priority, tasks).await;
+        session.pool.submit(session.priority, tasks).await
+    }
+}
+
+impl GroupWorkers for GroupSession<'_> {
+    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
+        let single = |(member, task): (_, Task)| (task.chunk(), FitTask::Single(member, task));
         let partials = |output| match output {
             TaskOutput::Partials(partials) => partials,
             _ => unreachable!("the scheduler checks every output against its task"),
         };
-        outputs.into_iter().map(partials).collect()
+        self.fit(tasks.into_iter().map(single).collect()).await.into_iter().map(partials).collect()
+    }
+
+    async fn run_shared(
+        &mut self,
+        tasks: Vec<(Arc<[usize]>, SharedTask)>,
+    ) -> Option<Vec<SharedPartials>> {
+        let shared = |(members, task): (Arc<[usize]>, SharedTask)| {
+            (task.chunk, FitTask::Shared(members.to_vec(), task))
+        };
+        let partials = |output| match output {
+            TaskOutput::Shared(partials) => partials,
+            _ => unreachable!("the scheduler checks every output against its task"),
+        };
+        let outputs = self.fit(tasks.into_iter().map(shared).collect()).await;
+        Some(outputs.into_iter().map(partials).collect())
     }
 }

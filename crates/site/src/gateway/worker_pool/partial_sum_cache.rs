@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use cofit_core::Digest;
-use cofit_regression::Partials;
+
+use crate::worker::messages::TaskOutput;
 
 /// The cache's size limit, beyond which the oldest entries are evicted.
 const MAX_BYTES: usize = 384 << 20;
@@ -24,13 +25,18 @@ pub(super) struct PartialSumCache {
 
 impl PartialSumCache {
     /// Returns the partial sums of `task`, if they are cached.
-    pub(super) fn get(&self, task: &Digest) -> Option<Partials> {
+    pub(super) fn get(&self, task: &Digest) -> Option<TaskOutput> {
         self.partials.get(task).and_then(|(_, partials)| postcard::from_bytes(partials).ok())
     }
 
     /// Caches the partial sums of `task`.
-    pub(super) fn insert(&mut self, task: Digest, partials: &Partials) {
-        let buffer = Vec::with_capacity(partials.size_bytes());
+    pub(super) fn insert(&mut self, task: Digest, partials: &TaskOutput) {
+        let buffer = Vec::with_capacity(match partials {
+            TaskOutput::Partials(partials) => partials.size_bytes(),
+            // The rest is for the lengths, and for a flag for each column.
+            TaskOutput::Shared(partials) => partials.size_bytes() + 256,
+            _ => return,
+        });
         let partials = postcard::to_io(partials, buffer).expect("our own types serialise");
         self.remove(&task);
         self.insertions += 1;

@@ -5,25 +5,24 @@
 //! worker gets a copy (speculative execution), and the first response is used.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::Digest;
-use cofit_regression::Task;
 use cofit_transport::Sender;
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::SharedModel;
-use super::manifest::{SiteManifest, WorkerInventory};
+use super::manifest::SiteManifest;
+use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
-use super::queue::{TaskGroup, TaskId, TaskQueue};
+use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
+use super::task::{PendingTask, TaskKind};
+use super::worker_state::{InFlightRequest, WorkerState};
 use crate::StoreImporter;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
-    self, ChunkQuery, DesignId, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello,
-    WorkerResponse,
+    self, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
 };
 use crate::worker_link::WorkerId;
 
@@ -31,8 +30,8 @@ use crate::worker_link::WorkerId;
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A request is overdue after this time, plus three times the fastest worker's mean latency.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// The number of tasks that one grace period covers, since a request for many scans takes longer.
-const TASKS_PER_GRACE_PERIOD: usize = 4;
+/// The number of scans that one grace period covers, since a request for many takes longer.
+const SCANS_PER_GRACE_PERIOD: usize = 4;
 /// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often every worker that has a chunk must fail on it, with repairs in between, before the jobs
@@ -51,73 +50,13 @@ pub(super) enum PoolEvent {
     Left(WorkerId),
 }
 
-/// A task that has been submitted and has no result yet.
-pub(super) struct PendingTask {
-    /// Lower values run first, so that batches in progress finish before new ones start.
-    pub priority: u64,
-    pub chunk: PinnedChunk,
-    pub kind: TaskKind,
-    /// Receives the result. Dropping the receiver cancels the task.
-    pub reply: oneshot::Sender<TaskOutput>,
-}
-
-/// What a task computes.
-pub(super) enum TaskKind {
-    /// The answer to a query about the chunk.
-    Describe(ChunkQuery),
-    /// The partial sums of `task` under `model`, which are cached under `key`.
-    Fit { model: Arc<SharedModel>, task: Task, key: Digest },
-}
-
-/// What the scheduler knows about one connected worker.
-struct WorkerState {
-    sender: Sender,
-    threads: u32,
-    store: WorkerInventory,
-    /// The designs that the worker has been sent, and has not been told to forget.
-    designs: BTreeSet<DesignId>,
-    requests: BTreeMap<RequestId, InFlightRequest>,
-    /// An exponential moving average of the time that the worker takes to answer a request for
-    /// fits.
-    mean_latency: Option<Duration>,
-    /// How often in a row the worker has failed on each chunk.
-    failures: BTreeMap<PinnedChunk, u32>,
-}
-
-impl WorkerState {
-    /// Returns whether the worker may be sent another query, or another request for fits.
-    ///
-    /// Queries have slots of their own, because they are quick and all scans on a batch may be
-    /// waiting for one. A worker with an overdue request is limited to one request a thread, of
-    /// either kind.
-    fn has_free_slot(&self, is_query: bool) -> bool {
-        let is_stuck = self.requests.values().any(|request| request.is_overdue);
-        let slots = if is_stuck { self.threads as usize } else { messages::slots(self.threads) };
-        let competing =
-            self.requests.values().filter(|request| is_stuck || request.group.is_query == is_query);
-        let taken = |request: &InFlightRequest| if is_stuck { 1.0 } else { request.slots };
-        competing.map(taken).sum::<f64>() < slots as f64
-    }
-}
-
-/// A request that has been sent to a worker and not answered.
-struct InFlightRequest {
-    group: TaskGroup,
-    /// The fraction of one of the worker's slots that the request takes.
-    slots: f64,
-    sent: Instant,
-    /// Whether its tasks have been queued again for another worker.
-    is_overdue: bool,
-}
-
 /// Owns the task queue and the state of every connected worker.
 pub(super) struct Scheduler {
     workers: BTreeMap<WorkerId, WorkerState>,
     pending: BTreeMap<TaskId, PendingTask>,
     queue: TaskQueue,
-    /// The models that tasks have used. When one is dropped, the workers are told to forget its
-    /// design.
-    models: BTreeMap<DesignId, Weak<SharedModel>>,
+    /// The site's models. When one is dropped, the workers are told to forget its design.
+    models: Arc<Mutex<ModelRegistry>>,
     /// The number of the latest task or request.
     last_id: u64,
     /// Results for unfinished batches, reused when a batch restarts in a new epoch.
@@ -139,7 +78,7 @@ impl Scheduler {
             workers: BTreeMap::new(),
             pending: BTreeMap::new(),
             queue: TaskQueue::default(),
-            models: BTreeMap::new(),
+            models: Arc::default(),
             last_id: 0,
             cache: Arc::default(),
             manifest: watch::Sender::new(None),
@@ -158,6 +97,7 @@ impl Scheduler {
             capacity: self.capacity.subscribe(),
             unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
+            models: self.models.clone(),
             serial: Arc::default(),
         }
     }
@@ -187,7 +127,8 @@ impl Scheduler {
     fn handle(&mut self, event: PoolEvent, now: Instant) {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
-            PoolEvent::Joined(worker, sender, WorkerHello { threads, inventory }) => {
+            PoolEvent::Joined(worker, sender, hello) => {
+                let WorkerHello { threads, inventory } = &hello;
                 inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
@@ -195,16 +136,7 @@ impl Scheduler {
                     chunks = inventory.chunks.len(),
                     "a worker joined"
                 );
-                let state = WorkerState {
-                    sender,
-                    threads: threads.clamp(1, 4096),
-                    store: WorkerInventory::new(inventory),
-                    designs: BTreeSet::new(),
-                    requests: BTreeMap::new(),
-                    mean_latency: None,
-                    failures: BTreeMap::new(),
-                };
-                self.workers.insert(worker, state);
+                self.workers.insert(worker, WorkerState::new(sender, hello));
                 self.refresh_manifest();
             }
             PoolEvent::Responded(worker, response) => self.handle_response(worker, response, now),
@@ -221,16 +153,14 @@ impl Scheduler {
 
     /// Answers a task from the cache if it can, and queues it otherwise.
     fn enqueue(&mut self, task: PendingTask, now: Instant) {
-        if let TaskKind::Fit { model, key, .. } = &task.kind {
-            if let Some(partials) = self.cache.lock().expect("no holder panicked").get(key) {
-                return drop(task.reply.send(TaskOutput::Partials(partials)));
-            }
-            self.models.entry(model.id).or_insert_with(|| Arc::downgrade(model));
+        if let TaskKind::Fit { key, .. } = &task.kind
+            && let Some(output) = self.cache.lock().expect("no holder panicked").get(key)
+        {
+            return drop(task.reply.send(output));
         }
         self.last_id += 1;
         let id = TaskId(self.last_id);
-        let is_query = matches!(task.kind, TaskKind::Describe(_));
-        let group = TaskGroup::new(task.priority, task.chunk, is_query, id);
+        let group = TaskGroup::new(task.priority, task.chunk, task.kind.lane(), id);
         self.queue.push(group, now);
         self.pending.insert(id, task);
     }
@@ -281,8 +211,8 @@ impl Scheduler {
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
         };
-        let mut kinds = [true, false].into_iter().filter(|&is_query| state.has_free_slot(is_query));
-        let group = kinds.find_map(|is_query| self.queue.pop(now, is_query, is_eligible));
+        let mut lanes = Lane::ALL.into_iter().filter(|&lane| state.has_free_slot(lane));
+        let group = lanes.find_map(|lane| self.queue.pop(now, lane, is_eligible));
         let Some(mut group) = group else { return false };
         group.tasks.retain(|id| self.pending.get(id).is_some_and(|task| !task.reply.is_closed()));
         if group.tasks.is_empty() {
@@ -292,23 +222,21 @@ impl Scheduler {
         self.last_id += 1;
         let request_id = RequestId(self.last_id);
         let mut tasks = Vec::new();
-        for id in &group.tasks {
-            if let TaskKind::Fit { model, task, .. } = &self.pending[id].kind {
-                if state.designs.insert(model.id) {
-                    state.sender.send_frame(&model.frame);
-                }
-                tasks.push((model.id, task.clone()));
-            }
+        for task in group.tasks.iter().filter_map(|id| self.pending[id].kind.fit()) {
+            task.designs().iter().for_each(|model| state.provide(model));
+            tasks.push(task.map(|model| model.id));
         }
-        let variants = tasks.iter().map(|(_, task)| task.variants().len()).sum();
-        let slots = if group.is_query { 1.0 } else { messages::share_of_slot(variants) };
+        let variants = tasks.iter().map(|task| task.variants().len()).sum();
+        let scans = tasks.iter().map(|task| task.designs().len()).sum::<usize>().max(1);
+        let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
         state.sender.send::<ToWorker>(&match &self.pending[&group.tasks[0]].kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
-            TaskKind::Fit { .. } => ToWorker::Fit(request_id, group.chunk, tasks),
+            &TaskKind::Fit { urgency, .. } => {
+                ToWorker::Fit(request_id, group.chunk, urgency, tasks)
+            }
         });
-        state
-            .requests
-            .insert(request_id, InFlightRequest { group, slots, sent: now, is_overdue: false });
+        let request = InFlightRequest { group, slots, scans, sent: now, is_overdue: false };
+        state.requests.insert(request_id, request);
         true
     }
 
@@ -321,7 +249,7 @@ impl Scheduler {
             return;
         };
         let took = now - sent;
-        if !group.is_query {
+        if group.lane != Lane::Queries {
             state.mean_latency =
                 Some(state.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
         }
@@ -368,24 +296,9 @@ impl Scheduler {
         group: &TaskGroup,
         outputs: Vec<TaskOutput>,
     ) -> Result<Vec<TaskOutput>, String> {
-        let is_valid = |(id, output)| match (self.pending.get(id).map(|task| &task.kind), output) {
-            (None, _)
-            | (Some(TaskKind::Describe(ChunkQuery::Survey(_))), &TaskOutput::Survey(_))
-            | (Some(TaskKind::Describe(ChunkQuery::Summary { .. })), &TaskOutput::Summary(_)) => {
-                true
-            }
-            (Some(TaskKind::Describe(ChunkQuery::Dosages(_))), TaskOutput::Dosages(dosages)) => {
-                dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
-                    && self
-                        .manifest
-                        .borrow()
-                        .as_ref()
-                        .is_some_and(|m| m.samples.len() == dosages.len())
-            }
-            (Some(TaskKind::Fit { model, task, .. }), TaskOutput::Partials(partials)) => {
-                partials.answers(task, model.model.shape())
-            }
-            _ => false,
+        let manifest = self.manifest.borrow();
+        let is_valid = |(id, output)| {
+            self.pending.get(id).is_none_or(|task| task.kind.accepts(output, manifest.as_deref()))
         };
         if outputs.len() == group.tasks.len() && group.tasks.iter().zip(&outputs).all(is_valid) {
             return Ok(outputs);
@@ -396,8 +309,8 @@ impl Scheduler {
     /// Completes a task. A second response to the same task finds it gone, and is ignored.
     fn deliver(&mut self, id: &TaskId, output: TaskOutput) {
         let Some(task) = self.pending.remove(id) else { return };
-        if let (TaskKind::Fit { key, .. }, TaskOutput::Partials(partials)) = (&task.kind, &output) {
-            self.cache.lock().expect("no holder panicked").insert(*key, partials);
+        if let TaskKind::Fit { key, .. } = &task.kind {
+            self.cache.lock().expect("no holder panicked").insert(*key, &output);
         }
         drop(task.reply.send(output));
     }
@@ -420,8 +333,7 @@ impl Scheduler {
         let lowest_latency =
             self.workers.values().filter_map(|state| state.mean_latency).min().unwrap_or_default();
         for request in self.workers.values_mut().flat_map(|state| state.requests.values_mut()) {
-            let grace =
-                GRACE_PERIOD * request.group.tasks.len().div_ceil(TASKS_PER_GRACE_PERIOD) as u32;
+            let grace = GRACE_PERIOD * request.scans.div_ceil(SCANS_PER_GRACE_PERIOD) as u32;
             if !request.is_overdue && now - request.sent > grace + 3 * lowest_latency {
                 request.is_overdue = true;
                 metrics::counter!("cofit_worker_requests_overdue_total").increment(1);
@@ -438,9 +350,9 @@ impl Scheduler {
 
         metrics::gauge!("cofit_pending_tasks").set(self.pending.len() as f64);
 
-        self.models.retain(|_, model| model.strong_count() > 0);
+        let in_use = self.models.lock().expect("no holder panicked").designs_in_use(now);
         for state in self.workers.values_mut() {
-            for id in state.designs.extract_if(.., |id| !self.models.contains_key(id)) {
+            for id in state.designs.extract_if(.., |id| !in_use.contains(id)) {
                 state.sender.send::<ToWorker>(&ToWorker::Forget(id));
             }
         }

@@ -1,0 +1,62 @@
+//! The tasks that jobs submit to the scheduler.
+
+use std::sync::Arc;
+
+use cofit_core::Digest;
+use cofit_regression::GroupShape;
+use tokio::sync::oneshot;
+
+use super::queue::Lane;
+use super::{SharedModel, SiteManifest};
+use crate::worker::messages::{ChunkQuery, FitTask, PinnedChunk, TaskOutput, Urgency};
+
+/// A task that has been submitted and has no result yet.
+pub(super) struct PendingTask {
+    /// Lower values run first, so that batches in progress finish before new ones start.
+    pub priority: u64,
+    pub chunk: PinnedChunk,
+    pub kind: TaskKind,
+    /// Receives the result. Dropping the receiver cancels the task.
+    pub reply: oneshot::Sender<TaskOutput>,
+}
+
+/// What a task computes.
+pub(super) enum TaskKind {
+    /// The answer to a query about the chunk.
+    Describe(ChunkQuery),
+    /// The partial sums of `task`, which are cached under `key`.
+    Fit { task: FitTask<Arc<SharedModel>>, urgency: Urgency, key: Digest },
+}
+
+impl TaskKind {
+    pub(super) fn lane(&self) -> Lane {
+        match *self {
+            Self::Describe(_) => Lane::Queries,
+            Self::Fit { urgency, .. } => Lane::Fits(urgency),
+        }
+    }
+
+    pub(super) fn fit(&self) -> Option<&FitTask<Arc<SharedModel>>> {
+        if let Self::Fit { task, .. } = self { Some(task) } else { None }
+    }
+
+    /// Returns whether `output` has the kind and the size that this task asks for.
+    pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
+        match (self, output) {
+            (Self::Describe(ChunkQuery::Survey(_)), TaskOutput::Survey(_))
+            | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
+            (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {
+                dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
+                    && manifest.is_some_and(|manifest| manifest.samples.len() == dosages.len())
+            }
+            (Self::Fit { task: FitTask::Single(one, task), .. }, TaskOutput::Partials(sums)) => {
+                sums.answers(task, one.model.shape())
+            }
+            (Self::Fit { task: FitTask::Shared(all, task), .. }, TaskOutput::Shared(sums)) => {
+                let designs = Vec::from_iter(all.iter().map(|one| one.model.design()));
+                sums.answers(task, &GroupShape::of(&designs))
+            }
+            _ => false,
+        }
+    }
+}
