@@ -46,11 +46,6 @@ impl FixedPointLayout {
         Self { short_fields, ..self }
     }
 
-    /// Returns how many numbers the layout has.
-    pub(crate) fn numbers(&self) -> usize {
-        self.units.len()
-    }
-
     /// Returns how many words the encoded numbers take.
     pub(crate) fn words(&self) -> usize {
         self.units.len() * if self.word_count == WordCount::Two { 2 } else { 1 }

@@ -44,6 +44,11 @@ impl Field {
         Self { unit: range / ((1u64 << (bits - 1)) - spare) as f64, bits, is_signed: true }
     }
 
+    /// Returns the value of the last bit.
+    pub(crate) fn unit(self) -> f64 {
+        self.unit
+    }
+
     /// Returns the variance of one site's rounding, in the sense of Hoeffding's lemma.
     pub(crate) fn variance(self) -> f64 {
         0.25 * self.unit * self.unit
@@ -127,6 +132,13 @@ pub(crate) struct Upload<'a> {
 impl<'a> Upload<'a> {
     pub(crate) fn new(dither: &'a mut Dither) -> Self {
         Self { dither, words: Vec::new(), placement: Placement::default() }
+    }
+
+    /// Continues with the part of the dither that belongs to `variant`, so that its rounding does not
+    /// depend on the other variants in the upload.
+    pub(crate) fn seek_dither(&mut self, variant: cofit_core::VariantIndex) {
+        self.dither.stream.set_position(u64::from(variant) << 32);
+        self.dither.used = DITHER_BLOCK_BYTES;
     }
 
     /// Appends a number, rounded without bias.

@@ -29,6 +29,8 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
+    /// This site's part of the score at the null fit. All sites' parts add up to zero.
+    pub(crate) null_score: Vec<f64>,
     /// What the bound of the first visit needs to know about this site's rows of the design.
     pub(crate) norms: SiteNorms,
 }
@@ -97,11 +99,21 @@ impl SiteModel {
             },
         };
         design.covariates = named_covariates::list(null, columns, &design);
-        let (shape, ones_products) = (design.shape(), products_of_ones(&design));
+        let (shape, (ones_products, null_score)) = (design.shape(), null_products(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
         let (null, norms) = (null.clone(), SiteNorms::new(&design));
-        Self { null, design, shape, unweighted, longest_row, votes, ones_products, norms }
+        Self {
+            null,
+            design,
+            shape,
+            unweighted,
+            longest_row,
+            votes,
+            ones_products,
+            null_score,
+            norms,
+        }
     }
 
     /// Sets [`Design::dither_key`], which a gateway must do before it fits a batch.
@@ -130,6 +142,15 @@ impl SiteModel {
         own
     }
 
+    /// Returns the inner product of two vectors' entries for the own columns, as if
+    /// [`Self::whiten_own`] had been applied to both. An empty vector counts as zero.
+    pub(crate) fn own_product(&self, left: &[f64], right: &[f64]) -> f64 {
+        let weight = self.ones_products.with_itself;
+        let mut terms = left.iter().zip(right).take(self.own_columns()).map(|(a, b)| a * b);
+        let intercept = terms.next().filter(|_| weight > 0.0).map_or(0.0, |term| term / weight);
+        intercept + terms.sum::<f64>()
+    }
+
     /// Returns the design. Its vectors of numbers are empty after [`Self::drop_design_values`].
     pub fn design(&self) -> &Design {
         &self.design
@@ -153,8 +174,9 @@ impl SiteModel {
     }
 }
 
-/// Returns the cross products of a column of ones, with the null fit's weights and residuals.
-fn products_of_ones(design: &Design) -> CrossProducts {
+/// Returns the cross products of a column of ones, with the null fit's weights and residuals, and
+/// the score at the null fit.
+fn null_products(design: &Design) -> (CrossProducts, Vec<f64>) {
     let terms = |(&predictor, &outcome): (&f64, &f64)| match design.family {
         Family::Logistic => {
             let terms = LogisticTerms::at(predictor, outcome);
@@ -165,5 +187,13 @@ fn products_of_ones(design: &Design) -> CrossProducts {
     let (weights, residuals): (Vec<f64>, Vec<f64>) =
         design.predictor.iter().zip(&design.outcome).map(terms).unzip();
     let with_columns = design.columns.iter().map(|column| dot(column, &weights)).collect();
-    CrossProducts { with_columns, with_outcome: total(&residuals), with_itself: total(&weights) }
+    let score = design.columns.iter().map(|column| dot(column, &residuals)).collect();
+    (
+        CrossProducts {
+            with_columns,
+            with_outcome: total(&residuals),
+            with_itself: total(&weights),
+        },
+        score,
+    )
 }

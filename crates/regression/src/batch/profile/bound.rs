@@ -35,9 +35,8 @@ pub(super) fn errors(
     bounds: UniformBounds,
     t: f64,
 ) -> [f64; 3] {
-    let (step, noise) = (t.abs(), derivatives.noise + bounds.noise);
-    let length = |vector: usize| derivatives.products[vector][vector].max(0.0).sqrt();
-    let cross_information_slope = length(CROSS_INFORMATION_SLOPE);
+    let (step, noise) = (t.abs(), bounds.noise);
+    let cross_information_slope = derivatives.length(CROSS_INFORMATION_SLOPE);
     let (cross_information_after, covariate_step) = (
         derivatives.length(PooledDerivatives::cross_information_after(t)),
         derivatives.length(PooledDerivatives::covariate_step(t)),

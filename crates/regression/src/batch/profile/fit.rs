@@ -9,16 +9,21 @@
 use cofit_core::{Estimate, Method, Test};
 
 use super::bound::{self, UniformBounds};
+use super::layout::Forecast;
 use super::pooled::{ExpansionPoint, PooledDerivatives};
+use super::site_sums;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::NewtonFit;
 use crate::linalg::add_scaled;
 use crate::p_value::{is_accurate_enough, normal_estimate};
-use crate::{GenotypeCoding, NullModel, ProfilePoint, SiteModel};
+use crate::{Derivatives, GenotypeCoding, NullModel, ProfilePoint, SiteModel};
 
 /// A fit ends when the bounds on the errors of β and SE are below this. Tuned: the promised
 /// accuracy is 1e-6, and the true errors are several times smaller than their bounds.
 const MAX_ERROR_BOUND: f64 = 4e-7;
+/// The rounding of the uploads may add this to the errors of β and SE. Derived: together with
+/// [`MAX_ERROR_BOUND`] and the rounding of published rows, it stays below 1e-6.
+const MAX_ROUNDING_ERROR: f64 = 2e-7;
 /// From this SE on, a few samples decide the fit and the error bound is nearly tight, so it is
 /// multiplied by four. Tuned.
 const MIN_SPARSE_SE: f64 = 0.2;
@@ -278,11 +283,18 @@ impl ProfileFit {
         }
     }
 
-    /// Uses one round's pooled derivatives to end the fit or to move to the next point.
+    /// Returns what the sites know before a round that expands at `expansion_point`.
+    pub(super) fn forecast(&self, expansion_point: ExpansionPoint) -> Forecast {
+        Forecast { expansion_point, scale: self.scale, beta: self.beta, se: self.se }
+    }
+
+    /// Uses one round's pooled derivatives to end the fit or to move to the next point. The site's
+    /// own columns move by its own derivatives, `mine`.
     pub(super) fn advance(
         &mut self,
         model: &SiteModel,
         derivatives: &PooledDerivatives,
+        mine: &Derivatives,
     ) -> StepResult {
         let is_f32 = derivatives.expansion_point == ExpansionPoint::Null || !self.is_precise();
         if derivatives.expansion_point == ExpansionPoint::Null {
@@ -308,7 +320,7 @@ impl ProfileFit {
             }
         };
         self.se = 1.0 / (self.scale * information).sqrt();
-        self.step(model, derivatives, t);
+        self.step(model, derivatives, mine, t);
         if self.is_in_range() { StepResult::Continue } else { StepResult::FallBack }
     }
 
@@ -343,19 +355,26 @@ impl ProfileFit {
             0.0
         };
         let untruncated = rounding * (beta.abs() + se + RESIDUAL_ROUNDING_MAGNITUDE) + expansion;
-        let in_beta = in_slope / information + untruncated;
         let steepness = derivatives.information[1].abs() + 1.0;
-        let in_se = 0.5 * se * ((in_information + steepness * in_beta) / information + rounding);
+        let error_in_se = |in_beta: f64, in_information: f64| {
+            0.5 * se * (in_information + steepness * in_beta) / information
+        };
+        let in_beta = in_slope / information + untruncated;
+        let in_se = error_in_se(in_beta, in_information) + 0.5 * se * rounding;
+        let [wire_slope, wire_information, wire_gain] = derivatives.rounding_errors(t);
+        let wire_beta = wire_slope / information;
+        let wire_se = error_in_se(wire_beta, wire_information);
         let (chisq, in_chisq) = match model.null.test {
             Test::Wald => {
                 let z = beta.abs() / se;
-                let in_z = (in_beta + z * in_se) / se;
+                let in_z = (in_beta + wire_beta + z * (in_se + wire_se)) / se;
                 (z * z, (2.0 * z + in_z) * in_z)
             }
             Test::LikelihoodRatio => {
                 // An error in the score changes the gain in proportion to β. So does the rounding of
                 // the samples' gains, which are of the order of β times their weights.
                 let in_gain = in_gain
+                    + wire_gain
                     + beta.abs() * information * untruncated
                     + 0.5 * self.beta.abs() * rounding;
                 (2.0 * self.scale * derivatives.gain_after(t), 2.0 * self.scale * in_gain)
@@ -365,13 +384,21 @@ impl ProfileFit {
         let is_accurate = is_accurate_enough(&estimate, in_chisq)
             && in_beta < MAX_ERROR_BOUND
             && in_se < MAX_ERROR_BOUND
+            && wire_beta < MAX_ROUNDING_ERROR
+            && wire_se < MAX_ROUNDING_ERROR
             && bounds.predictor_change < MAX_PREDICTOR_CHANGE;
         (is_accurate && beta.abs() < MAX_BETA_OR_SE && se < MAX_BETA_OR_SE).then_some(estimate)
     }
 
     /// Moves β by `t`, moves the covariates with it, and residualises the genotype for the new
     /// weights.
-    fn step(&mut self, model: &SiteModel, derivatives: &PooledDerivatives, t: f64) {
+    fn step(
+        &mut self,
+        model: &SiteModel,
+        derivatives: &PooledDerivatives,
+        mine: &Derivatives,
+        t: f64,
+    ) {
         let (covariate_step, cross_information_after, unit) = (
             PooledDerivatives::covariate_step(t),
             PooledDerivatives::cross_information_after(t),
@@ -379,10 +406,17 @@ impl ProfileFit {
         );
         self.beta += t;
         self.covariate_change.resize(self.residualised.projection_coefficients.len(), 0.0);
-        for ((vector, covariate_step), cross_information_after) in
-            derivatives.vectors.iter().zip(covariate_step).zip(cross_information_after)
+        for (((shared, own), covariate_step), cross_information_after) in derivatives
+            .vectors
+            .iter()
+            .zip(site_sums::vectors(mine))
+            .zip(covariate_step)
+            .zip(cross_information_after)
         {
-            let vector = [&model.whiten_own(vector), &vector[model.own_columns()..]].concat();
+            let mut vector = model.whiten_own(&model.whiten_own(own));
+            vector.iter_mut().for_each(|entry| *entry /= unit);
+            vector.resize(model.own_columns(), 0.0);
+            vector.extend(*shared);
             add_scaled(
                 &mut self.residualised.projection_coefficients,
                 unit * cross_information_after,

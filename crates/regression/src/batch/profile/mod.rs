@@ -12,21 +12,26 @@
 mod bound;
 mod first_round;
 mod fit;
+mod layout;
 mod pooled;
+mod site_sums;
 
 use std::iter::{repeat, zip};
 
-use cofit_core::{Outcome, Row, SecureSum};
+use cofit_core::{Digest, Outcome, Row, SecureSum};
 
 pub(crate) use self::first_round::is_clear_of_covariates;
 pub(crate) use self::fit::{NullProjection, SeriesStart};
 use self::fit::{ProfileFit, StepResult};
-use self::pooled::{DerivativesLayout, ExpansionPoint, Precision};
+use self::layout::Planner;
+use self::pooled::{ExpansionPoint, PooledDerivatives};
+use self::site_sums::SCALARS;
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError, tasks};
 use super::newton::NewtonFit;
 use super::null_stats::BatchNullStats;
 use super::{Called, IterationBudget};
+use crate::group::packing::{Dither, Upload};
 use crate::{Derivatives, Partials, Work, Workers};
 
 /// A variant that has not converged after this many rounds of derivatives falls back to
@@ -68,9 +73,9 @@ pub(crate) async fn run(
     fallbacks.extend(resumed.extract_if(.., |fit| !fit.is_in_range()));
     active.append(&mut resumed);
     active.sort_by_key(|fit| fit.column.variant);
-    active = round(context, Precision::Coarse, common, active, rows, &mut fallbacks).await?;
-    for _ in 1..MAX_PROFILE_ROUNDS {
-        active = round(context, Precision::Fine, Vec::new(), active, rows, &mut fallbacks).await?;
+    active = round(context, 0, common, active, rows, &mut fallbacks).await?;
+    for index in 1..MAX_PROFILE_ROUNDS {
+        active = round(context, index, Vec::new(), active, rows, &mut fallbacks).await?;
     }
     // Most fallbacks end in Firth's fit, which takes many rounds, so a first pass leaves them out.
     if budget == IterationBudget::UntilConverged {
@@ -82,34 +87,63 @@ pub(crate) async fn run(
     })
 }
 
-/// Runs one round, and returns the fits that need another, in the order of their variants.
+/// Runs the round with this `index`, and returns the fits that need another, in the order of their variants.
 ///
 /// The fits `at_null` use derivatives at the null fit, and the fits `at_point` use derivatives at
 /// their current point. Both kinds share the round, so that a worker reads each chunk once.
 async fn round(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    precision: Precision,
+    index: usize,
     at_null: Vec<ProfileFit>,
     at_point: Vec<ProfileFit>,
     rows: &mut Vec<Row>,
     fallbacks: &mut Vec<ProfileFit>,
 ) -> Result<Vec<ProfileFit>, BatchError> {
-    let (model, site_count) = (context.model, context.sum.site_count());
+    let (model, count) = (context.model, site_sums::count(context.model));
+    let length = model.null.lengths.len();
     let all_derivatives = ask(context, &at_null, &at_point).await?;
-    let [null_layout, point_layout] = [ExpansionPoint::Null, ExpansionPoint::Current]
-        .map(|kind| DerivativesLayout::new(model, kind, precision, site_count));
-    let all: Vec<_> =
-        zip(repeat(&null_layout), at_null).chain(zip(repeat(&point_layout), at_point)).collect();
-    let fixed_points: Vec<_> = all.iter().map(|(layout, _)| &layout.fixed_point).collect();
-    let mine = zip(&all, &all_derivatives)
-        .map(|((layout, one), derivatives)| layout.numbers(derivatives, one.scale));
-    let totals = context.add_if_in_range(&fixed_points, mine.collect()).await?;
-    let mut active = Vec::new();
-    for (((layout, mut fit), derivatives), totals) in zip(all, all_derivatives).zip(totals) {
-        let pooled = totals.and_then(|totals| {
-            layout.pool(&totals, &derivatives, fit.scale, &fit.cross_information)
-        });
-        match pooled.map_or(StepResult::FallBack, |pooled| fit.advance(model, &pooled)) {
+    let fits = zip(repeat(ExpansionPoint::Null), at_null)
+        .chain(zip(repeat(ExpansionPoint::Current), at_point));
+    let fits: Vec<_> = fits.map(|(point, fit)| (fit.forecast(point), fit)).collect();
+    let planner = Planner::new(model, context.sum.site_count(), index);
+    let seed = Digest::of("cofit profile round", &(model.design().dither_key, index as u64));
+    let mut dither = Dither::new(seed);
+
+    let (mut mine, mut sizes) = (vec![0.0; fits.len() * count], Upload::new(&mut dither));
+    for (((forecast, _), derivatives), numbers) in
+        zip(&fits, &all_derivatives).zip(mine.chunks_mut(count))
+    {
+        site_sums::write(model, derivatives, forecast.scale, numbers);
+        planner.push_sizes(*forecast, numbers, &mut sizes)?;
+    }
+    let mut sizes = sizes.add(context.sum).await?;
+    let layouts: Vec<_> = fits.iter().map(|one| planner.take_layout(one.0, &mut sizes)).collect();
+
+    let mut upload = Upload::new(&mut dither);
+    for (((_, fit), layout), numbers) in zip(&fits, &layouts).zip(mine.chunks(count)) {
+        let Some(layout) = layout else { continue };
+        upload.seek_dither(fit.column.variant);
+        for (field, &number) in layout.fields(length).zip(numbers) {
+            field.map_or(Ok(()), |field| upload.push(field, number))?;
+        }
+    }
+    let mut totals = upload.add(context.sum).await?;
+
+    let (mut active, mut numbers) = (Vec::new(), Vec::with_capacity(count));
+    for (((forecast, mut fit), layout), derivatives) in zip(fits, layouts).zip(&all_derivatives) {
+        let Some(layout) = layout else {
+            fallbacks.push(fit);
+            continue;
+        };
+        numbers.clear();
+        numbers.extend(layout.fields(length).map(|field| field.map_or(0.0, |f| totals.take(f))));
+        if forecast.expansion_point == ExpansionPoint::Null {
+            let known = &fit.cross_information[model.own_columns()..];
+            numbers[SCALARS + length..][..length].copy_from_slice(known);
+        }
+        let point = (forecast.expansion_point, forecast.scale);
+        let pooled = PooledDerivatives::new(&model.null, point, (&planner, &layout), &numbers);
+        match fit.advance(model, &pooled, derivatives) {
             StepResult::Converged(estimate) => {
                 let GenotypeColumn { variant, calls, .. } = fit.column;
                 rows.push(Row { variant, outcome: Outcome::Fitted(calls, estimate) });

@@ -1,12 +1,15 @@
-//! Pools the sites' [`Derivatives`], and evaluates the Taylor polynomials of the profile
+//! Holds the totals of a profile round, and evaluates the Taylor polynomials of the profile
 //! likelihood.
-//!
-//! A site's own columns are more whitened columns, which only that site has. A step needs only
-//! inner products of the derivative vectors, so each site sends its own columns' terms of those.
 
-use crate::fixed_point::{FixedPointLayout, WordCount};
+use std::array::from_fn;
+
+use super::layout::{Layout, Planner};
+use super::site_sums::{
+    CHANGE_BOUND, GAIN, INFORMATION, OWN_SQUARES, REMAINDER_BOUND, SCALARS, SCORE, SLOPE_BOUND,
+};
+use crate::NullModel;
+use crate::group::packing::Field;
 use crate::linalg::dot;
-use crate::{Derivatives, SiteModel};
 
 /// The point at which the derivatives are taken.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,204 +21,70 @@ pub(super) enum ExpansionPoint {
     Current,
 }
 
-/// The precision of the numbers that only correct a step.
-#[derive(Clone, Copy)]
-pub(super) enum Precision {
-    /// They take 32 bits each.
-    Coarse,
-    /// They take a whole word each.
-    Fine,
-}
+/// The slope of the cross information, as coefficients of the three vectors.
+pub(super) const CROSS_INFORMATION_SLOPE: [f64; 3] = [0.0, 0.0, 1.0];
 
-/// The bound on each number that a site sends, after scaling has brought it near 1.
-///
-/// If any site has a larger number, no site uploads the variant's numbers, and it falls back to
-/// Newton-Raphson. Tuned: a larger value would cost precision, and a smaller one more fallbacks.
-const MAX_SCALED_SUM: f64 = 32.0;
-
-// These are the indices of the three vectors.
-pub(super) const COVARIATE_SCORE: usize = 0;
-pub(super) const CROSS_INFORMATION: usize = 1;
-pub(super) const CROSS_INFORMATION_SLOPE: usize = 2;
-/// The pairs of vectors whose inner products are needed. At the null fit, sites send only the
-/// first.
-const PAIRS: [(usize, usize); 6] = [
-    (CROSS_INFORMATION_SLOPE, CROSS_INFORMATION_SLOPE),
-    (COVARIATE_SCORE, COVARIATE_SCORE),
-    (CROSS_INFORMATION, CROSS_INFORMATION),
-    (COVARIATE_SCORE, CROSS_INFORMATION),
-    (COVARIATE_SCORE, CROSS_INFORMATION_SLOPE),
-    (CROSS_INFORMATION, CROSS_INFORMATION_SLOPE),
-];
-
-/// The order and the encoding of the numbers that a site sends for one variant.
-///
-/// First come the score, the information, the own columns' terms of the inner products and, away
-/// from the null fit, the gain. Then come, at the round's [`Precision`], the remainder bound, four
-/// more scalars and the vectors.
-pub(super) struct DerivativesLayout<'a> {
-    model: &'a SiteModel,
-    expansion_point: ExpansionPoint,
-    local_pairs: &'static [(usize, usize)],
-    pub fixed_point: FixedPointLayout,
-    /// The allowance for fixed-point rounding in a total, at seven standard deviations.
-    noise: f64,
-}
-
-/// The [`Derivatives`] summed over the sites. Scalars are divided by the information at the null
-/// fit, and vectors by its square root.
-pub(super) struct PooledDerivatives {
+/// The [`Derivatives`](crate::Derivatives) summed over the sites, after each has eliminated its own
+/// columns. Scalars are divided by the information at the null fit, and vectors by its square root.
+pub(super) struct PooledDerivatives<'a> {
     pub expansion_point: ExpansionPoint,
-    pub gain: f64,
-    pub score: f64,
+    gain: f64,
+    score: f64,
     pub information: [f64; 4],
     pub remainder_bound: f64,
     pub information_slope_bound: f64,
     pub information_change_bound: f64,
-    pub noise: f64,
-    /// The three vectors in this site's whitened columns. The entries for its own columns come
-    /// first, and differ between the sites.
-    pub vectors: [Vec<f64>; 3],
-    /// The vectors' pooled inner products, which are the same at all sites.
-    pub products: [[f64; 3]; 3],
+    /// The shared columns' entries of the covariates' score, the cross information and its slope.
+    pub vectors: [&'a [f64]; 3],
+    /// The inner products of `vectors`.
+    products: [[f64; 3]; 3],
+    /// Upper bounds on the lengths of the three vectors' parts in all sites' own columns.
+    own_lengths: [f64; 3],
+    /// Bounds on the rounding errors of the gain, the score and the four of `information`.
+    scalar_errors: [f64; REMAINDER_BOUND],
+    /// Bounds on the lengths of the rounding errors of `vectors`.
+    vector_errors: [f64; 3],
 }
 
-impl<'a> DerivativesLayout<'a> {
+impl<'a> PooledDerivatives<'a> {
+    /// Interprets the `totals` of the sites' numbers. `scale` is the information at the null fit.
     pub(super) fn new(
-        model: &'a SiteModel,
-        expansion_point: ExpansionPoint,
-        precision: Precision,
-        site_count: usize,
+        null: &NullModel,
+        (expansion_point, scale): (ExpansionPoint, f64),
+        (planner, layout): (&Planner, &Layout),
+        totals: &'a [f64],
     ) -> Self {
-        let (vectors, pairs) =
-            if expansion_point == ExpansionPoint::Null { (1, 1) } else { (3, PAIRS.len()) };
-        let local_pairs = &PAIRS[..pairs * usize::from(model.null.site_intercepts)];
-        let (leading, corrections) = (
-            2 + local_pairs.len() + usize::from(expansion_point == ExpansionPoint::Current),
-            5 + vectors * model.null.lengths.len(),
-        );
-        let fixed_point = FixedPointLayout::new(
-            vec![MAX_SCALED_SUM * site_count as f64; leading + corrections],
-            WordCount::One,
-        );
-        let fixed_point = match precision {
-            Precision::Coarse => fixed_point.with_32_bit_fields(leading..leading + corrections),
-            Precision::Fine => fixed_point,
-        };
-        let noise = 4.0 * fixed_point.error(leading, 1) * (site_count as f64).sqrt();
-        Self { model, expansion_point, local_pairs, fixed_point, noise }
-    }
-
-    /// Returns the indices of the vectors that are sent.
-    fn sent(&self) -> std::ops::Range<usize> {
-        if self.expansion_point == ExpansionPoint::Null {
-            CROSS_INFORMATION_SLOPE..3
-        } else {
-            COVARIATE_SCORE..3
-        }
-    }
-
-    /// Returns the three vectors' entries for this site's own columns.
-    fn local(&self, derivatives: &Derivatives, scale: f64) -> [Vec<f64>; 3] {
-        [
-            &derivatives.covariate_score,
-            &derivatives.cross_information,
-            &derivatives.cross_information_slope,
-        ]
-        .map(|vector| {
-            let mut own = self.model.whiten_own(vector);
-            own.iter_mut().for_each(|part| *part /= scale.sqrt());
-            own
-        })
-    }
-
-    /// Returns the numbers that this site sends, or `None` if they are out of range. `scale` is
-    /// the variant's information at the null fit.
-    pub(super) fn numbers(&self, derivatives: &Derivatives, scale: f64) -> Option<Vec<f64>> {
-        let (local, rank) = (self.local(derivatives, scale), f64::from(self.model.null.rank()));
-        let [information, second, third, fourth] = derivatives.information.map(|sum| sum / scale);
-        let mut numbers = Vec::with_capacity(self.fixed_point.numbers());
-        numbers.extend([derivatives.score / scale, information]);
-        numbers.extend(self.local_pairs.iter().map(|&(a, b)| dot(&local[a], &local[b])));
-        if self.expansion_point == ExpansionPoint::Current {
-            numbers.push(derivatives.gain / scale);
-        }
-        numbers.extend([derivatives.remainder_bound / scale, second, third]);
-        numbers.extend(match self.expansion_point {
-            ExpansionPoint::Null => [fourth, 0.0],
-            ExpansionPoint::Current => [
-                derivatives.information_slope_bound / rank,
-                derivatives.information_change_bound / rank,
-            ],
-        });
-        let factor = 1.0 / scale.sqrt();
-        for vector in &[
-            &derivatives.covariate_score,
-            &derivatives.cross_information,
-            &derivatives.cross_information_slope,
-        ][self.sent()]
-        {
-            numbers.extend(vector[self.model.own_columns()..].iter().map(|part| factor * part));
-        }
-        numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM).then_some(numbers)
-    }
-
-    /// Combines the `totals` with this site's own derivatives.
-    ///
-    /// At the null fit the cross information is not sent, and `known` supplies it.
-    pub(super) fn pool(
-        &self,
-        totals: &[f64],
-        mine: &Derivatives,
-        scale: f64,
-        known: &[f64],
-    ) -> Option<PooledDerivatives> {
-        let (leading, corrections) = totals.split_at(2 + self.local_pairs.len());
-        let (&gain, corrections) = match self.expansion_point {
-            ExpansionPoint::Null => (&0.0, corrections),
-            ExpansionPoint::Current => corrections.split_first()?,
-        };
-        let (&[remainder_bound, second, third, a, b], shared) = corrections.split_first_chunk()?;
-        let (null, local) = (&self.model.null, self.local(mine, scale));
-        let (length, first) = (null.lengths.len(), self.model.own_columns());
-        let mut vectors = local.map(|mut vector| {
-            vector.resize(first + length, 0.0);
-            vector
-        });
-        for (place, vector) in vectors[self.sent()].iter_mut().enumerate() {
-            vector[first..].copy_from_slice(&shared[place * length..][..length]);
-        }
-        if self.expansion_point == ExpansionPoint::Null {
-            vectors[CROSS_INFORMATION].copy_from_slice(known);
-        }
+        let unit = |field: Option<Field>| field.map_or(0.0, Field::unit);
+        let error = |i: usize| planner.scalar_error(i) * unit(layout.scalars[i]);
+        let at_most = |i: usize| (totals[i] + error(i)).max(0.0);
+        let (length, rank) = (null.lengths.len(), f64::from(null.rank()));
+        let vectors: [&[f64]; 3] = from_fn(|i| &totals[SCALARS + i * length..][..length]);
         let mut products = [[0.0; 3]; 3];
-        for (place, (a, b)) in PAIRS.into_iter().enumerate() {
-            let of_own_columns = leading.get(2 + place).unwrap_or(&0.0);
-            products[a][b] = dot(&vectors[a][first..], &vectors[b][first..]) + of_own_columns;
-            products[b][a] = products[a][b];
+        for (i, j) in [(0, 0), (1, 0), (1, 1), (2, 0), (2, 1), (2, 2)] {
+            products[i][j] = dot(vectors[i], vectors[j]);
+            products[j][i] = products[i][j];
         }
-        let rounded_up = |sum: f64| f64::from(null.rank()) * (sum + self.noise);
-        let is_at_null = self.expansion_point == ExpansionPoint::Null;
-        Some(PooledDerivatives {
-            expansion_point: self.expansion_point,
-            gain,
-            score: leading[0],
-            information: [leading[1], second, third, if is_at_null { a } else { 0.0 }],
-            remainder_bound: remainder_bound + self.noise,
-            information_slope_bound: if is_at_null {
-                (scale * leading[1] * null.leverage.kurtosis).sqrt()
-            } else {
-                rounded_up(a)
+        Self {
+            expansion_point,
+            gain: totals[GAIN],
+            score: totals[SCORE],
+            information: from_fn(|i| totals[INFORMATION + i]),
+            remainder_bound: at_most(REMAINDER_BOUND),
+            information_slope_bound: match expansion_point {
+                ExpansionPoint::Null => {
+                    (scale * at_most(INFORMATION) * null.leverage.kurtosis).sqrt()
+                }
+                ExpansionPoint::Current => rank * at_most(SLOPE_BOUND),
             },
-            information_change_bound: if is_at_null { 0.0 } else { rounded_up(b) },
-            noise: self.noise,
+            information_change_bound: rank * at_most(CHANGE_BOUND),
             vectors,
             products,
-        })
+            own_lengths: from_fn(|i| at_most(OWN_SQUARES + i).sqrt()),
+            scalar_errors: from_fn(error),
+            vector_errors: layout.vectors.map(|field| planner.vector_error() * unit(field)),
+        }
     }
-}
 
-impl PooledDerivatives {
     /// Returns the covariates' step that goes with a step `t` in β, as coefficients of the three
     /// vectors.
     pub(super) fn covariate_step(t: f64) -> [f64; 3] {
@@ -227,15 +96,24 @@ impl PooledDerivatives {
         [0.0, 1.0, t]
     }
 
-    /// Returns the pooled inner product of two combinations of the three vectors.
+    /// Returns the inner product of two combinations of the three vectors, over the shared columns.
     fn product(&self, left: [f64; 3], right: [f64; 3]) -> f64 {
         let row = |row: &[f64; 3]| row[0] * right[0] + row[1] * right[1] + row[2] * right[2];
         self.products.iter().zip(left).map(|(products, left)| left * row(products)).sum()
     }
 
-    /// Returns the pooled length of a combination of the three vectors.
+    /// Returns the length of a combination of the three vectors over the shared columns, and a bound
+    /// on the length of its rounding error.
+    fn shared_length(&self, factors: [f64; 3]) -> (f64, f64) {
+        (self.product(factors, factors).max(0.0).sqrt(), at_most(factors, self.vector_errors))
+    }
+
+    /// Returns an upper bound on the length of a combination of the three vectors over all columns,
+    /// with or without rounding.
     pub(super) fn length(&self, factors: [f64; 3]) -> f64 {
-        self.product(factors, factors).max(0.0).sqrt()
+        let ((shared, error), own) =
+            (self.shared_length(factors), at_most(factors, self.own_lengths));
+        ((shared + error) * (shared + error) + own * own).sqrt()
     }
 
     /// Returns the profile log-likelihood after a step `t` in β, minus that of the null fit. Its
@@ -254,8 +132,33 @@ impl PooledDerivatives {
             (self.information, Self::covariate_step(t), Self::cross_information_after(t));
         let slope = self.score - t * (a + t * (b / 2.0 + t * (c / 6.0 + t * d / 24.0)));
         let information = a + t * (b + t * (c / 2.0 + t * d / 6.0));
-        let coupling = self.product([0.0, 0.0, 1.0], covariate_step)
+        let coupling = self.product(CROSS_INFORMATION_SLOPE, covariate_step)
             - self.product(cross_information_after, cross_information_after);
         (slope - self.product(cross_information_after, covariate_step), information + coupling)
     }
+
+    /// Returns bounds on what the rounding of the uploads has changed in the profile score, the
+    /// profile information and the gain after a step `t`.
+    pub(super) fn rounding_errors(&self, t: f64) -> [f64; 3] {
+        let [step, cross, slope] =
+            [Self::covariate_step(t), Self::cross_information_after(t), CROSS_INFORMATION_SLOPE]
+                .map(|factors| self.shared_length(factors));
+        let of_product =
+            |(u, in_u): (f64, f64), (v, in_v): (f64, f64)| u * in_v + in_u * (v + in_v);
+        // The scalars are the gain's derivatives, so each polynomial starts at another of them.
+        let of_polynomial = |first: usize| {
+            let terms = self.scalar_errors[first..].iter().enumerate().rev();
+            terms.fold(0.0, |sum, (power, error)| error + sum * t.abs() / (power + 1) as f64)
+        };
+        [
+            of_polynomial(SCORE) + of_product(cross, step),
+            of_polynomial(INFORMATION) + of_product(slope, step) + of_product(cross, cross),
+            of_polynomial(GAIN) + 0.5 * of_product(step, step),
+        ]
+    }
+}
+
+/// Bounds the length of a combination of vectors with these lengths, by the triangle inequality.
+fn at_most(factors: [f64; 3], lengths: [f64; 3]) -> f64 {
+    factors.iter().zip(lengths).map(|(factor, length)| factor.abs() * length).sum()
 }

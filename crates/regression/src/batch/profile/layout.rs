@@ -1,0 +1,196 @@
+//! Chooses the width of each number in a profile round.
+//!
+//! The numbers have no range that is known beforehand. So the sites first add up their *sizes*, which
+//! are coarse upper bounds. Those totals prove the ranges, and say how many digits the step needs.
+//! The choices here only affect speed, because the error bound accounts for every rounding.
+
+use std::array::from_fn;
+
+use super::pooled::ExpansionPoint;
+use super::site_sums::{REMAINDER_BOUND, SCALARS};
+use crate::group::packing::{CappedField, Field, Totals, Upload};
+use crate::{BatchError, SiteModel};
+
+/// The bound on each number of one site. If any site has a larger one, no site uploads the variant's
+/// numbers, and it falls back to Newton-Raphson. Tuned.
+const MAX_SCALED_SUM: f64 = 32.0;
+/// The cap and the resolution of the size of the scalars, and of each vector. Tuned for the fewest
+/// bytes. A total at its cap leaves the range that [`MAX_SCALED_SUM`] gives.
+const SIZES: [(f64, u64); 4] = [(16.0, 16), (0.02, 128), (0.25, 128), (2.0, 32)];
+/// The error in β or SE that the rounding of one vector or scalar is meant to cause at most. Tuned.
+const TARGET_ERROR: f64 = 4e-8;
+/// The longest step from a point that can end a fit. Tuned: the Taylor remainder rules out longer ones.
+const LONGEST_FINAL_STEP: f64 = 0.03;
+/// The factor by which each round's units are smaller than those of the round before. Tuned.
+const REFINEMENT: f64 = 4.0;
+/// The number of standard deviations, by Hoeffding's lemma, that a rounding error is taken to stay in.
+const DEVIATIONS: f64 = 6.0;
+
+/// What the sites know about a fit before its round.
+#[derive(Clone, Copy)]
+pub(super) struct Forecast {
+    pub expansion_point: ExpansionPoint,
+    /// The information at the null fit.
+    pub scale: f64,
+    pub beta: f64,
+    pub se: f64,
+}
+
+/// Chooses the fields of one round.
+pub(super) struct Planner<'a> {
+    model: &'a SiteModel,
+    site_count: usize,
+    /// The factor by which this round's units are smaller than the first round's.
+    refinement: f64,
+    sizes: [CappedField; 4],
+    /// The bounds on the rounding error of a total, and on the length of a vector's, in units.
+    scalar_noise: f64,
+    vector_noise: f64,
+}
+
+/// The fields of one variant. A number that is not sent has none.
+pub(super) struct Layout {
+    pub scalars: [Option<Field>; SCALARS],
+    pub vectors: [Option<Field>; 3],
+}
+
+impl<'a> Planner<'a> {
+    /// Prepares the round with this index, which is 0 for the first.
+    pub(super) fn new(model: &'a SiteModel, site_count: usize, round: usize) -> Self {
+        let deviation = 0.5 * (site_count as f64).sqrt();
+        let length = (model.null.lengths.len() as f64).sqrt();
+        Self {
+            model,
+            site_count,
+            refinement: libm::pow(REFINEMENT, round as f64),
+            sizes: SIZES.map(|(_, resolution)| CappedField::new(resolution, site_count)),
+            scalar_noise: (deviation * DEVIATIONS).min(site_count as f64),
+            vector_noise: (deviation * (length + DEVIATIONS - 1.0)).min(site_count as f64 * length),
+        }
+    }
+
+    /// Returns the usual magnitude of each scalar's total.
+    fn magnitudes(&self, forecast: Forecast) -> [f64; SCALARS] {
+        let effect = forecast.beta.abs() + forecast.se;
+        let spread = 2.0 * (forecast.scale / self.model.null.leverage.weight).sqrt();
+        let [gain, change, slope] = [effect * effect, effect * spread, spread * spread];
+        [gain, effect, 1.0, 1.0, 1.0, 1.0, 2.0, spread, change, 1e-5, 1e-3, slope]
+    }
+
+    /// Uploads the sizes of this site's `numbers`, and whether they are out of range.
+    pub(super) fn push_sizes(
+        &self,
+        forecast: Forecast,
+        numbers: &[f64],
+        upload: &mut Upload,
+    ) -> Result<(), BatchError> {
+        let is_in_range = numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM);
+        upload.push(Field::count(self.site_count as u64), f64::from(!is_in_range))?;
+        let (scalars, vectors) = numbers.split_at(SCALARS);
+        let ratios = scalars.iter().zip(self.magnitudes(forecast)).map(|(x, usual)| x / usual);
+        upload.push_capped(self.sizes[0], largest(ratios) / SIZES[0].0);
+        let length = vectors.len() / 3;
+        for which in self.sent_vectors(forecast) {
+            let size = largest(vectors[which * length..][..length].iter().copied());
+            upload.push_capped(self.sizes[1 + which], size / SIZES[1 + which].0);
+        }
+        Ok(())
+    }
+
+    /// Reads the totals of the sizes, and returns the layout, or `None` if a site is out of range.
+    pub(super) fn take_layout(&self, forecast: Forecast, totals: &mut Totals) -> Option<Layout> {
+        let is_in_range = totals.take(Field::count(self.site_count as u64)) == 0.0;
+        let widest = MAX_SCALED_SUM * self.site_count as f64;
+        let factor = totals.take_capped(self.sizes[0]) * SIZES[0].0;
+        let mut ranges = [0.0; 3];
+        for which in self.sent_vectors(forecast) {
+            let size = totals.take_capped(self.sizes[1 + which]) * SIZES[1 + which].0;
+            ranges[which] = size.min(widest);
+        }
+        let magnitudes = self.magnitudes(forecast);
+        let field = |range: f64, error: f64, noise: f64| {
+            let unit = error / (noise * self.refinement);
+            (range > 0.0 && error > 0.0).then(|| Field::real(range, unit, self.site_count))
+        };
+        let (in_scalars, in_vectors) = self.errors(forecast, &magnitudes, ranges);
+        let scalar = |i: usize| {
+            field((factor * magnitudes[i]).min(widest), in_scalars[i], self.scalar_error(i))
+        };
+        is_in_range.then(|| Layout {
+            scalars: from_fn(scalar),
+            vectors: from_fn(|i| field(ranges[i], in_vectors[i], self.vector_noise)),
+        })
+    }
+
+    /// Returns the rounding error that each scalar and each vector may have. It is zero for a scalar
+    /// that is known to be zero.
+    fn errors(
+        &self,
+        Forecast { expansion_point, scale, beta, se }: Forecast,
+        magnitudes: &[f64; SCALARS],
+        [g, b, s]: [f64; 3],
+    ) -> ([f64; SCALARS], [f64; 3]) {
+        let is_at_null = expansion_point == ExpansionPoint::Null;
+        let t = if is_at_null { 1.2 * beta.abs() + 0.1 * se } else { LONGEST_FINAL_STEP };
+        // The last factor is the information that is expected, in the units of the totals.
+        let target = TARGET_ERROR / (scale * se * se);
+        // The n-th derivative of the information changes β by tⁿ⁺¹/(n+1)!, and SE by SE tⁿ/n!/2.
+        let powers = [1.0, t, t * t / 2.0, t * t * t / 6.0, t * t * t * t / 24.0];
+        let derivative = |n: usize| 0.25 * target / (powers[n + 1] + 0.5 * se * powers[n]);
+        let at_point = f64::from(!is_at_null);
+        let own = f64::from(self.model.null.site_intercepts);
+        let scalars = [
+            at_point * se * (1e-5 * beta.abs() + 1e-8 * se),
+            0.25 * target,
+            derivative(0),
+            derivative(1),
+            derivative(2),
+            (1.0 - at_point) * derivative(3),
+            magnitudes[REMAINDER_BOUND] / 64.0,
+            at_point * magnitudes[REMAINDER_BOUND + 1] / 64.0,
+            at_point * magnitudes[REMAINDER_BOUND + 2] / 64.0,
+            at_point * own * 1e-10,
+            at_point * own * 1e-7,
+            own * magnitudes[SCALARS - 1] / 64.0,
+        ];
+        // At the null fit, the columns that were left out give a cross information of up to this.
+        let b = if is_at_null { 0.005 } else { b };
+        let (step, cross) = (g + t * b + powers[2] * s, b + t * s);
+        let (by_step, by_cross) = (cross + 0.5 * se * s, step + se * cross);
+        let by_slope = t * by_cross + powers[2] * by_step + 0.5 * se * step;
+        (scalars, [by_step, by_cross + t * by_step, by_slope].map(|effect| target / effect))
+    }
+
+    fn sent_vectors(&self, forecast: Forecast) -> std::ops::Range<usize> {
+        match (self.model.null.lengths.len(), forecast.expansion_point) {
+            (0, _) => 0..0,
+            (_, ExpansionPoint::Null) => 2..3,
+            (_, ExpansionPoint::Current) => 0..3,
+        }
+    }
+
+    /// Returns a bound on the rounding error in the total of the scalar at `index`, in units. For the
+    /// upper bounds it is the worst case.
+    pub(super) fn scalar_error(&self, index: usize) -> f64 {
+        if index < REMAINDER_BOUND { self.scalar_noise } else { self.site_count as f64 }
+    }
+
+    /// Returns a bound on the length of the rounding error in a vector's total, in units.
+    pub(super) fn vector_error(&self) -> f64 {
+        self.vector_noise
+    }
+}
+
+impl Layout {
+    /// Returns the field of each of a site's numbers, if its vectors have this length.
+    pub(super) fn fields(&self, length: usize) -> impl Iterator<Item = Option<Field>> {
+        let entries =
+            self.vectors.into_iter().flat_map(move |one| std::iter::repeat_n(one, length));
+        self.scalars.into_iter().chain(entries)
+    }
+}
+
+/// Returns the largest absolute value, with a margin for the rounding of the arithmetic on sizes.
+fn largest(numbers: impl Iterator<Item = f64>) -> f64 {
+    numbers.fold(0.0, |most, number| number.abs().max(most)) * (1.0 + 1e-9)
+}
