@@ -117,6 +117,8 @@ pub(super) struct ProfileFit {
     /// An upper bound on the part of any sample's genotype that the design explains, at the null
     /// fit.
     max_projection: f64,
+    /// Whether the next point was solved for from pooled derivatives, and not guessed.
+    is_solved: bool,
 }
 
 /// What follows from one round for one variant.
@@ -158,6 +160,7 @@ impl ProfileFit {
             max_predictor_change: beta.abs() * start.largest,
             cancellation: start.cancellation,
             growth,
+            is_solved: false,
             max_projection: start
                 .largest
                 .min(start.projection_length * null.leverage.longest_row()),
@@ -168,7 +171,7 @@ impl ProfileFit {
     pub(super) fn resume(null: &NullModel, column: GenotypeColumn, start: SeriesStart) -> Self {
         let NullProjection { score, information, third_moment, .. } = start.projection;
         let mut fit = Self::new(null, column, start.projection);
-        fit.growth = third_moment / information;
+        (fit.growth, fit.is_solved) = (third_moment / information, true);
         fit.beta = start.beta.unwrap_or_else(|| exponential_step(score / information, fit.growth));
         fit.max_predictor_change = fit.beta.abs() * fit.max_genotype;
         if fit.is_in_range() {
@@ -285,7 +288,8 @@ impl ProfileFit {
 
     /// Returns what the sites know before a round that expands at `expansion_point`.
     pub(super) fn forecast(&self, expansion_point: ExpansionPoint) -> Forecast {
-        Forecast { expansion_point, scale: self.scale, beta: self.beta, se: self.se }
+        let Self { scale, beta, se, is_solved, .. } = *self;
+        Forecast { expansion_point, scale, beta, se, is_solved }
     }
 
     /// Uses one round's pooled derivatives to end the fit or to move to the next point. The site's
@@ -404,7 +408,7 @@ impl ProfileFit {
             PooledDerivatives::cross_information_after(t),
             self.scale.sqrt(),
         );
-        self.beta += t;
+        (self.beta, self.is_solved) = (self.beta + t, true);
         self.covariate_change.resize(self.residualised.projection_coefficients.len(), 0.0);
         for (((shared, own), covariate_step), cross_information_after) in derivatives
             .vectors

@@ -18,11 +18,18 @@ const MAX_SCALED_SUM: f64 = 32.0;
 /// bytes. A total at its cap leaves the range that [`MAX_SCALED_SUM`] gives.
 const SIZES: [(f64, u64); 4] = [(16.0, 16), (0.02, 128), (0.25, 128), (2.0, 32)];
 /// The error in β or SE that the rounding of one vector or scalar is meant to cause at most. Tuned.
-const TARGET_ERROR: f64 = 4e-8;
-/// The longest step from a point that can end a fit. Tuned: the Taylor remainder rules out longer ones.
-const LONGEST_FINAL_STEP: f64 = 0.03;
+const TARGET_ERROR: f64 = 6e-8;
+/// The longest step that can end a fit whose point was guessed, and the longest that usually follows
+/// a point that was solved for. Tuned.
+const LONGEST_FINAL_STEPS: [f64; 2] = [0.03, 0.002];
+/// The longest covariate score and cross information with which a fit usually ends. The sites' parts
+/// are longer, but cancel. Tuned.
+const LONGEST_FINAL_VECTORS: [f64; 2] = [1e-4, 2e-3];
+/// The factor by which the covariates' step multiplies SE in the truncation error of SE. The rounding
+/// lengthens that step, so it must be small for this reason too. Tuned.
+const TRUNCATION_PER_STEP: f64 = 0.15;
 /// The factor by which each round's units are smaller than those of the round before. Tuned.
-const REFINEMENT: f64 = 4.0;
+const REFINEMENT: f64 = 2.0;
 /// The number of standard deviations, by Hoeffding's lemma, that a rounding error is taken to stay in.
 const DEVIATIONS: f64 = 6.0;
 
@@ -34,6 +41,8 @@ pub(super) struct Forecast {
     pub scale: f64,
     pub beta: f64,
     pub se: f64,
+    /// Whether the point was solved for from pooled derivatives, and not guessed.
+    pub is_solved: bool,
 }
 
 /// Chooses the fields of one round.
@@ -126,12 +135,16 @@ impl<'a> Planner<'a> {
     /// that is known to be zero.
     fn errors(
         &self,
-        Forecast { expansion_point, scale, beta, se }: Forecast,
+        Forecast { expansion_point, scale, beta, se, is_solved }: Forecast,
         magnitudes: &[f64; SCALARS],
         [g, b, s]: [f64; 3],
     ) -> ([f64; SCALARS], [f64; 3]) {
         let is_at_null = expansion_point == ExpansionPoint::Null;
-        let t = if is_at_null { 1.2 * beta.abs() + 0.1 * se } else { LONGEST_FINAL_STEP };
+        let t = if is_at_null {
+            1.2 * beta.abs() + 0.1 * se
+        } else {
+            LONGEST_FINAL_STEPS[usize::from(is_solved)]
+        };
         // The last factor is the information that is expected, in the units of the totals.
         let target = TARGET_ERROR / (scale * se * se);
         // The n-th derivative of the information changes β by tⁿ⁺¹/(n+1)!, and SE by SE tⁿ/n!/2.
@@ -154,11 +167,13 @@ impl<'a> Planner<'a> {
             own * magnitudes[SCALARS - 1] / 64.0,
         ];
         // At the null fit, the columns that were left out give a cross information of up to this.
-        let b = if is_at_null { 0.005 } else { b };
+        let b = if is_at_null { 0.005 } else { b.min(LONGEST_FINAL_VECTORS[1]) };
+        let (g, s) = (g.min(LONGEST_FINAL_VECTORS[0]), s.min(1.0));
         let (step, cross) = (g + t * b + powers[2] * s, b + t * s);
         let (by_step, by_cross) = (cross + 0.5 * se * s, step + se * cross);
         let by_slope = t * by_cross + powers[2] * by_step + 0.5 * se * step;
-        (scalars, [by_step, by_cross + t * by_step, by_slope].map(|effect| target / effect))
+        let by_score = by_step.max(TRUNCATION_PER_STEP * se);
+        (scalars, [by_score, by_cross + t * by_step, by_slope].map(|effect| target / effect))
     }
 
     fn sent_vectors(&self, forecast: Forecast) -> std::ops::Range<usize> {

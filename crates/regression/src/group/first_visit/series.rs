@@ -28,6 +28,9 @@ const INFORMATION_CAP: f64 = 4.0;
 const MAX_HOPEFUL_BETA: f64 = 0.09;
 /// The error that rounding may cause in a starting point. Tuned for speed.
 const STARTING_POINT_ERROR: f64 = 1e-5;
+/// The error that rounding may cause in the covariates' part of a starting point, times SE and
+/// divided by the root of the information. Tuned: with more, rare traits often need a third visit.
+const STARTING_COVARIATE_ERROR: f64 = 2e-6;
 /// The largest value of (y - p)² / loss for a binary outcome. Derived.
 const MAX_SQUARED_RESIDUAL_PER_LOSS: f64 = 0.41;
 
@@ -127,6 +130,11 @@ impl SeriesFields {
         let in_square = |error: f64, size: f64| (error / size).min((error / squared).sqrt() * 2.0);
         let in_cross = in_square(second / 2.0, cross).min(third / (3.0 * slope));
         let in_slope = in_square(fourth / 6.0, slope).min(third / (3.0 * cross));
+        let in_start = match null.family {
+            Family::Logistic => STARTING_COVARIATE_ERROR * information.sqrt() / (se * step),
+            Family::Linear => f64::INFINITY,
+        };
+        let (in_cross, in_slope) = (in_cross.min(in_start), in_slope.min(2.0 * in_start / step));
         let field = |range, error| Field::real(range, unit_for(error, site_count), site_count);
         Self {
             score: score_field(null, fit, site_count),
