@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::sum::{LocalSum, local_sums};
 use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum};
 use cofit_genotypes::Store;
-use cofit_kernels::{PreparedDesign, ReferenceGroup, Scratch};
+use cofit_kernels::{Engine, PreparedDesign, PreparedGroup, Scratch};
 use cofit_regression::{
     BatchError, Design, GroupError, GroupMember, GroupWorkers, IterationBudget, Partials,
     SharedPartials, SharedTask, SharedWork, SiteModel, Task, fit_group, fit_null,
@@ -63,7 +63,8 @@ impl GroupWorkers for GroupWorker {
             }
             let designs: Vec<&Design> = members.iter().map(|&m| &self.designs[m]).collect();
             let chunk = self.store.read(task.chunk, &task.variants).unwrap();
-            let mut reply = ReferenceGroup::new(&designs).answer(&chunk, task).unwrap();
+            let group = PreparedGroup::new(Engine::from_env(), &designs).unwrap();
+            let mut reply = group.answer(&chunk, task, &mut Scratch::default()).unwrap();
             (self.tamper)(&mut reply);
             reply
         };

@@ -36,6 +36,15 @@ impl Case {
         let constant = |code| Dosages::Dense { codes: vec![code; samples], denominator: 10_000 };
         let mut variants =
             vec![None, Some(constant(0)), Some(constant(7000)), Some(constant(20_000))];
+        // The batches explain these, wholly or nearly, although every sample looks like a carrier.
+        for (missing, noise) in [(0.0, 0), (0.01, 0), (0.3, 0), (0.0, 400), (0.01, 4000)] {
+            let code = |sample: usize| match rng.f64() < missing {
+                true => Dosages::MISSING,
+                false => 5000 + 9000 * (sample % 2) as u16 + rng.u16(0..=noise),
+            };
+            let codes = (0..samples).map(code).collect();
+            variants.push(Some(Dosages::Dense { codes, denominator: 10_000 }));
+        }
         for denominator in [Some(1), Some(255), Some(10_000), Some(32_767), None] {
             for frequency in [0.002, 0.1, 0.5, 0.97] {
                 for shares in [[0.0, 0.0], [1.0, 0.0], [0.02, 0.001], [0.5, 0.35]] {
@@ -125,8 +134,8 @@ impl Case {
     }
 }
 
-fn cases() -> [Case; 3] {
-    [Case::new(300, 0), Case::new(2048, 2), Case::new(9001, 0)]
+fn cases() -> [Case; 4] {
+    [Case::new(300, 0), Case::new(2048, 2), Case::new(5000, 0), Case::new(9001, 3)]
 }
 
 #[test]

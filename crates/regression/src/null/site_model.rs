@@ -15,6 +15,8 @@ use crate::task::CrossProducts;
 const MIN_WEIGHT_FOR_ONE_BYTE: f64 = 10_000.0;
 /// So does a quantitative trait whose residuals have a larger standard deviation than this.
 const MAX_SPREAD_FOR_ONE_BYTE: f64 = 3.0;
+/// So does a quantitative trait with fewer pooled samples than this, where the noise averages out less.
+const MIN_SAMPLES_FOR_ONE_BYTE: f64 = 100_000.0;
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
@@ -95,6 +97,7 @@ impl SiteModel {
                 Family::Logistic => null.weight() < MIN_WEIGHT_FOR_ONE_BYTE,
                 Family::Linear => {
                     null.trait_unit() > MAX_SPREAD_FOR_ONE_BYTE * null.weight().sqrt()
+                        || null.weight() < MIN_SAMPLES_FOR_ONE_BYTE
                 }
             },
         };

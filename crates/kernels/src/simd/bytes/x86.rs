@@ -94,7 +94,7 @@ impl ByteKernel for Avx512Vnni {
 
 impl ByteKernel for Avx2 {
     type Singles = F32x8;
-    multiply!(multiply_widened, 1 2 3);
+    multiply!(multiply_widened, 1 2 3 4 5 6);
     round!(
         F32x8, _mm256_cvtps_epi32 _mm256_set1_epi32 _mm256_add_epi32 _mm256_and_si256,
         _mm256_srli_epi32 _mm256_srli_epi16, _mm256_packus_epi32 _mm256_packus_epi16,
@@ -164,7 +164,9 @@ fn multiply_256<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
             }
         }
         for c in 0..COUNT {
-            sums[c].as_chunks_mut().0[step] = add_lanes(parts[c]);
+            let [p, q, r, s] = parts[c];
+            let all = _mm256_hadd_epi32(_mm256_hadd_epi32(p, q), _mm256_hadd_epi32(r, s));
+            sums[c].as_chunks_mut().0[step] = add_halves(all);
         }
     }
 }
@@ -182,28 +184,28 @@ fn multiply_widened<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSum
     for (step, rows) in product.rows.iter().enumerate() {
         let (rows, upcoming): (&[[__m128i; 4 * LINES]; ROW_STEP], _) =
             (cast_ref(rows), product.upcoming(step));
-        let mut parts = [[_mm256_setzero_si256(); ROW_STEP]; COUNT];
-        for i in 0..vectors {
-            prefetch(&upcoming.0, 4 * i);
-            for r in 0..ROW_STEP {
-                let row = _mm256_cvtepu8_epi16(rows[r][i]);
+        // Two rows at a time leave enough registers for six columns.
+        let mut pairs = [[_mm256_setzero_si256(); 2]; COUNT];
+        for (half, rows) in rows.as_chunks::<2>().0.iter().enumerate() {
+            let mut parts = [[_mm256_setzero_si256(); 2]; COUNT];
+            for i in 0..vectors {
+                prefetch(&upcoming.0, 4 * i);
+                let wide = [_mm256_cvtepu8_epi16(rows[0][i]), _mm256_cvtepu8_epi16(rows[1][i])];
                 for c in 0..COUNT {
-                    parts[c][r] =
-                        _mm256_add_epi32(parts[c][r], _mm256_madd_epi16(row, columns[i][c]));
+                    for r in 0..2 {
+                        let products = _mm256_madd_epi16(wide[r], columns[i][c]);
+                        parts[c][r] = _mm256_add_epi32(parts[c][r], products);
+                    }
                 }
             }
+            for c in 0..COUNT {
+                pairs[c][half] = _mm256_hadd_epi32(parts[c][0], parts[c][1]);
+            }
         }
-        for c in 0..COUNT {
-            sums[c].as_chunks_mut().0[step] = add_lanes(parts[c]);
+        for (sums, [first, second]) in sums.iter_mut().zip(pairs) {
+            sums.as_chunks_mut().0[step] = add_halves(_mm256_hadd_epi32(first, second));
         }
     }
-}
-
-/// Returns the sum of each vector's lanes.
-#[target_feature(enable = "avx2")]
-#[inline]
-fn add_lanes([p, q, r, s]: [__m256i; ROW_STEP]) -> [i32; ROW_STEP] {
-    add_halves(_mm256_hadd_epi32(_mm256_hadd_epi32(p, q), _mm256_hadd_epi32(r, s)))
 }
 
 #[target_feature(enable = "avx2")]

@@ -62,16 +62,6 @@ pub(super) struct DigitScale {
     pub total: i32,
 }
 
-/// What the variance of a product needs to know of one tile of columns.
-#[derive(Clone, Copy)]
-pub(super) struct TileNoise {
-    /// The variance of one rounding in the most coarsely rounded column.
-    pub variance: f64,
-    /// An upper bound on the squared length of the rounded columns' combination with any vector of
-    /// length 1.
-    pub squares: f64,
-}
-
 /// Columns whose values are written in base 256, with digits from -128 to 127.
 pub(super) struct ByteColumns {
     count: usize,
@@ -79,7 +69,11 @@ pub(super) struct ByteColumns {
     /// The digits by tile, then by column, and then from the lowest to the highest.
     bytes: MmapMut,
     scales: Vec<DigitScale>,
-    noise: Vec<TileNoise>,
+    /// The variance of one rounding, by tile and then by column.
+    variances: Vec<f64>,
+    /// For each tile, an upper bound on the squared length of the rounded columns' combination with
+    /// any vector of length 1.
+    squares: Vec<f64>,
 }
 
 impl ByteColumns {
@@ -92,7 +86,7 @@ impl ByteColumns {
         let digits = if let Precision::Bytes(digits) = precision { digits } else { 1 };
         let tiles = source.analysed.len().div_ceil(TILE_SAMPLES);
         let mut bytes = crate::tiled::rows::zeros(tiles * count * digits * TILE_SAMPLES / 4);
-        let (mut scales, mut noise) = (Vec::new(), Vec::new());
+        let (mut scales, mut variances, mut squares) = (Vec::new(), Vec::new(), Vec::new());
         let mut rounded = vec![TileSingles::zeroed(); count];
         let mut first = 0;
         let stored = cast_slice_mut(&mut bytes).chunks_mut(count * digits);
@@ -114,21 +108,15 @@ impl ByteColumns {
                     || tile.fill(&values, precision, &dither.next_tile(), &mut scales),
                 ));
             }
-            let coarsest = units.iter().fold(0.0, |most: f64, &unit| most.max(unit));
-            noise.push(TileNoise {
-                variance: if precision == Precision::Indicator {
-                    0.0
-                } else {
-                    coarsest.powi(2) / 4.0
-                },
-                squares: V::enabled(
-                    #[inline(always)]
-                    || bound_largest_eigenvalue::<V>(&rounded, &units),
-                ),
-            });
+            let is_rounded = f64::from(precision != Precision::Indicator);
+            variances.extend(units.iter().map(|unit| is_rounded * unit * unit / 4.0));
+            squares.push(V::enabled(
+                #[inline(always)]
+                || bound_largest_eigenvalue::<V>(&rounded, &units),
+            ));
             first += places.len();
         }
-        Self { count, digits, bytes, scales, noise }
+        Self { count, digits, bytes, scales, variances, squares }
     }
 
     pub(super) fn count(&self) -> usize {
@@ -150,14 +138,22 @@ impl ByteColumns {
             .map(move |at| (at / self.digits, &bytes[first + at], self.scales[first + at]))
     }
 
-    pub(super) fn noise(&self, tile: usize) -> TileNoise {
-        self.noise[tile]
+    pub(super) fn variances(&self, tile: usize) -> &[f64] {
+        &self.variances[tile * self.count..][..self.count]
+    }
+
+    pub(super) fn largest_variance(&self) -> f64 {
+        self.variances.iter().copied().fold(0.0, f64::max)
+    }
+
+    pub(super) fn squares(&self, tile: usize) -> f64 {
+        self.squares[tile]
     }
 
     /// Returns the sum of each rounded column.
     pub(super) fn totals(&self) -> Vec<f64> {
         let mut totals = vec![0.0; self.count];
-        for (column, _, scale) in (0..self.noise.len()).flat_map(|tile| self.digits(tile)) {
+        for (column, _, scale) in (0..self.squares.len()).flat_map(|tile| self.digits(tile)) {
             totals[column] += scale.unit * f64::from(scale.total);
         }
         totals

@@ -5,6 +5,7 @@ use cofit_regression::linalg::total;
 use cofit_regression::{CarrierLimit, Design, NullTerms, series};
 
 use super::columns::{ByteColumns, ColumnSource, Dither, Precision};
+use super::explained::PrefixBasis;
 use crate::simd::SimdVector;
 
 /// A rare binary trait's cross information gets a second byte at a site with at most this many
@@ -33,16 +34,17 @@ pub(super) struct TiledMember {
     pub residuals: ByteColumns,
     /// The sum of the residuals before they were rounded.
     pub residual_total: f64,
-    pub analysed: u32,
+    pub analysed: f64,
     pub limit: CarrierLimit,
-    pub has_site_covariates: bool,
+    /// This is `None` for a member without site covariates.
+    pub prefix: Option<PrefixBasis>,
 }
 
 impl TiledMember {
     /// The index of the indicator of the analysed samples in [`Self::columns`].
-    pub(super) const ANALYSED: usize = 0;
+    const ANALYSED: usize = 0;
 
-    pub(super) fn new<V: SimdVector<Real = f32>>(design: &Design) -> Self {
+    pub(super) fn new<V: SimdVector<Real = f32>>(design: &Design, prefix_samples: usize) -> Self {
         let terms = design.null_terms();
         let ([weights, slopes, curvatures], whitened) = (&terms.weights, whitened(design, &terms));
         let round = |purpose, weights: &[f64], factors: &[_], precision| {
@@ -100,14 +102,20 @@ impl TiledMember {
             sums,
             residuals: round("score", &terms.residuals, &[], bytes(4)),
             residual_total: total(&terms.residuals),
-            analysed: weights.len() as u32,
+            analysed: weights.len() as f64,
             limit: CarrierLimit::new(&design.analysed, design.site_covariates()),
-            has_site_covariates: design.site_covariate_count > 0,
+            prefix: (design.site_covariate_count > 0)
+                .then(|| PrefixBasis::new::<V>(design, prefix_samples)),
         }
     }
 
+    pub(super) fn is_analysed(&self) -> &ByteColumns {
+        &self.columns[Self::ANALYSED]
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
-        self.columns.iter().chain([&self.residuals]).map(ByteColumns::memory_bytes).sum()
+        let others = self.prefix.iter().map(|basis| &basis.columns).chain([&self.residuals]);
+        self.columns.iter().chain(others).map(ByteColumns::memory_bytes).sum()
     }
 }
 

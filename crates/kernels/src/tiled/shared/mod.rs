@@ -8,6 +8,7 @@
 
 mod columns;
 mod direction;
+mod explained;
 mod member;
 mod planes;
 mod product;
@@ -30,6 +31,8 @@ use crate::simd::bytes::{ByteKernel, TILE_SAMPLES, TileSingles, WithBytes, dispa
 pub(crate) struct TiledGroup {
     level: SimdLevel,
     samples: usize,
+    /// The number of samples that each member's [`explained::PrefixBasis`] covers.
+    prefix_samples: usize,
     shape: GroupShape,
     members: Vec<TiledMember>,
     direction: TiledDirection,
@@ -51,11 +54,16 @@ impl WithBytes for Preparation<'_> {
         let samples = designs[0].analysed.len();
         let leader = member::leader_columns::<K::Singles>(designs[0]);
         let mut dither = Dither::new(&designs[0].dither_key, "planes");
+        let prefix_samples = explained::prefix_samples(designs);
         TiledGroup {
+            prefix_samples,
             level,
             samples,
             shape: GroupShape::of(designs),
-            members: designs.iter().map(|design| TiledMember::new::<K::Singles>(design)).collect(),
+            members: designs
+                .iter()
+                .map(|design| TiledMember::new::<K::Singles>(design, prefix_samples))
+                .collect(),
             direction: TiledDirection::new(direction, designs),
             is_common: direction.is_common.clone(),
             leader_totals: leader.totals(),

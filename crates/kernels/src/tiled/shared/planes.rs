@@ -147,9 +147,11 @@ impl DosageTile<'_> {
                 self,
                 to,
                 |code, one| {
-                    let step = (127 << 16) / u32::from(one.max(1));
-                    let root =
-                        (u32::from(self.distance(code, one)).wrapping_mul(step) >> 16) as u16;
+                    // The shift lets the product be the high half of a 16-bit multiplication.
+                    let shift = (one | 1).leading_zeros().saturating_sub(1);
+                    let step = ((127 << 16) / u32::from(one << shift).max(1 << 14)) as u16;
+                    let shifted = self.distance(code, one) << shift;
+                    let root = ((u32::from(shifted) * u32::from(step)) >> 16) as u16;
                     (root.wrapping_mul(root) >> 8) as u8
                 },
                 |g| (self.float_distance(g).powi(2) * SQUARE_DENOMINATOR) as u8

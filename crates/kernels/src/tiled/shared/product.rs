@@ -27,10 +27,10 @@ const _: () = assert!(TILE_SAMPLES == BLOCK_SAMPLES, "a tile is decoded in one s
 /// Identifies the product of one function with some columns.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
-    /// The index of its variance.
     index: usize,
     /// The index of its first column's sum.
     first_sum: usize,
+    columns: usize,
 }
 
 /// The products to compute, grouped by function.
@@ -43,7 +43,7 @@ pub(super) struct Terms<'a> {
 
 impl<'a> Terms<'a> {
     pub(super) fn add(&mut self, function: Function, columns: &'a ByteColumns) -> Term {
-        let term = Term { index: self.count, first_sum: self.sums };
+        let term = Term { index: self.count, first_sum: self.sums, columns: columns.count() };
         (self.count, self.sums) = (self.count + 1, self.sums + columns.count());
         match self.by_function.iter_mut().find(|known| known.0 == function) {
             Some((_, terms)) => terms.push((columns, term)),
@@ -90,7 +90,10 @@ pub(super) struct RowBlock<'a> {
     /// The largest |h| of each row.
     pub ranges: [f32; MAX_ROWS],
     sums: Vec<[f64; MAX_ROWS]>,
-    variances: Vec<[f64; MAX_ROWS]>,
+    /// For each sum, the variance that the rounding of its column gives it.
+    column_variances: Vec<[f64; MAX_ROWS]>,
+    /// For each term, the variance that the rounding of its function gives it.
+    plane_variances: Vec<[f64; MAX_ROWS]>,
 }
 
 /// One thread's buffers for the planes of a tile.
@@ -100,15 +103,17 @@ pub(crate) struct PlaneBuffers {
     residuals: Vec<TileSingles>,
 }
 
-/// Computes all `terms` for all `rows`, which it regroups. Returns `None` if a record does not decode.
+/// Computes all `terms` over the first `samples`, for all `rows`, which it regroups. Returns `None` if
+/// a record does not decode.
 pub(super) fn multiply<'a>(
     group: &TiledGroup,
+    samples: usize,
     chunk: &Chunk,
     rows: impl Iterator<Item = Row<'a>>,
     terms: &Terms,
     scratch: &mut Scratch,
 ) -> Option<Vec<RowBlock<'a>>> {
-    let mut decoder = SharedDecoder::new(group.samples, &mut scratch.blocks);
+    let mut decoder = SharedDecoder::new(samples, &mut scratch.blocks);
     let open = |row: Row<'a>| {
         let slot = decoder.slot(chunk, row.variant)?;
         let (base, has_missing) = (decoder.major_homozygote(slot), decoder.has_missing(slot));
@@ -120,7 +125,8 @@ pub(super) fn multiply<'a>(
         rows: rows.to_vec(),
         ranges: [0.0; MAX_ROWS],
         sums: vec![[0.0; MAX_ROWS]; terms.sums],
-        variances: vec![[0.0; MAX_ROWS]; terms.count],
+        column_variances: vec![[0.0; MAX_ROWS]; terms.sums],
+        plane_variances: vec![[0.0; MAX_ROWS]; terms.count],
     };
     let mut blocks: Vec<_> = rows.chunks(MAX_ROWS).map(block).collect();
 
@@ -129,7 +135,7 @@ pub(super) fn multiply<'a>(
     buffers.planes.resize(buffers.planes.len().max(planes), Plane::zeroed());
     buffers.residuals.resize(2 * ROW_STEP, TileSingles::zeroed());
     let scales = vec![[PlaneScale::default(); MAX_ROWS]; terms.by_function.len()];
-    let pass = Pass { group, terms, decoder, buffers, scales };
+    let pass = Pass { group, samples, terms, decoder, buffers, scales };
     dispatch_bytes(group.level, (pass, &mut blocks[..]))?;
     Some(blocks)
 }
@@ -142,7 +148,9 @@ impl RowBlock<'_> {
 
     /// Returns the variance of a term's sums for one row, as `cofit_regression::series` defines it.
     pub(super) fn variance(&self, term: Term, row: usize) -> f64 {
-        self.variances[term.index][row]
+        let columns = &self.column_variances[term.first_sum..][..term.columns];
+        let largest = columns.iter().map(|variances| variances[row]).max_by(f64::total_cmp);
+        largest.unwrap_or(0.0) + self.plane_variances[term.index][row]
     }
 
     /// Returns the number of leading rows, and the planes, outside which `function` is zero.
@@ -162,6 +170,7 @@ impl RowBlock<'_> {
 /// One pass over the samples.
 struct Pass<'a> {
     group: &'a TiledGroup,
+    samples: usize,
     terms: &'a Terms<'a>,
     decoder: SharedDecoder<'a>,
     buffers: &'a mut PlaneBuffers,
@@ -174,9 +183,8 @@ impl WithBytes for (Pass<'_>, &mut [RowBlock<'_>]) {
 
     fn run<K: ByteKernel>(self) -> Option<()> {
         let (mut pass, blocks) = self;
-        for (index, start) in (0..pass.group.samples).step_by(TILE_SAMPLES).enumerate() {
-            let samples =
-                TILE_SAMPLES.min((pass.group.samples - start).next_multiple_of(LINE_SAMPLES));
+        for (index, start) in (0..pass.samples).step_by(TILE_SAMPLES).enumerate() {
+            let samples = TILE_SAMPLES.min((pass.samples - start).next_multiple_of(LINE_SAMPLES));
             let tile = Tile { index, samples };
             for block in blocks.iter_mut() {
                 for first in (0..block.rows.len()).step_by(ROW_STEP) {
@@ -313,9 +321,17 @@ impl Pass<'_> {
             digits.clear();
             targets.clear();
             for &(columns, term) in terms {
-                let (noise, sums) = (columns.noise(tile.index), &mut block.variances[term.index]);
-                for at in 0..MAX_ROWS {
-                    sums[at] += noise.variance * squares[at] + variances[at] * noise.squares;
+                let add = |sums: &mut [f64; MAX_ROWS], factor: f64, values: &[f64; MAX_ROWS]| {
+                    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += factor * value);
+                };
+                add(
+                    &mut block.plane_variances[term.index],
+                    columns.squares(tile.index),
+                    &variances,
+                );
+                let sums = block.column_variances[term.first_sum..].iter_mut();
+                for (sums, &variance) in sums.zip(columns.variances(tile.index)) {
+                    add(sums, variance, &squares);
                 }
                 for (column, bytes, scale) in columns.digits(tile.index) {
                     digits.push(bytes);

@@ -46,7 +46,7 @@ pub(super) fn answer(
     }
 
     let mut reply = vec![0.0; variants.len() * shape.series_length()];
-    for block in multiply(group, chunk, rows.into_iter(), &terms, scratch)? {
+    for block in multiply(group, group.samples, chunk, rows.into_iter(), &terms, scratch)? {
         for (at, open) in block.rows.iter().enumerate() {
             let sums = &mut reply[open.row.position * shape.series_length()..];
             for (index, plan) in &plans {
