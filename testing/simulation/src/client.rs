@@ -13,7 +13,7 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::dataset::{NEW_ANALYST, scanned_variants};
+use crate::dataset::{NEW_ANALYST, UNSCANNED_VARIANT, scanned_variants};
 use crate::faults::FLAPPING_SITE_TIMEOUT;
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
 use crate::{InjectedBug, Scenario, lock};
@@ -220,6 +220,7 @@ async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
             return None;
         }
     };
+    assert!(matches!(results.get(UNSCANNED_VARIANT), VariantStatus::Unasked));
     let state = status.state;
     let (rows, refused) = (rows(&results).collect(), refused(&results).collect());
     let observation = ClientObservation { at: Instant::now(), status, rows, refused };

@@ -24,6 +24,7 @@ pub(crate) const JOINING_SITE: &str = "g";
 pub(crate) const NEW_ANALYST: &str = "newcomer";
 pub(crate) const MIN_CARRIERS: u32 = 6;
 pub(crate) const COORDINATORS: [&str; 2] = ["east", "west"];
+pub(crate) const UNSCANNED_VARIANT: VariantIndex = 2;
 const BATCHES: u32 = 24;
 const DENOMINATOR: u16 = 1000;
 

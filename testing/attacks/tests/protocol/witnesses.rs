@@ -3,9 +3,10 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_client::Error;
+use cofit_client::{CoordinatorApi, Error};
 use cofit_core::LedgerPosition;
-use cofit_ledger::{Ledger, MemoryLedger};
+use cofit_ledger::{Entry, Ledger, MemoryLedger};
+use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::site::{FromSite, GatewayInstance, ToSite, WitnessState};
 use cofit_protocol::{Coordinator, LedgerGeneration, LossAcceptance, Signed, WitnessedPosition};
 use cofit_transport::{AbortOnDrop, Link, spawn};
@@ -22,6 +23,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 struct Witnessing {
     testbed: Testbed,
     ledger: MemoryLedger,
+    /// The coordinator's task, and then those of the sites.
     tasks: Vec<AbortOnDrop<()>>,
 }
 
@@ -169,20 +171,55 @@ fn a_report_that_a_full_disk_kept_from_being_checked_is_not_forgotten() {
     });
 }
 
-#[test]
-fn a_coordinator_that_was_paused_asks_the_sites_what_another_has_shown_them() {
-    run(None, async {
-        let mut testbed = Testbed::without_admission();
-        let other = Coordinator::new("other", "elsewhere", identity("other").public());
-        testbed.amend(|charter| charter.coordinators.push(other));
-        let mut witnessing = Witnessing::start(testbed, &[]);
-        let state = witnessing.connect(&SITES, caught_up(), Disk::Hangs).await;
-        assert!(witnessing.serves().await.is_ok());
+/// Returns a testbed whose charter has been amended to add a second coordinator, `other`.
+fn with_another_coordinator() -> Testbed {
+    let mut testbed = Testbed::without_admission();
+    let other = Coordinator::new("other", "elsewhere", identity("other").public());
+    testbed.amend(|charter| charter.coordinators.push(other));
+    testbed
+}
 
-        *state.lock().unwrap() = remembering("other");
-        tokio::time::advance(Duration::from_secs(11)).await;
+#[test]
+fn a_coordinator_that_was_paused_serves_nothing_until_it_has_asked_the_sites_again() {
+    for are_sites_reachable in [true, false] {
+        run(None, async {
+            let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
+            let state = witnessing.connect(&SITES, caught_up(), Disk::Hangs).await;
+            assert!(witnessing.serves().await.is_ok());
+
+            *state.lock().unwrap() = remembering("other");
+            witnessing.tasks.truncate(if are_sites_reachable { usize::MAX } else { 1 });
+            tokio::time::advance(Duration::from_secs(11)).await;
+            sleep(SETTLING_TIME).await;
+            assert!(witnessing.serves().await.is_err());
+            assert_eq!(witnessing.reports_a_rollback().await, are_sites_reachable);
+        });
+    }
+}
+
+#[test]
+fn with_a_full_disk_a_coordinator_serves_no_less_than_another_has() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        let (ledger, entry) =
+            (&witnessing.ledger, Entry::Document { key: "new".into(), body: vec![] });
+        ledger.confirm(ledger.append(None, vec![entry]).await.unwrap().sequence).await.unwrap();
+        ledger.set_disk_full(true);
+        assert!(matches!(witnessing.serves().await, Err(Error::Unavailable(_))));
+    });
+}
+
+#[test]
+fn a_coordinator_takes_amendments_from_the_ledger() {
+    run(None, async {
+        let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
+        witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        let unamended = Witnessing::new();
+        unamended.ledger.restore(witnessing.ledger.snapshot());
         sleep(SETTLING_TIME).await;
-        assert!(witnessing.reports_a_rollback().await);
+        let shown = unamended.testbed.analyst("analyst").ask(Request::Charter).await;
+        assert!(matches!(shown, Ok(Reply::Charter(charter)) if charter.editions().len() == 2));
     });
 }
 
@@ -198,6 +235,8 @@ fn only_an_approver_accepts_a_loss_and_then_the_lost_position_is_void() {
 
         witnessing.connect(&SITES[..1], remembering("coordinator"), Disk::Hangs).await;
         assert!(analyst.accept_loss(loss.clone()).await.is_err());
+        let two_lines = LossAcceptance { reason: "a\nfire".into(), ..loss.clone() };
+        assert!(approver.accept_loss(two_lines).await.is_err());
         assert!(witnessing.reports_a_rollback().await);
         approver.accept_loss(loss).await.unwrap();
         witnessing.connect(&SITES[1..2], remembering("coordinator"), Disk::Hangs).await;
