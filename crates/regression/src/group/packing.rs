@@ -10,6 +10,8 @@ use crate::BatchError;
 
 /// The bits of a word that hold fields. The last is left for the sign.
 const WORD_BITS: u32 = 63;
+/// Fields that are wider than this are placed one by one. Derived: two would not fit a word.
+const MAX_RUN_BITS: u32 = WORD_BITS / 2;
 /// The number of dither bytes that are generated at a time.
 const DITHER_BLOCK_BYTES: usize = 1024;
 
@@ -42,6 +44,18 @@ impl Field {
         let steps = ((range / max_unit) as u64).clamp(spare, 1 << 50);
         let bits = (steps + spare).ilog2() + 2;
         Self { unit: range / ((1u64 << (bits - 1)) - spare) as f64, bits, is_signed: true }
+    }
+
+    /// Removes this field from the bottom of a word, and returns its value.
+    fn take_from(self, word: &mut i64) -> f64 {
+        let unused = 64 - self.bits;
+        let steps = match self.is_signed {
+            true => *word << unused >> unused,
+            false => ((*word as u64) << unused >> unused) as i64,
+        };
+        // A negative field has borrowed from those above it, and this gives that back.
+        *word = word.wrapping_sub(steps) >> self.bits;
+        steps as f64 * self.unit
     }
 
     /// Returns the value of the last bit.
@@ -85,14 +99,19 @@ impl Dither {
         Self { stream, block: [0; DITHER_BLOCK_BYTES], used: DITHER_BLOCK_BYTES }
     }
 
-    /// Rounds up with a probability that equals the fractional part, and otherwise down.
-    fn round(&mut self, value: f64) -> i64 {
+    fn next(&mut self) -> u16 {
         if self.used == DITHER_BLOCK_BYTES {
             self.stream.fill(&mut self.block);
             self.used = 0;
         }
         let random = u16::from_le_bytes([self.block[self.used], self.block[self.used + 1]]);
         self.used += 2;
+        random
+    }
+
+    /// Rounds up with a probability that equals the fractional part, and otherwise down.
+    fn round(&mut self, value: f64) -> i64 {
+        let random = self.next();
         let truncated = value as i64;
         let below = truncated.saturating_sub(i64::from(value < truncated as f64));
         below.saturating_add(i64::from((f64::from(random) + 0.5) / 65536.0 < value - below as f64))
@@ -119,6 +138,16 @@ impl Placement {
         let (word, free) = &mut self.open[usize::from(older.1 < bits)];
         *free -= bits;
         (*word, WORD_BITS - *free - bits)
+    }
+
+    /// Places as many of `count` equal fields as go into the next one's word, and returns their
+    /// number too.
+    fn next_run(&mut self, bits: u32, count: usize) -> (usize, u32, usize) {
+        let (word, shift) = self.next(bits);
+        let free = &mut self.open[usize::from(self.open[1].0 == word)].1;
+        let more = (count - 1).min((*free / bits) as usize);
+        *free -= more as u32 * bits;
+        (word, shift, 1 + more)
     }
 }
 
@@ -156,6 +185,35 @@ impl<'a> Upload<'a> {
         Ok(())
     }
 
+    /// Appends numbers that have the same signed field. [`Totals::take_all`] reads their totals.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::push`] does.
+    pub(crate) fn push_all(&mut self, field: Field, mut values: &[f64]) -> Result<(), BatchError> {
+        if field.bits > MAX_RUN_BITS {
+            return values.iter().try_for_each(|&value| self.push(field, value));
+        }
+        // In fixed point with 16 more bits, adding the dither and shifting rounds without bias.
+        let (scale, limit) =
+            (65536.0 / field.unit, (((1i64 << (field.bits - 1)) - 1) << 16) as f64);
+        while !values.is_empty() {
+            let (word, shift, count) = self.placement.next_run(field.bits, values.len());
+            let (mut run, mut fits) = (0i64, true);
+            for value in values[..count].iter().rev().map(|value| value * scale) {
+                fits &= value.abs() <= limit;
+                let steps = (value as i64).wrapping_add(self.dither.next().into()) >> 16;
+                run = (run << field.bits).wrapping_add(steps);
+            }
+            if !fits {
+                return Err(BatchError::SumOutOfRange);
+            }
+            self.add_to_word(word, run << shift);
+            values = &values[count..];
+        }
+        Ok(())
+    }
+
     /// Appends a bound, given as a share of its cap. NaN counts as the cap.
     pub(crate) fn push_capped(&mut self, capped: CappedField, share: f64) {
         let below = if share < 1.0 { (share * capped.levels as f64) as u64 } else { u64::MAX };
@@ -164,9 +222,13 @@ impl<'a> Upload<'a> {
 
     fn place(&mut self, field: Field, steps: i64) {
         let (word, shift) = self.placement.next(field.bits);
+        self.add_to_word(word, steps << shift);
+    }
+
+    fn add_to_word(&mut self, word: usize, shifted: i64) {
         match self.words.get_mut(word) {
-            Some(word) => *word += steps << shift,
-            None => self.words.push(steps),
+            Some(word) => *word += shifted,
+            None => self.words.push(shifted),
         }
     }
 
@@ -189,15 +251,18 @@ pub(crate) struct Totals {
 impl Totals {
     /// Returns the next total.
     pub(crate) fn take(&mut self, field: Field) -> f64 {
-        let word = &mut self.words[self.placement.next(field.bits).0];
-        let unused = 64 - field.bits;
-        let steps = match field.is_signed {
-            true => *word << unused >> unused,
-            false => ((*word as u64) << unused >> unused) as i64,
-        };
-        // A negative field has borrowed from those above it, and this gives that back.
-        *word = word.wrapping_sub(steps) >> field.bits;
-        steps as f64 * field.unit
+        field.take_from(&mut self.words[self.placement.next(field.bits).0])
+    }
+
+    /// Fills `totals` with those of one call of [`Upload::push_all`].
+    pub(crate) fn take_all(&mut self, field: Field, mut totals: &mut [f64]) {
+        while !totals.is_empty() {
+            let (word, _, count) = self.placement.next_run(field.bits, totals.len());
+            let (run, rest) = totals.split_at_mut(count);
+            let word = &mut self.words[word];
+            run.fill_with(|| field.take_from(word));
+            totals = rest;
+        }
     }
 
     /// Returns the next total as a share of its cap, or infinity if a site may have reached the cap.
@@ -235,22 +300,34 @@ mod tests {
             for i in 0..500 {
                 upload.push(field(i), value(i, site)).unwrap();
                 upload.push(Field::count(15), 5.0).unwrap();
+                upload.push_all(field(i), &[value(i, site), -value(i, site)].repeat(6)).unwrap();
             }
         });
         for i in 0..500 {
             let error = totals.take(field(i)) - 6.0 * value(i, 0);
             assert!(error.abs() <= 3.5 * field(i).unit, "number {i} is off by {error}");
             assert_eq!(totals.take(Field::count(15)), 15.0);
+            let mut run = [0.0; 12];
+            totals.take_all(field(i), &mut run);
+            for (total, sign) in run.into_iter().zip([6.0, -6.0].repeat(6)) {
+                assert!((total - sign * value(i, 0)).abs() <= 3.5 * field(i).unit, "in run {i}");
+            }
         }
     }
 
     #[test]
     fn rounding_has_no_bias() {
         let field = Field::real(8.0, 2.0, 3);
-        let mut totals =
-            totals_of(|_, upload| (0..10_000).for_each(|_| upload.push(field, -0.1).unwrap()));
-        let mean = (0..10_000).map(|_| totals.take(field)).sum::<f64>() / 10_000.0;
-        assert!(field.unit > 0.5 && (mean + 0.3).abs() < 0.03, "the mean is {mean}");
+        let mut totals = totals_of(|_, upload| {
+            upload.push_all(field, &[-0.1; 10_000]).unwrap();
+            (0..10_000).for_each(|_| upload.push(field, -0.1).unwrap());
+        });
+        let mut run = [0.0; 10_000];
+        totals.take_all(field, &mut run);
+        for all in [run, run.map(|_| totals.take(field))] {
+            let mean = all.iter().sum::<f64>() / 10_000.0;
+            assert!(field.unit > 0.5 && (mean + 0.3).abs() < 0.03, "the mean is {mean}");
+        }
     }
 
     #[test]
@@ -259,6 +336,8 @@ mod tests {
         let mut totals = totals_of(|site, upload| {
             for value in [1.5, -1.5, f64::NAN, f64::NEG_INFINITY, 1e300] {
                 assert_eq!(upload.push(field, value), Err(BatchError::SumOutOfRange));
+                let in_run = Upload::new(upload.dither).push_all(field, &[0.0, value]);
+                assert_eq!(in_run, Err(BatchError::SumOutOfRange));
             }
             for share in [0.1, f64::NAN, 7.0] {
                 upload.push_capped(capped, if site == 1 { share } else { 0.0 });

@@ -97,7 +97,7 @@ fn errors(
     error[1] = cross.squared_noise
         + F32_POWER_ERROR * squares
         + 2.0 * F32_DOSAGE_ERROR * dosage_length * squares.sqrt();
-    noise[0] = deviation(SCORE, fields.score);
+    noise[0] = deviation(SCORE, fit.score_field);
     noise[1] = deviation(SECOND, fields.moments[0]) + 2.0 * cross.deviation_along(&cross);
     if model.null.family == Family::Linear {
         return [error, noise];

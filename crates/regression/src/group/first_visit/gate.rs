@@ -3,6 +3,7 @@
 
 use cofit_core::{DisclosureThresholds, Outcome};
 
+use super::series::score_field;
 use super::{FirstVisit, SharedFit};
 use crate::group::packing::{Field, Totals, Upload};
 use crate::group::{GroupError, SharedPartials, SharedTask, SharedWork};
@@ -51,6 +52,7 @@ impl FirstVisit<'_> {
                     mean: 0.0,
                     filled_with: 0.0,
                     score: 0.0,
+                    score_field: Field::count(0),
                     fields: None,
                     solution: None,
                 });
@@ -130,6 +132,8 @@ impl FirstVisit<'_> {
         for fit in &mut self.fits {
             let [called, dosage] = fields[fit.member].map(|field| totals.take(field));
             (fit.called, fit.mean) = (called as u32, (dosage / called.max(1.0)).clamp(0.0, 2.0));
+            let null = &self.subgroup.members[fit.member].model.null;
+            fit.score_field = score_field(null, fit, self.site_count);
         }
     }
 }

@@ -20,7 +20,7 @@ use cofit_core::{CallStats, Digest, DisclosureThresholds, Outcome, Row, SecureSu
 
 use self::series::SeriesFields;
 use self::solve::Solution;
-use super::packing::{Dither, Totals, Upload};
+use super::packing::{Dither, Field, Totals, Upload};
 use super::subgroup::Subgroup;
 use super::{GroupError, GroupWorkers, SharedPartials, SharedTask, Tally};
 use crate::{BatchError, SiteModel};
@@ -43,6 +43,7 @@ pub(super) struct SharedFit {
     pub filled_with: f64,
     /// The pooled score.
     pub score: f64,
+    score_field: Field,
     /// This is `None` until the sizes are pooled, and stays so if they were out of range.
     fields: Option<SeriesFields>,
     /// This is `None` if the variant may be collinear, or its sums were not pooled.

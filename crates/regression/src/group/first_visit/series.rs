@@ -34,10 +34,9 @@ const STARTING_COVARIATE_ERROR: f64 = 2e-6;
 /// The largest value of (y - p)² / loss for a binary outcome. Derived.
 const MAX_SQUARED_RESIDUAL_PER_LOSS: f64 = 0.41;
 
-/// The fields of one fit's sums. A quantitative trait uses only `score`, `moments[0]` and `cross`.
+/// The fields of one fit's sums. A quantitative trait uses only `moments[0]` and `cross`.
 #[derive(Clone, Copy)]
 pub(super) struct SeriesFields {
-    pub score: Field,
     /// The fields of the information and of its two derivatives.
     pub moments: [Field; 3],
     pub cross: Field,
@@ -82,7 +81,7 @@ fn unit_for(error: f64, site_count: usize) -> f64 {
     error / (3.0 * (site_count as f64).sqrt())
 }
 
-fn score_field(null: &NullModel, fit: &SharedFit, site_count: usize) -> Field {
+pub(super) fn score_field(null: &NullModel, fit: &SharedFit, site_count: usize) -> Field {
     let residual_squares = match null.family {
         Family::Logistic => MAX_SQUARED_RESIDUAL_PER_LOSS * null.loss,
         Family::Linear => 1.0,
@@ -137,7 +136,6 @@ impl SeriesFields {
         let (in_cross, in_slope) = (in_cross.min(in_start), in_slope.min(2.0 * in_start / step));
         let field = |range, error| Field::real(range, unit_for(error, site_count), site_count);
         Self {
-            score: score_field(null, fit, site_count),
             moments: [field(size, second), field(2.0 * size, third), field(4.0 * size, fourth)],
             cross: field(cross, in_cross),
             slope: field(slope, in_slope),
@@ -156,7 +154,7 @@ impl SeriesFields {
             to.push(field, moment)?;
         }
         for (field, (_, shared)) in [self.cross, self.slope].into_iter().zip(vectors(model, sums)) {
-            shared.iter().try_for_each(|&entry| to.push(field, entry))?;
+            to.push_all(field, shared)?;
         }
         Ok(())
     }
@@ -167,8 +165,7 @@ impl FirstVisit<'_> {
         let capped = CappedField::new(SIZE_RESOLUTION, self.site_count);
         for fit in &self.fits {
             let (model, sums) = (self.model(fit), self.sums_of(fit));
-            let field = score_field(&model.null, fit, self.site_count);
-            upload.push(field, sums[SCORE]).map_err(self.blame(fit.member))?;
+            upload.push(fit.score_field, sums[SCORE]).map_err(self.blame(fit.member))?;
             let ([second, third, fourth], [cross, slope]) =
                 (moments(model, sums), vectors(model, sums));
             let sizes = [&[second, third / 2.0, fourth / 4.0], cross.1, slope.1].map(largest);
@@ -184,7 +181,7 @@ impl FirstVisit<'_> {
         let capped = CappedField::new(SIZE_RESOLUTION, self.site_count);
         for fit in &mut self.fits {
             let model = self.subgroup.members[fit.member].model;
-            fit.score = totals.take(score_field(&model.null, fit, self.site_count));
+            fit.score = totals.take(fit.score_field);
             let mut sizes = [0.0; 3];
             let caps = size_caps(&model.null, fit).into_iter().take(size_count(model));
             sizes
@@ -218,7 +215,7 @@ impl FirstVisit<'_> {
             let sums = &mut self.sums[place];
             let both = sums[VECTORS..].chunks_mut(model.shape().columns);
             for (vector, field) in both.zip([fields.cross, fields.slope]) {
-                vector[model.own_columns()..].fill_with(|| totals.take(field));
+                totals.take_all(field, &mut vector[model.own_columns()..]);
             }
             let [(_, cross), (_, slope)] = vectors(model, sums);
             fit.solution = Solution::of(&model.null, fit, PooledSeries { moments, cross, slope });
