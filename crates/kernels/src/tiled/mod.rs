@@ -15,6 +15,7 @@
 mod counts;
 mod cross_products;
 mod decoder;
+mod derivative_terms;
 mod derivatives;
 mod design;
 mod dosage_slice;

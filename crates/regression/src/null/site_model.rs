@@ -145,6 +145,11 @@ impl SiteModel {
         own
     }
 
+    /// Returns this site's share of the null weights of a binary trait.
+    pub(crate) fn weight_share(&self) -> f64 {
+        self.ones_products.with_itself / self.null.leverage.weight
+    }
+
     /// Returns the inner product of two vectors' entries for the own columns, as if
     /// [`Self::whiten_own`] had been applied to both. An empty vector counts as zero.
     pub(crate) fn own_product(&self, left: &[f64], right: &[f64]) -> f64 {

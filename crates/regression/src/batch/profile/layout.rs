@@ -24,7 +24,7 @@ const TARGET_ERROR: f64 = 6e-8;
 const LONGEST_FINAL_STEPS: [f64; 2] = [0.03, 0.002];
 /// The longest covariate score and cross information with which a fit usually ends. The sites' parts
 /// are longer, but cancel. Tuned.
-const LONGEST_FINAL_VECTORS: [f64; 2] = [1e-4, 2e-3];
+const LONGEST_FINAL_VECTORS: [f64; 2] = [1e-4, 3e-3];
 /// The factor by which the covariates' step multiplies SE in the truncation error of SE. The rounding
 /// lengthens that step, so it must be small for this reason too. Tuned.
 const TRUNCATION_PER_STEP: f64 = 0.15;

@@ -59,7 +59,7 @@ pub(crate) async fn run(
     let (mut columns, mut resumed) = (Vec::new(), Vec::new());
     for Called { column, start } in called {
         match start {
-            Some(start) => resumed.push(ProfileFit::resume(&model.null, column, start)),
+            Some(start) => resumed.push(ProfileFit::resume(model, column, start)),
             None => columns.push(column),
         }
     }
@@ -165,8 +165,7 @@ async fn ask(
 ) -> Result<Vec<Derivatives>, BatchError> {
     let genotypes = at_null.iter().map(|one| (one.column.variant, one.residualised.clone()));
     let mut all = tasks(genotypes.collect(), Work::DerivativesAtNull);
-    let points =
-        at_point.iter().map(|one| (one.column.variant, one.point(context.sum.site_count())));
+    let points = at_point.iter().map(|one| (one.column.variant, one.point(context.model)));
     all.extend(tasks(points.collect(), Work::DerivativesAt));
     context
         .run(all, |reply| if let Partials::Derivatives(all) = reply { Some(all) } else { None })

@@ -6,8 +6,11 @@
 //! The tuned constants are checked by `bench/accuracy.py`, and `journal/light-rounds.md` has the
 //! measurements behind them.
 
+mod start;
+
 use cofit_core::{Estimate, Method, Test};
 
+pub(crate) use self::start::{NullProjection, SeriesStart};
 use super::bound::{self, UniformBounds};
 use super::layout::Forecast;
 use super::pooled::{ExpansionPoint, PooledDerivatives};
@@ -16,7 +19,7 @@ use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::NewtonFit;
 use crate::linalg::add_scaled;
 use crate::p_value::{is_accurate_enough, normal_estimate};
-use crate::{Derivatives, GenotypeCoding, NullModel, ProfilePoint, SiteModel};
+use crate::{Derivatives, GenotypeCoding, ProfilePoint, SiteModel};
 
 /// A fit ends when the bounds on the errors of β and SE are below this. Tuned: the promised
 /// accuracy is 1e-6, and the true errors are several times smaller than their bounds.
@@ -51,45 +54,6 @@ const MAX_PREDICTOR_CHANGE: f64 = 20.0;
 const MAX_TAYLOR_STEP: f64 = 0.6;
 /// The longest step in β of any kind. Tuned.
 const MAX_BETA_STEP: f64 = 1.5;
-/// From this mean dosage of the minor allele, a variant counts as common, and the expansion at the
-/// null fit may be enough for it. Tuned for speed.
-const MIN_COMMON_MEAN_DOSAGE: f64 = 0.04;
-/// The expansion at the null fit is skipped if its predicted error exceeds this. Tuned for speed:
-/// beyond it, the expansion ends fewer than half of the fits.
-const MAX_NULL_EXPANSION_ERROR: f64 = 2.2e-7;
-/// The largest share of the information that the columns dropped by [`ProfileFit::trim`] may
-/// explain. Tuned for speed.
-const MAX_TRIMMED_INFORMATION_SHARE: f64 = 3e-5;
-/// [`ProfileFit::warm_start`] does nothing if the logarithm of the information is predicted to
-/// change by more than this. Tuned for speed.
-const MAX_LOG_INFORMATION_CHANGE: f64 = 2.0;
-
-/// One variant's regression on the design with the null fit's weights, from the first round.
-pub(crate) struct NullProjection {
-    /// The coefficients of the design's columns at this site.
-    pub projection_coefficients: Vec<f64>,
-    /// An upper bound on the absolute value of any sample's residualised genotype.
-    pub largest: f64,
-    /// The length of `projection_coefficients`, in whitened columns.
-    pub projection_length: f64,
-    pub score: f64,
-    pub information: f64,
-    /// The derivative of the information in β. It is accurate only for a rare variant.
-    pub third_moment: f64,
-    /// The raw sum of squares divided by the information.
-    pub cancellation: f64,
-}
-
-/// What the first visit has found out about one variant, from which its profile rounds start.
-pub(crate) struct SeriesStart {
-    pub projection: NullProjection,
-    /// The estimate of β, if the series gave a good one.
-    pub beta: Option<f64>,
-    /// The slope in β of the projection's coefficients.
-    pub slope: Vec<f64>,
-    /// An upper bound on the absolute value of that combination of the columns, for any sample.
-    pub max_slope: f64,
-}
 
 /// One variant's fit while it is in profile rounds.
 pub(super) struct ProfileFit {
@@ -132,135 +96,9 @@ pub(super) enum StepResult {
 }
 
 impl ProfileFit {
-    /// Starts a fit at the β that the first round suggests.
-    pub(super) fn new(null: &NullModel, column: GenotypeColumn, start: NullProjection) -> Self {
-        let is_rare = column.minor_mean() < MIN_COMMON_MEAN_DOSAGE;
-        let growth = match is_rare {
-            true => start.third_moment / start.information,
-            // In Hardy-Weinberg equilibrium, the third central moment is the variance times 1 -
-            // mean.
-            false => null.weight_growth() * (1.0 - column.genotype.mean),
-        };
-        let newton = start.score / start.information;
-        let beta = exponential_step(newton, growth);
-        // For a common variant, the estimate of `growth` is too rough to conclude separation.
-        let beta = if is_rare || beta.is_finite() { beta } else { newton };
-        Self {
-            residualised: GenotypeCoding {
-                mean: column.genotype.mean,
-                projection_coefficients: start.projection_coefficients,
-            },
-            column,
-            cross_information: Vec::new(),
-            scale: start.information,
-            beta,
-            covariate_change: Vec::new(),
-            se: 1.0 / start.information.sqrt(),
-            max_genotype: start.largest,
-            max_predictor_change: beta.abs() * start.largest,
-            cancellation: start.cancellation,
-            growth,
-            is_solved: false,
-            max_projection: start
-                .largest
-                .min(start.projection_length * null.leverage.longest_row()),
-        }
-    }
-
-    /// Starts a fit at the estimate of the first visit.
-    pub(super) fn resume(null: &NullModel, column: GenotypeColumn, start: SeriesStart) -> Self {
-        let NullProjection { score, information, third_moment, .. } = start.projection;
-        let mut fit = Self::new(null, column, start.projection);
-        (fit.growth, fit.is_solved) = (third_moment / information, true);
-        fit.beta = start.beta.unwrap_or_else(|| exponential_step(score / information, fit.growth));
-        fit.max_predictor_change = fit.beta.abs() * fit.max_genotype;
-        if fit.is_in_range() {
-            fit.move_along(&start.slope, start.max_slope);
-        }
-        fit
-    }
-
     /// Returns whether β and SE are small enough for profile rounds.
     pub(super) fn is_in_range(&self) -> bool {
         self.beta.abs() < MAX_BETA_OR_SE && self.se < MAX_BETA_OR_SE
-    }
-
-    /// Predicts whether the Taylor expansion at the null fit will end the fit. Its error grows with
-    /// β and with the slope of the cross information.
-    pub(super) fn suits_null_expansion(&self, null: &NullModel) -> bool {
-        let variance = self.scale / null.leverage.weight;
-        let (step, cross_information_slope) =
-            (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
-        let error = step * step * step * (self.se + 0.25 * step) * (cross_information_slope + 0.2);
-        self.column.minor_mean() >= MIN_COMMON_MEAN_DOSAGE && error < MAX_NULL_EXPANSION_ERROR
-    }
-
-    /// Leaves the last shared columns out of the residualisation, as long as they explain almost nothing.
-    ///
-    /// This saves the workers those columns' products. The dropped coefficients become the cross
-    /// information at the null fit, which is therefore known without another sum.
-    pub(super) fn trim(&mut self, model: &SiteModel) {
-        let (projection_coefficients, mut room) = (
-            &mut self.residualised.projection_coefficients,
-            MAX_TRIMMED_INFORMATION_SHARE * self.scale,
-        );
-        self.cross_information = vec![0.0; projection_coefficients.len()];
-        for (part, cross_information) in projection_coefficients
-            .iter_mut()
-            .zip(&mut self.cross_information)
-            .skip(model.own_columns().max(1))
-            .rev()
-        {
-            room -= *part * *part;
-            if room < 0.0 {
-                break;
-            }
-            *cross_information = std::mem::take(part) / self.scale.sqrt();
-        }
-    }
-
-    /// Moves the covariates and updates the residualisation to suit the starting β, as a round at
-    /// the null fit would have done.
-    ///
-    /// That needs the slope of the cross information, which is guessed. If a variant is rare or in
-    /// Hardy-Weinberg equilibrium, its variance changes with its mean by the factor `growth`. The
-    /// slope is then that multiple of the projection coefficients, plus a constant. A wrong guess
-    /// can cost a round, but never accuracy.
-    pub(super) fn warm_start(&mut self, model: &SiteModel) {
-        let null = &model.null;
-        let constant = null.weight_growth() * self.scale / null.leverage.weight;
-        let mut cross_information_slope: Vec<f64> =
-            self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
-        cross_information_slope[0] += constant / model.shape().constant;
-        let largest = self.growth.abs() * self.max_projection + constant.abs();
-        self.move_along(&cross_information_slope, largest);
-    }
-
-    /// Does that for a given slope, whose combination of the columns is nowhere beyond `largest`.
-    fn move_along(&mut self, cross_information_slope: &[f64], largest: f64) {
-        let (beta, change) = (self.beta, self.growth * self.beta);
-        if change.abs() > MAX_LOG_INFORMATION_CHANGE {
-            return;
-        }
-        let (cross_information_after, covariate_step) = match change.abs() < 1e-4 {
-            true => (beta, -0.5 * beta * beta),
-            false => {
-                let cross_information_after = libm::expm1(change) / self.growth;
-                (cross_information_after, (beta - cross_information_after) / self.growth)
-            }
-        };
-        add_scaled(
-            &mut self.residualised.projection_coefficients,
-            cross_information_after,
-            cross_information_slope,
-        );
-        self.covariate_change = cross_information_slope
-            .iter()
-            .map(|part| (covariate_step + beta * cross_information_after) * part)
-            .collect();
-        self.max_predictor_change += covariate_step.abs() * largest;
-        self.max_genotype += cross_information_after.abs() * largest;
-        self.se *= libm::exp(-0.5 * change);
     }
 
     /// Returns the relative error to allow for if this variant's sums are computed in float32.
@@ -275,8 +113,8 @@ impl ProfileFit {
     }
 
     /// Returns the point at which the next round needs the derivatives.
-    pub(super) fn point(&self, site_count: usize) -> ProfilePoint {
-        let per_information = MAX_SERIES_ERROR / (self.beta.abs() + self.se) / site_count as f64;
+    pub(super) fn point(&self, model: &SiteModel) -> ProfilePoint {
+        let per_information = MAX_SERIES_ERROR / (self.beta.abs() + self.se) * model.weight_share();
         ProfilePoint {
             genotype: self.residualised.clone(),
             beta: self.beta,

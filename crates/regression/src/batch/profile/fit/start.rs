@@ -1,0 +1,207 @@
+//! Chooses the first point of a fit's profile rounds. A poor choice can cost a round, but never
+//! accuracy.
+
+use super::{ProfileFit, exponential_step};
+use crate::batch::calls::GenotypeColumn;
+use crate::linalg::{add_scaled, dot};
+use crate::{GenotypeCoding, NullModel, SiteModel};
+
+/// From this mean dosage of the minor allele, a variant counts as common, and the expansion at the
+/// null fit may be enough for it. Tuned for speed.
+const MIN_COMMON_MEAN_DOSAGE: f64 = 0.04;
+/// The expansion at the null fit is skipped if its predicted error exceeds this. Tuned for speed:
+/// beyond it, the expansion ends fewer than half of the fits.
+const MAX_NULL_EXPANSION_ERROR: f64 = 2.2e-7;
+/// The largest share of the information that the columns dropped by [`ProfileFit::trim`] may
+/// explain. Tuned for speed.
+const MAX_TRIMMED_INFORMATION_SHARE: f64 = 3e-5;
+/// [`ProfileFit::warm_start`] does nothing if the logarithm of the information is predicted to
+/// change by more than this. Tuned for speed.
+const MAX_LOG_INFORMATION_CHANGE: f64 = 2.0;
+
+/// [`ProfileFit::fold`] may leave a cross information of this length, relative to the root of the
+/// information, and no more than makes its square times |β| SE exceed the second value. Tuned for
+/// speed: beyond them, the error bound often fails.
+const MAX_FOLDED_CROSS_INFORMATION: f64 = 4e-3;
+const MAX_FOLDED_ERROR: f64 = 4e-8;
+
+/// One variant's regression on the design with the null fit's weights, from the first round.
+pub(crate) struct NullProjection {
+    /// The coefficients of the design's columns at this site.
+    pub projection_coefficients: Vec<f64>,
+    /// An upper bound on the absolute value of any sample's residualised genotype.
+    pub largest: f64,
+    /// The length of `projection_coefficients`, in whitened columns.
+    pub projection_length: f64,
+    pub score: f64,
+    pub information: f64,
+    /// The derivative of the information in β. It is accurate only for a rare variant.
+    pub third_moment: f64,
+    /// The raw sum of squares divided by the information.
+    pub cancellation: f64,
+}
+
+/// What the first visit has found out about one variant, from which its profile rounds start.
+pub(crate) struct SeriesStart {
+    pub projection: NullProjection,
+    /// The estimate of β, if the series gave a good one.
+    pub beta: Option<f64>,
+    /// The slope in β of the projection's coefficients.
+    pub slope: Vec<f64>,
+    /// An upper bound on the absolute value of that combination of the columns, for any sample.
+    pub max_slope: f64,
+}
+
+impl ProfileFit {
+    /// Starts a fit at the β that the first round suggests.
+    pub(crate) fn new(null: &NullModel, column: GenotypeColumn, start: NullProjection) -> Self {
+        let is_rare = column.minor_mean() < MIN_COMMON_MEAN_DOSAGE;
+        let growth = match is_rare {
+            true => start.third_moment / start.information,
+            // In Hardy-Weinberg equilibrium, the third central moment is the variance times 1 -
+            // mean.
+            false => null.weight_growth() * (1.0 - column.genotype.mean),
+        };
+        let newton = start.score / start.information;
+        let beta = exponential_step(newton, growth);
+        // For a common variant, the estimate of `growth` is too rough to conclude separation.
+        let beta = if is_rare || beta.is_finite() { beta } else { newton };
+        Self {
+            residualised: GenotypeCoding {
+                mean: column.genotype.mean,
+                projection_coefficients: start.projection_coefficients,
+            },
+            column,
+            cross_information: Vec::new(),
+            scale: start.information,
+            beta,
+            covariate_change: Vec::new(),
+            se: 1.0 / start.information.sqrt(),
+            max_genotype: start.largest,
+            max_predictor_change: beta.abs() * start.largest,
+            cancellation: start.cancellation,
+            growth,
+            is_solved: false,
+            max_projection: start
+                .largest
+                .min(start.projection_length * null.leverage.longest_row()),
+        }
+    }
+
+    /// Starts a fit at the estimate of the first visit.
+    pub(crate) fn resume(model: &SiteModel, column: GenotypeColumn, start: SeriesStart) -> Self {
+        let NullProjection { score, information, third_moment, .. } = start.projection;
+        let mut fit = Self::new(&model.null, column, start.projection);
+        (fit.growth, fit.is_solved) = (third_moment / information, true);
+        fit.beta = start.beta.unwrap_or_else(|| exponential_step(score / information, fit.growth));
+        fit.max_predictor_change = fit.beta.abs() * fit.max_genotype;
+        if fit.is_in_range() {
+            fit.move_along(&start.slope, start.max_slope);
+            fit.fold(model);
+        }
+        fit
+    }
+
+    /// Moves the covariates' change into the residualised genotype, if it is small. The point stays
+    /// the same, and the workers form one combination of the columns instead of two.
+    ///
+    /// The residualisation then lies between that for the null fit and that for the point, so
+    /// `max_genotype` still holds. Each site decides for its own columns.
+    fn fold(&mut self, model: &SiteModel) {
+        let Self { beta, se, scale, covariate_change: change, residualised, .. } = self;
+        if change.is_empty() || self.column.minor_mean() < MIN_COMMON_MEAN_DOSAGE {
+            return;
+        }
+        let relative =
+            (MAX_FOLDED_ERROR / (beta.abs() * *se)).sqrt().min(MAX_FOLDED_CROSS_INFORMATION);
+        let room = *scale * (relative * *beta) * (relative * *beta);
+        let first_shared = model.own_columns().max(1);
+        let parts = [(first_shared..change.len(), 1.0), (1..first_shared, model.weight_share())];
+        for (columns, share) in parts {
+            if dot(&change[columns.clone()], &change[columns.clone()]) < share * room {
+                for j in columns {
+                    residualised.projection_coefficients[j] -=
+                        std::mem::take(&mut change[j]) / *beta;
+                }
+            }
+        }
+    }
+
+    /// Predicts whether the Taylor expansion at the null fit will end the fit. Its error grows with
+    /// β and with the slope of the cross information.
+    pub(crate) fn suits_null_expansion(&self, null: &NullModel) -> bool {
+        let variance = self.scale / null.leverage.weight;
+        let (step, cross_information_slope) =
+            (self.beta.abs(), null.weight_growth().abs() * (2.0 * variance).sqrt());
+        let error = step * step * step * (self.se + 0.25 * step) * (cross_information_slope + 0.2);
+        self.column.minor_mean() >= MIN_COMMON_MEAN_DOSAGE && error < MAX_NULL_EXPANSION_ERROR
+    }
+
+    /// Leaves the last shared columns out of the residualisation, as long as they explain almost nothing.
+    ///
+    /// This saves the workers those columns' products. The dropped coefficients become the cross
+    /// information at the null fit, which is therefore known without another sum.
+    pub(crate) fn trim(&mut self, model: &SiteModel) {
+        let (projection_coefficients, mut room) = (
+            &mut self.residualised.projection_coefficients,
+            MAX_TRIMMED_INFORMATION_SHARE * self.scale,
+        );
+        self.cross_information = vec![0.0; projection_coefficients.len()];
+        for (part, cross_information) in projection_coefficients
+            .iter_mut()
+            .zip(&mut self.cross_information)
+            .skip(model.own_columns().max(1))
+            .rev()
+        {
+            room -= *part * *part;
+            if room < 0.0 {
+                break;
+            }
+            *cross_information = std::mem::take(part) / self.scale.sqrt();
+        }
+    }
+
+    /// Moves the covariates and updates the residualisation to suit the starting β, as a round at
+    /// the null fit would have done.
+    ///
+    /// That needs the slope of the cross information, which is guessed. If a variant is rare or in
+    /// Hardy-Weinberg equilibrium, its variance changes with its mean by the factor `growth`. The
+    /// slope is then that multiple of the projection coefficients, plus a constant. A wrong guess
+    /// can cost a round, but never accuracy.
+    pub(crate) fn warm_start(&mut self, model: &SiteModel) {
+        let null = &model.null;
+        let constant = null.weight_growth() * self.scale / null.leverage.weight;
+        let mut cross_information_slope: Vec<f64> =
+            self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
+        cross_information_slope[0] += constant / model.shape().constant;
+        let largest = self.growth.abs() * self.max_projection + constant.abs();
+        self.move_along(&cross_information_slope, largest);
+    }
+
+    /// Does that for a given slope, whose combination of the columns is nowhere beyond `largest`.
+    fn move_along(&mut self, cross_information_slope: &[f64], largest: f64) {
+        let (beta, change) = (self.beta, self.growth * self.beta);
+        if change.abs() > MAX_LOG_INFORMATION_CHANGE {
+            return;
+        }
+        let (cross_information_after, covariate_step) = match change.abs() < 1e-4 {
+            true => (beta, -0.5 * beta * beta),
+            false => {
+                let cross_information_after = libm::expm1(change) / self.growth;
+                (cross_information_after, (beta - cross_information_after) / self.growth)
+            }
+        };
+        add_scaled(
+            &mut self.residualised.projection_coefficients,
+            cross_information_after,
+            cross_information_slope,
+        );
+        self.covariate_change = cross_information_slope
+            .iter()
+            .map(|part| (covariate_step + beta * cross_information_after) * part)
+            .collect();
+        self.max_predictor_change += covariate_step.abs() * largest;
+        self.max_genotype += cross_information_after.abs() * largest;
+        self.se *= libm::exp(-0.5 * change);
+    }
+}
