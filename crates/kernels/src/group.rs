@@ -40,12 +40,9 @@ impl PreparedGroup {
         if !designs.iter().all(suits) {
             return Err(KernelError::Malformed);
         }
-        let bytes_of = |columns: fn(&&Design) -> usize| {
-            designs.iter().map(columns).sum::<usize>() * samples * size_of::<f64>()
-        };
         let (memory_bytes, layout) = match engine {
             Engine::Reference => (
-                bytes_of(|design| design.columns.len() + 6),
+                designs.iter().map(|d| (d.columns.len() + 6) * samples * size_of::<f64>()).sum(),
                 GroupLayout::Reference(ReferenceGroup::new(designs)),
             ),
             Engine::Tiled(level) => {
@@ -56,7 +53,6 @@ impl PreparedGroup {
                 (bytes, GroupLayout::Tiled(dense, sparse))
             }
         };
-        let memory_bytes = memory_bytes + bytes_of(|design| design.site_covariate_count);
         Ok(Self { samples, shape: GroupShape::of(designs), layout, memory_bytes })
     }
 

@@ -3,6 +3,7 @@
 //! Scans with similar covariates form a [`subgroup`], and take their [`first_visit`] together. What
 //! that leaves [`unfinished`], and every scan that is in no subgroup, takes the [`per_scan`] stages.
 
+mod carrier_limits;
 mod columns;
 mod first_visit;
 pub(crate) mod packing;

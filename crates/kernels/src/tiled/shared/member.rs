@@ -2,7 +2,7 @@
 
 use cofit_core::Family;
 use cofit_regression::linalg::total;
-use cofit_regression::{CarrierLimit, Design, NullTerms, series};
+use cofit_regression::{Design, NullTerms, series};
 
 use super::columns::{ByteColumns, ColumnSource, Dither, Precision};
 use super::explained::PrefixBasis;
@@ -35,7 +35,6 @@ pub(super) struct TiledMember {
     /// The sum of the residuals before they were rounded.
     pub residual_total: f64,
     pub analysed: f64,
-    pub limit: CarrierLimit,
     /// This is `None` for a member without site covariates.
     pub prefix: Option<PrefixBasis>,
 }
@@ -103,7 +102,6 @@ impl TiledMember {
             residuals: round("score", &terms.residuals, &[], bytes(4)),
             residual_total: total(&terms.residuals),
             analysed: weights.len() as f64,
-            limit: CarrierLimit::new(&design.analysed, design.site_covariates()),
             prefix: (design.site_covariate_count > 0)
                 .then(|| PrefixBasis::new::<V>(design, prefix_samples)),
         }

@@ -35,6 +35,7 @@ pub(crate) struct TiledGroup {
     prefix_samples: usize,
     shape: GroupShape,
     members: Vec<TiledMember>,
+    limits: Vec<CarrierLimit>,
     direction: TiledDirection,
     is_common: Vec<bool>,
     /// The leader's columns w z, and their sums.
@@ -64,6 +65,7 @@ impl WithBytes for Preparation<'_> {
                 .iter()
                 .map(|design| TiledMember::new::<K::Singles>(design, prefix_samples))
                 .collect(),
+            limits: direction.carrier_limits(designs),
             direction: TiledDirection::new(direction, designs),
             is_common: direction.is_common.clone(),
             leader_totals: leader.totals(),
@@ -80,12 +82,13 @@ impl TiledGroup {
     }
 
     pub(crate) fn carrier_limit(&self, member: usize) -> &CarrierLimit {
-        &self.members[member].limit
+        &self.limits[member]
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
         let members: usize = self.members.iter().map(TiledMember::memory_bytes).sum();
-        members + self.direction.memory_bytes() + self.leader.memory_bytes()
+        let limits: usize = self.limits.iter().map(CarrierLimit::memory_bytes).sum();
+        members + limits + self.direction.memory_bytes() + self.leader.memory_bytes()
     }
 
     /// Answers a task that suits the members and the chunk. Returns `None` if a record does not

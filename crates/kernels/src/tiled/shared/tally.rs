@@ -64,7 +64,8 @@ pub(super) fn answer(
                     if member.prefix.is_some() { prefix_bounds[row] } else { centred_squares };
                 let mut carriers = counts.carriers().min(enough);
                 if CarrierLimit::count_for(bound) <= carriers {
-                    carriers = limit_carriers(&member.limit, chunk, variant, carriers).ok()?;
+                    carriers =
+                        limit_carriers(&group.limits[index], chunk, variant, carriers).ok()?;
                 }
                 tally.counts.as_chunks_mut().0[row] = [called, counts.dosage, carriers.into()];
             }
