@@ -51,10 +51,7 @@ impl GroupWorkers for GroupWorker {
         tasks.iter().flat_map(answer).collect()
     }
 
-    async fn run_shared(
-        &mut self,
-        tasks: Vec<(Arc<[usize]>, SharedTask)>,
-    ) -> Option<Vec<SharedPartials>> {
+    async fn run_shared(&mut self, tasks: Vec<(Arc<[usize]>, SharedTask)>) -> Vec<SharedPartials> {
         let answer = |(members, task): &(Arc<[usize]>, SharedTask)| {
             if let SharedWork::Series(request) = &task.work {
                 let all = task.variants.iter().flat_map(|&v| members.iter().map(move |&m| (m, v)));
@@ -68,7 +65,7 @@ impl GroupWorkers for GroupWorker {
             (self.tamper)(&mut reply);
             reply
         };
-        Some(tasks.iter().map(answer).collect())
+        tasks.iter().map(answer).collect()
     }
 }
 
@@ -269,14 +266,14 @@ fn members_that_disagree_on_a_covariate_or_have_other_people() {
 
 #[test]
 fn a_batch_that_is_repeated_uploads_the_same_words_under_the_same_key() {
-    let members = &week(true, 0, 4)[3..];
+    let members = &week(true, 0, 4);
     let [first, again, other] = [0, 0, 1].map(|key| fit(members, key, |_| ()).uploaded);
     assert!(first == again && first != other);
 }
 
 #[test]
 fn faulty_sums_stop_the_batch_or_are_noticed_by_the_comparison() {
-    let members = &week(true, 0, 4)[3..];
+    let members = &week(true, 0, 4);
     let not_finite: Tamper = |reply| {
         if let SharedPartials::Series(sums) = reply {
             sums.fill(f64::NAN);

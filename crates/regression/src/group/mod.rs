@@ -45,14 +45,10 @@ pub trait GroupWorkers: Send {
 
     /// Runs each task for the members with those indices, of which the first is the leader, and
     /// returns one reply for each task, in order.
-    ///
-    /// `None` means that these workers cannot share tasks, and every scan then takes its own stages.
     fn run_shared(
         &mut self,
-        _tasks: Vec<(Arc<[usize]>, SharedTask)>,
-    ) -> impl Future<Output = Option<Vec<SharedPartials>>> + Send {
-        async { None }
-    }
+        tasks: Vec<(Arc<[usize]>, SharedTask)>,
+    ) -> impl Future<Output = Vec<SharedPartials>> + Send;
 }
 
 /// The reason why this site cannot finish a scan group's batch.
@@ -93,7 +89,7 @@ pub async fn fit_group(
     };
     let visits = first_visit::run(subgroups, thresholds, &mut dither, sum, workers).await?;
     let mut visited: Vec<Option<(Vec<Row>, Vec<Called>)>> = members.iter().map(|_| None).collect();
-    for visit in visits.into_iter().flatten() {
+    for visit in visits {
         let unfinished = unfinished::collect(&visit);
         for (&member, both) in zip(&*visit.subgroup.indices, zip(visit.rows, unfinished)) {
             visited[member] = Some(both);

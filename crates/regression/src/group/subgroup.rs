@@ -12,6 +12,12 @@ use crate::{Design, SiteModel};
 /// A member may have this many shared covariates that the rest of its subgroup lacks. Tuned for
 /// speed: the residualised genotype ignores them, and what they explain of it widens the bound.
 const MAX_UNSHARED_COVARIATES: usize = 3;
+/// From this mean weight, which is about 3% cases, the first visit finishes most rows of a binary
+/// trait. It then replaces two of the scan's own passes over the genotypes, and otherwise one.
+const MIN_COMMON_MEAN_WEIGHT: f64 = 0.03;
+/// A subgroup must replace at least this many such passes to pay for its own. Tuned on both AVX-512
+/// and AVX2, because no site may choose by its own processor; `journal/first-visit.md` has the figures.
+const MIN_PASSES_SAVED: usize = 5;
 
 /// Some members of a scan group, which share their tasks.
 pub(super) struct Subgroup<'a> {
@@ -79,8 +85,12 @@ fn can_share(member: GroupMember) -> bool {
 }
 
 /// Returns whether the shared stages are faster for these scans than their own stages are.
-fn is_worth_sharing<'a>(models: impl ExactSizeIterator<Item = &'a SiteModel>) -> bool {
-    models.len() > 1
+fn is_worth_sharing<'a>(models: impl Iterator<Item = &'a SiteModel>) -> bool {
+    let passes_saved = |SiteModel { null, .. }: &SiteModel| {
+        let is_common = null.weight() > MIN_COMMON_MEAN_WEIGHT * f64::from(null.sample_count());
+        1 + usize::from(null.family == Family::Logistic && is_common)
+    };
+    models.map(passes_saved).sum::<usize>() >= MIN_PASSES_SAVED
 }
 
 /// Returns whether one residualised genotype suits all of these designs.

@@ -68,20 +68,18 @@ pub(super) struct FirstVisit<'a> {
     sums: Vec<f64>,
 }
 
-/// Runs the first visit for every subgroup. Returns `None` if the workers cannot share tasks.
+/// Runs the first visit for every subgroup.
 pub(super) async fn run<'a>(
     subgroups: Vec<Subgroup<'a>>,
     thresholds: &DisclosureThresholds,
     dither: &mut Dither,
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
-) -> Result<Option<Vec<FirstVisit<'a>>>, GroupError> {
+) -> Result<Vec<FirstVisit<'a>>, GroupError> {
     let visit = |subgroup| FirstVisit::new(subgroup, sum.site_count());
     let mut visits: Vec<FirstVisit> = subgroups.into_iter().map(visit).collect();
     let all = &mut visits;
-    if !ask(all, workers, |v| v.tally_tasks(thresholds), FirstVisit::take_tally).await? {
-        return Ok(None);
-    }
+    ask(all, workers, |v| v.tally_tasks(thresholds), FirstVisit::take_tally).await?;
     let mut rounds = Rounds { dither, sum };
     let write_gate = |v: &FirstVisit, upload: &mut Upload| v.write_gate(thresholds, upload);
     rounds.run(all, write_gate, |v, totals| v.read_gate(thresholds, totals)).await?;
@@ -92,7 +90,7 @@ pub(super) async fn run<'a>(
     rounds.run(all, FirstVisit::write_sizes, FirstVisit::read_sizes).await?;
     rounds.run(all, FirstVisit::write_series, FirstVisit::read_series).await?;
     rounds.run(all, FirstVisit::write_bounds, FirstVisit::read_bounds).await?;
-    Ok(Some(visits))
+    Ok(visits)
 }
 
 /// Returns this site's dither for a batch. It is the same for every attempt at the same batch.
@@ -108,15 +106,15 @@ async fn ask<'a>(
     workers: &mut impl GroupWorkers,
     tasks: impl Fn(&FirstVisit<'a>) -> Vec<SharedTask>,
     take: impl Fn(&mut FirstVisit<'a>, SharedPartials) -> Result<(), GroupError>,
-) -> Result<bool, GroupError> {
+) -> Result<(), GroupError> {
     let all =
         visits.iter().enumerate().flat_map(|(i, v)| tasks(v).into_iter().map(move |t| (i, t)));
     let all: Vec<(usize, SharedTask)> = all.collect();
     if all.is_empty() {
-        return Ok(true);
+        return Ok(());
     }
     let requests = all.iter().map(|(i, task)| (visits[*i].subgroup.indices.clone(), task.clone()));
-    let Some(replies) = workers.run_shared(requests.collect()).await else { return Ok(false) };
+    let replies = workers.run_shared(requests.collect()).await;
     let malformed = GroupError { member: None, cause: BatchError::MalformedReply };
     if replies.len() != all.len() {
         return Err(malformed);
@@ -127,7 +125,7 @@ async fn ask<'a>(
         }
         take(&mut visits[i], reply)?;
     }
-    Ok(true)
+    Ok(())
 }
 
 struct Rounds<'a, S> {

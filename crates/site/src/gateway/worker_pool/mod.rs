@@ -304,10 +304,7 @@ impl GroupWorkers for GroupSession<'_> {
         self.fit(tasks.into_iter().map(single).collect()).await.into_iter().map(partials).collect()
     }
 
-    async fn run_shared(
-        &mut self,
-        tasks: Vec<(Arc<[usize]>, SharedTask)>,
-    ) -> Option<Vec<SharedPartials>> {
+    async fn run_shared(&mut self, tasks: Vec<(Arc<[usize]>, SharedTask)>) -> Vec<SharedPartials> {
         let shared = |(members, task): (Arc<[usize]>, SharedTask)| {
             (task.chunk, FitTask::Shared(members.to_vec(), task))
         };
@@ -316,6 +313,6 @@ impl GroupWorkers for GroupSession<'_> {
             _ => unreachable!("the scheduler checks every output against its task"),
         };
         let outputs = self.fit(tasks.into_iter().map(shared).collect()).await;
-        Some(outputs.into_iter().map(partials).collect())
+        outputs.into_iter().map(partials).collect()
     }
 }
