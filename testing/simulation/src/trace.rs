@@ -197,6 +197,9 @@ impl Trace {
                     let scan_of = |plan| self.contexts[&(incarnation, plan)].clone();
                     seen.batch =
                         parts.into_iter().map(|part| (scan_of(part.plan), part.variants)).collect();
+                    if seen.batch.len() > 1 {
+                        self.count("starts of a job of several scans");
+                    }
                 }
             }
             ToSite::Total { id, round, total } => {

@@ -21,8 +21,11 @@ use super::window::Load;
 /// For how long after its first job a pass still pauses for scans that are being admitted. It covers
 /// a script that submits its scans with one command each.
 const MAX_PAUSE_AGE: Duration = Duration::from_secs(5);
-/// A job takes no further member once a site is expected to upload this much in one of its rounds.
+/// A job takes no further member once a site is expected to upload this much for it.
 const MAX_JOB_BYTES: usize = 8 << 20;
+/// Nor does it once a round would be this large if every row needed full Newton-Raphson rounds. This
+/// is half of the largest message that a link accepts.
+const MAX_ROUND_BYTES: usize = 128 << 20;
 /// The number of deferred variants, over all scans, that is worth the many rounds of a job.
 const MIN_GATHERED_VARIANTS: usize = 4 * BATCH_VARIANTS as usize;
 
@@ -177,13 +180,16 @@ impl Pass {
         budget: IterationBudget,
         take: impl Fn(&mut ScanInPass) -> Selection,
     ) -> (Parts, usize) {
-        let (mut parts, mut bytes) = (Vec::new(), 0);
+        let (mut parts, mut bytes, mut worst_bytes) = (Vec::new(), 0, 0);
         for id in ids.iter().take(MAX_GROUP_MEMBERS) {
-            let Some(scan) = self.scans.get_mut(id).filter(|_| bytes < MAX_JOB_BYTES) else {
+            let has_room = bytes < MAX_JOB_BYTES && worst_bytes < MAX_ROUND_BYTES;
+            let Some(scan) = self.scans.get_mut(id).filter(|_| has_room) else {
                 break;
             };
             let variants = take(scan);
-            bytes += variants.count() as usize * (scan.work.row_bytes)(budget);
+            let rows = variants.count() as usize;
+            bytes += rows * (scan.work.row_bytes)(budget);
+            worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);
             scan.load.add(budget, 0);
             parts.push((*id, variants));
         }

@@ -55,9 +55,14 @@ fn a_scan_on_trial_shares_no_job_until_one_of_its_own_has_finished() {
 
 #[test]
 fn a_batch_that_is_too_large_for_one_job_is_divided_by_scans() {
-    let heavy = || ScanWork { row_bytes: Box::new(|_| MAX_JOB_BYTES / 1024), ..work(0..2) };
-    let mut pass = pass_of([heavy(), heavy(), heavy()]);
-    assert_eq!(take(&mut pass, 3), [(0, vec![0, 1]), (0, vec![2]), (1, vec![0, 1])]);
+    for (usual, worst) in
+        [(MAX_JOB_BYTES / 1024, MAX_JOB_BYTES / 1024), (100, MAX_ROUND_BYTES / 1024)]
+    {
+        let row_bytes = move |budget| if budget == FirstPass { usual } else { worst };
+        let heavy = || ScanWork { row_bytes: Box::new(row_bytes), ..work(0..2) };
+        let mut pass = pass_of([heavy(), heavy(), heavy()]);
+        assert_eq!(take(&mut pass, 3), [(0, vec![0, 1]), (0, vec![2]), (1, vec![0, 1])]);
+    }
 }
 
 #[test]
