@@ -67,6 +67,8 @@ pub(crate) struct AttemptHistory {
     /// rounds does not count as progress.
     rounds_completed: Vec<u32>,
     failed_checks: u32,
+    /// The size of one site's upload in each round of the last attempt, in bytes.
+    pub upload_bytes: Vec<usize>,
 }
 
 /// The record that a job produced, both as the sites signed it and decoded.
@@ -236,12 +238,14 @@ impl EpochManager {
         let mut exchange = self.start(epoch, attempts);
         let (id, site_count) = (JobId::from(exchange.id), exchange.connections.len());
         attempts.history.rounds_completed.resize(site_count, 0);
+        attempts.history.upload_bytes.clear();
         let mut round = 0;
         loop {
             let RoundReplies { total, signed } =
                 RoundReplies::collect(&mut exchange, round, attempts).await?;
             match total {
                 Some(total) if signed.is_empty() && total.masks_cancel() => {
+                    attempts.history.upload_bytes.push(total.size_bytes());
                     exchange.broadcast(&ToSite::Total { id, round, total });
                 }
                 None => return self.certify(id, signed.into_values().collect(), attempts),

@@ -262,15 +262,16 @@ impl Scheduler {
     /// shares.
     fn next_job(&mut self, size: usize) -> Option<(PassKey, IterationBudget, (Parts, usize))> {
         let load: Load = self.passes.values().map(|pass| pass.load).sum();
+        let has_room = |budget| load.has_room_for(budget, size, self.window.max_bytes());
         let mut passes: Vec<_> = self.passes.iter_mut().collect();
         passes.sort_by_key(|(_, pass)| pass.load.bytes());
         passes.into_iter().find_map(|(key, pass)| {
-            if load.has_room_for(UntilConverged, size)
+            if has_room(UntilConverged)
                 && let Some(job) = pass.next_deferred()
             {
                 return Some((key.clone(), UntilConverged, job));
             }
-            let may_start = load.has_room_for(FirstPass, size)
+            let may_start = has_room(FirstPass)
                 && pass.load.jobs(FirstPass) < self.window.share_for(pass.runnable_count())
                 && !pass.awaits_admission(self.admission_wait);
             Some((key.clone(), FirstPass, may_start.then(|| pass.next_batch())??))
@@ -351,6 +352,9 @@ impl Scheduler {
         for (serial, parts) in jobs {
             let Some(job) = self.remove_job(serial) else { continue };
             self.window.count_finished();
+            if job.budget == FirstPass {
+                self.window.count_uploads(job.bytes, &job.history.upload_bytes);
+            }
             for FittedPart { id, deferred, .. } in parts {
                 if let Some(pass) = self.pass_of(id) {
                     pass.note_published(id, job.budget, &deferred);

@@ -26,6 +26,13 @@ const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 /// No job starts while each site is expected to upload this much for those in flight. That is 64
 /// batches of thirty scans with twelve covariates.
 const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
+/// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
+/// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.
+const INITIAL_UPLOAD_FACTOR: f64 = 4.0;
+/// That factor is a moving average over about this many expected bytes.
+const UPLOAD_AVERAGING_BYTES: f64 = 8e6;
+/// A gateway does not keep earlier rounds, so a job counts as at most this many of its largest.
+const MAX_COUNTED_ROUNDS: usize = 3;
 /// The most batches in flight, however small they are.
 const MAX_BATCH_JOBS: usize = 1024;
 /// The most jobs of deferred variants in flight. They mostly wait for their many round trips, so
@@ -63,13 +70,19 @@ impl Load {
         self.jobs == [0, 0]
     }
 
-    /// Returns whether another job with this budget may start, if the window has `size`.
-    pub(super) fn has_room_for(&self, budget: IterationBudget, size: usize) -> bool {
+    /// Returns whether another job with this budget may start, if the window has `size` jobs and
+    /// `max_bytes`.
+    pub(super) fn has_room_for(
+        &self,
+        budget: IterationBudget,
+        size: usize,
+        max_bytes: usize,
+    ) -> bool {
         let limit = match budget {
             IterationBudget::FirstPass => MAX_BATCH_JOBS,
             IterationBudget::UntilConverged => MAX_DEFERRED_JOBS,
         };
-        self.jobs(budget) < limit.min(size) && self.bytes < MAX_BYTES_IN_FLIGHT
+        self.jobs(budget) < limit.min(size) && self.bytes < max_bytes
     }
 }
 
@@ -88,6 +101,8 @@ pub(super) struct BatchWindow {
     /// The largest number of worker threads at any site.
     pub worker_threads: usize,
     finished: VecDeque<Instant>,
+    /// The ratio of recent batches' uploads to their estimates, once there are any.
+    upload_factor: Option<f64>,
     /// When a job last restarted, and how many jobs had recently finished then.
     last_restart: Option<(Instant, usize)>,
 }
@@ -95,6 +110,21 @@ pub(super) struct BatchWindow {
 impl BatchWindow {
     pub(super) fn count_finished(&mut self) {
         self.finished.push_back(Instant::now());
+    }
+
+    /// Notes that a batch with an estimate of `expected` bytes had rounds of these sizes.
+    pub(super) fn count_uploads(&mut self, expected: usize, rounds: &[usize]) {
+        let largest = rounds.iter().max().unwrap_or(&0);
+        let counted = rounds.iter().sum::<usize>().min(MAX_COUNTED_ROUNDS * largest);
+        let factor = self.upload_factor.get_or_insert(INITIAL_UPLOAD_FACTOR);
+        let surprise = counted as f64 - *factor * expected as f64;
+        *factor += surprise / UPLOAD_AVERAGING_BYTES.max(expected as f64);
+    }
+
+    /// Returns the limit on the estimated bytes of the jobs in flight.
+    pub(super) fn max_bytes(&self) -> usize {
+        let factor = self.upload_factor.unwrap_or(INITIAL_UPLOAD_FACTOR).max(1.0);
+        (MAX_BYTES_IN_FLIGHT as f64 / factor) as usize
     }
 
     pub(super) fn count_restart(&mut self) {
@@ -158,15 +188,27 @@ mod tests {
         assert_eq!(window.size(), MIN_WINDOW_JOBS);
     }
 
-    #[test]
-    fn a_week_on_38_threads_has_64_batches_in_flight_and_a_burst_cannot_exceed_the_bytes() {
-        let mut window = BatchWindow { worker_threads: 38, ..BatchWindow::default() };
-        assert_eq!(window.share_for(30), 64);
-        (0..1000).for_each(|_| window.count_finished());
+    const WEEK_BATCH_BYTES: usize = 30 * 512 * 100;
+
+    /// Returns how many batches of a week fit in the window.
+    fn capacity(window: &mut BatchWindow) -> usize {
         let (mut load, budget) = (Load::default(), IterationBudget::FirstPass);
-        while load.has_room_for(budget, window.size()) {
-            load.add(budget, 30 * 512 * 100);
+        while load.has_room_for(budget, window.size(), window.max_bytes()) {
+            load.add(budget, WEEK_BATCH_BYTES);
         }
-        assert_eq!(load.jobs(budget), 66);
+        load.jobs(budget)
+    }
+
+    #[test]
+    fn the_bytes_that_sites_really_upload_limit_the_window_even_after_a_burst() {
+        let mut window = BatchWindow { worker_threads: 38, ..BatchWindow::default() };
+        assert_eq!((window.share_for(30), capacity(&mut window)), (64, 17));
+        for (row_bytes, batches) in [(80, 66), (600, 11)] {
+            for _ in 0..1000 {
+                window.count_finished();
+                window.count_uploads(WEEK_BATCH_BYTES, &[30 * 512 * row_bytes / 2; 2]);
+            }
+            assert_eq!(capacity(&mut window), batches);
+        }
     }
 }
