@@ -4,7 +4,8 @@ A paused worker holds the first batches in flight, so no test depends on the mac
 """
 
 import re
-from contextlib import contextmanager
+import sqlite3
+from contextlib import closing, contextmanager
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
@@ -48,6 +49,12 @@ def jobs_of(cluster, scan):
     """Returns the scan's batch jobs in order, each as the first variant of every member."""
     jobs = (dict(MEMBER.findall(line)) for line in audit_log(cluster).splitlines())
     return [{member: int(first) for member, first in job.items()} for job in jobs if scan in job]
+
+
+def starts_of(cluster, scan):
+    """Returns how often a coordinator has begun to run the scan."""
+    logs = (cluster.log(node["name"]) for node in cluster.nodes(role="coordinator"))
+    return sum(log.count(f"running scan={scan}") for log in logs)
 
 
 def start(cluster, trait, *options):
@@ -112,6 +119,20 @@ def test_a_look_up_starts_although_its_analysts_pass_fills_the_window(cluster):
     cluster.wait(long)
 
 
+def test_a_lost_lease_interrupts_only_its_own_scan(cluster, alone):
+    database = cluster.state / "ledger/ledger.sqlite"
+    with paused_pass(cluster, "one") as first:
+        kept, fenced = start(cluster, "two"), start(cluster, "two")
+        cluster.run("scan", "cancel", first)
+        until(lambda: jobs_of(cluster, kept), "a shared job")
+        assert set(jobs_of(cluster, kept)[0]) == {kept, fenced}
+        with closing(sqlite3.connect(database, timeout=60)) as ledger, ledger:
+            ledger.execute("UPDATE leases SET token = token + 1 WHERE name = ?", [f"scan/{fenced}"])
+    assert betas(cluster, kept) == alone
+    assert betas(cluster, fenced) == alone
+    assert (starts_of(cluster, kept), starts_of(cluster, fenced)) == (1, 2)
+
+
 def test_a_cancellation_and_a_withdrawal_end_only_their_own_scans(cluster, alone):
     # The first scan fills the window, so the others have all joined when it makes room.
     with paused_pass(cluster, "one") as first:
@@ -128,8 +149,4 @@ def test_a_cancellation_and_a_withdrawal_end_only_their_own_scans(cluster, alone
     assert (status["state"], status["published"]) == ("failed", 0)
     assert "withdrawn" in status["reason"]
     assert cluster.scan_status(cancelled)["state"] == "cancelled"
-    runs = sum(
-        cluster.log(n["name"]).count(f"running scan={kept}")
-        for n in cluster.nodes(role="coordinator")
-    )
-    assert runs == 1, "the scan that was kept never had to start again"
+    assert starts_of(cluster, kept) == 1
