@@ -138,8 +138,9 @@ impl ByteColumns {
             .map(move |at| (at / self.digits, &bytes[first + at], self.scales[first + at]))
     }
 
-    pub(super) fn variances(&self, tile: usize) -> &[f64] {
-        &self.variances[tile * self.count..][..self.count]
+    #[inline(always)]
+    pub(super) fn variance(&self, tile: usize, column: usize) -> f64 {
+        self.variances[tile * self.count + column]
     }
 
     pub(super) fn largest_variance(&self) -> f64 {

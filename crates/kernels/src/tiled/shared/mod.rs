@@ -10,6 +10,7 @@ mod columns;
 mod direction;
 mod explained;
 mod member;
+mod pass;
 mod planes;
 mod product;
 mod series;
@@ -23,7 +24,7 @@ use cofit_regression::{
 use self::columns::{ByteColumns, Dither};
 use self::direction::TiledDirection;
 use self::member::TiledMember;
-pub(crate) use self::product::PlaneBuffers;
+pub(crate) use self::pass::PlaneBuffers;
 use crate::Scratch;
 use crate::simd::bytes::{ByteKernel, TILE_SAMPLES, TileSingles, WithBytes, dispatch_bytes};
 

@@ -10,8 +10,9 @@ use cofit_regression::{SeriesRequest, series};
 
 use super::TiledGroup;
 use super::member::{SeriesSum, TiledMember};
+use super::pass::multiply;
 use super::planes::Function;
-use super::product::{Row, RowBlock, Term, Terms, multiply};
+use super::product::{Row, RowBlock, Term, Terms};
 use crate::Scratch;
 
 /// Covers the rounding of h to float32 in [`series::LARGEST`], as a share and as an amount.

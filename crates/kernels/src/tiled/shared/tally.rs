@@ -7,8 +7,9 @@ use cofit_regression::{CarrierLimit, DosageCounts, Tally};
 use super::TiledGroup;
 use super::columns::ByteColumns;
 use super::member::TiledMember;
+use super::pass::multiply;
 use super::planes::{Function, SQUARE_DENOMINATOR};
-use super::product::{Row, RowBlock, Term, Terms, multiply};
+use super::product::{Row, RowBlock, Term, Terms};
 use crate::{Scratch, limit_carriers};
 
 /// Returns the reply, or `None` if a record does not decode.
