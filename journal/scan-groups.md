@@ -36,6 +36,34 @@ group would have had to change hands whenever a scan joined or moved. An append 
 The scans are then appended one by one, so that only that scan stops. PostgreSQL's stored function was left as it is, so that an existing
 ledger needs no migration: the statement calls it without entries to test each lease, and then with them, all in one transaction.
 
+## Who runs together
+
+A new pass waits while others of its analyst's scans are being admitted, for as long as one joins every 20 s. It also pauses for them in its
+first 5 s. After that a scan joins where the pass is. Thirty scans from three commands, under the `standard` policy at 14 sites, ran as
+six jobs of all thirty, and one job for the deferred variants of seven of them.
+
+A look-up has a scheduler and a window of its own. Sharing the week's would have made it wait until the cursor came round.
+
+## The window
+
+The number of jobs still follows the rate at which they finish. Its floor is now 1.6 jobs for each thread of the largest site, which gives the
+64 batches that the prototype simulator asked for at 38 threads. Only jobs whose rows reach the ledger count as finished. Before, a dropped
+job counted too, so a restart widened the window.
+
+We first limited the bytes in flight by an estimate of 100 for each row. That guess was wrong for small cohorts, whose rows need more
+rounds. All runs below are thirty scans of 40,000 variants and 20,000 people at five sites, once each, in a development build on an
+overloaded machine. They sent 390 to 450 bytes for each row.
+
+| window | threads at a site | gateway's peak | coordinator's peak |
+|---|---|---|---|
+| by the estimate | 10 | 1,422 MB | 90 MB |
+| **scaled by the uploads that are seen, starting at four times the estimate** | 38 | 2,219 MB | 60 MB |
+| the same, with the C library's allocator held to two arenas | 38 | 870 MB | 41 MB |
+
+The first row is from an earlier commit, and we did not run the estimate alone with 38 threads, where it would allow 64 batches. So the table
+does not show what the scaling gains. It does show that most of a gateway's peak was freed memory that the allocator's arenas kept.
+With two arenas the gateways took 231 s of CPU instead of 161 s, so two may be too few.
+
 ## Several coordinators
 
 Scans were spread evenly over the coordinators, which would split a group. They now go to the coordinator that already has scans of the same
