@@ -35,7 +35,7 @@ const MIN_SPARSE_SE: f64 = 0.2;
 const POINT_SAFETY_FACTOR: f64 = 1.5;
 /// The error in β or SE that all sites together may cause by taking their non-carriers' sums from a
 /// Taylor series. Tuned to be a small part of [`MAX_ERROR_BOUND`].
-const MAX_SERIES_ERROR: f64 = 3e-8;
+const MAX_SERIES_ERROR: f64 = 6e-8;
 /// The relative error that is assumed for sums in float32. Tuned, not proved.
 const F32_RELATIVE_ERROR: f64 = 3e-7;
 /// Workers use float64 once |β| + SE + [`RESIDUAL_ROUNDING_MAGNITUDE`] exceeds this, or sooner if
