@@ -41,6 +41,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [light-rounds](light-rounds.md) | How can most variants do without full information matrices? |
 | [kernels](kernels.md) | Where does a worker's time go? |
 | [first-visit](first-visit.md) | How can the scans of a group share one series, and how few bits does it need? |
+| [second-visit](second-visit.md) | What do the rows that the first visit leaves cost, and how are sparse variants summed for a group? |
 | [byte-kernel](byte-kernel.md) | How does a worker compute that series for 30 scans at once? |
 | [sittings](sittings.md) | What can scans, and chunks, share at a worker? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |

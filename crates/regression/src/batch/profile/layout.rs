@@ -28,8 +28,6 @@ const LONGEST_FINAL_VECTORS: [f64; 2] = [1e-4, 3e-3];
 /// The factor by which the covariates' step multiplies SE in the truncation error of SE. The rounding
 /// lengthens that step, so it must be small for this reason too. Tuned.
 const TRUNCATION_PER_STEP: f64 = 0.15;
-/// The factor by which each round's units are smaller than those of the round before. Tuned.
-const REFINEMENT: f64 = 2.0;
 /// The number of standard deviations, by Hoeffding's lemma, that a rounding error is taken to stay in.
 const DEVIATIONS: f64 = 6.0;
 
@@ -49,7 +47,8 @@ pub(super) struct Forecast {
 pub(super) struct Planner<'a> {
     model: &'a SiteModel,
     site_count: usize,
-    /// The factor by which this round's units are smaller than the first round's.
+    /// The factor by which this round's units are smaller than the first round's. It grows quickly,
+    /// because few fits are left and rounding should not keep them for another round.
     refinement: f64,
     sizes: [CappedField; 4],
     /// The bounds on the rounding error of a total, and on the length of a vector's, in units.
@@ -71,7 +70,7 @@ impl<'a> Planner<'a> {
         Self {
             model,
             site_count,
-            refinement: libm::pow(REFINEMENT, round as f64),
+            refinement: libm::exp2((round * round) as f64),
             sizes: SIZES.map(|(_, resolution)| CappedField::new(resolution, site_count)),
             scalar_noise: (deviation * DEVIATIONS).min(site_count as f64),
             vector_noise: (deviation * (length + DEVIATIONS - 1.0)).min(site_count as f64 * length),
