@@ -136,9 +136,9 @@ impl FirstVisit<'_> {
 
     pub(super) fn take_series(&mut self, reply: SharedPartials) -> Result<(), GroupError> {
         let SharedPartials::Series(sums) = reply else { unreachable!("the reply was checked") };
-        let length = self.variants.len() * self.subgroup.shape.series_length();
-        self.sums.reserve_exact(length - self.sums.len());
-        self.sums.extend(sums);
+        let starts = (0..sums.len()).step_by(self.subgroup.shape.series_length());
+        self.places.extend(starts.map(|start| (self.sums.len(), start)));
+        self.sums.push(sums);
         Ok(())
     }
 }

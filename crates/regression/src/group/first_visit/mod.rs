@@ -63,9 +63,11 @@ pub(super) struct FirstVisit<'a> {
     tally: Tally,
     /// For each variant, the coefficient of each direction column.
     pub coefficients: Vec<f64>,
-    /// This site's series sums. Once a fit's sums are pooled, its vectors' entries for the shared
+    /// This site's series sums, for each task. Once a fit's sums are pooled, its vectors' entries for the shared
     /// columns hold the totals.
-    sums: Vec<f64>,
+    sums: Vec<Vec<f64>>,
+    /// For each variant, its task and the start of its sums there.
+    places: Vec<(usize, usize)>,
 }
 
 /// Runs the first visit for every subgroup.
@@ -166,6 +168,7 @@ impl<'a> FirstVisit<'a> {
             tally: Tally::default(),
             coefficients: Vec::new(),
             sums: Vec::new(),
+            places: Vec::new(),
         }
     }
 
@@ -175,13 +178,13 @@ impl<'a> FirstVisit<'a> {
 
     /// Returns a fit's numbers, in the positions that [`super::series`] gives.
     pub(super) fn sums_of(&self, fit: &SharedFit) -> &[f64] {
-        &self.sums[self.place_of_sums(fit)]
+        let (task, range) = self.place_of_sums(fit);
+        &self.sums[task][range]
     }
 
-    fn place_of_sums(&self, fit: &SharedFit) -> std::ops::Range<usize> {
-        let shape = &self.subgroup.shape;
-        let start = fit.at * shape.series_length();
-        start + shape.series_starts[fit.member]..start + shape.series_starts[fit.member + 1]
+    fn place_of_sums(&self, fit: &SharedFit) -> (usize, std::ops::Range<usize>) {
+        let ((task, start), starts) = (self.places[fit.at], &self.subgroup.shape.series_starts);
+        (task, start + starts[fit.member]..start + starts[fit.member + 1])
     }
 
     /// Returns a function that attributes an error to the subgroup's member with that index.

@@ -207,12 +207,12 @@ impl FirstVisit<'_> {
         let mut fits = std::mem::take(&mut self.fits);
         for fit in &mut fits {
             let Some(fields) = &fit.fields else { continue };
-            let (model, place) = (self.model(fit), self.place_of_sums(fit));
+            let (model, (task, range)) = (self.model(fit), self.place_of_sums(fit));
             let mut moments = [0.0; 3];
             for (moment, &field) in moments.iter_mut().zip(fields.moments_of(model.null.family)) {
                 *moment = totals.take(field);
             }
-            let sums = &mut self.sums[place];
+            let sums = &mut self.sums[task][range];
             let both = sums[VECTORS..].chunks_mut(model.shape().columns);
             for (vector, field) in both.zip([fields.cross, fields.slope]) {
                 totals.take_all(field, &mut vector[model.own_columns()..]);
