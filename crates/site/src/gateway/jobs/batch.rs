@@ -269,7 +269,8 @@ async fn build_model(
         None => &plan.admitted.null_model,
         Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
     };
-    let dither_key = Digest::of("cofit dither key", &(site.history_secret(), plan.digest));
+    // Two scans of the same model then round alike, and so give the same digits.
+    let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
     let model = SiteModel::new(null_model, &columns).with_dither_key(dither_key);
     Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }
