@@ -172,7 +172,9 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
     let settings = &config.settings;
     let tls = TlsDialer::new(config.identity(&settings.key)?);
     let dialer = Arc::new(GatewayDialer { tls, settings_path: args.config.clone() });
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let worker = Worker {
+        name: format!("{host}:{}", args.config.display()),
         gateway_address: settings.gateway.clone(),
         gateway_key: settings.gateway_key,
         store: config.path(&settings.store),

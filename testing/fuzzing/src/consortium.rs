@@ -233,6 +233,7 @@ impl Consortium {
 
 pub(crate) fn worker(folder: &Path, site: &str) -> Worker {
     Worker {
+        name: site.into(),
         gateway_address: String::new(),
         gateway_key: identity(site).public(),
         store: folder.join(site).join("store"),

@@ -77,7 +77,7 @@ impl DialTarget<'_> {
     }
 }
 
-/// Checks that the gateway accepts this worker, and its store.
+/// Checks that the gateway accepts this worker and its store, and names the site's slow workers.
 pub(crate) async fn gateway(
     identity: &Identity,
     address: &str,
@@ -94,12 +94,17 @@ pub(crate) async fn gateway(
     }
     // A store that does not open has been reported already.
     if let Ok(store) = Store::open(store) {
-        link.sender.send(&WorkerHello { threads: 0, inventory: store.inventory().clone() });
-        if let Ok(ToWorker::StoreChecked { is_foreign: true }) =
+        let inventory = store.inventory().clone();
+        link.sender.send(&WorkerHello { name: "doctor".into(), threads: 0, inventory });
+        if let Ok(ToWorker::StoreChecked { is_foreign, slow_workers }) =
             link.receiver.recv::<ToWorker>().await
         {
-            let remedy = "point it at this site's store, and restart the worker";
-            return findings.fail("gateway", FOREIGN_STORE, remedy);
+            if is_foreign {
+                let remedy = "point it at this site's store, and restart the worker";
+                return findings.fail("gateway", FOREIGN_STORE, remedy);
+            }
+            let remedy = "look for other jobs, a slow disk or a slow network on its machine";
+            slow_workers.into_iter().for_each(|slow| findings.warn("workers", slow, remedy));
         }
     }
     findings.ok("gateway", format!("{address} accepts this worker"));

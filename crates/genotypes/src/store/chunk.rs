@@ -81,9 +81,9 @@ pub(super) fn table_digest(chunk: u32, sample_count: usize, table: &[u8]) -> Dig
 pub struct EncodedChunk {
     sample_count: usize,
     #[serde(with = "serde_bytes")]
-    table: Vec<u8>,
+    pub(super) table: Vec<u8>,
     #[serde(with = "serde_bytes")]
-    records: Vec<u8>,
+    pub(super) records: Vec<u8>,
     #[serde(skip)]
     encoder: RecordEncoder,
 }
@@ -159,7 +159,8 @@ impl EncodedChunk {
         self.table.len() / TableEntry::BYTES
     }
 
-    pub(super) fn size_bytes(&self) -> u64 {
+    /// Returns the size of the table and the records.
+    pub fn size_bytes(&self) -> u64 {
         (self.table.len() + self.records.len()) as u64
     }
 

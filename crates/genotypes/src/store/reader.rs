@@ -6,9 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use cofit_core::VariantIndex;
+use cofit_core::{Digest, VariantIndex};
 
-use super::chunk::{Chunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
+use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
 use super::locked;
 use crate::StoreError;
@@ -29,6 +29,7 @@ pub struct Store {
 struct OpenChunk {
     file: File,
     records_offset: u64,
+    table: Vec<u8>,
     entries: Vec<TableEntry>,
 }
 
@@ -101,8 +102,53 @@ impl Store {
         self.read(chunk, &self.inventory.variants_of(chunk).collect::<Vec<_>>()).map(drop)
     }
 
+    /// Reads and verifies a whole chunk, in the form that [`adopt`](Self::adopt) takes.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`read`](Self::read) does.
+    pub fn export(&self, chunk: u32) -> Result<EncodedChunk, StoreError> {
+        let mut copy = EncodedChunk::new(self.inventory.sample_ids.len());
+        copy.table = self.retry_after_reimport(|| self.open_chunk(chunk))?.table;
+        let read = self.read(chunk, &Vec::from_iter(self.inventory.variants_of(chunk)))?;
+        copy.records = read.bytes[..read.size_bytes()].to_vec();
+        Ok(copy)
+    }
+
+    /// Verifies a chunk that another shard of the same genotypes has exported, and returns it as if
+    /// it had been read here. Nothing is written to the disk.
+    ///
+    /// # Errors
+    ///
+    /// Fails unless `copy` has the contents that `digest` stands for.
+    pub fn adopt(
+        &self,
+        chunk: u32,
+        digest: Digest,
+        copy: &EncodedChunk,
+    ) -> Result<Chunk, StoreError> {
+        let damaged = || self.corrupt(chunk, "another worker's copy of it is damaged".into());
+        let samples = self.inventory.sample_ids.len();
+        if table_digest(chunk, samples, &copy.table) != digest {
+            return Err(damaged());
+        }
+        let entries = Vec::from_iter(copy.table.as_chunks().0.iter().map(TableEntry::parse));
+        let (mut spans, mut end) = (Vec::new(), 0);
+        for entry in &entries {
+            let span = end..end + entry.length as usize;
+            copy.records.get(span.clone()).filter(|r| entry.matches(r)).ok_or_else(damaged)?;
+            end = span.end;
+            spans.push(Some(span));
+        }
+        let mut bytes = self.spare_buffers.take(end);
+        bytes[..end].copy_from_slice(&copy.records[..end]);
+        let (store, spare_buffers) = (self.dir.clone(), self.spare_buffers.clone());
+        let sample_count = samples as u32;
+        Ok(Chunk { store, number: chunk, sample_count, entries, spans, bytes, spare_buffers })
+    }
+
     fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {
-        let OpenChunk { file, records_offset: mut offset, entries } = self.open_chunk(chunk)?;
+        let OpenChunk { file, records_offset: mut offset, entries, .. } = self.open_chunk(chunk)?;
         let wanted = entries.iter().zip(is_wanted).filter(|&(_, &wanted)| wanted);
         let length: u64 = wanted.map(|(entry, _)| u64::from(entry.length)).sum();
         // The table of an imputed chunk came from a worker, so its lengths are checked before any
@@ -154,7 +200,7 @@ impl Store {
             return Err(self.corrupt(chunk, "it does not match the index".into()));
         }
         let entries = table.as_chunks().0.iter().map(TableEntry::parse).collect();
-        Ok(OpenChunk { file, records_offset: offset + table.len() as u64, entries })
+        Ok(OpenChunk { file, records_offset: offset + table.len() as u64, table, entries })
     }
 
     /// Runs `read`, and runs it again if it failed only because a new import has moved the chunks.

@@ -56,7 +56,8 @@ impl Lane {
 
 /// What a request asks for, with its design ids resolved.
 pub(super) enum RequestKind {
-    Fit(Urgency, Vec<ResolvedTask>),
+    /// Some tasks, with their chunk if this worker has borrowed it.
+    Fit(Urgency, Vec<ResolvedTask>, Option<Arc<Chunk>>),
     Describe(ChunkQuery),
 }
 
@@ -110,10 +111,16 @@ impl WorkerContext {
         kind: RequestKind,
     ) -> Result<Vec<TaskOutput>, String> {
         let outputs = match kind {
+            RequestKind::Fit(urgency, tasks, borrowed @ Some(_)) => {
+                self.fit(chunk.number, borrowed, urgency, tasks).await
+            }
             _ if !chunk.is_in(self.store.inventory()) => {
                 Err("this worker's store does not have the requested version of the chunk".into())
             }
-            RequestKind::Fit(urgency, tasks) => self.fit(chunk.number, urgency, tasks).await,
+            RequestKind::Fit(urgency, tasks, None) => {
+                self.fit(chunk.number, None, urgency, tasks).await
+            }
+            RequestKind::Describe(ChunkQuery::Copy) => self.copy(chunk.number).await,
             RequestKind::Describe(ChunkQuery::Summary { enough }) => {
                 self.summarise(chunk.number, enough).await
             }
@@ -170,6 +177,13 @@ impl WorkerContext {
         Ok(vec![TaskOutput::Survey(run_blocking(survey).await?)])
     }
 
+    /// Answers [`ChunkQuery::Copy`]. It takes no thread permit, because an idle worker waits for it.
+    async fn copy(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        let copy = run_blocking(move || context.store.export(chunk)).await?;
+        Ok(vec![TaskOutput::Copy(Box::new(copy))])
+    }
+
     async fn dosages(
         self: &Arc<Self>,
         chunk: u32,
@@ -189,6 +203,7 @@ impl WorkerContext {
     async fn fit(
         self: &Arc<Self>,
         chunk: u32,
+        borrowed: Option<Arc<Chunk>>,
         urgency: Urgency,
         tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
@@ -196,7 +211,9 @@ impl WorkerContext {
         wanted.sort_unstable();
         wanted.dedup();
         let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
-        let records = if variants > MAX_INLINE_READ_VARIANTS {
+        let records = if let Some(borrowed) = borrowed {
+            ChunkRecords::Read(borrowed)
+        } else if variants > MAX_INLINE_READ_VARIANTS {
             ChunkRecords::Read(self.fetch(chunk, wanted).await?)
         } else {
             let cached = self.chunk_cache().get(chunk, &wanted);

@@ -6,7 +6,7 @@
 //! order.
 
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
-use cofit_genotypes::{Inventory, VariantSummary};
+use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_qc::Survey;
 use cofit_regression::{Design, Partials, SharedPartials, SharedTask, Task};
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,13 @@ pub enum ToWorker<D = Box<Design>> {
     StoreChecked {
         /// Whether the worker's store is not this site's. The gateway then closes the link.
         is_foreign: bool,
+        /// Describes each of the site's workers that is much slower than the others.
+        slow_workers: Vec<String>,
     },
+    /// Tells the worker to keep a chunk of another worker's shard in memory, for later `Fit` requests.
+    Lend(PinnedChunk, Box<EncodedChunk>),
+    /// Tells the worker to drop a chunk that it was lent.
+    Release(PinnedChunk),
 }
 
 /// Says whether somebody is waiting for a task's result. Each kind has its own queues and threads.
@@ -118,11 +124,15 @@ pub enum ChunkQuery {
     Dosages(VariantIndex),
     /// Asks for the counts that quality control examines.
     Survey(ChromosomeLayout),
+    /// Asks for the whole chunk, so that it can be lent to another worker.
+    Copy,
 }
 
 /// A worker's first message, which says what it can do.
 #[derive(Serialize, Deserialize)]
 pub struct WorkerHello {
+    /// The name by which the site's operator can find the worker.
+    pub name: String,
     /// The number of threads on which the worker computes, or zero to only have the store checked.
     pub threads: u32,
     /// The samples and chunks in the worker's store.
@@ -139,7 +149,7 @@ pub struct WorkerResponse {
 }
 
 /// The result of one task or query.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum TaskOutput {
     /// The partial sums of a [`FitTask::Single`].
     Partials(Partials),
@@ -151,6 +161,8 @@ pub enum TaskOutput {
     Survey(Survey),
     /// The partial sums of a [`FitTask::Shared`].
     Shared(SharedPartials),
+    /// The answer to [`ChunkQuery::Copy`].
+    Copy(Box<EncodedChunk>),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

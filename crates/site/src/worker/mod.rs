@@ -9,6 +9,7 @@ mod designs;
 pub mod messages;
 mod run_queue;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use crate::{BoxError, StoreImporter};
 
 /// The settings of a worker, which [`Worker::run`] starts.
 pub struct Worker {
+    /// The name under which the gateway reports this worker's speed. It never leaves the site.
+    pub name: String,
     /// The `host:port` at which the gateway listens for its workers.
     pub gateway_address: String,
     /// The key that the gateway must prove that it holds.
@@ -64,17 +67,19 @@ impl Worker {
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(MAX_FRAME_BYTES);
         sender.send(&WorkerHello {
+            name: self.name.clone(),
             threads: self.threads,
             inventory: context.store.inventory().clone(),
         });
 
         let mut designs = Designs::default();
+        let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
         loop {
             context.resize_cache(self.threads, &designs);
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
-                ToWorker::StoreChecked { is_foreign: true } => return Err(FOREIGN_STORE.into()),
-                ToWorker::StoreChecked { is_foreign: false } => {
+                ToWorker::StoreChecked { is_foreign: true, .. } => return Err(FOREIGN_STORE.into()),
+                ToWorker::StoreChecked { is_foreign: false, .. } => {
                     let chunks = context.store.inventory().chunks.len();
                     tracing::info!(chunks, "joined the gateway");
                     link_gauge("gateway").set(1);
@@ -90,6 +95,20 @@ impl Worker {
                     context.store.free_spare_memory();
                     continue;
                 }
+                ToWorker::Lend(chunk, copy) => {
+                    let context = context.clone();
+                    let adopt = move || context.store.adopt(chunk.number, chunk.digest, &copy);
+                    // Without the chunk a request for it fails, and the gateway asks another worker.
+                    match run_blocking(adopt).await {
+                        Ok(records) => drop(borrowed.insert(chunk, Arc::new(records))),
+                        Err(error) => tracing::warn!("{error}"),
+                    }
+                    continue;
+                }
+                ToWorker::Release(chunk) => {
+                    borrowed.remove(&chunk);
+                    continue;
+                }
                 ToWorker::Describe(request, chunk, query) => {
                     (request, chunk, RequestKind::Describe(query))
                 }
@@ -98,7 +117,11 @@ impl Worker {
                     let tasks = tasks
                         .collect::<Option<_>>()
                         .ok_or("the gateway sent a request for a design that it has not sent")?;
-                    (request, chunk, RequestKind::Fit(urgency, tasks))
+                    (
+                        request,
+                        chunk,
+                        RequestKind::Fit(urgency, tasks, borrowed.get(&chunk).cloned()),
+                    )
                 }
             };
             while running.try_join_next().is_some() {}

@@ -237,6 +237,7 @@ impl Testbed {
         };
         let gateway = gateway.run(self.network.dialer(key), self.network.listen(key));
         let worker = Worker {
+            name: "worker".into(),
             gateway_address: "memory".into(),
             gateway_key: key,
             store: self.path(site, "store"),

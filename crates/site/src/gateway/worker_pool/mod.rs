@@ -2,13 +2,16 @@
 //!
 //! Jobs submit tasks through a [`WorkerPool`]. The [`scheduler`] answers them from the
 //! [`partial_sum_cache`], or puts them in the [`queue`] until a worker is free. The [`manifest`]
-//! says which genotypes the workers hold between them.
+//! says which genotypes the workers hold between them. Where they hold shards, [`loans`] moves
+//! chunks to the idle ones.
 
+mod loans;
 mod manifest;
 mod model_registry;
 mod partial_sum_cache;
 mod queue;
 mod scheduler;
+mod speed;
 mod task;
 mod worker_links;
 mod worker_state;
@@ -44,6 +47,8 @@ pub(super) struct WorkerPool {
     events: mpsc::UnboundedSender<PoolEvent>,
     manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
+    /// Describes each worker that is much slower than the others.
+    slow_workers: watch::Receiver<Vec<String>>,
     unreadable: broadcast::Sender<u32>,
     cache: Arc<Mutex<PartialSumCache>>,
     models: Arc<Mutex<ModelRegistry>>,

@@ -94,6 +94,12 @@ impl TaskQueue {
         Some(group)
     }
 
+    /// Returns the groups of fits, each with the time from which it has been due.
+    pub(super) fn fits(&self) -> impl Iterator<Item = &(TaskGroup, Instant)> {
+        let lanes = self.groups.iter().filter(|(lane, _)| **lane != Lane::Queries);
+        lanes.flat_map(|(_, groups)| groups.values())
+    }
+
     /// Returns the next time after `now` at which a group becomes due.
     pub(super) fn next_ready_time(&self, now: Instant) -> Option<Instant> {
         let all = self.groups.values().flat_map(BTreeMap::values);

@@ -2,7 +2,8 @@
 //!
 //! Tasks on the same chunk are sent as one request, so that the chunk is read once. If a worker
 //! disconnects or a request fails, the tasks are queued again. If a request is overdue, a second
-//! worker gets a copy (speculative execution), and the first response is used.
+//! worker gets a copy (speculative execution), and the first response is used. A worker
+//! that runs out of work borrows a chunk from a busy one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -13,16 +14,18 @@ use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::loans::{Loans, MIN_LOAN_VARIANTS};
 use super::manifest::SiteManifest;
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
+use super::speed::WorkKind;
 use super::task::{PendingTask, TaskKind};
-use super::worker_state::{InFlightRequest, WorkerState};
+use super::worker_state::{InFlightRequest, WorkerState, compare_speeds};
 use crate::StoreImporter;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
-    self, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
+    self, FitTask, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
 };
 use crate::worker_link::WorkerId;
 
@@ -34,6 +37,8 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SCANS_PER_GRACE_PERIOD: usize = 4;
 /// How long the tasks of a failed request wait before they are sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a request waits while its worker's link is full of designs.
+const DESIGN_PAUSE: Duration = Duration::from_millis(50);
 /// How often every worker that has a chunk must fail on it, with repairs in between, before the jobs
 /// that need it are declined.
 const MAX_CHUNK_FAILURES: u32 = 4;
@@ -55,6 +60,7 @@ pub(super) struct Scheduler {
     workers: BTreeMap<WorkerId, WorkerState>,
     pending: BTreeMap<TaskId, PendingTask>,
     queue: TaskQueue,
+    loans: Loans,
     /// The site's models. When one is dropped, the workers are told to forget its design.
     models: Arc<Mutex<ModelRegistry>>,
     /// The number of the latest task or request.
@@ -63,6 +69,7 @@ pub(super) struct Scheduler {
     cache: Arc<Mutex<PartialSumCache>>,
     manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
+    slow_workers: watch::Sender<Vec<String>>,
     /// Announces the number of a chunk each time that it fails beyond repair.
     unreadable: broadcast::Sender<u32>,
     /// Repairs damaged chunks. It is `None` if the gateway does not maintain the store.
@@ -78,6 +85,8 @@ impl Scheduler {
             workers: BTreeMap::new(),
             pending: BTreeMap::new(),
             queue: TaskQueue::default(),
+            loans: Loans::default(),
+            slow_workers: watch::Sender::default(),
             models: Arc::default(),
             last_id: 0,
             cache: Arc::default(),
@@ -95,6 +104,7 @@ impl Scheduler {
             events,
             manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
+            slow_workers: self.slow_workers.subscribe(),
             unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
             models: self.models.clone(),
@@ -110,9 +120,12 @@ impl Scheduler {
             let now = Instant::now();
             if now >= next_check {
                 self.requeue_overdue(now);
+                self.slow_workers.send_replace(compare_speeds(&mut self.workers));
                 next_check = now + OVERDUE_CHECK_INTERVAL;
             }
+            self.loans.forward(&mut self.workers, now);
             self.dispatch(now);
+            self.lend_to_idle_workers(now);
             let wake =
                 self.queue.next_ready_time(now).map_or(next_check, |ready| ready.min(next_check));
             tokio::select! {
@@ -128,10 +141,11 @@ impl Scheduler {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
             PoolEvent::Joined(worker, sender, hello) => {
-                let WorkerHello { threads, inventory } = &hello;
+                let WorkerHello { name, threads, inventory } = &hello;
                 inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
+                    name,
                     threads,
                     chunks = inventory.chunks.len(),
                     "a worker joined"
@@ -142,6 +156,7 @@ impl Scheduler {
             PoolEvent::Responded(worker, response) => self.handle_response(worker, response, now),
             PoolEvent::Left(worker) => {
                 let Some(state) = self.workers.remove(&worker) else { return };
+                state.publish_speed(f64::NAN);
                 state
                     .requests
                     .into_values()
@@ -193,6 +208,19 @@ impl Scheduler {
         }
     }
 
+    /// Asks busy workers for copies of their chunks, on behalf of those that have run out of work.
+    fn lend_to_idle_workers(&mut self, now: Instant) {
+        let is_worth_copying = |group: &TaskGroup| {
+            let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
+            fits.map(|task| task.variants().len()).sum::<usize>() >= MIN_LOAN_VARIANTS
+        };
+        let copies = self.loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
+        if !copies.is_empty() {
+            copies.into_iter().for_each(|copy| self.enqueue(copy, now));
+            self.dispatch(now);
+        }
+    }
+
     /// Takes the next group that `worker` can run from the queue, and sends the tasks in it that
     /// are still wanted. Returns `false` if there is no such group, or no free slot.
     fn send_request(&mut self, worker: WorkerId, now: Instant) -> bool {
@@ -207,7 +235,8 @@ impl Scheduler {
             state.requests.values().any(|request| request.group.overlaps(group))
         };
         let is_eligible = |group: &TaskGroup| {
-            group.chunk.is_in(&state.store.inventory)
+            state.can_fit(group.chunk)
+                && (group.lane != Lane::Queries || group.chunk.is_in(&state.store.inventory))
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
         };
@@ -219,13 +248,16 @@ impl Scheduler {
             return true;
         }
 
+        let fits = || group.tasks.iter().filter_map(|id| self.pending[id].kind.fit());
+        if !fits().flat_map(FitTask::designs).all(|model| state.provide(model)) {
+            self.queue.push(group, now + DESIGN_PAUSE);
+            return false;
+        }
         self.last_id += 1;
         let request_id = RequestId(self.last_id);
-        let mut tasks = Vec::new();
-        for task in group.tasks.iter().filter_map(|id| self.pending[id].kind.fit()) {
-            task.designs().iter().for_each(|model| state.provide(model));
-            tasks.push(task.map(|model| model.id));
-        }
+        let tasks = Vec::from_iter(fits().map(|task| task.map(|model| model.id)));
+        let rows = tasks.iter().map(|task| task.variants().len() * task.designs().len()).sum();
+        let work = tasks.first().map(|task| (WorkKind::of(task), rows));
         let variants = tasks.iter().map(|task| task.variants().len()).sum();
         let scans = tasks.iter().map(|task| task.designs().len()).sum::<usize>().max(1);
         let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
@@ -235,8 +267,8 @@ impl Scheduler {
                 ToWorker::Fit(request_id, group.chunk, urgency, tasks)
             }
         });
-        let request = InFlightRequest { group, slots, scans, sent: now, is_overdue: false };
-        state.requests.insert(request_id, request);
+        let request = InFlightRequest { group, slots, scans, work, sent: now, is_overdue: false };
+        state.start(request_id, request);
         true
     }
 
@@ -244,15 +276,7 @@ impl Scheduler {
     /// again.
     fn handle_response(&mut self, worker: WorkerId, response: WorkerResponse, now: Instant) {
         let Some(state) = self.workers.get_mut(&worker) else { return };
-        let Some(InFlightRequest { group, sent, .. }) = state.requests.remove(&response.request)
-        else {
-            return;
-        };
-        let took = now - sent;
-        if group.lane != Lane::Queries {
-            state.mean_latency =
-                Some(state.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
-        }
+        let Some(group) = state.finish(response.request, now) else { return };
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
         self.count_outcome(worker, group.chunk, outputs.is_ok());
         match outputs {
@@ -263,7 +287,10 @@ impl Scheduler {
                     chunk = group.chunk.number,
                     "a request to a worker failed: {error}"
                 );
-                self.start_repair(group.chunk.number);
+                let state = self.workers.get_mut(&worker).expect("a listed worker");
+                if !state.borrowed.release(&state.sender, group.chunk) {
+                    self.start_repair(group.chunk.number);
+                }
                 self.queue.push(group, now + RETRY_PAUSE);
             }
         }
@@ -352,6 +379,7 @@ impl Scheduler {
 
         let in_use = self.models.lock().expect("no holder panicked").designs_in_use(now);
         for state in self.workers.values_mut() {
+            state.borrowed.release_unused(&state.sender, now);
             for id in state.designs.extract_if(.., |id| !in_use.contains(id)) {
                 state.sender.send::<ToWorker>(&ToWorker::Forget(id));
             }

@@ -44,6 +44,7 @@ impl TaskKind {
     pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
         match (self, output) {
             (Self::Describe(ChunkQuery::Survey(_)), TaskOutput::Survey(_))
+            | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
             (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))

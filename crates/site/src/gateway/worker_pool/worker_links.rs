@@ -46,7 +46,8 @@ async fn serve(
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
     let hello: WorkerHello = link.receiver.recv().await?;
     let is_foreign = is_foreign(&hello.inventory, pool, importer).await;
-    link.sender.send::<ToWorker>(&ToWorker::StoreChecked { is_foreign });
+    let slow_workers = pool.slow_workers.borrow().clone();
+    link.sender.send::<ToWorker>(&ToWorker::StoreChecked { is_foreign, slow_workers });
     if is_foreign {
         tracing::warn!(key = %link.peer, "turned a worker away: {FOREIGN_STORE}");
         return Err(FOREIGN_STORE.into());

@@ -7,23 +7,35 @@ use cofit_transport::Sender;
 use tokio::time::Instant;
 
 use super::SharedModel;
+use super::loans::BorrowedChunks;
 use super::manifest::WorkerInventory;
 use super::queue::{Lane, TaskGroup};
+use super::speed::{MIN_NORMAL_SPEED, SpeedMeter, WorkKind, relative_speeds};
 use crate::worker::messages::{self, DesignId, PinnedChunk, RequestId, WorkerHello};
+use crate::worker_link::WorkerId;
+
+/// Designs wait while this much is queued on a worker's link. A scan group's designs together could
+/// exceed what a link may queue.
+const MAX_DESIGN_BACKLOG_BYTES: usize = 256 << 20;
 
 /// A worker's store, designs and unanswered requests.
 pub(super) struct WorkerState {
+    pub name: String,
     pub sender: Sender,
     pub threads: u32,
     pub store: WorkerInventory,
     /// The designs that the worker has been sent, and has not been told to forget.
     pub designs: BTreeSet<DesignId>,
+    pub borrowed: BorrowedChunks,
     pub requests: BTreeMap<RequestId, InFlightRequest>,
     /// An exponential moving average of the time that the worker takes to answer a request for
     /// fits.
     pub mean_latency: Option<Duration>,
     /// How often in a row the worker has failed on each chunk.
     pub failures: BTreeMap<PinnedChunk, u32>,
+    meter: SpeedMeter,
+    /// Whether the worker was slow when the speeds were last compared.
+    is_slow: bool,
 }
 
 /// A request that has been sent to a worker and not answered.
@@ -33,6 +45,8 @@ pub(super) struct InFlightRequest {
     pub slots: f64,
     /// The number of scans that its tasks serve, where a scan counts once for each task.
     pub scans: usize,
+    /// The kind of its first task and the rows of all, unless it is a query.
+    pub work: Option<(WorkKind, usize)>,
     pub sent: Instant,
     /// Whether its tasks have been queued again for another worker.
     pub is_overdue: bool,
@@ -41,6 +55,7 @@ pub(super) struct InFlightRequest {
 impl WorkerState {
     pub(super) fn new(sender: Sender, hello: WorkerHello) -> Self {
         Self {
+            name: hello.name,
             sender,
             threads: hello.threads.clamp(1, 4096),
             store: WorkerInventory::new(hello.inventory),
@@ -48,6 +63,9 @@ impl WorkerState {
             requests: BTreeMap::new(),
             mean_latency: None,
             failures: BTreeMap::new(),
+            borrowed: BorrowedChunks::default(),
+            meter: SpeedMeter::default(),
+            is_slow: false,
         }
     }
 
@@ -58,23 +76,93 @@ impl WorkerState {
         if self.is_stuck() {
             return self.requests.len() < self.threads as usize;
         }
-        self.slots_taken(lane) < messages::slots(self.threads) as f64
+        // Whatever waits at a slow worker cannot be taken by another.
+        let slots = if self.is_slow && lane != Lane::Queries {
+            self.threads as usize + 1
+        } else {
+            messages::slots(self.threads)
+        };
+        self.slots_taken(|other| other == lane) < slots as f64
     }
 
-    pub(super) fn is_stuck(&self) -> bool {
+    /// Returns whether the worker has nothing to follow what its threads are computing, although it
+    /// expects this many borrowed chunks.
+    pub(super) fn needs_work(&self, expected: usize) -> bool {
+        let work = self.slots_taken(|lane| lane != Lane::Queries) + expected as f64;
+        !self.is_stuck() && !self.is_slow && work <= f64::from(self.threads)
+    }
+
+    /// Returns whether the worker can run fits on `chunk`.
+    pub(super) fn can_fit(&self, chunk: PinnedChunk) -> bool {
+        chunk.is_in(&self.store.inventory) || self.borrowed.contains(chunk)
+    }
+
+    fn is_stuck(&self) -> bool {
         self.requests.values().any(|request| request.is_overdue)
     }
 
-    pub(super) fn slots_taken(&self, lane: Lane) -> f64 {
-        let in_lane = self.requests.values().filter(|request| request.group.lane == lane);
-        in_lane.map(|request| request.slots).sum()
+    fn slots_taken(&self, counts: impl Fn(Lane) -> bool) -> f64 {
+        let in_lanes = self.requests.values().filter(|request| counts(request.group.lane));
+        in_lanes.map(|request| request.slots).sum()
     }
 
-    /// Sends a model's design, unless the worker has it.
-    pub(super) fn provide(&mut self, model: &SharedModel) {
-        if self.designs.insert(model.id) {
+    /// Sends a model's design if the worker lacks it and its link has room. Returns whether the worker
+    /// will have the design.
+    pub(super) fn provide(&mut self, model: &SharedModel) -> bool {
+        if self.sender.backlog_bytes() < MAX_DESIGN_BACKLOG_BYTES && self.designs.insert(model.id) {
             metrics::counter!("cofit_designs_sent_total").increment(1);
             self.sender.send_frame(&model.frame);
         }
+        self.designs.contains(&model.id)
     }
+
+    /// Notes a request that has just been sent.
+    pub(super) fn start(&mut self, id: RequestId, request: InFlightRequest) {
+        self.advance_meter(request.sent);
+        self.borrowed.touch(request.group.chunk, request.sent);
+        self.requests.insert(id, request);
+    }
+
+    /// Notes the time that a request took, and returns its tasks. Returns `None` for an unknown id.
+    pub(super) fn finish(&mut self, id: RequestId, now: Instant) -> Option<TaskGroup> {
+        self.advance_meter(now);
+        let InFlightRequest { group, work, sent, .. } = self.requests.remove(&id)?;
+        if let Some((kind, rows)) = work {
+            let took = now - sent;
+            self.mean_latency = Some(self.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
+            self.meter.record(kind, rows, self.threads);
+        }
+        Some(group)
+    }
+
+    fn advance_meter(&mut self, now: Instant) {
+        let fits = self.requests.values().filter(|request| request.work.is_some()).count();
+        self.meter.advance(fits.min(self.threads as usize), now);
+    }
+
+    /// Publishes the worker's relative speed, which is NaN if it is not known.
+    pub(super) fn publish_speed(&self, speed: f64) {
+        metrics::gauge!("cofit_worker_relative_speed", "worker" => self.name.clone()).set(speed);
+    }
+}
+
+/// Compares the workers' speeds and publishes them. Returns a description of each slow worker.
+pub(super) fn compare_speeds(workers: &mut BTreeMap<WorkerId, WorkerState>) -> Vec<String> {
+    let meters = Vec::from_iter(workers.iter().map(|(&id, state)| (id, &state.meter)));
+    let speeds = relative_speeds(&meters);
+    let mut descriptions = Vec::new();
+    for (id, state) in workers {
+        let speed = speeds.get(id).copied().unwrap_or(f64::NAN);
+        state.publish_speed(speed);
+        let was_slow = std::mem::replace(&mut state.is_slow, speed < MIN_NORMAL_SPEED);
+        if state.is_slow {
+            let (name, percent) = (&state.name, 100.0 * speed);
+            let text = format!("worker {name} runs at {percent:.0}% of the other workers' speed");
+            if !was_slow {
+                tracing::warn!("{text}");
+            }
+            descriptions.push(text);
+        }
+    }
+    descriptions
 }

@@ -1,0 +1,153 @@
+//! Work stealing between shards: an idle worker borrows a chunk for which tasks are waiting.
+//!
+//! The chunk travels from its holder through the gateway, since workers cannot reach each other. The
+//! borrower keeps it in memory, so one copy serves all of a batch's later visits. A loan only adds a
+//! worker that may run the chunk's tasks, so a loan that fails or comes late loses nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cofit_genotypes::EncodedChunk;
+use cofit_transport::Sender;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::time::Instant;
+
+use super::queue::{TaskGroup, TaskQueue};
+use super::task::{PendingTask, TaskKind};
+use super::worker_state::WorkerState;
+use crate::worker::messages::{ChunkQuery, PinnedChunk, TaskOutput, ToWorker};
+use crate::worker_link::WorkerId;
+
+/// A worker lends only once a task has waited this long for it, which is several times what a copy
+/// takes.
+const MIN_WAIT: Duration = Duration::from_millis(100);
+/// Tasks on fewer variants are quicker to compute than their chunk is to copy.
+pub(super) const MIN_LOAN_VARIANTS: usize = 32;
+/// The most copies that are on their way at once, which limits the gateway's memory.
+const MAX_COPIES_IN_TRANSIT: usize = 8;
+/// The limit on the borrowed chunks of each of a worker's threads.
+const MAX_BORROWED_BYTES_PER_THREAD: u64 = 128 << 20;
+/// A borrowed chunk is released once it has not been used for this long.
+const MAX_UNUSED_TIME: Duration = Duration::from_secs(30);
+
+/// The chunks that are on their way to a borrower.
+#[derive(Default)]
+pub(super) struct Loans {
+    in_transit: BTreeMap<PinnedChunk, (WorkerId, oneshot::Receiver<TaskOutput>)>,
+}
+
+impl Loans {
+    /// Chooses a chunk for each worker that is about to run out of work, and returns the tasks that
+    /// fetch those chunks. Workers must have been sent all the queued work that they can take.
+    pub(super) fn arrange(
+        &mut self,
+        workers: &BTreeMap<WorkerId, WorkerState>,
+        queue: &TaskQueue,
+        is_worth_copying: impl Fn(&TaskGroup) -> bool,
+        now: Instant,
+    ) -> Vec<PendingTask> {
+        let mut tasks = Vec::new();
+        for (&id, borrower) in workers {
+            let expected = self.in_transit.values().filter(|(to, _)| *to == id).count();
+            if self.in_transit.len() >= MAX_COPIES_IN_TRANSIT || !borrower.needs_work(expected) {
+                continue;
+            }
+            let mut queues = BTreeMap::<_, Vec<_>>::new();
+            for entry @ (group, _) in queue.fits() {
+                let holder =
+                    workers.iter().find(|(_, one)| group.chunk.is_in(&one.store.inventory));
+                let is_on_its_way = self.in_transit.contains_key(&group.chunk);
+                if let Some((holder, _)) = holder.filter(|_| !is_on_its_way) {
+                    queues.entry(holder).or_default().push(entry);
+                }
+            }
+            let is_suitable = |group: &&TaskGroup| {
+                !borrower.can_fit(group.chunk)
+                    && !borrower.failures.contains_key(&group.chunk)
+                    && is_worth_copying(group)
+            };
+            // The newest task is taken: the holder will not reach it before the copy arrives, and its
+            // chunk has the most visits left.
+            let offers = queues.values().filter_map(|waiting| {
+                waiting.iter().find(|(_, due)| *due + MIN_WAIT <= now)?;
+                let newest = waiting.iter().map(|(group, _)| group).rfind(is_suitable)?;
+                Some((waiting.len(), newest.chunk))
+            });
+            let Some((_, chunk)) = offers.max() else { continue };
+            let (reply, copy) = oneshot::channel();
+            self.in_transit.insert(chunk, (id, copy));
+            let kind = TaskKind::Describe(ChunkQuery::Copy);
+            tasks.push(PendingTask { priority: u64::MAX, chunk, kind, reply });
+        }
+        tasks
+    }
+
+    /// Passes on the copies that have arrived, and gives up those that nobody can send or receive.
+    pub(super) fn forward(&mut self, workers: &mut BTreeMap<WorkerId, WorkerState>, now: Instant) {
+        self.in_transit.retain(|&chunk, (borrower, copy)| {
+            let is_held = workers.values().any(|one| chunk.is_in(&one.store.inventory));
+            match (workers.get_mut(borrower), copy.try_recv()) {
+                (
+                    Some(WorkerState { borrowed, sender, threads, .. }),
+                    Ok(TaskOutput::Copy(copy)),
+                ) => {
+                    borrowed.add(sender, *threads, chunk, copy, now);
+                    false
+                }
+                (Some(_), Err(TryRecvError::Empty)) => is_held,
+                _ => false,
+            }
+        });
+    }
+}
+
+/// The chunks that one worker has borrowed, each with the time of its last use and its size.
+#[derive(Default)]
+pub(super) struct BorrowedChunks(BTreeMap<PinnedChunk, (Instant, u64)>);
+
+impl BorrowedChunks {
+    pub(super) fn contains(&self, chunk: PinnedChunk) -> bool {
+        self.0.contains_key(&chunk)
+    }
+
+    /// Notes that a task on `chunk` has been sent.
+    pub(super) fn touch(&mut self, chunk: PinnedChunk, now: Instant) {
+        self.0.entry(chunk).and_modify(|(used, _)| *used = now);
+    }
+
+    /// Sends a chunk to the worker, after making room for it among the least recently used.
+    fn add(
+        &mut self,
+        worker: &Sender,
+        threads: u32,
+        chunk: PinnedChunk,
+        copy: Box<EncodedChunk>,
+        now: Instant,
+    ) {
+        let room =
+            (u64::from(threads) * MAX_BORROWED_BYTES_PER_THREAD).saturating_sub(copy.size_bytes());
+        while self.0.values().map(|&(_, bytes)| bytes).sum::<u64>() > room
+            && let Some((&oldest, _)) = self.0.iter().min_by_key(|(_, (used, _))| *used)
+        {
+            self.release(worker, oldest);
+        }
+        metrics::counter!("cofit_chunks_lent_total").increment(1);
+        self.0.insert(chunk, (now, copy.size_bytes()));
+        worker.send::<ToWorker>(&ToWorker::Lend(chunk, copy));
+    }
+
+    /// Tells the worker to drop `chunk`, if it has borrowed it. Returns whether it had.
+    pub(super) fn release(&mut self, worker: &Sender, chunk: PinnedChunk) -> bool {
+        let had = self.0.remove(&chunk).is_some();
+        if had {
+            worker.send::<ToWorker>(&ToWorker::Release(chunk));
+        }
+        had
+    }
+
+    pub(super) fn release_unused(&mut self, worker: &Sender, now: Instant) {
+        for (chunk, _) in self.0.extract_if(.., |_, (used, _)| *used + MAX_UNUSED_TIME < now) {
+            worker.send::<ToWorker>(&ToWorker::Release(chunk));
+        }
+    }
+}

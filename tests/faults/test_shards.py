@@ -1,0 +1,82 @@
+"""Workers with shards on their own disks, and what a coordinator's restart costs a site."""
+
+import signal
+
+import pytest
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
+
+from .shards import WatchedSite
+
+MODEL = ("--pheno", "disease", "--covar", "age,sex")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("shards")
+    data = synth(folder / "data", sites=3, people=3000, variants=8000)
+    with Cluster(data, folder / "state", NO_ADMISSION, workers=3) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def expected(cluster):
+    """The effects from one shared store, with no faults."""
+    return effects(cluster.scan(*MODEL))
+
+
+@pytest.fixture(scope="module")
+def site(cluster, expected):
+    """The first worker alone has the even chunks, and both of the others have the odd ones."""
+    return WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2], [1, 2]])
+
+
+def effects(export):
+    header, *rows = (line.split("\t") for line in export.read_text().splitlines())
+    column = header.index("BETA")
+    return [float(row[column].replace("NA", "nan")) for row in rows]
+
+
+def assert_same(export, expected):
+    assert effects(export) == pytest.approx(expected, rel=1e-6, abs=1e-6, nan_ok=True)
+
+
+def test_idle_workers_borrow_from_a_slow_one_which_is_named(cluster, site, expected):
+    slow = site.workers[0]
+
+    def is_named_after_a_scan():
+        assert_same(cluster.scan(*MODEL), expected)
+        said = cofit("doctor", cluster.config(site.workers[1]), check=False).stdout
+        return f"{slow}.toml runs at" in said
+
+    with site.throttled([0.02, 1, 1], period_s=0.3):
+        until(is_named_after_a_scan, "the doctor to name the slow worker")
+    speeds = site.metrics("cofit_worker_relative_speed")
+    assert [name for name, speed in speeds.items() if speed < 0.2 and f"{slow}.toml" in name]
+    assert site.metric("cofit_chunks_lent_total") > 0
+
+
+def test_a_shard_with_a_second_copy_outlives_its_worker(cluster, site, expected):
+    cluster.signal(site.workers[1], signal.SIGSTOP)
+    scan = cluster.submit(*MODEL)
+    until(lambda: site.metric("cofit_pending_tasks") > 0, "the first tasks")
+    cluster.kill(site.workers[1])
+    cluster.wait(scan)
+    assert_same(cluster.results(scan), expected)
+    cluster.start(site.workers[1])
+
+
+def test_a_coordinators_restart_builds_no_model_and_sends_no_design(cluster, site, expected):
+    def counts():
+        return site.metric("cofit_models_built_total"), site.metric("cofit_designs_sent_total")
+
+    until(lambda: site.metric("cofit_workers") == 3, "the workers")
+    (models, designs), coordinator = counts(), cluster.node(role="coordinator")["name"]
+    cluster.signal(site.workers[0], signal.SIGSTOP)
+    scan = cluster.submit(*MODEL)
+    until(lambda: counts()[1] == designs + 3, "every worker to be sent the design")
+    cluster.kill(coordinator)
+    cluster.start(coordinator)
+    cluster.signal(site.workers[0], signal.SIGCONT)
+    cluster.wait(scan)
+    assert counts() == (models + 1, designs + 3)
+    assert_same(cluster.results(scan), expected)
