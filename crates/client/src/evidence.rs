@@ -100,6 +100,17 @@ impl Evidence {
         };
         let indices: Vec<_> = (0..results.list.len()).filter(has_row).collect();
         let (variants, proof) = results.list.excerpt(&indices);
+        Self::of(charter, reader, indices, (&variants, proof), batches)
+    }
+
+    /// Assembles the evidence for the rows at `indices`, given the excerpt of their variants.
+    pub(crate) fn of(
+        charter: &CharterChain,
+        reader: &ScanReader,
+        indices: Vec<VariantIndex>,
+        (variants, proof): (&VariantList, IdentityProof),
+        batches: Vec<ByteBuf>,
+    ) -> Self {
         let request = reader.request().clone();
         Self {
             description: Digest::default(),

@@ -21,6 +21,7 @@
 mod approver;
 mod connection;
 mod evidence;
+mod look_up;
 mod provenance;
 mod reader;
 mod results;
@@ -38,6 +39,7 @@ use cofit_protocol::{
 use cofit_transport::{Dial, Link};
 
 pub use evidence::{Evidence, EvidenceError, ProvenExport, prove};
+pub use look_up::FoundVariants;
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };

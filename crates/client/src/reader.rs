@@ -151,14 +151,26 @@ impl ScanReader {
         if request.freeze != frozen.digest || !request.variants.is_within(frozen.list.len()) {
             return Err(untrusted("it describes another scan"));
         }
-        let mut results =
-            Results::new(frozen.list.clone(), provenance(source.charter(), &snapshot));
-        let model = frozen.model.clone().map(|model| ("panel_model".into(), model));
+        let asked = request.variants.clone();
+        let (reader, mut results) =
+            Self::over(source, snapshot, frozen.list.clone(), frozen.model.clone()).await?;
+        results.limit_to(asked.iter());
+        Ok((reader, results))
+    }
+
+    /// Creates a reader, and results in which every variant of `list` is pending.
+    pub(crate) async fn over(
+        source: &mut impl CoordinatorApi,
+        snapshot: Snapshot,
+        list: Arc<VariantList>,
+        model: Option<String>,
+    ) -> Result<(Self, Results), Error> {
+        let mut results = Results::new(list, provenance(source.charter(), &snapshot));
+        let model = model.map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);
         results.has_had_refusals = snapshot.has_had_refusals;
         results.has_earlier_exports = snapshot.request.is_from_earlier_release();
-        results.limit_to(request.variants.iter());
-        if request.analysis.info {
+        if snapshot.request.body.analysis.info {
             results.keep_info();
         }
         let mut reader = Self { snapshot, plans: BTreeMap::new(), planned: 0, after: 0 };

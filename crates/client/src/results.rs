@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cofit_core::Digest;
 use cofit_genotypes::VariantList;
 use cofit_protocol::ScanId;
+use cofit_protocol::analyst::Snapshot;
 use cofit_report::Results;
 
 use crate::{Analyst, CheckedBatch, CoordinatorApi, Error, Evidence, ScanReader, frozen, snapshot};
@@ -33,6 +34,8 @@ impl Analyst {
     /// Fetches results as [`Analyst::results`] does, together with the evidence that lets an export
     /// of them be verified without the consortium.
     ///
+    /// The results of a small scan may be over a list of only its own variants.
+    ///
     /// If the ledger has a damaged batch, this returns all other rows. The last value is the number
     /// of published rows that are missing.
     ///
@@ -43,12 +46,16 @@ impl Analyst {
         &mut self,
         id: &ScanId,
     ) -> Result<(Results, Evidence, u64), Error> {
+        let snapshot = snapshot(self, id).await?;
+        if let Some((results, evidence)) = self.look_up_results(&snapshot).await? {
+            return Ok((results, evidence, 0));
+        }
         let mut batches = Vec::new();
         let keep = |batch: CheckedBatch| {
             batches.push(batch.certified);
             false
         };
-        let (results, reader) = read_available(self, id, keep).await?;
+        let (results, reader) = read_available(self, snapshot, keep).await?;
         let missing = reader.status().published.saturating_sub(results.published());
         let evidence = Evidence::gather(self.charter(), &reader, &results, batches);
         Ok((results, evidence, missing))
@@ -71,7 +78,8 @@ pub async fn read_results(
         had_enough = is_enough(batch);
         had_enough
     };
-    let (results, reader) = read_available(source, id, note_enough).await?;
+    let snapshot = snapshot(source, id).await?;
+    let (results, reader) = read_available(source, snapshot, note_enough).await?;
     if reader.is_behind(&results) && !had_enough {
         return Err(Error::MissingRows);
     }
@@ -81,10 +89,9 @@ pub async fn read_results(
 /// Does what [`read_results`] does, but returns the other rows if some are missing.
 async fn read_available(
     source: &mut impl CoordinatorApi,
-    id: &ScanId,
+    snapshot: Snapshot,
     mut is_enough: impl FnMut(CheckedBatch) -> bool,
 ) -> Result<(Results, ScanReader), Error> {
-    let snapshot = snapshot(source, id).await?;
     let frozen = frozen(source, snapshot.request.body.freeze).await?;
     let (mut reader, mut results) = ScanReader::open(source, snapshot, &frozen).await?;
     while reader.is_behind(&results) {

@@ -141,6 +141,10 @@ impl RequestHandler<'_> {
             Request::Document(key) => Reply::Document(
                 self.coordinator.document(&key).await.map_err(request_error)?.into(),
             ),
+            Request::Variants(freeze, query) => {
+                let excerpt = self.coordinator.excerpts.answer(self.coordinator, freeze, &query);
+                Reply::Variants(excerpt.await.map_err(request_error)?)
+            }
             Request::WebLogin => Reply::WebLogin(
                 self.coordinator.web_login.get().map(|web_login| web_login(self.key)),
             ),

@@ -35,6 +35,7 @@
 mod admission;
 mod api;
 mod charter;
+mod excerpts;
 mod health;
 mod lease;
 mod ledger_view;
@@ -84,6 +85,7 @@ pub struct Coordinator {
     site_connections: Arc<SiteConnections>,
     epochs: EpochManager,
     freezes: FreezeCache,
+    excerpts: excerpts::ExcerptCache,
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
     /// Why each member's last handshake failed. A gateway retries every second, so a reason is
@@ -132,6 +134,7 @@ impl Coordinator {
             charter,
             site_charters: std::sync::Mutex::default(),
             freezes: FreezeCache::default(),
+            excerpts: Default::default(),
             schedulers: BatchSchedulers::default(),
             admissions: AdmissionQueues::default(),
             last_rejections: std::sync::Mutex::default(),

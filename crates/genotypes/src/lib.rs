@@ -57,6 +57,7 @@ pub use store::{
     VariantSummary,
 };
 pub use variants::{
-    ChromosomeKey, HAPLOID_X, IdentityProof, Variant, VariantList, VariantListBuilder,
+    ChromosomeKey, Excerpt, ExcerptSource, GenomePosition, HAPLOID_X, IdentityProof,
+    MAX_EXCERPT_VARIANTS, OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantQuery,
     chromosome_key,
 };

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SiteName, SiteSet};
+use cofit_genotypes::{OfferedExcerpt, VariantQuery};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -53,6 +54,8 @@ pub enum Request {
     Rebuild(Signed<RebuildRequest>),
     /// Accepts that the ledger has lost entries. Only an approver may send this.
     AcceptLoss(Signed<LossAcceptance>),
+    /// Asks for some variants of the freeze with this digest.
+    Variants(Digest, VariantQuery),
 }
 
 /// A change to a scan that was already submitted.
@@ -96,6 +99,8 @@ pub enum Reply {
     Charter(Box<CharterChain>),
     /// The result of [`Request::Rebuild`].
     Rebuilt(RebuildReport),
+    /// The result of [`Request::Variants`], or `None` if the analyst must fetch the whole list.
+    Variants(Option<OfferedExcerpt>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.

@@ -15,6 +15,8 @@ pub struct FreezeOutline {
     pub sites: SiteSet,
     /// The digest of the variant list.
     pub list: Digest,
+    /// The root of the Merkle tree over the variants, which release 0.1.0's freezes lack.
+    pub identities: Option<Digest>,
     /// The digests of the list's parts, in order.
     pub parts: Vec<Digest>,
     /// The number of variants in the list.
@@ -97,7 +99,15 @@ fn read_freeze(format: u8, body: &[u8]) -> Result<FreezeOutline, FormatError> {
         Freeze::from_format(format, body)?;
     let model = (!models_in_use.is_empty()).then(|| models_in_use.join(","));
     let variants = eligibility.variants();
-    Ok(FreezeOutline { sites, list: request.list, parts: request.parts, variants, model })
+    let identities = Some(request.identities);
+    Ok(FreezeOutline {
+        sites,
+        list: request.list,
+        identities,
+        parts: request.parts,
+        variants,
+        model,
+    })
 }
 
 impl Certified<Plan> {

@@ -9,8 +9,10 @@ use crate::provenance::{PROGRAM, Provenance};
 
 /// The status and result of every variant of a scan, at 48 bytes for each variant.
 pub struct Results {
-    /// The variants of the scan's freeze.
+    /// The variants of the scan's freeze, or only the scan's own.
     pub list: Arc<VariantList>,
+    /// The digest and the length of the freeze's list, if `list` is only a part of it.
+    pub whole_list: Option<(cofit_core::Digest, u32)>,
     /// The description of the scan.
     pub provenance: Provenance,
     /// The warnings from the scan's plans. Reports show them, but exports do not, because an export
@@ -100,6 +102,7 @@ impl Results {
         let rows = vec![StoredRow::default(); list.len() as usize];
         Self {
             list,
+            whole_list: None,
             provenance,
             notices: Vec::new(),
             has_had_refusals: false,
@@ -335,12 +338,14 @@ impl Results {
         let site_sets = self.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
             serde_json::json!({"sites": site_set.sites, "people": site_set.people, "cases": site_set.cases, "rows": site_set.rows})
         });
+        let (list, variants) =
+            self.whole_list.unwrap_or_else(|| (self.list.digest(), self.list.len()));
         serde_json::json!({
             "program": PROGRAM,
             "scan": self.provenance.scan,
             "fields": self.provenance.fields,
-            "variant_list": self.list.digest().to_string(),
-            "variants": self.list.len(),
+            "variant_list": list.to_string(),
+            "variants": variants,
             "published": self.published(),
             "estimates": self.counts.estimates,
             "withheld": self.counts.withheld,

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use cofit_client::Analyst;
+use cofit_client::{Analyst, FoundVariants};
 use cofit_core::{
     Analysis, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment, Test,
 };
-use cofit_genotypes::{ChromosomeKey, VariantList, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, VariantList, VariantQuery, chromosome_key};
 use cofit_protocol::Selection;
 
 use super::selection::positional_id;
@@ -175,10 +175,12 @@ impl ModelArgs {
             info: self.info,
         };
         if halves || self.offsets.is_some() || !self.condition.is_empty() {
-            let list = analyst.variant_list(freeze).await?;
+            let needs_segments = halves || self.offsets.is_some();
+            let query = (!needs_segments).then(|| query_for(&self.condition));
+            let found = analyst.find_variants(freeze, query).await?;
             analysis.conditioning =
-                self.condition.iter().map(|name| find(&list, name)).collect::<Result<_>>()?;
-            analysis.segments = self.segments(&list, self.build.filter(|_| halves));
+                self.condition.iter().map(|name| find(&found, name)).collect::<Result<_>>()?;
+            analysis.segments = self.segments(&found.list, self.build.filter(|_| halves));
             let is_used = |v| {
                 variants.contains(v) || analysis.conditioning.iter().any(|one| one.variant == v)
             };
@@ -223,10 +225,27 @@ impl ModelArgs {
     }
 }
 
+/// Returns a query for all variants that [`find`] could match with one of `names`.
+fn query_for(names: &[String]) -> VariantQuery {
+    let mut query = VariantQuery { ids: names.to_vec(), ..VariantQuery::default() };
+    for name in names {
+        // A chromosome's name or an allele may itself have a colon.
+        for (colon, _) in name.match_indices(':') {
+            if let Some(Ok(position)) = name[colon + 1..].split(':').next().map(str::parse) {
+                let place = (chromosome_key(&name[..colon]), position);
+                query.spans.push((place.clone(), place));
+            }
+        }
+    }
+    query
+}
+
 /// Finds the one variant with this ID or `CHR:POS:REF:ALT`.
-fn find(list: &VariantList, name: &str) -> Result<NamedVariant> {
+fn find(FoundVariants { list, indices }: &FoundVariants, name: &str) -> Result<NamedVariant> {
     let is_positional = name.contains(':');
-    let mut matches = (0..)
+    let mut matches = indices
+        .iter()
+        .copied()
         .zip(list.iter())
         .filter(|(_, v)| v.id == name || (is_positional && positional_id(v) == name));
     match (matches.next(), matches.next()) {

@@ -5,8 +5,10 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use cofit_client::Analyst;
-use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
+use cofit_client::{Analyst, FoundVariants};
+use cofit_genotypes::{
+    ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_key,
+};
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
 
@@ -30,6 +32,15 @@ struct Region {
     text: String,
     chromosomes: RangeInclusive<ChromosomeKey>,
     positions: RangeInclusive<u32>,
+}
+
+impl Region {
+    /// Returns the first and the last place that the region can include.
+    fn span(&self) -> (GenomePosition, GenomePosition) {
+        let Self { chromosomes, positions, .. } = self;
+        let first = (chromosomes.start().clone(), *positions.start());
+        (first, (chromosomes.end().clone(), *positions.end()))
+    }
 }
 
 fn parse_region(text: &str) -> Result<Region, String> {
@@ -79,7 +90,9 @@ impl SelectionArgs {
         if self.region.is_empty() && self.extract.is_none() {
             return Ok(Selection::all(freeze.variants));
         }
-        let list = analyst.variant_list(freeze.digest).await?;
+        let spans = Vec::from_iter(self.region.iter().map(Region::span));
+        let query = (!spans.is_empty()).then(|| VariantQuery { spans, ..VariantQuery::default() });
+        let FoundVariants { list, indices } = analyst.find_variants(freeze.digest, query).await?;
         let mut chosen = self.in_regions(&list)?;
         if let Some(path) = &self.extract {
             let text = std::fs::read_to_string(path)
@@ -101,7 +114,7 @@ impl SelectionArgs {
             }
         }
         ensure!(!chosen.is_empty(), "--region and --extract leave none of the freeze's variants");
-        Ok(chosen.into_iter().collect())
+        Ok(chosen.into_iter().map(|place| indices[place as usize]).collect())
     }
 
     /// Returns the indices of the variants in any region, or of all variants if none was given.

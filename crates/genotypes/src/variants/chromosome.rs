@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 pub const HAPLOID_X: RangeInclusive<u32> = 2_781_480..=154_931_043;
 
 /// Identifies a chromosome independently of its spelling. Keys sort in genome order.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum ChromosomeKey {
     /// A numbered chromosome.
     Autosome(u32),

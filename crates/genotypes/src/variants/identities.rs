@@ -3,6 +3,7 @@
 //! The list's digest can be checked only against the whole list. With the tree's root, a reader can
 //! check the variants of one region, and learns nothing about the others.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::{Digest, VariantIndex};
@@ -15,10 +16,18 @@ use super::{Variant, VariantList};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IdentityProof {
     /// The number of variants in the whole list.
-    variants: u32,
+    pub(super) variants: u32,
     /// The hash of each largest subtree that has none of the variants, from left to right.
     others: Vec<Digest>,
 }
+
+/// The hashes of a list's larger subtrees, by their first and last index plus one. With them, an
+/// excerpt's proof takes no pass over the list.
+#[derive(Default)]
+pub(super) struct SubtreeHashes(BTreeMap<(u32, u32), Digest>);
+
+/// Smaller subtrees are hashed again when they are needed, which takes under a millisecond.
+const MIN_KEPT_SUBTREE_VARIANTS: usize = 512;
 
 impl VariantList {
     /// Returns the digest that fixes the chromosome, position, ID and alleles at every index.
@@ -33,11 +42,28 @@ impl VariantList {
     ///
     /// Panics if an index is beyond the end of the list.
     pub fn excerpt(&self, indices: &[VariantIndex]) -> (Self, IdentityProof) {
+        self.excerpt_with(&SubtreeHashes::default(), indices)
+    }
+
+    /// Hashes `range`, and notes the hashes of its larger subtrees in `kept`.
+    pub(super) fn hash_into(&self, range: Range<u32>, kept: &mut SubtreeHashes) -> Digest {
+        if range.len() < MIN_KEPT_SUBTREE_VARIANTS {
+            return self.subtree(range);
+        }
+        let [left, right] = halves(&range).map(|half| self.hash_into(half, kept));
+        *kept.0.entry((range.start, range.end)).or_insert(node(left, right))
+    }
+
+    pub(super) fn excerpt_with(
+        &self,
+        known: &SubtreeHashes,
+        indices: &[VariantIndex],
+    ) -> (Self, IdentityProof) {
         let mut excerpt =
             Self { is_reference_aligned: self.is_reference_aligned, ..Self::default() };
         indices.iter().for_each(|&index| excerpt.push(&self.get(index)));
         let mut others = Vec::new();
-        self.prove(0..self.len(), indices, &mut others);
+        self.prove(known, 0..self.len(), indices, &mut others);
         (excerpt, IdentityProof { variants: self.len(), others })
     }
 
@@ -71,14 +97,21 @@ impl VariantList {
         }
     }
 
-    fn prove(&self, range: Range<u32>, indices: &[VariantIndex], others: &mut Vec<Digest>) {
+    fn prove(
+        &self,
+        known: &SubtreeHashes,
+        range: Range<u32>,
+        indices: &[VariantIndex],
+        others: &mut Vec<Digest>,
+    ) {
         if indices.is_empty() {
-            others.push(self.subtree(range));
+            let kept = known.0.get(&(range.start, range.end)).copied();
+            others.push(kept.unwrap_or_else(|| self.subtree(range)));
         } else if indices.len() < range.len() {
             let [left, right] = halves(&range);
             let (before, after) = indices.split_at(indices.partition_point(|&at| at < left.end));
-            self.prove(left, before, others);
-            self.prove(right, after, others);
+            self.prove(known, left, before, others);
+            self.prove(known, right, after, others);
         }
     }
 

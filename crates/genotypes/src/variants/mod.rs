@@ -3,6 +3,7 @@
 mod builder;
 mod chromosome;
 mod comparison;
+mod excerpt;
 mod identities;
 mod tsv;
 mod union;
@@ -17,6 +18,9 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 pub use builder::VariantListBuilder;
 use chromosome::is_pseudoautosomal;
 pub use chromosome::{ChromosomeKey, HAPLOID_X, chromosome_key};
+pub use excerpt::{
+    Excerpt, ExcerptSource, GenomePosition, MAX_EXCERPT_VARIANTS, OfferedExcerpt, VariantQuery,
+};
 pub use identities::IdentityProof;
 
 /// A biallelic variant, with the fields of a VCF record.

@@ -23,6 +23,7 @@ pub(crate) fn freeze(body: &[u8]) -> Result<FreezeOutline, FormatError> {
     Ok(FreezeOutline {
         sites: site_set(&old.sites),
         list: Digest(old.list),
+        identities: None,
         parts: old.parts.into_iter().map(Digest).collect(),
         variants: (tables.codes.len() / 2) as u32,
         model: old.model,

@@ -1,0 +1,100 @@
+//! Submits and exports a small scan with only its own part of the variant list.
+
+use std::sync::Arc;
+
+use cofit_core::{Digest, Row};
+use cofit_genotypes::{Excerpt, MAX_EXCERPT_VARIANTS, VariantList, VariantQuery};
+use cofit_protocol::analyst::{Request, ScanState, Snapshot};
+use cofit_protocol::{FreezeOutline, Selection};
+use cofit_report::Results;
+
+use crate::{Analyst, Error, Evidence, ScanReader, ask, freeze, untrusted};
+
+/// Variants of a freeze that include all that a query asked for.
+pub struct FoundVariants {
+    /// The variants, in genome order.
+    pub list: VariantList,
+    /// The index of each in the freeze.
+    pub indices: Vec<u32>,
+}
+
+impl Analyst {
+    /// Fetches and verifies the variants of a freeze that `query` asks for, with some others. Without
+    /// a query, or for a large one, that is the whole list.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if the variants are not the freeze's, or some are left out.
+    pub async fn find_variants(
+        &mut self,
+        digest: Digest,
+        query: Option<VariantQuery>,
+    ) -> Result<FoundVariants, Error> {
+        if let Some(query) = query {
+            let outline = freeze(self, digest).await?;
+            if let Some(Excerpt { list, indices, .. }) =
+                self.excerpt(digest, &outline, query).await?
+            {
+                return Ok(FoundVariants { list, indices });
+            }
+        }
+        let list = self.variant_list(digest).await?;
+        Ok(FoundVariants { indices: (0..list.len()).collect(), list })
+    }
+
+    async fn excerpt(
+        &mut self,
+        digest: Digest,
+        outline: &FreezeOutline,
+        query: VariantQuery,
+    ) -> Result<Option<Excerpt>, Error> {
+        let Some(identities) = outline.identities else { return Ok(None) };
+        let offered = ask!(self, Request::Variants(digest, query.clone()), Variants);
+        let forged = || untrusted("it sent variants that are not the freeze's, or left some out");
+        offered.map(|offered| offered.verify(&query, identities).ok_or_else(forged)).transpose()
+    }
+
+    /// Reads a small, complete scan, as results over a list of only its own variants. Returns `None`
+    /// for any other scan, and if rows are missing.
+    pub(crate) async fn look_up_results(
+        &mut self,
+        snapshot: &Snapshot,
+    ) -> Result<Option<(Results, Evidence)>, Error> {
+        let request = &snapshot.request.body;
+        let is_small = request.variants.count() <= MAX_EXCERPT_VARIANTS as u64;
+        if !is_small || request.dry_run || snapshot.status.state != ScanState::Complete {
+            return Ok(None);
+        }
+        let outline = freeze(self, request.freeze).await?;
+        if request.variants == Selection::all(outline.variants) {
+            return Ok(None);
+        }
+        let asked = Vec::from_iter(request.variants.iter());
+        let query = VariantQuery { indices: asked.clone(), ..VariantQuery::default() };
+        let excerpt = self.excerpt(request.freeze, &outline, query).await?;
+        let Some(Excerpt { list, proof, .. }) = excerpt.filter(|found| found.indices == asked)
+        else {
+            return Ok(None);
+        };
+        let (mut reader, mut results) =
+            ScanReader::over(self, snapshot.clone(), Arc::new(list), outline.model).await?;
+        results.whole_list = Some((outline.list, outline.variants));
+        let mut batches = Vec::new();
+        while reader.is_behind(&results) {
+            let page = match reader.next_batches(self).await {
+                Err(Error::MissingRows) => return Ok(None),
+                page => page?,
+            };
+            for mut batch in page {
+                for Row { variant, .. } in &mut batch.rows {
+                    *variant = asked.partition_point(|other| other < variant) as u32;
+                }
+                batch.add_to(&mut results)?;
+                batches.push(batch.certified);
+            }
+        }
+        reader.conclude(&mut results)?;
+        let evidence = Evidence::of(&self.charter, &reader, asked, (&results.list, proof), batches);
+        Ok(Some((results, evidence)))
+    }
+}
