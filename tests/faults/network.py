@@ -33,7 +33,8 @@ class Network:
 
     def __init__(self, gateways):
         self.links = defaultdict(Link)
-        self.round_trip_s = 0
+        self.round_trip_s = self.analyst_round_trip_s = 0
+        self.bytes_to_analysts = 0
         # Each is (site, coordinator, "up" or "down").
         self.cuts = []
         self._gateways, self._servers, self._writers = gateways, [], defaultdict(set)
@@ -95,7 +96,8 @@ class Network:
                 piece = await reader.read(PIECE_BYTES)
             except OSError:
                 piece = b""
-            await queue.put((time.monotonic() + (self.round_trip_s / 2 if site else 0), piece))
+            round_trip_s = self.round_trip_s if site else self.analyst_round_trip_s
+            await queue.put((time.monotonic() + round_trip_s / 2, piece))
 
     async def _deliver(self, path, queue, writer):
         link = self.links[path[0]] if path[0] and path[2] == "up" else Link()
@@ -106,6 +108,8 @@ class Network:
                 await asyncio.sleep(0.01)
             if not piece:
                 raise ConnectionResetError
+            if not path[0] and path[2] == "down":
+                self.bytes_to_analysts += len(piece)
             while piece:
                 while link.allowance_bytes <= 0:
                     await asyncio.sleep(0.005)

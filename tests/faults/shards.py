@@ -49,7 +49,7 @@ class WatchedSite:
         return self.metrics(name).get(None, 0)
 
     @contextmanager
-    def throttled(self, shares, period_s=0.03):
+    def throttled(self, shares, period_s=0.3):
         """Lets each worker run for only its share of the time."""
 
         def cycle(pid, share):

@@ -48,7 +48,7 @@ def test_idle_workers_borrow_from_a_slow_one_which_is_named(cluster, site, expec
         said = cofit("doctor", cluster.config(site.workers[1]), check=False).stdout
         return f"{slow}.toml runs at" in said
 
-    with site.throttled([0.02, 1, 1], period_s=0.3):
+    with site.throttled([0.02, 1, 1]):
         until(is_named_after_a_scan, "the doctor to name the slow worker")
     speeds = site.metrics("cofit_worker_relative_speed")
     assert [name for name, speed in speeds.items() if speed < 0.2 and f"{slow}.toml" in name]

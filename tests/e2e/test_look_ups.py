@@ -1,0 +1,46 @@
+"""A look-up fetches only its own variants, and gives what a scan of all variants gives for them."""
+
+import json
+from pathlib import Path
+
+import pytest
+from faults.rig import Rig
+
+from .cluster import synth
+
+MODEL = ("--pheno", "height", "--covar", "age,sex")
+UNUSED_VARIANTS = 200_000
+
+
+def rows_of(export):
+    header, *rows = (line.split("\t") for line in export.read_text().splitlines())
+    return [dict(zip(header, row, strict=True)) for row in rows]
+
+
+def test_a_look_up_receives_a_small_part_of_a_long_list(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=1000)
+    with (data / "variants.tsv").open("a") as listed:
+        for number in range(UNUSED_VARIANTS):
+            listed.write(f"22\t{10**8 + number}\trs{pow(number, 5, 10**9 + 7)}\tA\tG\n")
+    with Rig(data, tmp_path / "rig", old_disks=False, workers=1, policy="none") as rig:
+        cluster, network = rig.cluster, rig.network
+        # A selection by ID needs the whole list, and so shows what that costs.
+        (tmp_path / "ids").write_text("".join(f"syn{number}\n" for number in range(1000)))
+        wide = cluster.scan(*MODEL, "--extract", tmp_path / "ids")
+        with_whole_list = network.bytes_to_analysts
+        second = [row for row in rows_of(wide) if row["CHROM"] == "2"][3:20]
+        lead = next(r for r in rows_of(wide) if r["BETA"] != "NA" and float(r["ALT_FREQ"]) > 0.2)
+
+        region = f"2:{second[0]['POS']}-{second[-1]['POS']}"
+        export = cluster.scan(*MODEL, "--region", region)
+        for name in (lead["ID"], "{CHROM}:{POS}:{REF}:{ALT}".format(**lead)):
+            cluster.scan(*MODEL, "--region", region, "--condition", name)
+        assert network.bytes_to_analysts - with_whole_list < with_whole_list / 4
+
+        for found, expected in zip(rows_of(export), second, strict=True):
+            assert (found["ID"], found["STATUS"]) == (expected["ID"], expected["STATUS"])
+            if expected["BETA"] != "NA":
+                assert float(found["BETA"]) == pytest.approx(float(expected["BETA"]), abs=1e-5)
+        described = json.loads(Path(f"{export}.provenance.json").read_text())
+        assert described["variants"] == 1000 + UNUSED_VARIANTS
+        cluster.run("verify", export)
