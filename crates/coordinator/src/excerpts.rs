@@ -14,6 +14,9 @@ use crate::Coordinator;
 /// A larger compressed list is not loaded. It would have over 20 million variants.
 const MAX_LIST_BYTES: usize = 128 << 20;
 
+/// A shorter list loads in a fraction of a second.
+const MIN_PRELOADED_VARIANTS: u32 = 500_000;
+
 /// The list that was last asked for, with its freeze's digest. One of 9 million variants takes
 /// about 300 MB, so no more are kept.
 #[derive(Default)]
@@ -28,14 +31,38 @@ impl ExcerptCache {
         freeze: Digest,
         query: &VariantQuery,
     ) -> Result<Option<OfferedExcerpt>, LedgerError> {
+        let source = self.source(coordinator, freeze).await?;
+        Ok(source.and_then(|source| block_in_place(|| source.answer(query))))
+    }
+
+    async fn source(
+        &self,
+        coordinator: &Coordinator,
+        freeze: Digest,
+    ) -> Result<Option<Arc<ExcerptSource>>, LedgerError> {
         let mut cached = self.0.lock().await;
         cached.take_if(|(other, _)| *other != freeze);
         if cached.is_none() {
             *cached = load(coordinator, freeze).await?.map(|source| (freeze, Arc::new(source)));
         }
-        let source = cached.as_ref().map(|(_, source)| source.clone());
-        drop(cached);
-        Ok(source.and_then(|source| block_in_place(|| source.answer(query))))
+        Ok(cached.as_ref().map(|(_, source)| source.clone()))
+    }
+}
+
+/// Loads each new freeze's list if it is long, so that the first look-up does not wait for that.
+pub(crate) async fn preload(coordinator: Arc<Coordinator>) {
+    let (mut registry, mut last) = (coordinator.view.registry.subscribe(), None);
+    loop {
+        let newest = registry.borrow_and_update().freeze;
+        if let Some(freeze) = newest.filter(|freeze| freeze.variants >= MIN_PRELOADED_VARIANTS)
+            && last.replace(freeze.digest) != Some(freeze.digest)
+        {
+            // After a failure, the first look-up tries again.
+            coordinator.excerpts.source(&coordinator, freeze.digest).await.ok();
+        }
+        if registry.changed().await.is_err() {
+            return;
+        }
     }
 }
 

@@ -182,6 +182,7 @@ impl Coordinator {
         tasks.spawn(witness::run(self.clone()));
         tasks.spawn(charter::run(self.clone()));
         tasks.spawn(supervisor::run(self.clone()));
+        tasks.spawn(excerpts::preload(self.clone()));
         while let Some(link) = arrivals.recv().await {
             while tasks.try_join_next().is_some() {}
             tasks.spawn(self.clone().handle_connection(link));

@@ -38,7 +38,8 @@ pub trait SecureSum: Send {
     /// only once, whose scale is not known beforehand.
     fn sum_f64(&mut self, mine: Vec<f64>) -> impl Future<Output = Vec<f64>> + Send;
 
-    /// Gives every site each site's short message, in site order. This takes two rounds.
+    /// Gives every site each site's short message, in site order. This takes two rounds, or one if all
+    /// messages are empty.
     ///
     /// The coordinator can neither read nor alter the messages, but it sees their total length.
     fn all_gather(&mut self, mine: Vec<u8>) -> impl Future<Output = Vec<Vec<u8>>> + Send {
@@ -48,6 +49,9 @@ pub trait SecureSum: Send {
             let lengths = self.sum_i64(lengths).await;
             let lengths: Vec<usize> =
                 lengths.iter().map(|&bytes| bytes.clamp(0, MAX_GATHERED_BYTES) as usize).collect();
+            if lengths.iter().all(|&length| length == 0) {
+                return vec![Vec::new(); lengths.len()];
+            }
             let words_in = |lengths: &[usize]| lengths.iter().map(|n| n.div_ceil(8)).sum::<usize>();
 
             let mut words = vec![0; words_in(&lengths).min(MAX_GATHERED_BYTES as usize / 8)];
