@@ -1,0 +1,51 @@
+# The worker pool: slow workers, restarts and memory
+
+## A slow worker with a shard of its own
+
+Every batch touches four chunks, and a shard had one reader, so the slowest worker set a site's pace.
+
+- **Overlap the shards.** At full size the disks allow about 30% of overlap, which the prototype's simulator
+  found too little for a worker at a third of its speed. Not built.
+- **Let workers fetch from each other.** They would need to listen, and to know each other's keys. Not built.
+- **Lend chunks through the gateway** (chosen). A worker with nothing to read ahead gets a copy of the newest
+  chunk in the longest queue. The copy is an ordinary query, and the borrower only becomes one more worker
+  that may take the chunk's tasks. So retries and speculative execution needed no new case. The borrower
+  checks the copy against the freeze's digest, and keeps up to 128 MB a thread for the later visits.
+
+`bench/slow_worker.py` runs ten scans of 24,000 variants with three workers at the largest of three sites.
+The lost share alone would make the slow run 9/7 as long. These are single runs of a development build, with a
+load average of about 200 on 32 cores, so only the large differences mean anything.
+
+| | even, seconds | one slow, seconds | over the lost share |
+|---|---|---|---|
+| shards, no lending | 40.4 | 81.6 | +57% |
+| shards, lending | 53.7 | 71.5 | +4% |
+@MORE@
+
+The benchmark's first form stopped and resumed each worker every 30 ms. On a busy machine the signals came too
+late for that, all three workers ran alike, and the result looked better than the lost share. It now uses 300 ms.
+
+## Naming the slow worker
+
+A mean latency is misleading, because a worker's queue and its kind of task both change it. The gateway instead
+counts the time for which each worker's threads had work, for each kind of task, and compares the cost of a row
+with each other worker's. The median of those ratios is the worker's relative speed. In the run above it read
+0.56 for the worker at a third, because it also remembered the even run before it.
+
+## A coordinator's restart
+
+Models belonged to the link, so a restart built all of them again and sent every design to every worker. They
+are now found by their plan. When a link ends, its models are kept for 15 minutes, within the memory that one
+coordinator may use. Keeping every model for some time after its last use would have been simpler, but a second
+set of scans would then share the workers' memory with the first.
+
+## Memory
+
+A group is prepared from the designs as they arrive, and a scan's own rounds read another layout. Keeping both
+would double the largest part of a worker's memory. A design is therefore converted when its first single task
+arrives, and converted back for a moment if a later group needs it.
+
+With 30 scans at a site of 212,000 people, a one-thread worker peaked at 0.78 GB on one chromosome of a small
+list. On a million variants it peaked at 1.67 GB, which misses the aim of 1 GB. Each design is 24 MB, and
+sending thirty to each of 37 workers took 80 s. The members' columns are nearly all combinations of the same
+covariates, so sending and keeping those once should cure both. That has not been tried.

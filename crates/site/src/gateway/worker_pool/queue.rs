@@ -51,11 +51,13 @@ impl TaskGroup {
 /// finish before new ones start.
 #[derive(Default)]
 pub(super) struct TaskQueue {
-    /// The groups by lane, priority and chunk, each with the earliest time at which it may be sent.
-    groups: BTreeMap<Lane, BTreeMap<(u64, PinnedChunk), (TaskGroup, Instant)>>,
+    groups: BTreeMap<Lane, TaskGroups>,
     /// The priority under which each chunk's group of fits is queued.
     fit_priorities: BTreeMap<(Lane, PinnedChunk), u64>,
 }
+
+/// Groups by priority and chunk, each with the earliest time at which it may be sent.
+type TaskGroups = BTreeMap<(u64, PinnedChunk), (TaskGroup, Instant)>;
 
 impl TaskQueue {
     /// Queues a group to be sent at `not_before` or later. A group of fits is merged with any that
