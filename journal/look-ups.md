@@ -34,7 +34,9 @@ a site's audit log, before the empty second round of a gathering was removed, wh
 | variants that need Firth's fit, if there are any | 81 to 87 |
 | quality control | 5 |
 
-@TIMES@
+With a development build and a load average of about 200 on 32 cores, four look-ups without a row for Firth's fit took
+8.4 to 9.4 s, and three with one took 16.1 to 19.5 s. Submitting and exporting took about a second each. The very first
+took 33.9 s, of which 14 were for loading the list, so the coordinator now loads a long list as soon as it is frozen.
 
 So the aim is missed, and by far when a row needs Firth's fit. Half of that fit's rounds only count the sites
 whose sums are out of range ([why](counting-every-site.md)). Proving a range for the loss would remove them.

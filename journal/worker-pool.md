@@ -20,7 +20,8 @@ load average of about 200 on 32 cores, so only the large differences mean anythi
 |---|---|---|---|
 | shards, no lending | 40.4 | 81.6 | +57% |
 | shards, lending | 53.7 | 71.5 | +4% |
-@MORE@
+| shards, lending, a later run | 25.9 | 32.1 | -3% |
+| a shared store | 63.6 | 52.5 | -36%, because the machine's load fell |
 
 The benchmark's first form stopped and resumed each worker every 30 ms. On a busy machine the signals came too
 late for that, all three workers ran alike, and the result looked better than the lost share. It now uses 300 ms.
@@ -29,8 +30,8 @@ late for that, all three workers ran alike, and the result looked better than th
 
 A mean latency is misleading, because a worker's queue and its kind of task both change it. The gateway instead
 counts the time for which each worker's threads had work, for each kind of task, and compares the cost of a row
-with each other worker's. The median of those ratios is the worker's relative speed. In the run above it read
-0.56 for the worker at a third, because it also remembered the even run before it.
+with each other worker's. The median of those ratios is the worker's relative speed. In the runs above it read
+0.56 to 0.62 for the worker at a third, because it also remembered the even run before it.
 
 ## A coordinator's restart
 

@@ -38,7 +38,9 @@ class WatchedSite:
         """The gateway's samples of one metric, by the value of their first label."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with direct.open(f"http://127.0.0.1:{self.port}/metrics", timeout=HANG_TIMEOUT_S) as page:
+            with direct.open(
+                f"http://127.0.0.1:{self.port}/metrics", timeout=HANG_TIMEOUT_S
+            ) as page:
                 families = text_string_to_metric_families(page.read().decode())
         except OSError:
             return {}
