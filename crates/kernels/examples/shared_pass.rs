@@ -26,13 +26,15 @@ fn main() {
         [argument(1, 50_000.0), argument(2, 30.0), argument(3, 0.0)].map(|count| count as usize);
     let rng = &mut fastrand::Rng::with_seed(1);
     let site = Site::new(samples, 11, rng);
-    let designs = Vec::from_iter((0..scans).map(|scan| {
+    let mut designs = Vec::from_iter((0..scans).map(|scan| {
         let case_rate = (scan % 5 != 4).then_some(0.1);
         site.design(
             Trait { case_rate, analysed: 0.95, covariates: 11, site_covariates, batches: None },
             rng,
         )
     }));
+    // The site stands for one of many in a large consortium.
+    designs.iter_mut().for_each(|design| design.needs_fine_cross = false);
     let variants = Vec::from_iter((0..CHUNK_VARIANTS).map(|_| {
         let frequency = 0.03 * 16f64.powf(rng.f64());
         Some(site.variant(frequency, [0.2, argument(4, 0.0)], Some(16_384), rng))

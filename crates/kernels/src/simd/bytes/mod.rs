@@ -20,6 +20,18 @@ pub(crate) const MAX_ROWS: usize = 32;
 /// The most columns in one product, at any instruction set.
 pub(crate) const MAX_COLUMNS: usize = 6;
 
+/// The number of samples in a *run*, whose products AVX2 can add up in 16 bits.
+pub(crate) const RUN_SAMPLES: usize = 8;
+/// A column is *small* if, in each run, its positive bytes add up to at most this, and so do the
+/// magnitudes of its negative ones. Derived: 255 times this fits in an `i16`.
+pub(crate) const MAX_RUN_TOTAL: usize = 128;
+
+/// Returns the samples of each run in a tile. They are one 16-bit lane of four vectors in a row.
+pub(crate) fn runs() -> impl Iterator<Item = [usize; RUN_SAMPLES]> {
+    let starts = (0..TILE_SAMPLES / RUN_SAMPLES).map(|run| run / 16 * 128 + run % 16 * 2);
+    starts.map(|start| [0, 1, 32, 33, 64, 65, 96, 97].map(|offset| start + offset))
+}
+
 /// One byte for each sample of a tile.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -41,6 +53,8 @@ pub(crate) struct ByteProduct<'a> {
     pub next_columns: &'a [&'a TileBytes],
     /// The number of cache lines to visit in each row and column.
     pub lines: usize,
+    /// Whether all columns are [small](MAX_RUN_TOTAL), and zero after the visited lines.
+    pub are_small: bool,
 }
 
 /// The result of a [`ByteProduct`], by column and then by row.
@@ -51,6 +65,8 @@ pub(crate) trait ByteKernel {
     type Singles: SimdVector<Real = f32>;
     /// The number of columns whose sums fit in the registers.
     const COLUMNS: usize;
+    /// Whether [small](MAX_RUN_TOTAL) columns are multiplied faster than others.
+    const PREFERS_SMALL: bool = false;
 
     /// Rounds each lane to the nearest integer and adds `offset`. The result must fit in `BYTES`
     /// bytes and in 22 bits. Each returned vector holds the bits of one byte of every lane, starting
@@ -90,21 +106,29 @@ mod tests {
 
     use super::*;
 
-    fn check_products<K: ByteKernel>() {
+    fn check_products<K: ByteKernel>(are_small: bool) {
         let mut rng = fastrand::Rng::with_seed(1);
         let mut tiles = [TileBytes::zeroed(); 8 + MAX_COLUMNS];
         rng.fill(bytes_of_mut(&mut tiles));
         // The extremes would show an instruction that saturates.
         tiles[0].0.fill(255);
         tiles[8].0.fill(i8::MIN as u8);
-        let (rows, columns) = (&tiles[..8], Vec::from_iter(&tiles[8..]));
-        for (count, lines) in (1..=K::COLUMNS).flat_map(|count| [(count, 1), (count, 32)]) {
+        for column in tiles[8..].iter_mut().filter(|_| are_small) {
+            for mut run in runs() {
+                let (part, sign) = (rng.i8(1..), [-1, 1][rng.usize(..2)]);
+                rng.shuffle(&mut run);
+                run.iter().for_each(|&sample| column.0[sample] = 0);
+                column.0[run[0]] = (sign * part) as u8;
+                column.0[run[1]] = (sign * (127 - part + 1)) as u8;
+            }
+        }
+        let (rows, columns) = (tiles[..8].as_chunks().0, Vec::from_iter(&tiles[8..]));
+        for (count, lines) in (1..=K::COLUMNS).flat_map(|count| [(count, 2), (count, 32)]) {
             let (columns, next_columns) = columns.split_at(count);
             let mut sums = ByteSums::zeroed();
-            let product = ByteProduct { rows: rows.as_chunks().0, columns, next_columns, lines };
-            K::multiply(product, &mut sums);
+            K::multiply(ByteProduct { rows, columns, next_columns, lines, are_small }, &mut sums);
             for (column, sums) in columns.iter().zip(sums) {
-                for (row, sum) in rows.iter().zip(sums) {
+                for (row, sum) in rows.as_flattened().iter().zip(sums) {
                     let term = |i: usize| i32::from(row.0[i]) * i32::from(column.0[i] as i8);
                     assert_eq!(sum, (0..lines * LINE_SAMPLES).map(term).sum());
                 }
@@ -126,7 +150,8 @@ mod tests {
     }
 
     fn check<K: ByteKernel>() {
-        check_products::<K>();
+        check_products::<K>(false);
+        check_products::<K>(true);
         check_rounding::<K, 1>(1 << 8, 1 << 7);
         check_rounding::<K, 2>(1 << 16, 1 << 15);
         check_rounding::<K, 3>(1 << 22, 0);

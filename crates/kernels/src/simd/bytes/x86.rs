@@ -7,7 +7,7 @@
 use std::arch::x86_64::*;
 use std::array::from_fn;
 
-use bytemuck::{Zeroable, cast, cast_ref, cast_slice};
+use bytemuck::{Zeroable, cast, cast_ref};
 
 use super::{ByteKernel, ByteProduct, ByteSums, ROW_STEP, TILE_SAMPLES, TileBytes};
 use crate::simd::prefetch;
@@ -94,7 +94,8 @@ impl ByteKernel for Avx512Vnni {
 
 impl ByteKernel for Avx2 {
     type Singles = F32x8;
-    multiply!(multiply_widened, 1 2 3 4 5 6);
+    const PREFERS_SMALL: bool = true;
+    multiply!(multiply_avx2, 1 2 3 4 5 6);
     round!(
         F32x8, _mm256_cvtps_epi32 _mm256_set1_epi32 _mm256_add_epi32 _mm256_and_si256,
         _mm256_srli_epi32 _mm256_srli_epi16, _mm256_packus_epi32 _mm256_packus_epi16,
@@ -164,23 +165,64 @@ fn multiply_256<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
             }
         }
         for c in 0..COUNT {
-            let [p, q, r, s] = parts[c];
-            let all = _mm256_hadd_epi32(_mm256_hadd_epi32(p, q), _mm256_hadd_epi32(r, s));
-            sums[c].as_chunks_mut().0[step] = add_halves(all);
+            sums[c].as_chunks_mut().0[step] = add_lanes(parts[c]);
+        }
+    }
+}
+
+#[target_feature(enable = "avx2")]
+fn multiply_avx2<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
+    match product.are_small {
+        true => multiply_small::<COUNT>(product, sums),
+        false => multiply_widened::<COUNT>(product, sums),
+    }
+}
+
+/// Adds up each run's products in 16 bits, which takes half the instructions of widening.
+#[target_feature(enable = "avx2")]
+#[inline(never)]
+fn multiply_small<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
+    type Runs = [[__m256i; 4]; LINES / 2];
+    let columns: [&Runs; COUNT] = from_fn(|c| cast_ref(product.columns[c]));
+    for (step, rows) in product.rows.iter().enumerate() {
+        let upcoming = product.upcoming(step);
+        let mut all = [[_mm256_setzero_si256(); COUNT]; ROW_STEP];
+        for (r, row) in cast_ref::<_, [Runs; ROW_STEP]>(rows).iter().enumerate() {
+            let mut parts = [_mm256_setzero_si256(); COUNT];
+            for i in 0..product.lines.min(LINES).div_ceil(2) {
+                prefetch(&upcoming.0, 32 * i + r % 2 * 16);
+                for c in 0..COUNT {
+                    let mut run = _mm256_setzero_si256();
+                    for (&row, &column) in row[i].iter().zip(&columns[c][i]) {
+                        run = _mm256_add_epi16(run, _mm256_maddubs_epi16(row, column));
+                    }
+                    let wide = _mm256_madd_epi16(run, _mm256_set1_epi16(1));
+                    parts[c] = _mm256_add_epi32(parts[c], wide);
+                }
+            }
+            all[r] = parts;
+        }
+        for c in 0..COUNT {
+            sums[c].as_chunks_mut().0[step] = add_lanes(from_fn(|r| all[r][c]));
         }
     }
 }
 
 /// Multiplies 16-bit copies, because AVX2's only instruction for bytes saturates.
 #[target_feature(enable = "avx2")]
+#[inline(never)]
 fn multiply_widened<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
     let vectors = 4 * product.lines.min(LINES);
-    let mut columns = [[_mm256_setzero_si256(); COUNT]; 4 * LINES];
-    for c in 0..COUNT {
-        for (wide, &bytes) in columns[..vectors].iter_mut().zip(cast_slice(&product.columns[c].0)) {
-            wide[c] = _mm256_cvtepi8_epi16(bytes);
+    let narrow: [&[__m128i; 4 * LINES]; COUNT] = from_fn(|c| cast_ref(product.columns[c]));
+    let mut columns = Vec::with_capacity(vectors);
+    for i in 0..vectors {
+        let mut wide = [_mm256_setzero_si256(); COUNT];
+        for c in 0..COUNT {
+            wide[c] = _mm256_cvtepi8_epi16(narrow[c][i]);
         }
+        columns.push(wide);
     }
+    let columns = &columns[..vectors];
     for (step, rows) in product.rows.iter().enumerate() {
         let (rows, upcoming): (&[[__m128i; 4 * LINES]; ROW_STEP], _) =
             (cast_ref(rows), product.upcoming(step));
@@ -206,6 +248,13 @@ fn multiply_widened<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSum
             sums.as_chunks_mut().0[step] = add_halves(_mm256_hadd_epi32(first, second));
         }
     }
+}
+
+/// Returns the sum of each vector's lanes.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn add_lanes([p, q, r, s]: [__m256i; ROW_STEP]) -> [i32; ROW_STEP] {
+    add_halves(_mm256_hadd_epi32(_mm256_hadd_epi32(p, q), _mm256_hadd_epi32(r, s)))
 }
 
 #[target_feature(enable = "avx2")]

@@ -5,7 +5,7 @@ use cofit_core::Digest;
 use memmap2::MmapMut;
 
 use crate::simd::SimdVector;
-use crate::simd::bytes::{TILE_SAMPLES, TileBytes, TileSingles};
+use crate::simd::bytes::{MAX_RUN_TOTAL, RUN_SAMPLES, TILE_SAMPLES, TileBytes, TileSingles, runs};
 
 /// The factor by which a float32 sum of squares over one tile is raised, to cover its own rounding.
 pub(super) const SQUARES_MARGIN: f64 = 1.001;
@@ -39,6 +39,9 @@ pub(super) enum Precision {
     Indicator,
     /// Each value is rounded to this many bytes, from one to four.
     Bytes(usize),
+    /// Each value is rounded to one byte, with a unit so coarse that the column is
+    /// [small](MAX_RUN_TOTAL). For normal values the unit is about 2.5 times as large.
+    Small,
 }
 
 /// The definition of some columns: each is the weights times one of the factors.
@@ -60,6 +63,7 @@ pub(super) struct DigitScale {
     pub unit: f64,
     /// The sum of the tile's bytes.
     pub total: i32,
+    pub is_small: bool,
 }
 
 /// Columns whose values are written in base 256, with digits from -128 to 127.
@@ -123,6 +127,10 @@ impl ByteColumns {
         self.count
     }
 
+    pub(super) fn are_small(&self) -> bool {
+        self.scales.first().is_some_and(|scale| scale.is_small)
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.bytes.len()
     }
@@ -182,6 +190,14 @@ impl RoundedTile<'_> {
         let largest = f64::from_bits(values.iter().fold(0, |most, x| x.abs().to_bits().max(most)));
         let unit = match precision {
             Precision::Indicator => 1.0,
+            Precision::Small => {
+                let one_sided = |run: [usize; RUN_SAMPLES]| {
+                    let (sum, size) = (run.map(|i| values[i]), run.map(|i| values[i].abs()));
+                    (size.iter().sum::<f64>() + sum.iter().sum::<f64>().abs()) / 2.0
+                };
+                // Rounding moves each value of a run by less than one unit, and keeps its sign.
+                runs().map(one_sided).fold(1e-100, f64::max) / (MAX_RUN_TOTAL - RUN_SAMPLES) as f64
+            }
             Precision::Bytes(digits) => largest.max(1e-100) / f64::from(127 << (8 * (digits - 1))),
         };
         let (mut wholes, scale) = ([0; TILE_SAMPLES], 1.0 / unit);
@@ -196,7 +212,11 @@ impl RoundedTile<'_> {
                 total = total.wrapping_add((*digit as i8).into());
                 *whole = whole.wrapping_add(128) >> 8;
             }
-            scales.push(DigitScale { unit: unit * f64::from(1 << (8 * place)), total });
+            scales.push(DigitScale {
+                unit: unit * f64::from(1 << (8 * place)),
+                total,
+                is_small: precision == Precision::Small,
+            });
         }
         unit
     }

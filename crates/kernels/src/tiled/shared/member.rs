@@ -6,7 +6,7 @@ use cofit_regression::{Design, NullTerms, series};
 
 use super::columns::{ByteColumns, ColumnSource, Dither, Precision};
 use super::explained::PrefixBasis;
-use crate::simd::SimdVector;
+use crate::simd::bytes::ByteKernel;
 
 /// A rare binary trait's cross information gets a second byte at a site with at most this many
 /// analysed samples. Rounding noise makes the vector's squared length too large, by a share that falls
@@ -43,20 +43,26 @@ impl TiledMember {
     /// The index of the indicator of the analysed samples in [`Self::columns`].
     const ANALYSED: usize = 0;
 
-    pub(super) fn new<V: SimdVector<Real = f32>>(design: &Design, prefix_samples: usize) -> Self {
+    pub(super) fn new<K: ByteKernel>(design: &Design, prefix_samples: usize) -> Self {
         let terms = design.null_terms();
         let ([weights, slopes, curvatures], whitened) = (&terms.weights, whitened(design, &terms));
         let round = |purpose, weights: &[f64], factors: &[_], precision| {
             let source = ColumnSource { analysed: &design.analysed, weights, factors };
-            ByteColumns::new::<V>(source, precision, Dither::new(&design.dither_key, purpose))
+            ByteColumns::new::<K::Singles>(
+                source,
+                precision,
+                Dither::new(&design.dither_key, purpose),
+            )
         };
         let bytes = Precision::Bytes;
         let is_noisy =
             design.family == Family::Linear || weights.len() <= MAX_SAMPLES_FOR_FINE_CROSS;
         let cross_bytes = 1 + usize::from(design.needs_fine_cross && is_noisy);
+        let cross_precision =
+            if design.needs_fine_cross { bytes(cross_bytes) } else { coarsest::<K>() };
         let mut columns = vec![
             round("analysed", &vec![1.0; weights.len()], &[], Precision::Indicator),
-            round("cross", weights, &whitened, bytes(cross_bytes)),
+            round("cross", weights, &whitened, cross_precision),
         ];
         let scalar = |exponent, bytes, columns, place| SeriesSum {
             exponent,
@@ -82,7 +88,7 @@ impl TiledMember {
                 let slope = SeriesSum {
                     exponent: 2,
                     bytes: 1,
-                    columns: keep(round("slope", slopes, &whitened, bytes(1))),
+                    columns: keep(round("slope", slopes, &whitened, coarsest::<K>())),
                     place: series::VECTORS + whitened.len(),
                     variance_place: series::SLOPE_VARIANCE,
                 };
@@ -103,7 +109,7 @@ impl TiledMember {
             residual_total: total(&terms.residuals),
             analysed: weights.len() as f64,
             prefix: (design.site_covariate_count > 0)
-                .then(|| PrefixBasis::new::<V>(design, prefix_samples)),
+                .then(|| PrefixBasis::new::<K::Singles>(design, prefix_samples)),
         }
     }
 
@@ -119,11 +125,20 @@ impl TiledMember {
 
 /// Returns the leader's columns w z from which the direction is chosen. They have their own dither,
 /// so that h does not depend on the rounding of any column that multiplies it.
-pub(super) fn leader_columns<V: SimdVector<Real = f32>>(leader: &Design) -> ByteColumns {
+pub(super) fn leader_columns<K: ByteKernel>(leader: &Design) -> ByteColumns {
     let terms = leader.null_terms();
     let factors = &whitened(leader, &terms);
     let source = ColumnSource { analysed: &leader.analysed, weights: &terms.weights[0], factors };
-    ByteColumns::new::<V>(source, Precision::Bytes(1), Dither::new(&leader.dither_key, "direction"))
+    ByteColumns::new::<K::Singles>(
+        source,
+        coarsest::<K>(),
+        Dither::new(&leader.dither_key, "direction"),
+    )
+}
+
+/// Returns the precision that is multiplied fastest.
+fn coarsest<K: ByteKernel>() -> Precision {
+    if K::PREFERS_SMALL { Precision::Small } else { Precision::Bytes(1) }
 }
 
 /// Returns each design column with the constant that whitens it.

@@ -54,7 +54,7 @@ impl WithBytes for Preparation<'_> {
     fn run<K: ByteKernel>(self) -> TiledGroup {
         let Self(level, designs, direction) = self;
         let samples = designs[0].analysed.len();
-        let leader = member::leader_columns::<K::Singles>(designs[0]);
+        let leader = member::leader_columns::<K>(designs[0]);
         let mut dither = Dither::new(&designs[0].dither_key, "planes");
         let prefix_samples = explained::prefix_samples(designs);
         TiledGroup {
@@ -64,7 +64,7 @@ impl WithBytes for Preparation<'_> {
             shape: GroupShape::of(designs),
             members: designs
                 .iter()
-                .map(|design| TiledMember::new::<K::Singles>(design, prefix_samples))
+                .map(|design| TiledMember::new::<K>(design, prefix_samples))
                 .collect(),
             limits: direction.carrier_limits(designs),
             direction: TiledDirection::new(direction, designs),

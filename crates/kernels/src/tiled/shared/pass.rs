@@ -241,6 +241,7 @@ impl Pass<'_> {
                         rows: &planes[place].as_chunks().0[..rows.div_ceil(ROW_STEP)],
                         columns,
                         next_columns: &later[..later.len().min(K::COLUMNS)],
+                        are_small: targets.iter().all(|(_, scale)| scale.is_small),
                         lines: tile.samples / LINE_SAMPLES,
                     };
                     K::multiply(product, &mut wholes);

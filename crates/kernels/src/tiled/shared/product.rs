@@ -36,6 +36,8 @@ impl<'a> Terms<'a> {
         let term = Term { index: self.count, first_sum: self.sums };
         (self.count, self.sums) = (self.count + 1, self.sums + columns.count());
         match self.by_function.iter_mut().find(|known| known.0 == function) {
+            // Small columns are kept together, as they are only quicker among themselves.
+            Some((_, terms)) if columns.are_small() => terms.insert(0, (columns, term)),
             Some((_, terms)) => terms.push((columns, term)),
             None => self.by_function.push((function, vec![(columns, term)])),
         }
