@@ -27,9 +27,10 @@ pub(crate) const RUN_SAMPLES: usize = 8;
 pub(crate) const MAX_RUN_TOTAL: usize = 128;
 
 /// Returns the samples of each run in a tile. They are one 16-bit lane of four vectors in a row.
+#[inline(always)]
 pub(crate) fn runs() -> impl Iterator<Item = [usize; RUN_SAMPLES]> {
     let starts = (0..TILE_SAMPLES / RUN_SAMPLES).map(|run| run / 16 * 128 + run % 16 * 2);
-    starts.map(|start| [0, 1, 32, 33, 64, 65, 96, 97].map(|offset| start + offset))
+    starts.map(|i| [i, i + 1, i + 32, i + 33, i + 64, i + 65, i + 96, i + 97])
 }
 
 /// One byte for each sample of a tile.

@@ -214,13 +214,10 @@ fn multiply_small<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums)
 fn multiply_widened<const COUNT: usize>(product: ByteProduct, sums: &mut ByteSums) {
     let vectors = 4 * product.lines.min(LINES);
     let narrow: [&[__m128i; 4 * LINES]; COUNT] = from_fn(|c| cast_ref(product.columns[c]));
+    let widen = |i: usize| from_fn::<_, COUNT, _>(|c| _mm256_cvtepi8_epi16(narrow[c][i]));
     let mut columns = Vec::with_capacity(vectors);
     for i in 0..vectors {
-        let mut wide = [_mm256_setzero_si256(); COUNT];
-        for c in 0..COUNT {
-            wide[c] = _mm256_cvtepi8_epi16(narrow[c][i]);
-        }
-        columns.push(wide);
+        columns.push(widen(i));
     }
     let columns = &columns[..vectors];
     for (step, rows) in product.rows.iter().enumerate() {

@@ -42,6 +42,19 @@ pub(super) enum Precision {
     /// Each value is rounded to one byte, with a unit so coarse that the column is
     /// [small](MAX_RUN_TOTAL). For normal values the unit is about 2.5 times as large.
     Small,
+    /// Each value is rounded to this many digits in base 32, at most six, which are always small.
+    SmallDigits(usize),
+}
+
+impl Precision {
+    /// Returns the number of digits, and the number of bits in each.
+    fn digits(self) -> (usize, usize) {
+        match self {
+            Self::Indicator | Self::Small => (1, 8),
+            Self::Bytes(digits) => (digits, 8),
+            Self::SmallDigits(digits) => (digits, 5),
+        }
+    }
 }
 
 /// The definition of some columns: each is the weights times one of the factors.
@@ -66,7 +79,7 @@ pub(super) struct DigitScale {
     pub is_small: bool,
 }
 
-/// Columns whose values are written in base 256, with digits from -128 to 127.
+/// Columns whose values are written with signed digits, one in each byte.
 pub(super) struct ByteColumns {
     count: usize,
     digits: usize,
@@ -87,7 +100,7 @@ impl ByteColumns {
         mut dither: Dither,
     ) -> Self {
         let count = source.factors.len().max(1);
-        let digits = if let Precision::Bytes(digits) = precision { digits } else { 1 };
+        let (digits, _) = precision.digits();
         let tiles = source.analysed.len().div_ceil(TILE_SAMPLES);
         let mut bytes = crate::tiled::rows::zeros(tiles * count * digits * TILE_SAMPLES / 4);
         let (mut scales, mut variances, mut squares) = (Vec::new(), Vec::new(), Vec::new());
@@ -187,18 +200,26 @@ impl RoundedTile<'_> {
     ) -> f64 {
         // Adding this leaves the nearest integer in the lowest bits.
         const ROUNDER: f64 = 1.5 * (1u64 << 52) as f64;
-        let largest = f64::from_bits(values.iter().fold(0, |most, x| x.abs().to_bits().max(most)));
+        let (digits, bits) = precision.digits();
+        let half = 1 << (bits - 1);
         let unit = match precision {
             Precision::Indicator => 1.0,
             Precision::Small => {
-                let one_sided = |run: [usize; RUN_SAMPLES]| {
-                    let (sum, size) = (run.map(|i| values[i]), run.map(|i| values[i].abs()));
-                    (size.iter().sum::<f64>() + sum.iter().sum::<f64>().abs()) / 2.0
-                };
+                let mut largest = 1e-100;
+                for run in runs() {
+                    let (mut sum, mut size) = (0.0f64, 0.0);
+                    for sample in run {
+                        (sum, size) = (sum + values[sample], size + values[sample].abs());
+                    }
+                    largest = f64::max(largest, (size + sum.abs()) / 2.0);
+                }
                 // Rounding moves each value of a run by less than one unit, and keeps its sign.
-                runs().map(one_sided).fold(1e-100, f64::max) / (MAX_RUN_TOTAL - RUN_SAMPLES) as f64
+                largest / (MAX_RUN_TOTAL - RUN_SAMPLES) as f64
             }
-            Precision::Bytes(digits) => largest.max(1e-100) / f64::from(127 << (8 * (digits - 1))),
+            Precision::Bytes(_) | Precision::SmallDigits(_) => {
+                let largest = values.iter().fold(0, |most, x| x.abs().to_bits().max(most));
+                f64::from_bits(largest).max(1e-100) / f64::from((half - 1) << (bits * (digits - 1)))
+            }
         };
         let (mut wholes, scale) = ([0; TILE_SAMPLES], 1.0 / unit);
         for i in 0..TILE_SAMPLES {
@@ -208,14 +229,15 @@ impl RoundedTile<'_> {
         for (place, digits) in self.digits.iter_mut().enumerate() {
             let mut total = 0i32;
             for (digit, whole) in digits.0.iter_mut().zip(&mut wholes) {
-                *digit = *whole as u8;
-                total = total.wrapping_add((*digit as i8).into());
-                *whole = whole.wrapping_add(128) >> 8;
+                let higher = whole.wrapping_add(half) >> bits;
+                let value = whole.wrapping_sub(higher << bits);
+                (*digit, *whole, total) = (value as u8, higher, total.wrapping_add(value));
             }
+            let is_small = !matches!(precision, Precision::Bytes(_));
             scales.push(DigitScale {
-                unit: unit * f64::from(1 << (8 * place)),
+                unit: unit * f64::from(1 << (bits * place)),
                 total,
-                is_small: precision == Precision::Small,
+                is_small,
             });
         }
         unit

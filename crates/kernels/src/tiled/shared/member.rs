@@ -54,7 +54,10 @@ impl TiledMember {
                 Dither::new(&design.dither_key, purpose),
             )
         };
-        let bytes = Precision::Bytes;
+        let bytes = |count: usize| match K::PREFERS_SMALL && count > 1 {
+            true => Precision::SmallDigits(count * 3 / 2),
+            false => Precision::Bytes(count),
+        };
         let is_noisy =
             design.family == Family::Linear || weights.len() <= MAX_SAMPLES_FOR_FINE_CROSS;
         let cross_bytes = 1 + usize::from(design.needs_fine_cross && is_noisy);
@@ -96,9 +99,19 @@ impl TiledMember {
                     cross,
                     slope,
                     scalar(2, 2, keep(round("second", weights, &[], bytes(2))), series::SECOND),
-                    scalar(3, 2, keep(round("third", slopes, &[], bytes(1))), series::THIRD),
-                    scalar(4, 1, keep(round("fourth", curvatures, &[], bytes(1))), series::FOURTH),
-                    scalar(6, 1, keep(round("sixth", weights, &[], bytes(1))), series::SIXTH),
+                    scalar(3, 2, keep(round("third", slopes, &[], coarsest::<K>())), series::THIRD),
+                    scalar(
+                        4,
+                        1,
+                        keep(round("fourth", curvatures, &[], coarsest::<K>())),
+                        series::FOURTH,
+                    ),
+                    scalar(
+                        6,
+                        1,
+                        keep(round("sixth", weights, &[], coarsest::<K>())),
+                        series::SIXTH,
+                    ),
                 ]
             }
         };
