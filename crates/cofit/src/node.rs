@@ -96,6 +96,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
 
 /// Runs a site's gateway until it fails or the process is killed.
 pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
+    crate::allocator::limit_retained_memory();
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;

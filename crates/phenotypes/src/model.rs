@@ -162,6 +162,9 @@ fn build(
 ) -> Result<(Columns, Vec<LeftOut>), TableError> {
     let ResolvedModel { analysis, family, levels, .. } = model;
     table.parse_numbers(&analysis.numeric_columns())?;
+    // With the table's own copy of the list, each column need not compare the two again.
+    let matches = table.matches(samples);
+    let samples = &matches.samples[..];
     let numbers = |text: &String| evaluate(&parse(table, text)?, table, samples, &[]);
     let labels = |name: &String| table.labels(name, samples);
 
@@ -184,7 +187,7 @@ fn build(
     };
     keep(&mut analysed, withdrawn.iter().map(|&has_withdrawn| !has_withdrawn));
     count("withdrawn", &analysed);
-    let files = &table.matches(samples).by_file;
+    let files = &matches.by_file;
     let has_line = |sample: usize| files.iter().any(|file| file.lines[sample].is_some());
     keep(&mut analysed, (0..samples.len()).map(has_line));
     count("without a line", &analysed);

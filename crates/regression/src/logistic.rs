@@ -1,6 +1,6 @@
 //! One sample's terms of the logistic likelihood, computed without cancellation or overflow.
 
-use crate::linalg::total;
+use crate::linalg::BLOCK;
 
 /// One sample's residual, weight and loss, for an outcome y with fitted probability p.
 #[derive(Clone, Copy)]
@@ -35,9 +35,39 @@ impl LogisticTerms {
 
     /// Returns the samples' total loss, and their residuals and weights.
     pub(crate) fn of_all(predictors: &[f64], outcomes: &[f64]) -> (f64, Vec<f64>, Vec<f64>) {
-        let terms = predictors.iter().zip(outcomes).map(|(&p, &y)| Self::at(p, y));
-        let (losses, residuals, weights): (Vec<f64>, _, _) =
-            terms.map(|terms| (terms.loss(), terms.residual, terms.weight)).collect();
-        (total(&losses), residuals, weights)
+        let (mut residuals, mut weights) =
+            (vec![0.0; predictors.len()], vec![0.0; predictors.len()]);
+        let inputs = predictors.chunks(BLOCK).zip(outcomes.chunks(BLOCK));
+        let outputs = residuals.chunks_mut(BLOCK).zip(weights.chunks_mut(BLOCK));
+        let mut loss = 0.0;
+        for ((predictors, outcomes), (residuals, weights)) in inputs.zip(outputs) {
+            // A block needs one logarithm, that of the product of 1 + odds. The product is at most
+            // 2^BLOCK, and is kept without its leading 1, so that tiny odds keep their digits.
+            let (mut excess, mut misses) = (0.0, 0.0);
+            for (i, (&predictor, &outcome)) in predictors.iter().zip(outcomes).enumerate() {
+                let terms = Self::at(predictor, outcome);
+                (residuals[i], weights[i]) = (terms.residual, terms.weight);
+                excess += terms.odds * (1.0 + excess);
+                misses += (-terms.margin).max(0.0);
+            }
+            loss += libm::log1p(excess) + misses;
+        }
+        (loss, residuals, weights)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LogisticTerms;
+
+    #[test]
+    fn the_total_loss_keeps_its_digits_for_even_odds_and_under_separation() {
+        for (centre, spread) in [(0.0, 0.0), (0.0, 5.0), (60.0, 1.0), (-800.0, 1.0)] {
+            let predictors: Vec<f64> =
+                (0..1000).map(|i| centre + spread * libm::sin(i.into())).collect();
+            let each: f64 = predictors.iter().map(|&p| LogisticTerms::at(p, 1.0).loss()).sum();
+            let all = LogisticTerms::of_all(&predictors, &[1.0; 1000]).0;
+            assert!((all / each - 1.0).abs() < 1e-13, "{all} is not {each}");
+        }
     }
 }

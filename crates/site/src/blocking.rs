@@ -1,13 +1,15 @@
 //! Keeps long computations and disk waits off the runtime's threads, which must stay free to send
 //! the links' heartbeats.
 //!
-//! On a single-threaded runtime both functions run the work in place instead. The simulation uses
+//! On a single-threaded runtime these functions run the work in place instead. The simulation uses
 //! such a runtime, and this keeps it deterministic.
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Poll;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::Semaphore;
 
 fn is_multi_threaded() -> bool {
     Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
@@ -43,4 +45,39 @@ pub(crate) async fn block_in_place_future<F: Future>(future: F) -> F::Output {
         return future.await;
     }
     poll_fn(|context| tokio::task::block_in_place(|| future.as_mut().poll(context))).await
+}
+
+/// Runs `future`, and holds one of the `permits` during each poll.
+///
+/// This limits how many futures compute at once, and so the memory of their temporary values. A
+/// future that waits for other sites holds no permit, so the sites cannot deadlock.
+pub(crate) async fn poll_with_permit<F: Future>(permits: &Semaphore, future: F) -> F::Output {
+    let mut future = pin!(future);
+    loop {
+        let permit = permits.acquire().await;
+        let polled = poll_fn(|context| Poll::Ready(future.as_mut().poll(context))).await;
+        if let Poll::Ready(output) = polled {
+            return output;
+        }
+        drop(permit);
+        // The future has registered this task's waker, so the task sleeps until its next wake-up.
+        let mut polls = [Poll::Pending, Poll::Ready(())].into_iter();
+        poll_fn(|_| polls.next().unwrap_or(Poll::Ready(()))).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_future_holds_a_permit_while_it_computes_but_not_while_it_waits() {
+        let (permits, (sender, receiver)) = (Semaphore::new(1), tokio::sync::oneshot::channel());
+        let waiting = poll_with_permit(&permits, async {
+            receiver.await.unwrap();
+            permits.available_permits()
+        });
+        let sending = poll_with_permit(&permits, async { sender.send(()).unwrap() });
+        assert_eq!(tokio::join!(waiting, sending), (0, ()));
+    }
 }

@@ -245,7 +245,7 @@ impl Sequence {
 
 #[test]
 fn no_sequence_breaks_a_promise() {
-    let range = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let range = std::env::var("SEEDS").unwrap_or("0..18".into());
     let (start, end) = range.split_once("..").expect("SEEDS is a range");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
     let count = seeds.end - seeds.start;

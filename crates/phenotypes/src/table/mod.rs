@@ -52,7 +52,7 @@ struct NumericColumn {
 
 /// A list of samples, and their lines in each of the table's files.
 pub(crate) struct SampleMatches {
-    samples: Vec<String>,
+    pub samples: Vec<String>,
     pub by_file: Vec<Matches>,
 }
 
@@ -124,10 +124,14 @@ impl PhenotypeTable {
     }
 
     /// Finds each sample's lines. The result is cached, because every scan asks for the same
-    /// samples, and comparing the lists is much cheaper than matching them.
+    /// samples, and comparing the lists is much cheaper than matching them. Passing the
+    /// result's own list saves even the comparison.
     pub(crate) fn matches(&self, samples: &[String]) -> Arc<SampleMatches> {
         let mut last = self.last_matches.lock().unwrap_or_else(PoisonError::into_inner);
-        let matches = last.take().filter(|last| last.samples == samples).unwrap_or_else(|| {
+        let is_current = |last: &Arc<SampleMatches>| {
+            std::ptr::eq(&last.samples[..], samples) || last.samples == samples
+        };
+        let matches = last.take().filter(is_current).unwrap_or_else(|| {
             let matches = |file: &TableFile| Matches::new(&file.ids(), samples, &self.families);
             let by_file = self.files.iter().map(matches).collect();
             Arc::new(SampleMatches { samples: samples.to_vec(), by_file })

@@ -82,7 +82,7 @@ impl Basis {
     /// This is Cholesky QR. It is repeated on the new columns whenever a pivot has lost too many
     /// digits.
     pub(crate) async fn orthonormal(
-        data: &AnalysedData,
+        data: &AnalysedData<'_>,
         scales: &[Option<ColumnScale>],
         samples: f64,
         sum: &mut impl SecureSum,
@@ -200,7 +200,7 @@ impl Basis {
     fn standardised(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
         let column = |source: &BasisColumn| match source {
             BasisColumn::Intercept => vec![1.0; data.outcome.len()],
-            BasisColumn::Covariate { place, scale } => scale.apply(&data.covariates[*place]),
+            BasisColumn::Covariate { place, scale } => scale.apply(&data.covariate(*place)),
         };
         self.sources.iter().map(column).collect()
     }

@@ -14,36 +14,47 @@ const OWN_FIT_TOLERANCE: f64 = 1e-16;
 const MAX_STARTING_LOG_ODDS: f64 = 10.0;
 
 /// The outcome and covariates of one site's analysed samples, on their original scales.
-pub(crate) struct AnalysedData {
+pub(crate) struct AnalysedData<'a> {
     pub outcome: Vec<f64>,
-    pub covariates: Vec<Vec<f64>>,
+    columns: &'a Columns,
     pub own: OwnColumns,
-    /// The offset of the log odds. For a quantitative trait it is zero, and the offset is
+    /// The offset of the log odds. It is empty if there is none. A quantitative trait's offset is
     /// subtracted from the outcome instead.
     offset: Vec<f64>,
     pub site_intercepts: bool,
 }
 
-impl AnalysedData {
-    pub(crate) fn of(columns: &Columns, offset: Option<ChromosomeOffset>) -> Self {
+impl<'a> AnalysedData<'a> {
+    pub(crate) fn of(columns: &'a Columns, offset: Option<ChromosomeOffset>) -> Self {
         let mut outcome = columns.of_analysed(&columns.outcome);
-        let mut logits = vec![0.0; outcome.len()];
+        let mut logits = Vec::new();
         if let Some(ChromosomeOffset { chromosome, unit }) = offset
             && let Some(column) = columns.offsets.get(&chromosome)
         {
             let values = columns.of_analysed(&column.values);
             match columns.family {
-                Family::Logistic => add_scaled(&mut logits, unit, &values),
+                Family::Logistic => logits = values.iter().map(|value| unit * value).collect(),
                 Family::Linear => add_scaled(&mut outcome, -unit, &values),
             }
         }
         Self {
             outcome,
-            covariates: columns.covariates.iter().map(|c| columns.of_analysed(&c.values)).collect(),
+            columns,
             own: OwnColumns::of(columns),
             offset: logits,
             site_intercepts: columns.site_intercepts,
         }
+    }
+
+    /// Returns a copy of the shared covariate with this index. No copy is kept, because a gateway
+    /// fits many null models at once.
+    pub(crate) fn covariate(&self, place: usize) -> Vec<f64> {
+        self.columns.of_analysed(&self.columns.covariates[place].values)
+    }
+
+    /// Returns copies of all the shared covariates.
+    pub(crate) fn covariates(&self) -> Vec<Vec<f64>> {
+        (0..self.columns.covariates.len()).map(|place| self.covariate(place)).collect()
     }
 
     /// Replaces each of `columns` by its least-squares residual on the own columns.

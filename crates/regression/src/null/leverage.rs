@@ -8,7 +8,7 @@ use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
 use super::add;
-use crate::SiteModel;
+use super::null_columns::NullColumns;
 use crate::linalg::{dot, total};
 
 /// The longest row is bounded by a power of two with one of these exponents. A row that is longer
@@ -36,21 +36,25 @@ pub(crate) struct LeverageMoments {
 impl LeverageMoments {
     /// Computes the bounds in one round. A secure sum cannot compute a maximum, so the sites count
     /// how many of them have a row beyond each power of two.
-    pub(crate) async fn pooled(model: &SiteModel, sum: &mut impl SecureSum) -> Self {
-        let (design, weights) = (model.design(), model.design().null_weights());
-        let (own, shared) = design.columns[1..].split_at(model.own_columns().saturating_sub(1));
+    pub(super) async fn pooled(at_null: NullColumns, sum: &mut impl SecureSum) -> Self {
+        let (columns, weights) = (&at_null.columns, &at_null.weights);
+        let (own, shared) = columns[1..].split_at(at_null.own.saturating_sub(1));
         let [own, shared] = [own, shared].map(|columns| squared_lengths(columns, weights.len()));
-        let constant = design.constant_leverage(total(&weights));
+        let first = columns[0].first().copied().unwrap_or(1.0);
+        let constant = match total(weights) {
+            weight if at_null.own > 0 && weight > 0.0 => 1.0 / weight,
+            _ => first * first,
+        };
         let squared_leverages: Vec<f64> = own
             .iter()
             .zip(&shared)
             .map(|(own, shared)| (own + shared + constant).powi(2))
             .collect();
-        let kurtosis = round_up(dot(&weights, &squared_leverages).min(MAX_SITE_KURTOSIS));
+        let kurtosis = round_up(dot(weights, &squared_leverages).min(MAX_SITE_KURTOSIS));
 
         let mut limits = vec![0.0];
         limits.extend(LENGTH_EXPONENTS.map(|exponent| libm::ldexp(1.0, exponent)));
-        let mut mine = vec![total(&weights), kurtosis];
+        let mut mine = vec![total(weights), kurtosis];
         for squares in [shared, own] {
             let longest = longest(&squares);
             mine.extend(limits.iter().map(|&limit| f64::from(longest > limit)));

@@ -9,6 +9,7 @@ mod error;
 mod leverage;
 mod named_covariates;
 mod newton;
+mod null_columns;
 mod own_columns;
 mod segments;
 mod separation;
@@ -23,6 +24,7 @@ use self::basis::{Basis, ColumnScale};
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
+use self::null_columns::NullColumns;
 pub(crate) use self::own_columns::OwnColumns;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
@@ -205,14 +207,15 @@ pub async fn fit_null(
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> Result<NullModel, NullFitError> {
-    fit_with(columns, None, sum).await
+    Ok(fit_with(columns, None, sum).await?.0)
 }
 
+/// Returns the null model, and this site's part of the information on its shared columns.
 async fn fit_with(
     columns: &Columns,
     offset: Option<ChromosomeOffset>,
     sum: &mut impl SecureSum,
-) -> Result<NullModel, NullFitError> {
+) -> Result<(NullModel, PackedTriangle), NullFitError> {
     let data = AnalysedData::of(columns, offset);
     let mine = data.outcome.len() as f64;
     let separated = f64::from(columns.has_separated_people);
@@ -221,9 +224,11 @@ async fn fit_with(
     if samples < 1.0 {
         return Err(NullFitError::NoPeople);
     }
-    let raw: Vec<&[f64]> =
-        [&data.outcome].into_iter().chain(&data.covariates).map(Vec::as_slice).collect();
-    let scales = ColumnScale::pooled(&raw, samples, sum).await;
+    let scales = {
+        let covariates = data.covariates();
+        let raw = [&data.outcome].into_iter().chain(&covariates).map(Vec::as_slice);
+        ColumnScale::pooled(&Vec::from_iter(raw), samples, sum).await
+    };
     let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
     let (basis, shared) = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
     // Only false totals from another site can make even the intercept look collinear.
@@ -259,30 +264,35 @@ async fn fit_with(
     if null.samples <= null.rank() {
         return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
     }
-    match columns.family {
-        Family::Linear => fit_linear(&mut null, &data, sum).await?,
+    let share = match columns.family {
+        Family::Linear => {
+            drop(shared);
+            fit_linear(&mut null, &data, sum).await?
+        }
         Family::Logistic => {
             if let Err(diverged) = newton::fit_logistic(&mut null, &data, shared, sum).await {
                 return Err(separation::explain(&null, diverged, columns, sum).await);
             }
-            let model = SiteModel::new(&null, columns);
-            let shared = &model.design().columns[model.own_columns()..];
+            let at_null = NullColumns::new(&null, &data);
+            let (shared, share) = (at_null.shared(), at_null.information_share());
             let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
             null.lengths = squares.into_iter().map(f64::sqrt).collect();
-            null.leverage = LeverageMoments::pooled(&model, sum).await;
+            null.leverage = LeverageMoments::pooled(at_null, sum).await;
             null.case_rates_differ = !null.site_intercepts
                 && case_rates::differ(&data.outcome, outcome_scale.centre, counts[1], sum).await;
+            share
         }
-    }
-    Ok(null)
+    };
+    Ok((null, share))
 }
 
 /// Fits the linear null model by projecting the outcome on the orthonormal shared columns.
+/// Returns this site's part of their Gram matrix.
 async fn fit_linear(
     null: &mut NullModel,
-    data: &AnalysedData,
+    data: &AnalysedData<'_>,
     sum: &mut impl SecureSum,
-) -> Result<(), NullFitError> {
+) -> Result<PackedTriangle, NullFitError> {
     // The residual must be orthogonal to the exact columns that the variants' fits will use, so
     // they are recomputed here in the same way.
     let shared = null.basis.columns(data);
@@ -296,7 +306,7 @@ async fn fit_linear(
     }
     null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
     if null.loss > 1e-20 * f64::from(null.samples) {
-        Ok(())
+        Ok(PackedTriangle::gram(&shared, &vec![1.0; residual.len()]))
     } else {
         Err(NullFitError::TraitExplained)
     }

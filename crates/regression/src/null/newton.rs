@@ -5,6 +5,7 @@
 use cofit_core::SecureSum;
 
 use super::basis::is_well_conditioned;
+use super::own_columns::OwnRegression;
 use super::separation::NEARLY_CONVERGED_SQUARED_DECREMENT;
 use super::{AnalysedData, NullModel, add};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
@@ -28,7 +29,7 @@ pub(super) struct Diverged {
 /// Fits `null.coefficients`, and whitens `null.basis` by the information matrix.
 pub(super) async fn fit_logistic(
     null: &mut NullModel,
-    data: &AnalysedData,
+    data: &AnalysedData<'_>,
     mut shared: Vec<Vec<f64>>,
     sum: &mut impl SecureSum,
 ) -> Result<(), Diverged> {
@@ -46,7 +47,7 @@ pub(super) async fn fit_logistic(
         let mut predictor = best.clone();
         add_scaled(&mut predictor, 1.0, &change);
         data.fit_own_columns(&mut predictor);
-        let (residualised, mine) = contribution(data, &shared, &predictor);
+        let (regression, mine) = contribution(data, &shared, &predictor);
         let mut totals = add(sum, mine).await;
         let information =
             PackedTriangle::try_from(totals.split_off(1 + shared.len())).unwrap_or_default();
@@ -59,7 +60,8 @@ pub(super) async fn fit_logistic(
         let whitener = factor.inverse();
         add_scaled(&mut null.coefficients, 1.0, &step);
         (best, null.loss, step) = (predictor, loss, whitener.squared_times(score));
-        change = data.combine(&residualised, &step);
+        change = data.combine(&shared, &step);
+        regression.residualise(&mut change);
         let decrement = dot(&step, score);
         nearly_converged_rounds = if decrement < NEARLY_CONVERGED_SQUARED_DECREMENT {
             nearly_converged_rounds + 1
@@ -84,21 +86,21 @@ pub(super) async fn fit_logistic(
     Err(Diverged { step, is_at_supremum: false })
 }
 
-/// Returns the shared columns' weighted residuals on the own ones, and the loss, score and
+/// Returns the weighted regression on the own columns, and the loss, score and
 /// information that this site sends.
 ///
 /// The information is a Schur complement. Under separation it is tiny, and computing it from
 /// residuals avoids a cancellation.
-fn contribution(
-    data: &AnalysedData,
+fn contribution<'a>(
+    data: &'a AnalysedData,
     shared: &[Vec<f64>],
     predictor: &[f64],
-) -> (Vec<Vec<f64>>, Vec<f64>) {
+) -> (OwnRegression<'a>, Vec<f64>) {
     let (loss, residuals, weights) = LogisticTerms::of_all(predictor, &data.outcome);
-    let (regression, mut shared) = (data.own.weighted(weights.clone()), shared.to_vec());
+    let (regression, mut shared) = (data.own.weighted(weights), shared.to_vec());
     shared.iter_mut().for_each(|column| regression.residualise(column));
     let score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
-    let information = PackedTriangle::gram(&shared, &weights);
+    let information = PackedTriangle::gram(&shared, regression.weights());
     // If the loss is beyond the range of a secure sum, every total is NaN and the step is halved.
-    (shared, [&[loss], &score[..], information.packed()].concat())
+    (regression, [&[loss], &score[..], information.packed()].concat())
 }

@@ -23,9 +23,10 @@ const MAX_FIRST_CHANGE: f64 = 4.0;
 /// The indicator columns come first, starting with the intercept, and then the numeric ones.
 #[derive(Default)]
 pub(crate) struct OwnColumns {
-    /// For the intercept and each categorical covariate, the indicator column in which each sample
-    /// has a 1. A sample whose level is aliased has none.
+    /// For each categorical covariate, the indicator column in which each sample has a 1. A
+    /// sample whose level is aliased has none.
     factors: Vec<Vec<Option<u32>>>,
+    /// The number of indicator columns, counting the intercept.
     indicators: usize,
     /// The numeric covariates, each made orthonormal to all the columns before it.
     numeric: Vec<Vec<f64>>,
@@ -47,7 +48,7 @@ impl OwnColumns {
         if !columns.site_intercepts || own.samples == 0 {
             return own;
         }
-        own.add_factor(std::iter::repeat_n(0, own.samples));
+        own.indicators = 1;
         for covariate in &columns.site_covariates {
             if let SiteValues::Levels(levels) = &covariate.values {
                 let analysed = levels.iter().zip(&columns.analysed).filter(|(_, is)| **is);
@@ -103,21 +104,29 @@ impl OwnColumns {
         self.indicators + self.numeric.len()
     }
 
-    /// Returns the inner product of each column with `values`.
-    fn products(&self, values: &[f64]) -> Vec<f64> {
+    /// Returns the inner product of each column with `values`, under `weights`.
+    fn products(&self, values: &[f64], weights: &[f64]) -> Vec<f64> {
         let mut products = vec![0.0; self.indicators];
-        for (column, value) in self.factors.iter().flat_map(|factor| factor.iter().zip(values)) {
-            if let Some(column) = column {
-                products[*column as usize] += value;
+        if let Some(intercept) = products.first_mut() {
+            *intercept = dot(values, weights);
+        }
+        for factor in &self.factors {
+            for ((column, value), weight) in factor.iter().zip(values).zip(weights) {
+                if let Some(column) = column {
+                    products[*column as usize] += value * weight;
+                }
             }
         }
-        products.extend(self.numeric.iter().map(|column| dot(column, values)));
+        if !self.numeric.is_empty() {
+            let weighted: Vec<f64> = values.iter().zip(weights).map(|(v, w)| v * w).collect();
+            products.extend(self.numeric.iter().map(|column| dot(column, &weighted)));
+        }
         products
     }
 
     /// Returns the linear combination of the columns with these coefficients.
     fn times(&self, coefficients: &[f64]) -> Vec<f64> {
-        let mut values = vec![0.0; self.samples];
+        let mut values = vec![coefficients.first().copied().unwrap_or(0.0); self.samples];
         for factor in &self.factors {
             for (value, column) in values.iter_mut().zip(factor) {
                 *value += column.map_or(0.0, |column| coefficients[column as usize]);
@@ -130,6 +139,9 @@ impl OwnColumns {
 
     fn gram(&self, weights: &[f64]) -> PackedTriangle {
         let mut gram = PackedTriangle::zeros(self.rank());
+        if self.indicators > 0 {
+            gram[(0, 0)] = total(weights);
+        }
         for (place, factor) in self.factors.iter().enumerate() {
             for earlier in &self.factors[..=place] {
                 for (pair, weight) in factor.iter().zip(earlier).zip(weights) {
@@ -139,8 +151,10 @@ impl OwnColumns {
                 }
             }
         }
+        // An indicator's product with the intercept is its product with itself.
+        (1..self.indicators).for_each(|i| gram[(i, 0)] = gram[(i, i)]);
         for (i, column) in (self.indicators..).zip(&self.numeric) {
-            for (j, &product) in self.products(&weigh(column, weights))[..=i].iter().enumerate() {
+            for (j, &product) in self.products(column, weights)[..=i].iter().enumerate() {
                 gram[(i, j)] = product;
             }
         }
@@ -170,7 +184,7 @@ impl OwnColumns {
         tolerance: f64,
     ) -> Vec<f64> {
         let (mut best_loss, mut change) = (f64::INFINITY, Vec::new());
-        let mut max_change = MAX_FIRST_CHANGE;
+        let (mut max_change, ones) = (MAX_FIRST_CHANGE, vec![1.0; self.samples]);
         for _ in 0..if self.rank() == 0 { 0 } else { MAX_STEPS } {
             let (loss, residuals, weights) = LogisticTerms::of_all(predictor, outcome);
             if loss > best_loss * (1.0 + 1e-12) {
@@ -179,7 +193,7 @@ impl OwnColumns {
                 continue;
             }
             let gram = self.weighted(weights).gram;
-            let score = gram.split(&self.products(&residuals)).0;
+            let score = gram.split(&self.products(&residuals, &ones)).0;
             change = self.times(&gram.solve(&score, &[]));
             if dot(&score, &score) < tolerance {
                 add_scaled(predictor, 1.0, &change);
@@ -195,13 +209,21 @@ impl OwnColumns {
 }
 
 impl OwnRegression<'_> {
+    /// Returns each sample's weight.
+    pub(crate) fn weights(&self) -> &[f64] {
+        &self.weights
+    }
+
     /// Replaces `values` by their residuals.
     pub(crate) fn residualise(&self, values: &mut [f64]) {
         // The second pass removes the rounding error of the first, which grows with the values.
         for _ in 0..if self.own.rank() == 0 { 0 } else { 2 } {
-            let products = self.own.products(&weigh(values, &self.weights));
+            let products = self.own.products(values, &self.weights);
             let coefficients = self.gram.solve(&self.gram.split(&products).0, &[]);
-            add_scaled(values, -1.0, &self.own.times(&coefficients));
+            match coefficients[..] {
+                [intercept] => values.iter_mut().for_each(|value| *value -= intercept),
+                _ => add_scaled(values, -1.0, &self.own.times(&coefficients)),
+            }
         }
     }
 
@@ -231,8 +253,4 @@ pub(super) fn standardise(values: &mut [f64]) -> f64 {
 /// Returns the largest absolute value.
 pub(super) fn largest(values: &[f64]) -> f64 {
     values.iter().fold(0.0, |largest, value| value.abs().max(largest))
-}
-
-fn weigh(values: &[f64], weights: &[f64]) -> Vec<f64> {
-    values.iter().zip(weights).map(|(value, weight)| value * weight).collect()
 }

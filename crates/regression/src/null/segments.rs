@@ -38,7 +38,7 @@ impl NullModel {
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { shortcuts, firth, test, info, .. } = *self;
             let (fitted, partly_shared) =
-                (fit_with(columns, Some(offset), sum).await?, self.partly_shared.clone());
+                (fit_with(columns, Some(offset), sum).await?.0, self.partly_shared.clone());
             Self { shortcuts, firth, test, info, partly_shared, ..fitted }
         } else {
             self.clone()

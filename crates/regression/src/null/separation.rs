@@ -49,7 +49,7 @@ impl Separation {
         let data = AnalysedData::of(columns, None);
         let combine = |coefficients: &[f64]| {
             let (intercept, slopes) = coefficients.split_first().unwrap_or((&0.0, &[]));
-            let mut values = data.combine(&data.covariates, slopes);
+            let mut values = data.combine(&data.covariates(), slopes);
             values.iter_mut().for_each(|value| *value += intercept);
             data.own.unweighted().residualise(&mut values);
             values
@@ -58,7 +58,8 @@ impl Separation {
         let mut change = combine(&self.step);
         let (_, _, weights) = LogisticTerms::of_all(&predictor, &data.outcome);
         data.own.weighted(weights).residualise(&mut change);
-        remove(columns, separated(&predictor, &change, &data.outcome));
+        let is_separated = separated(&predictor, &change, &data.outcome);
+        remove(columns, is_separated);
         leave_out_separated(columns);
     }
 
@@ -103,7 +104,7 @@ pub(super) async fn explain(
     }
     let levels = before.into_iter().zip(totals[2..].chunks(2));
     let emptied = levels.filter(|(_, sites)| sites[0] > 0.0 && sites[1] == 0.0);
-    let mut covariates: Vec<String> = emptied.map(|(level, _)| level.name).collect();
+    let mut covariates: Vec<String> = emptied.map(|(level, _)| level.name.clone()).collect();
     for name in along.iter().map(|name| covariate_of(name)) {
         if covariates.iter().all(|named| covariate_of(named) != name) {
             covariates.push(name.into());

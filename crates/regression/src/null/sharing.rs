@@ -8,10 +8,12 @@
 //! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate. That
 //!    part is in `batch/voters.rs`.
 
+use std::borrow::Cow;
+
 use cofit_core::{Columns, Covariate, DisclosureThresholds, SecureSum};
 
 use super::own_columns::{OwnColumns, standardise};
-use super::{NullFitError, NullModel, SiteModel, add, fit_null};
+use super::{NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
@@ -26,12 +28,12 @@ const MIN_RELATIVE_VARIATION: f64 = 1e-12;
 /// The name by which messages refer to a categorical covariate's reference level.
 const REFERENCE_LEVEL: &str = "(its first level)";
 
-/// Is like [`fit_null`], but also applies the shared-covariate test, and makes the model's batches
+/// Is like [`fit_null`](super::fit_null), but also applies the shared-covariate test, and makes the model's batches
 /// apply its last part.
 ///
 /// # Errors
 ///
-/// Returns [`NullFitError::NotShared`] if the test fails, and otherwise fails as [`fit_null`] does.
+/// Returns [`NullFitError::NotShared`] if the test fails, and otherwise fails as `fit_null` does.
 ///
 /// # Cancel safety
 ///
@@ -47,11 +49,11 @@ pub async fn fit_null_if_shared(
     let mut voters = add(sum, mine).await;
     let sites = voters.pop().unwrap_or(0.0);
     let too_few = |&count: &f64| 0.0 < count && count < f64::from(MIN_VOTERS);
-    refuse(candidates.into_iter().map(|column| column.name), voters.iter().map(too_few))?;
+    refuse(candidates.into_iter().map(|column| column.name.clone()), voters.iter().map(too_few))?;
 
-    let mut null = fit_null(columns, sum).await?;
+    let (mut null, share) = fit_with(columns, None, sum).await?;
     let mut mine = vec![0.0; 1 + columns.covariates.len()];
-    if let Some(direction) = dominated_direction(&SiteModel::new(&null, columns)) {
+    if let Some(direction) = dominated_direction(&share) {
         let named = null.basis.covariates_along(&direction);
         mine[0] = f64::from(named.is_empty());
         named.into_iter().for_each(|place| mine[1 + place] = 1.0);
@@ -89,10 +91,10 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.
-fn votes(columns: &Columns, candidates: &[Covariate]) -> Vec<bool> {
+fn votes(columns: &Columns, candidates: &[Cow<Covariate>]) -> Vec<bool> {
     let own = OwnColumns::of(columns);
     let regression = own.unweighted();
-    let vote = |candidate: &Covariate| {
+    let vote = |candidate: &Cow<Covariate>| {
         let mut values = columns.of_analysed(&candidate.values);
         if own.rank() == 0 {
             return values.iter().any(|&value| value != 0.0);
@@ -113,10 +115,7 @@ fn votes(columns: &Columns, candidates: &[Covariate]) -> Vec<bool> {
 /// The design is whitened, so the site's information matrix is its share. No eigenvalue of that
 /// exceeds the limit exactly if the limit minus the share has a Cholesky factor, and the row at
 /// which factoring fails gives a combination that exceeds it.
-fn dominated_direction(model: &SiteModel) -> Option<Vec<f64>> {
-    let design = model.design();
-    let share =
-        PackedTriangle::gram(&design.columns[model.own_columns()..], &design.null_weights());
+fn dominated_direction(share: &PackedTriangle) -> Option<Vec<f64>> {
     let dimension = share.dimension();
     let slack = |i, j| MAX_INFORMATION_SHARE * f64::from(i == j) - share[(i, j)];
     let slack = PackedTriangle::from_fn(dimension, slack);
@@ -133,14 +132,14 @@ fn dominated_direction(model: &SiteModel) -> Option<Vec<f64>> {
 
 /// Returns the shared covariates, followed by an indicator of each categorical one's reference
 /// level. The model has no such column, but it follows from the intercept and the other levels.
-pub(super) fn with_reference_levels(columns: &Columns) -> Vec<Covariate> {
-    let mut all = columns.covariates.clone();
+pub(super) fn with_reference_levels(columns: &Columns) -> Vec<Cow<'_, Covariate>> {
+    let mut all: Vec<_> = columns.covariates.iter().map(Cow::Borrowed).collect();
     let alike = |a: &Covariate, b: &Covariate| covariate_of(&a.name) == covariate_of(&b.name);
     for levels in columns.covariates.chunk_by(alike).filter(|levels| levels[0].name.contains('=')) {
         let mut values: Vec<f64> = columns.analysed.iter().copied().map(f64::from).collect();
         levels.iter().for_each(|level| add_scaled(&mut values, -1.0, &level.values));
         let name = format!("{}={REFERENCE_LEVEL}", covariate_of(&levels[0].name));
-        all.push(Covariate { name, values });
+        all.push(Cow::Owned(Covariate { name, values }));
     }
     all
 }

@@ -3,11 +3,12 @@
 use cofit_core::{Columns, Digest, Family};
 
 use super::leverage::{longest, squared_lengths};
+use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel, SiteNorms, named_covariates};
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
 
@@ -44,33 +45,10 @@ impl SiteModel {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn new(null: &NullModel, columns: &Columns) -> Self {
-        let data = AnalysedData::of(columns, null.offset);
-        let samples = data.outcome.len();
-        let mut shared = null.basis.columns(&data);
-        let (outcome, predictor, regression) = match null.family {
-            Family::Logistic => {
-                let predictor = data.logistic_predictor(data.combine(&shared, &null.coefficients));
-                let regression =
-                    data.own.weighted(LogisticTerms::of_all(&predictor, &data.outcome).2);
-                shared.iter_mut().for_each(|column| regression.residualise(column));
-                (data.outcome, predictor, regression)
-            }
-            Family::Linear => {
-                let regression = data.own.unweighted();
-                let mut residual = null.outcome_scale.apply(&data.outcome);
-                regression.residualise(&mut residual);
-                for (column, coefficient) in shared.iter().zip(&null.coefficients) {
-                    add_scaled(&mut residual, -coefficient, column);
-                }
-                residual.iter_mut().for_each(|value| *value /= null.loss.sqrt());
-                (residual, vec![0.0; samples], regression)
-            }
-        };
+        let NullColumns { outcome, predictor, columns: all, own, .. } =
+            NullColumns::new(null, &AnalysedData::of(columns, null.offset));
+        let samples = outcome.len();
         let ones = vec![1.0; samples];
-        let mut all = Vec::from_iter(null.site_intercepts.then(|| ones.clone()));
-        all.extend(regression.whitened_covariates());
-        let own = all.len();
-        all.extend(shared);
         let gram = if own > 0 {
             PackedTriangle::gram(&all, &ones)
         } else {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use cofit_core::format::Stored;
+use cofit_core::format::{self, Stored};
 use cofit_core::{Columns, Digest, durable};
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,7 @@ pub(super) fn keep(
     pinned: Digest,
     columns: &Columns,
 ) -> Result<(), DeclineReason> {
-    let bytes = KeptColumns(columns.clone()).to_stored();
+    let bytes = format::encode(KeptColumns::FORMAT, columns);
     durable::write(&path(site, scan, pinned), &bytes).map_err(cannot_save)
 }
 

@@ -42,7 +42,7 @@ use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use self::decline::DeclineReason;
@@ -56,6 +56,10 @@ use self::worker_pool::WorkerPool;
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
 use crate::{ConsentRequest, Consents, ImporterError, StoreImporter};
+
+/// The most null fits that compute at once, each with a temporary copy of its design. Any number may
+/// wait for a total. Tuned: it is a gateway's usual number of threads.
+const MAX_COMPUTING_NULL_FITS: usize = 4;
 
 /// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
@@ -115,6 +119,8 @@ struct GatewayState {
     quality: QualityState,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
+    /// Lets [`MAX_COMPUTING_NULL_FITS`] null fits compute at once.
+    null_fit_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
     table_copy_lock: std::sync::Mutex<()>,
 }
@@ -162,6 +168,7 @@ impl Gateway {
             input_files: InputFiles::new(&self),
             quality: QualityState::default(),
             model_build_lock: Mutex::default(),
+            null_fit_permits: Semaphore::new(MAX_COMPUTING_NULL_FITS),
             table_copy_lock: Default::default(),
             credentials,
             settings: self,

@@ -15,6 +15,7 @@ use cofit_regression::{
 use super::columns::SiteData;
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
+use crate::blocking::poll_with_permit;
 
 /// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
 /// verdict says so.
@@ -95,7 +96,9 @@ async fn fit(
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
-        let (null_model, segment_models) = match fit_nulls(site, analysis, &fitted, sum).await {
+        let fits =
+            poll_with_permit(&site.null_fit_permits, fit_nulls(site, analysis, &fitted, sum));
+        let (null_model, segment_models) = match fits.await {
             Ok(models) => models,
             Err(NullFitError::Separated(separation)) => {
                 checked.recipe.separations.push(SeparatedFit { conditioning_means, separation });
@@ -110,6 +113,7 @@ async fn fit(
         };
         let mine = (columns_digest(site, scan, &fitted), fitted.analysed_count() > 0);
         data.keep(site, scan, mine.0, &fitted)?;
+        drop(fitted);
         let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
             gather(mine, sum).await.into_iter().unzip();
         let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);

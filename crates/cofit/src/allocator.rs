@@ -1,0 +1,32 @@
+//! Tunes the GNU C library's allocator for a gateway. With another C library it does nothing.
+//!
+//! A gateway plans scans on many short-lived threads. By default each gets an arena of its own, and
+//! what is freed in one arena is neither reused by the others nor returned to the system.
+//! `journal/planning-cost.md` has the measurements.
+
+// The allocator's settings have no safe interface.
+#![allow(unsafe_code)]
+
+/// Makes all threads share a few arenas, and starts a thread that returns their free pages to the
+/// system. It must be called before the process starts other threads.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub(crate) fn limit_retained_memory() {
+    /// The most arenas. Tuned: there is one for each of a gateway's usual runtime threads.
+    const MAX_ARENAS: libc::c_int = 4;
+    /// How often free pages are returned. Tuned: faulting them in again then costs little.
+    const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
+
+    // SAFETY: the call takes no pointers, and no other thread is allocating yet.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENAS) };
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(TRIM_INTERVAL);
+            // SAFETY: the call takes no pointers, and locks each arena while it works on it.
+            unsafe { libc::malloc_trim(0) };
+        }
+    });
+}
+
+/// Does nothing, because other allocators have no such settings.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+pub(crate) fn limit_retained_memory() {}
