@@ -38,6 +38,8 @@ pub async fn resolve_model(
     sum: &mut impl SecureSum,
 ) -> Result<ResolvedModel, ModelError> {
     check(analysis)?;
+    let matches = table.matches(samples);
+    let samples = &matches.samples[..];
     let (mine, private) = match ColumnReport::new(table, samples, analysis) {
         Ok((report, private)) => (Ok(report), private),
         Err(error) => (Err(error.to_string()), PrivateCounts::default()),

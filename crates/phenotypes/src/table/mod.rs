@@ -24,6 +24,10 @@ use self::missing_codes::{MissingCodes, PLINK_MISSING};
 use self::recode::Replacements;
 use crate::text;
 
+/// The most numeric columns that are cached in the samples' order. Tuned: it holds the covariates and
+/// traits of a usual week's scans.
+const MAX_ORDERED_COLUMNS: usize = 48;
+
 /// A file's path and its bytes.
 pub(crate) type FileContents = (PathBuf, Vec<u8>);
 
@@ -54,6 +58,8 @@ struct NumericColumn {
 pub(crate) struct SampleMatches {
     pub samples: Vec<String>,
     pub by_file: Vec<Matches>,
+    /// Numeric columns in the order of `samples`, by name. Most scans share their covariates.
+    numbers: Mutex<BTreeMap<String, Arc<[f64]>>>,
 }
 
 impl PhenotypeTable {
@@ -134,7 +140,11 @@ impl PhenotypeTable {
         let matches = last.take().filter(is_current).unwrap_or_else(|| {
             let matches = |file: &TableFile| Matches::new(&file.ids(), samples, &self.families);
             let by_file = self.files.iter().map(matches).collect();
-            Arc::new(SampleMatches { samples: samples.to_vec(), by_file })
+            Arc::new(SampleMatches {
+                samples: samples.to_vec(),
+                by_file,
+                numbers: Mutex::default(),
+            })
         });
         last.insert(matches).clone()
     }
@@ -154,9 +164,21 @@ impl PhenotypeTable {
         let value = |file: usize, column: usize, line: usize| {
             Some(parsed.get(&(file, column))?.values[line]).filter(|value| !value.is_nan())
         };
-        let numbers = |name: &&str| {
-            let values = self.gather(name, samples, value)?.into_iter();
-            Ok(values.map(|value| value.unwrap_or(f64::NAN)).collect())
+        let matches = self.matches(samples);
+        let cache = || matches.numbers.lock().unwrap_or_else(PoisonError::into_inner);
+        let numbers = |&name: &&str| {
+            let cached = cache().get(name).cloned();
+            if let Some(values) = cached {
+                return Ok(values.to_vec());
+            }
+            let values = self.gather(name, &matches.samples, value)?.into_iter();
+            let values: Vec<f64> = values.map(|value| value.unwrap_or(f64::NAN)).collect();
+            let mut cache = cache();
+            if cache.len() >= MAX_ORDERED_COLUMNS {
+                cache.clear();
+            }
+            cache.insert(name.into(), values[..].into());
+            Ok(values)
         };
         names.iter().map(numbers).collect()
     }

@@ -21,15 +21,16 @@ pub(crate) struct ColumnScale {
 }
 
 impl ColumnScale {
-    /// Returns the scale of each of the `raw` columns, or `None` for a constant column.
+    /// Returns the scale of the outcome and of each covariate, or `None` for a constant column.
     pub(crate) async fn pooled(
-        raw: &[&[f64]],
+        data: &AnalysedData<'_>,
         samples: f64,
         sum: &mut impl SecureSum,
     ) -> Vec<Option<Self>> {
-        let totals = add(sum, raw.iter().map(|column| total(column)).collect()).await;
+        let raw = || std::iter::once(data.outcome.clone()).chain(data.covariates());
+        let totals = add(sum, raw().map(|column| total(&column)).collect()).await;
         let centres: Vec<f64> = totals.iter().map(|total| total / samples).collect();
-        let deviations = raw.iter().zip(&centres).flat_map(|(column, centre)| {
+        let deviations = raw().zip(&centres).flat_map(|(column, centre)| {
             column.iter().fold([0.0; 2], |[above, below], value| {
                 [above + (value - centre).max(0.0), below + (centre - value).max(0.0)]
             })
@@ -76,8 +77,7 @@ enum CholeskyOutcome {
 }
 
 impl Basis {
-    /// Drops collinear covariates in order, and returns an orthonormal basis of the others together
-    /// with this site's part of its columns.
+    /// Drops collinear covariates in order, and returns an orthonormal basis of the others.
     ///
     /// This is Cholesky QR. It is repeated on the new columns whenever a pivot has lost too many
     /// digits.
@@ -86,7 +86,7 @@ impl Basis {
         scales: &[Option<ColumnScale>],
         samples: f64,
         sum: &mut impl SecureSum,
-    ) -> (Self, Vec<Vec<f64>>) {
+    ) -> Self {
         let varying = scales.iter().enumerate();
         let covariates =
             varying.filter_map(|(place, s)| Some(BasisColumn::Covariate { place, scale: (*s)? }));
@@ -95,18 +95,23 @@ impl Basis {
         let mut basis = Self { mix: PackedTriangle::identity(sources.len()), sources };
 
         // R² is measured against the variation about the pooled mean, site intercepts or not.
-        let mut columns = basis.standardised(data);
-        let moments = columns.iter().flat_map(|column| [total(column), dot(column, column)]);
-        let moments = add(sum, moments.collect()).await;
+        let (moments, mut mine) = {
+            let mut columns = basis.standardised(data);
+            let moments = columns.iter().flat_map(|column| [total(column), dot(column, column)]);
+            let moments = moments.collect();
+            data.remove_own_columns(&mut columns);
+            (moments, unweighted_gram(&columns))
+        };
+        let moments = add(sum, moments).await;
         let mut variation: Vec<f64> =
             moments.chunks(2).map(|m| m[1] - m[0] * m[0] / samples).collect();
-        data.remove_own_columns(&mut columns);
 
-        let ones = vec![1.0; data.outcome.len()];
+        // One round usually suffices, so the columns are kept only from the second on.
+        let mut kept = None;
         let mut settled = usize::from(!data.site_intercepts);
         let mut polished = false;
         loop {
-            let gram = add_matrices(sum, PackedTriangle::gram(&columns, &ones)).await;
+            let gram = add_matrices(sum, mine).await;
             let floor = |j: usize| {
                 MIN_INDEPENDENT_SHARE * variation[j] * basis.mix[(j, j)] * basis.mix[(j, j)]
             };
@@ -114,7 +119,12 @@ impl Basis {
                 partial_cholesky(&gram, |j| if j < settled { 0.0 } else { floor(j) });
             let whitener = factor.inverse();
             basis.remix(&whitener);
-            mix_columns(&whitener, &mut columns);
+            let is_complete = matches!(outcome, CholeskyOutcome::Complete);
+            if is_complete && (polished || is_well_conditioned(&gram, &factor)) {
+                return basis;
+            }
+            let columns = kept.get_or_insert_with(|| basis.unmixed(data));
+            mix_columns(&whitener, columns);
             match outcome {
                 CholeskyOutcome::IllConditioned(j) => settled = settled.max(j),
                 CholeskyOutcome::Collinear(j) => {
@@ -124,12 +134,15 @@ impl Basis {
                     columns.remove(j);
                     settled = settled.max(j);
                 }
-                CholeskyOutcome::Complete if polished || is_well_conditioned(&gram, &factor) => {
-                    return (basis, columns);
-                }
                 CholeskyOutcome::Complete => (settled, polished) = (columns.len(), true),
             }
+            mine = unweighted_gram(columns);
         }
+    }
+
+    /// Returns the number of shared columns.
+    pub(crate) fn column_count(&self) -> usize {
+        self.sources.len()
     }
 
     /// Returns the indices of the kept covariates among those requested.
@@ -144,8 +157,7 @@ impl Basis {
 
     /// Returns this site's part of the shared columns.
     pub(crate) fn columns(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
-        let mut columns = self.standardised(data);
-        data.remove_own_columns(&mut columns);
+        let mut columns = self.unmixed(data);
         substitute_columns(&self.mix.inverse(), &mut columns);
         columns
     }
@@ -197,6 +209,13 @@ impl Basis {
         self.sources.iter().enumerate().map(move |(i, s)| (source(s), inverse.row(i).into()))
     }
 
+    /// Returns the standardised sources' residuals on the site's own columns.
+    fn unmixed(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
+        let mut columns = self.standardised(data);
+        data.remove_own_columns(&mut columns);
+        columns
+    }
+
     fn standardised(&self, data: &AnalysedData) -> Vec<Vec<f64>> {
         let column = |source: &BasisColumn| match source {
             BasisColumn::Intercept => vec![1.0; data.outcome.len()],
@@ -213,6 +232,11 @@ impl BasisColumn {
             Self::Covariate { place, .. } => Some(place),
         }
     }
+}
+
+/// Returns the inner products of the columns with each other.
+pub(super) fn unweighted_gram(columns: &[Vec<f64>]) -> PackedTriangle {
+    PackedTriangle::gram(columns, &vec![1.0; columns.first().map_or(0, Vec::len)])
 }
 
 /// Factors `gram` up to the first column that is ill-conditioned or whose pivot is below its

@@ -52,9 +52,9 @@ impl<'a> AnalysedData<'a> {
         self.columns.of_analysed(&self.columns.covariates[place].values)
     }
 
-    /// Returns copies of all the shared covariates.
-    pub(crate) fn covariates(&self) -> Vec<Vec<f64>> {
-        (0..self.columns.covariates.len()).map(|place| self.covariate(place)).collect()
+    /// Iterates over copies of all the shared covariates.
+    pub(crate) fn covariates(&self) -> impl Iterator<Item = Vec<f64>> {
+        (0..self.columns.covariates.len()).map(|place| self.covariate(place))
     }
 
     /// Replaces each of `columns` by its least-squares residual on the own columns.

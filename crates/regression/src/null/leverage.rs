@@ -34,9 +34,9 @@ pub(crate) struct LeverageMoments {
 }
 
 impl LeverageMoments {
-    /// Computes the bounds in one round. A secure sum cannot compute a maximum, so the sites count
-    /// how many of them have a row beyond each power of two.
-    pub(super) async fn pooled(at_null: NullColumns, sum: &mut impl SecureSum) -> Self {
+    /// Returns what this site sends. A secure sum cannot compute a maximum, so the sites count how
+    /// many of them have a row beyond each power of two.
+    pub(super) fn contribution(at_null: &NullColumns) -> Vec<f64> {
         let (columns, weights) = (&at_null.columns, &at_null.weights);
         let (own, shared) = columns[1..].split_at(at_null.own.saturating_sub(1));
         let [own, shared] = [own, shared].map(|columns| squared_lengths(columns, weights.len()));
@@ -52,14 +52,17 @@ impl LeverageMoments {
             .collect();
         let kurtosis = round_up(dot(weights, &squared_leverages).min(MAX_SITE_KURTOSIS));
 
-        let mut limits = vec![0.0];
-        limits.extend(LENGTH_EXPONENTS.map(|exponent| libm::ldexp(1.0, exponent)));
         let mut mine = vec![total(weights), kurtosis];
         for squares in [shared, own] {
             let longest = longest(&squares);
-            mine.extend(limits.iter().map(|&limit| f64::from(longest > limit)));
+            mine.extend(length_limits().map(|limit| f64::from(longest > limit)));
         }
-        let totals = add(sum, mine).await;
+        mine
+    }
+
+    /// Computes the bounds in one round, from this site's [`Self::contribution`].
+    pub(super) async fn pooled(mine: Vec<f64>, sum: &mut impl SecureSum) -> Self {
+        let (totals, limits) = (add(sum, mine).await, Vec::from_iter(length_limits()));
         let bound = |beyond: &[f64]| {
             limits.iter().zip(beyond).find(|(_, sites)| **sites == 0.0).map_or(1e100, |(l, _)| *l)
         };
@@ -73,6 +76,11 @@ impl LeverageMoments {
     pub(crate) fn longest_row(&self) -> f64 {
         (self.longest * self.longest + self.longest_own * self.longest_own + self.kurtosis).sqrt()
     }
+}
+
+/// Iterates over the possible bounds on a row's length, in increasing order.
+fn length_limits() -> impl Iterator<Item = f64> {
+    std::iter::once(0.0).chain(LENGTH_EXPONENTS.map(|exponent| libm::ldexp(1.0, exponent)))
 }
 
 /// Returns the squared length of each sample's row in `columns`.

@@ -20,7 +20,7 @@ mod site_norms;
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
 
-use self::basis::{Basis, ColumnScale};
+use self::basis::{Basis, ColumnScale, unweighted_gram};
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
@@ -224,15 +224,12 @@ async fn fit_with(
     if samples < 1.0 {
         return Err(NullFitError::NoPeople);
     }
-    let scales = {
-        let covariates = data.covariates();
-        let raw = [&data.outcome].into_iter().chain(&covariates).map(Vec::as_slice);
-        ColumnScale::pooled(&Vec::from_iter(raw), samples, sum).await
-    };
+    let scales = ColumnScale::pooled(&data, samples, sum).await;
     let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
-    let (basis, shared) = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
+    let basis = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
+    let shared = basis.column_count();
     // Only false totals from another site can make even the intercept look collinear.
-    if shared.is_empty() && !columns.site_intercepts {
+    if shared == 0 && !columns.site_intercepts {
         return Err(NullFitError::NoPeople);
     }
 
@@ -245,11 +242,11 @@ async fn fit_with(
         own_rank: counts[2] as u32,
         dropped: dropped.map(|(_, name)| name).collect(),
         basis,
-        to_orthonormal: PackedTriangle::identity(shared.len()),
-        coefficients: vec![0.0; shared.len()],
+        to_orthonormal: PackedTriangle::identity(shared),
+        coefficients: vec![0.0; shared],
         outcome_scale,
         loss: 0.0,
-        lengths: vec![1.0; shared.len()],
+        lengths: vec![1.0; shared],
         leverage: LeverageMoments::default(),
         shortcuts: true,
         firth: Firth::Fallback,
@@ -265,19 +262,18 @@ async fn fit_with(
         return Err(NullFitError::TooFewPeople { people: null.samples, terms: null.rank() });
     }
     let share = match columns.family {
-        Family::Linear => {
-            drop(shared);
-            fit_linear(&mut null, &data, sum).await?
-        }
+        Family::Linear => fit_linear(&mut null, &data, sum).await?,
         Family::Logistic => {
-            if let Err(diverged) = newton::fit_logistic(&mut null, &data, shared, sum).await {
+            if let Err(diverged) = newton::fit_logistic(&mut null, &data, sum).await {
                 return Err(separation::explain(&null, diverged, columns, sum).await);
             }
             let at_null = NullColumns::new(&null, &data);
-            let (shared, share) = (at_null.shared(), at_null.information_share());
-            let squares = add(sum, shared.iter().map(|column| dot(column, column)).collect()).await;
-            null.lengths = squares.into_iter().map(f64::sqrt).collect();
-            null.leverage = LeverageMoments::pooled(at_null, sum).await;
+            let squares = at_null.shared().iter().map(|column| dot(column, column)).collect();
+            let leverages = LeverageMoments::contribution(&at_null);
+            let share = at_null.information_share();
+            drop(at_null);
+            null.lengths = add(sum, squares).await.into_iter().map(f64::sqrt).collect();
+            null.leverage = LeverageMoments::pooled(leverages, sum).await;
             null.case_rates_differ = !null.site_intercepts
                 && case_rates::differ(&data.outcome, outcome_scale.centre, counts[1], sum).await;
             share
@@ -294,19 +290,23 @@ async fn fit_linear(
     sum: &mut impl SecureSum,
 ) -> Result<PackedTriangle, NullFitError> {
     // The residual must be orthogonal to the exact columns that the variants' fits will use, so
-    // they are recomputed here in the same way.
-    let shared = null.basis.columns(data);
+    // they are recomputed here in the same way. They are not kept during a round.
+    let mut shared = null.basis.columns(data);
     let mut residual = null.outcome_scale.apply(&data.outcome);
     data.own.unweighted().residualise(&mut residual);
+    let share = unweighted_gram(&shared);
     // The second projection removes what rounding left of the first.
     for _ in 0..2 {
-        let step = add(sum, shared.iter().map(|column| dot(column, &residual)).collect()).await;
+        let mine = shared.into_iter().map(|column| dot(&column, &residual)).collect();
+        let step = add(sum, mine).await;
+        shared = null.basis.columns(data);
         shared.iter().zip(&step).for_each(|(column, s)| add_scaled(&mut residual, -s, column));
         add_scaled(&mut null.coefficients, 1.0, &step);
     }
+    drop(shared);
     null.loss = add(sum, vec![dot(&residual, &residual)]).await[0];
     if null.loss > 1e-20 * f64::from(null.samples) {
-        Ok(PackedTriangle::gram(&shared, &vec![1.0; residual.len()]))
+        Ok(share)
     } else {
         Err(NullFitError::TraitExplained)
     }

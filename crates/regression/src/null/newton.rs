@@ -30,7 +30,6 @@ pub(super) struct Diverged {
 pub(super) async fn fit_logistic(
     null: &mut NullModel,
     data: &AnalysedData<'_>,
-    mut shared: Vec<Vec<f64>>,
     sum: &mut impl SecureSum,
 ) -> Result<(), Diverged> {
     let rate = null.outcome_scale.centre;
@@ -38,30 +37,37 @@ pub(super) async fn fit_logistic(
         null.coefficients[0] = libm::log(rate / (1.0 - rate)) * f64::from(null.samples).sqrt();
     }
     null.loss = f64::INFINITY;
-    let mut step = vec![0.0; shared.len()];
-    // The best predictor so far, and what `step` changes in it if the own columns follow.
-    let mut best = data.logistic_predictor(data.combine(&shared, &null.coefficients));
-    let mut change = vec![0.0; best.len()];
+    let mut step = vec![0.0; null.coefficients.len()];
+    // The best predictor so far, and the regression on the own columns under its weights.
+    let mut best: Option<(Vec<f64>, OwnRegression)> = None;
     let mut nearly_converged_rounds = 0;
     for _ in 0..MAX_ROUNDS {
-        let mut predictor = best.clone();
-        add_scaled(&mut predictor, 1.0, &change);
-        data.fit_own_columns(&mut predictor);
-        let (regression, mine) = contribution(data, &shared, &predictor);
+        // The columns are not kept between rounds, because a gateway fits many models at once.
+        let shared = null.basis.columns(data);
+        let predictor = match &best {
+            None => data.logistic_predictor(data.combine(&shared, &null.coefficients)),
+            Some((best, regression)) => {
+                let mut predictor = data.combine(&shared, &step);
+                regression.residualise(&mut predictor);
+                add_scaled(&mut predictor, 1.0, best);
+                data.fit_own_columns(&mut predictor);
+                predictor
+            }
+        };
+        let (regression, mine) = contribution(data, shared, &predictor);
         let mut totals = add(sum, mine).await;
         let information =
-            PackedTriangle::try_from(totals.split_off(1 + shared.len())).unwrap_or_default();
+            PackedTriangle::try_from(totals.split_off(1 + step.len())).unwrap_or_default();
         let (loss, score) = (totals[0], &totals[1..]);
         let improved = loss <= null.loss * (1.0 + 1e-11) + 1e-9;
         let Some(factor) = information.cholesky().filter(|_| improved) else {
-            step.iter_mut().chain(&mut change).for_each(|part| *part *= 0.5);
+            step.iter_mut().for_each(|part| *part *= 0.5);
             continue;
         };
         let whitener = factor.inverse();
         add_scaled(&mut null.coefficients, 1.0, &step);
-        (best, null.loss, step) = (predictor, loss, whitener.squared_times(score));
-        change = data.combine(&shared, &step);
-        regression.residualise(&mut change);
+        best = Some((predictor, regression));
+        (null.loss, step) = (loss, whitener.squared_times(score));
         let decrement = dot(&step, score);
         nearly_converged_rounds = if decrement < NEARLY_CONVERGED_SQUARED_DECREMENT {
             nearly_converged_rounds + 1
@@ -80,7 +86,6 @@ pub(super) async fn fit_logistic(
                 add_scaled(&mut null.coefficients, 1.0, &step);
                 return Ok(());
             }
-            shared = null.basis.columns(data);
         }
     }
     Err(Diverged { step, is_at_supremum: false })
@@ -93,11 +98,11 @@ pub(super) async fn fit_logistic(
 /// residuals avoids a cancellation.
 fn contribution<'a>(
     data: &'a AnalysedData,
-    shared: &[Vec<f64>],
+    mut shared: Vec<Vec<f64>>,
     predictor: &[f64],
 ) -> (OwnRegression<'a>, Vec<f64>) {
     let (loss, residuals, weights) = LogisticTerms::of_all(predictor, &data.outcome);
-    let (regression, mut shared) = (data.own.weighted(weights), shared.to_vec());
+    let regression = data.own.weighted(weights);
     shared.iter_mut().for_each(|column| regression.residualise(column));
     let score: Vec<f64> = shared.iter().map(|column| dot(column, &residuals)).collect();
     let information = PackedTriangle::gram(&shared, regression.weights());

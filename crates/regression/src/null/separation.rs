@@ -49,7 +49,7 @@ impl Separation {
         let data = AnalysedData::of(columns, None);
         let combine = |coefficients: &[f64]| {
             let (intercept, slopes) = coefficients.split_first().unwrap_or((&0.0, &[]));
-            let mut values = data.combine(&data.covariates(), slopes);
+            let mut values = data.combine(&Vec::from_iter(data.covariates()), slopes);
             values.iter_mut().for_each(|value| *value += intercept);
             data.own.unweighted().residualise(&mut values);
             values

@@ -57,9 +57,9 @@ use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
 use crate::{ConsentRequest, Consents, ImporterError, StoreImporter};
 
-/// The most null fits that compute at once, each with a temporary copy of its design. Any number may
+/// The most plans that compute at once, each with temporary copies of its columns. Any number may
 /// wait for a total. Tuned: it is a gateway's usual number of threads.
-const MAX_COMPUTING_NULL_FITS: usize = 4;
+const MAX_COMPUTING_PLANS: usize = 4;
 
 /// The settings of a gateway, which [`Gateway::run`] starts.
 pub struct Gateway {
@@ -119,8 +119,8 @@ struct GatewayState {
     quality: QualityState,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
-    /// Lets [`MAX_COMPUTING_NULL_FITS`] null fits compute at once.
-    null_fit_permits: Semaphore,
+    /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
+    planning_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
     table_copy_lock: std::sync::Mutex<()>,
 }
@@ -168,7 +168,7 @@ impl Gateway {
             input_files: InputFiles::new(&self),
             quality: QualityState::default(),
             model_build_lock: Mutex::default(),
-            null_fit_permits: Semaphore::new(MAX_COMPUTING_NULL_FITS),
+            planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),
             credentials,
             settings: self,

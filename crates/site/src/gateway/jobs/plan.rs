@@ -84,7 +84,9 @@ async fn fit(
     }
     data.fetch_dosages(site, &checked.recipe).await;
     let mut columns = data.columns(&checked.recipe);
-    let is_outdated = was_checked && !is_unchanged(site, scan, data, &checked, columns.clone());
+    let compare =
+        async { was_checked && !is_unchanged(site, scan, data, &checked, columns.clone()) };
+    let is_outdated = poll_with_permit(&site.planning_permits, compare).await;
     if sum.sum_i64(vec![is_outdated.into()]).await != [0] {
         return Ok(Verdict::Outdated);
     }
@@ -97,7 +99,7 @@ async fn fit(
         };
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
         let fits =
-            poll_with_permit(&site.null_fit_permits, fit_nulls(site, analysis, &fitted, sum));
+            poll_with_permit(&site.planning_permits, fit_nulls(site, analysis, &fitted, sum));
         let (null_model, segment_models) = match fits.await {
             Ok(models) => models,
             Err(NullFitError::Separated(separation)) => {
@@ -111,9 +113,10 @@ async fn fit(
             Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
         };
+        let permit = site.planning_permits.acquire().await;
         let mine = (columns_digest(site, scan, &fitted), fitted.analysed_count() > 0);
         data.keep(site, scan, mine.0, &fitted)?;
-        drop(fitted);
+        drop((fitted, permit));
         let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
             gather(mine, sum).await.into_iter().unzip();
         let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
