@@ -27,6 +27,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |
 | [admission](admission.md) | How did the first design recognise them? |
 | [held-scans](held-scans.md) | How are many scans checked at once, held, approved and consented to? |
+| [planning-cost](planning-cost.md) | Why did planning thirty scans take gigabytes, and what does it take now? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
 | [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
