@@ -47,3 +47,42 @@ The rounding of dosages to float32 and the error in a quantitative trait's resid
 With the float64 reference kernel, 30,000 people at five sites and five scans in a group, the worst of about 530 rows was off by 2.5e-8. The first visit finished all
 quantitative rows, and 79% and 53% of the rows of traits with 50% and 30% cases. With three site covariates it finished 38% and 27%. Those traits' case rates differ
 widely between the sites, so the leader's regression suits the other members poorly, and the third and fourth derivatives' terms in *f* then dominate the bound.
+
+The figures below are from 620,000 people, 3,000 variants and 14 sites, with eleven covariates. Each is one run on a machine that was overloaded several
+times over, so differences in time below about 20% mean nothing.
+
+### When sharing pays
+
+These are the seconds that all workers spent in kernels, with the shared stages and with each scan's own.
+
+| scans | AVX-512 VNNI, shared | own | held to AVX2, shared | own |
+|---|---|---|---|---|
+| one with 10% cases | 5.2 | 3.2 | 9.6 | 4.2 |
+| one with 0.2% cases | 9.4 | 5.6 | 14.1 | 9.1 |
+| one quantitative | 3.8 | 1.8 | 7.2 | 2.3 |
+| two common traits | 5.3 | 5.2 | | |
+| three common traits | 7.4 | 8.4 | 14.0 | 11.1 |
+| five quantitative | 4.5 | 7.7 | 12.3 | 11.7 |
+
+We had hoped that a lone scan would gain too. It does not. A quarter of its time went to sparse variants, whose kernel fills one vector lane for each scan. The rest decodes twice, as the scan's own
+stages do, and has no other scan over which to spread the cost of forming the byte planes. So a lone scan keeps its own first round, and sharing starts from three common traits or five others. On AVX2 that is a little early, but sharing
+also sent 102 bytes a row instead of 146 for the three, and 61 instead of 132 for the five, with the null fits counted.
+
+### Widths
+
+These are bytes for each row and site, for six common, two rare and two quantitative traits. The gate took 2.0, the calls 7.8 and the direction 2.8 in each run.
+
+| share of the tolerance for each kind of rounding | resolution of the sizes | largest hopeful β | sizes | series | bound | rows left for a second visit | all rounds, with the null fits |
+|---|---|---|---|---|---|---|---|
+| 0.04 | 128 | 0.09 | 10.9 | 34.6 | 3.5 | 25.3% | 103.5 |
+| **0.1** | **128** | **0.065** | 10.7 | 30.7 | 3.3 | 26.0% | 100.0 |
+| 0.1 | 512 | 0.065 | 12.0 | 28.8 | 3.3 | 26.2% | 99.5 |
+
+With the first setting, the week's 30 scans sent 86 bytes for each further row. Second visits are about 26 of those, so they are where more could be saved.
+
+### The gateway
+
+In that week a small site's gateway spent 7.6 µs on each further row, of which the code of the scan group took 1.3. The operating system took 2.1, mostly in switching between tasks.
+Copying took 0.6, and allocation, which the stages for one scan do for each row, took 0.9. Packing a vector field by field had cost 0.3 µs a row, so whole runs of equal fields are now packed at once.
+
+A review found that 43 bits for the sum of dosages are too few for a trait in very large units: the mean replaces missing dosages, so its error reaches β. The width now grows with the trait's spread.

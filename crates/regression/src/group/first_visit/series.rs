@@ -18,14 +18,14 @@ use crate::{BatchError, NullModel, SiteModel};
 
 /// The share of the tolerance that rounding may take for each kind of sum. Tuned: halving it costs
 /// three bytes a row, and saves few second visits.
-const ROUNDING_SHARE: f64 = 0.04;
+const ROUNDING_SHARE: f64 = 0.1;
 /// The sites' rounding adds at most a cap divided by this to a size. Tuned for the fewest bytes.
 const SIZE_RESOLUTION: u64 = 128;
 /// The cap on the information, as a multiple of [`typical_information`]. Tuned: few variants reach it.
 const INFORMATION_CAP: f64 = 4.0;
-/// A logistic fit whose first step is longer than this cannot pass the bound, and needs only a
+/// A logistic fit whose first step is longer than this seldom passes the bound, and gets only a
 /// starting point. Tuned for speed.
-const MAX_HOPEFUL_BETA: f64 = 0.09;
+const MAX_HOPEFUL_BETA: f64 = 0.065;
 /// The error that rounding may cause in a starting point. Tuned for speed.
 const STARTING_POINT_ERROR: f64 = 1e-5;
 /// The error that rounding may cause in the covariates' part of a starting point, times SE and
