@@ -9,7 +9,7 @@ use cofit_genotypes::Store;
 use cofit_kernels::{Engine, PreparedDesign, PreparedGroup, Scratch};
 use cofit_regression::{
     BatchError, Design, GroupError, GroupMember, GroupWorkers, IterationBudget, Partials,
-    SharedPartials, SharedTask, SharedWork, SiteModel, Task, fit_group, fit_null,
+    SharedPartials, SharedTask, SharedWork, SiteModel, Task, fit_group, fit_null_if_shared,
 };
 use fastrand::Rng;
 use futures::executor::block_on;
@@ -97,6 +97,10 @@ struct SiteResult {
     worker: GroupWorker,
 }
 
+fn thresholds() -> DisclosureThresholds {
+    DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() }
+}
+
 /// Returns the variants that a member asks for. The last member skips every third.
 fn variants_of(members: &[PooledCohort], member: usize) -> Vec<u32> {
     let all = 0..members[0].variants.len() as u32;
@@ -113,7 +117,7 @@ async fn fit_at(
     let mut models = Vec::new();
     for cohort in members {
         let columns = columns_of(cohort, &samples);
-        let null = fit_null(&columns, &mut sum).await.unwrap();
+        let null = fit_null_if_shared(&columns, &thresholds(), &mut sum).await.unwrap();
         let key = Digest::of("a test's key", &(key, sum.site_index()));
         models.push(SiteModel::new(&null, &columns).with_dither_key(key));
     }
@@ -135,13 +139,12 @@ async fn fit_in_two_passes(
     sum: &mut RecordedSum,
     worker: &mut GroupWorker,
 ) -> Result<Vec<Vec<Row>>, GroupError> {
-    let rules = DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() };
     let mut all: Vec<Vec<Row>> = vec![Vec::new(); models.len()];
     for budget in [IterationBudget::FirstPass, IterationBudget::UntilConverged] {
         let member = |(model, variants)| GroupMember { model, variants };
         let group =
             Vec::from_iter(models.iter().zip(variants.iter().map(Vec::as_slice)).map(member));
-        let fitted = fit_group(&group, &rules, budget, sum, worker).await?;
+        let fitted = fit_group(&group, &thresholds(), budget, sum, worker).await?;
         for ((all, variants), rows) in all.iter_mut().zip(&mut variants).zip(fitted) {
             variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
             all.extend(rows);
@@ -262,6 +265,25 @@ fn members_that_disagree_on_a_covariate_or_have_other_people() {
         members[4].site_covariates[0][i] = ancestry.exp();
     }
     assert!(check(&members)[3] > 0.7);
+}
+
+#[test]
+fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
+    let mut members = week(true, 0, 0);
+    let (site, rng) = (members[0].site.clone(), &mut rng());
+    let carried_at = |sites: [usize; 3]| {
+        site.iter().map(|at| f64::from(sites.contains(at) && rng.bool())).collect()
+    };
+    let variants: Vec<Vec<f64>> = [[0, 1, 2], [0, 1, 3]].map(carried_at).into();
+    members.iter_mut().for_each(|member| member.variants = variants.clone());
+    let varies_at_three = site.iter().map(|&at| if at < 3 { normal(rng) } else { 0.0 });
+    members[3].covariates.push(varies_at_three.collect());
+    let result = fit(&members, 0, |_| ());
+    let withheld = |rows: &Vec<Row>| rows.iter().any(|row| row.outcome == Outcome::Withheld);
+    assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
+    assert!(
+        result.worker.in_series.contains(&(3, 0)) && !result.worker.in_series.contains(&(3, 1))
+    );
 }
 
 #[test]
