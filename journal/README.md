@@ -72,6 +72,8 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [baseline](baseline.md) | What did the first complete version cost? |
 | [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |
 | [synthetic-cohorts](synthetic-cohorts.md) | How are realistic cohorts drawn at full size? |
+| [mutation-testing](mutation-testing.md) | Which bugs would the tests miss? |
+| [many-scans](many-scans.md) | Why did a gateway grow with every scan? |
 
 ## Old words
 

@@ -212,8 +212,9 @@ impl RequestHandler<'_> {
             JobAttempts::new(&sites, Job::Freeze(Box::new(request)), None, &uploaded);
         let attempt =
             tokio::time::timeout(FREEZE_TIMEOUT, self.coordinator.epochs.attempt(&mut attempts));
+        let attempt = self.coordinator.while_ready(&sites, attempt);
         let finished =
-            attempt.await.map_err(|_| self.freeze_timed_out(&sites))?.map_err(rejected)?;
+            attempt.await?.map_err(|_| self.freeze_timed_out(&sites))?.map_err(rejected)?;
         let CertifiedOutput::<Freeze> { certified, record } = finished
             .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
@@ -239,7 +240,8 @@ impl RequestHandler<'_> {
             return Err(unavailable());
         }
         let mut attempts = JobAttempts::new(&sites, Job::Traits(request.into()), None, &uploaded);
-        let finished = self.coordinator.epochs.attempt(&mut attempts).await.map_err(rejected)?;
+        let attempt = self.coordinator.epochs.attempt(&mut attempts);
+        let finished = self.coordinator.while_ready(&sites, attempt).await?.map_err(rejected)?;
         Ok(Reply::Traits(finished.ok_or_else(unavailable)?.certified))
     }
 

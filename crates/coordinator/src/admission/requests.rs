@@ -126,12 +126,24 @@ impl Coordinator {
         Ok(plans)
     }
 
-    /// Runs a job for a waiting client, and gives up as soon as one of its sites is lost.
+    /// Runs a job on the history for a waiting client.
     async fn run_while_ready(
         &self,
         sites: &SiteSet,
         task: HistoryTask,
     ) -> Result<CertifiedOutput<HistoryUpdate>, RequestError> {
+        let uploaded = UploadedBytes::default();
+        let job = self.run_history_job(sites, task, None, &uploaded);
+        self.while_ready(sites, job).await?.map_err(request_failure)
+    }
+
+    /// Runs a job for a waiting client, and gives up as soon as one of its sites is lost. The job
+    /// itself would wait for that site, even if it has left the consortium.
+    pub(crate) async fn while_ready<T>(
+        &self,
+        sites: &SiteSet,
+        job: impl Future<Output = T>,
+    ) -> Result<T, RequestError> {
         let lost = async {
             loop {
                 tokio::time::sleep(READINESS_POLL_INTERVAL).await;
@@ -141,10 +153,9 @@ impl Coordinator {
                 }
             }
         };
-        let uploaded = UploadedBytes::default();
         tokio::select! {
             biased;
-            output = self.run_history_job(sites, task, None, &uploaded) => output.map_err(request_failure),
+            output = job => Ok(output),
             error = lost => Err(error),
         }
     }
