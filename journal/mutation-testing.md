@@ -12,7 +12,8 @@ message. Two survived the first version of the new checkers:
 
 - **One witness is enough.** The checker looked at replies to the analyst, and by then three sites had always caught up. It now
   also looks at every raise of the watermark, and a new fault cuts off most sites.
-- **An unreadable withdrawal list is ignored.** The list was seldom missing just when a batch started. Failing reads are now aimed there.
+- **An unreadable withdrawal list is ignored.** Failing reads are now aimed at running batches, but that was not enough: the gateway
+  also reads the list before each upload, so the patch has to remove both checks.
 
 ## Mutants
 

@@ -1,6 +1,8 @@
 //! Differencing attacks in which a site's files change and the coordinator asks for the same work
 //! again.
 
+use std::time::Duration;
+
 use cofit_core::Outcome::Fitted;
 use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::history::{
@@ -166,4 +168,25 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
         assert!(matches!(plan.verdict, Verdict::Outdated));
         assert!(attacker.plan(epoch, scan).await.is_err());
     });
+}
+
+/// A freeze has two jobs, and a site that vanishes between them must not be waited for either.
+#[test]
+fn a_freeze_does_not_wait_for_a_site_that_has_gone() {
+    for delay in (0..60).step_by(10).map(Duration::from_millis) {
+        run(None, async {
+            let mut testbed = Testbed::with_admission(8);
+            testbed.start_sites();
+            let (_coordinator, list) = (testbed.honest_coordinator(), testbed.list.clone());
+            let mut analyst = testbed.analyst("analyst");
+            analyst.retry_timeout = Duration::ZERO;
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let stop = async {
+                tokio::time::sleep(delay).await;
+                testbed.stop("f");
+            };
+            let freeze = tokio::time::timeout(Duration::from_secs(30), analyst.freeze(&list));
+            assert!(tokio::join!(freeze, stop).0.is_ok(), "it waited, after {delay:?}");
+        });
+    }
 }
