@@ -34,9 +34,10 @@ a site's audit log, before the empty second round of a gathering was removed, wh
 | variants that need Firth's fit, if there are any | 81 to 87 |
 | quality control | 5 |
 
-With a development build and a load average of about 200 on 32 cores, four look-ups without a row for Firth's fit took
-8.4 to 9.4 s, and three with one took 16.1 to 19.5 s. Submitting and exporting took about a second each. The very first
-took 33.9 s, of which 14 were for loading the list, so the coordinator now loads a long list as soon as it is frozen.
+Twenty look-ups, half of them with `--condition`, ran on a development build while the load average on 32 cores fell
+from about 250 to 130. Nine took 6.5 to 7.9 s, and seven took 8.2 to 10.9 s. The four with a row for Firth's fit took 17.0
+to 27.5 s. Submitting and exporting took about a second each. The slowest was the first, which followed the coordinator's
+start and waited 10 s for the list to load, although the coordinator begins that unasked.
 
 So the aim is missed, and by far when a row needs Firth's fit. Half of that fit's rounds only count the sites
 whose sums are out of range ([why](counting-every-site.md)). Proving a range for the loss would remove them.

@@ -46,7 +46,8 @@ A group is prepared from the designs as they arrive, and a scan's own rounds rea
 would double the largest part of a worker's memory. A design is therefore converted when its first single task
 arrives, and converted back for a moment if a later group needs it.
 
-With 30 scans at a site of 212,000 people, a one-thread worker peaked at 0.78 GB on one chromosome of a small
-list. On a million variants it peaked at 1.67 GB, which misses the aim of 1 GB. Each design is 24 MB, and
+With 30 scans at a site of 212,000 people, a one-thread worker peaked at 0.78 GB on one chromosome of a list of 3,000
+variants, and at 1.53 GB on six. Making the allocator return large blocks at once lowered that only to 1.27 GB. On a
+million variants it peaked at 1.67 GB. So the aim of 1 GB is missed. Each design is 24 MB, and
 sending thirty to each of 37 workers took 80 s. The members' columns are nearly all combinations of the same
 covariates, so sending and keeping those once should cure both. That has not been tried.
