@@ -29,6 +29,8 @@ and such figures still moved by up to a half between runs. They cover the tally 
 | | 2 rows by 6 columns | 0.68-0.77 |
 | | runs of 8 byte products in 16 bits, for *B* and *S* | 0.42 |
 | | that, with all other columns in small digits | 0.36; **kept** |
+| portable tally and series, 20,000 people | one loop over the tile | 7.3 ns: the compiler half filled its vectors |
+| | loops of a fixed length | 4.4; **kept** |
 
 Visiting each missing call for each member was not built. It needs a second copy of all columns, by rows, and its cost grows with the share of missing calls.
 It might be quicker than the extra planes below about 2%.

@@ -40,5 +40,9 @@ impl ByteKernel for Portable {
 
 #[inline(never)]
 fn inner_product(a: &[i16], b: &[i16]) -> i32 {
-    a.iter().zip(b).fold(0, |sum, (&a, &b)| sum.wrapping_add(i32::from(a) * i32::from(b)))
+    // With a fixed length, the compiler multiplies whole vectors of pairs.
+    let of_line = |(a, b): (&[i16; LINE_SAMPLES], &[i16; LINE_SAMPLES])| {
+        (0..LINE_SAMPLES).fold(0i32, |sum, i| sum.wrapping_add(i32::from(a[i]) * i32::from(b[i])))
+    };
+    a.as_chunks().0.iter().zip(b.as_chunks().0).map(of_line).fold(0, i32::wrapping_add)
 }
