@@ -32,6 +32,12 @@ sample ids for each column read had been 12% of the profile, and reordering the 
 The rounds and what they pool are unchanged. In the first week's rows, every status was the same as before, and BETA and SE
 differed by at most 1e-7 as printed.
 
+With 80 ms round trips and a load average near 100, `bench/admission.py` admitted and planned the thirty in 17.0 s under `standard`
+and 16.8 s under `strict` (one run each, empty history). The busiest gateway used 23 and 24 core-seconds, against 31 to 41 before.
+
+Four arenas do not measurably slow the batches. On 20,000 people and 3,000 variants, two weeks took the gateways 44 and 48 s,
+against 44 and 45 s without the limit.
+
 ## What was not chosen
 
 - Running only eight plans at a time would bound the memory too, but the rounds would then grow with the number of scans.
@@ -40,4 +46,5 @@ differed by at most 1e-7 as printed.
 ## What is left
 
 Release 0.1.0 needs 47 s and 1.3 GB for the same scans. The profile is now flat: Gram matrices, copying and the history's digests
-take 7 to 8% each. The machine was too busy to show whether thirty scans are admitted within 20 s.
+take 7 to 8% each. The gateways in the timed runs were not confined to two cores. On two, the largest needs at least 12 s
+for its CPU alone, so the limit of 20 s remains to be shown there.
