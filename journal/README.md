@@ -23,6 +23,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [attacks-and-fuzzing](attacks-and-fuzzing.md) | Does each defence stop its attack, and what did fuzzing find? |
 | [peer-memory](peer-memory.md) | How is the memory that a peer can take bounded? |
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
+| [shared-pass-review](shared-pass-review.md) | What can a coordinator or a site learn from scan groups and packed words? |
 | **Disclosure** | |
 | [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |
 | [admission](admission.md) | How did the first design recognise them? |

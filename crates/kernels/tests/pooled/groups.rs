@@ -109,6 +109,7 @@ fn variants_of(members: &[PooledCohort], member: usize) -> Vec<u32> {
 
 async fn fit_at(
     members: &[PooledCohort],
+    is_asked: fn(u32) -> bool,
     key: u8,
     tamper: Tamper,
     mut sum: LocalSum,
@@ -127,7 +128,8 @@ async fn fit_at(
     let prepared = designs.iter().cloned().map(PreparedDesign::new).collect();
     let (revisited, in_series) = Default::default();
     let mut worker = GroupWorker { store, designs, prepared, tamper, revisited, in_series };
-    let variants = (0..members.len()).map(|member| variants_of(members, member)).collect();
+    let asked = |member| variants_of(members, member).into_iter().filter(|&v| is_asked(v));
+    let variants = (0..members.len()).map(|member| asked(member).collect()).collect();
     let mut sum = RecordedSum(sum, Vec::new());
     let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
     SiteResult { rows, uploaded: sum.1, worker }
@@ -156,8 +158,19 @@ async fn fit_in_two_passes(
 
 /// Fits the group at every site, and returns the first site's result.
 fn fit(members: &[PooledCohort], key: u8, tamper: Tamper) -> SiteResult {
+    fit_some(members, |_| true, key, tamper)
+}
+
+/// Does what [`fit`] does, for only some of the variants.
+fn fit_some(
+    members: &[PooledCohort],
+    is_asked: fn(u32) -> bool,
+    key: u8,
+    tamper: Tamper,
+) -> SiteResult {
     let mut results: Vec<SiteResult> = std::thread::scope(|threads| {
-        let spawn = |sum| threads.spawn(move || block_on(fit_at(members, key, tamper, sum)));
+        let spawn =
+            |sum| threads.spawn(move || block_on(fit_at(members, is_asked, key, tamper, sum)));
         let sites: Vec<_> = local_sums(members[0].sites).into_iter().map(spawn).collect();
         sites.into_iter().map(|site| site.join().unwrap()).collect()
     });
@@ -291,6 +304,19 @@ fn a_batch_that_is_repeated_uploads_the_same_words_under_the_same_key() {
     let members = &week(true, 0, 4);
     let [first, again, other] = [0, 0, 1].map(|key| fit(members, key, |_| ()).uploaded);
     assert!(first == again && first != other);
+}
+
+/// A coordinator chooses the batches, and must not be able to have a number rounded afresh.
+#[test]
+fn a_row_has_the_same_bits_whatever_else_is_in_its_batch() {
+    let members = &week(true, 0, 8);
+    let whole = fit(members, 0, |_| ()).rows.unwrap();
+    let part = fit_some(members, |variant| variant != 1 && variant < 8, 0, |_| ()).rows.unwrap();
+    for (whole, part) in whole.iter().zip(part) {
+        let changed = part.iter().filter(|row| !whole.contains(row));
+        assert_eq!(Vec::from_iter(changed.map(|row| row.variant)), [0; 0]);
+        assert!(part.len() >= 4);
+    }
 }
 
 #[test]

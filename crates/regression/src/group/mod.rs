@@ -81,13 +81,13 @@ pub async fn fit_group(
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
 ) -> Result<Vec<Vec<Row>>, GroupError> {
-    let mut dither = first_visit::dither_for(members, sum.site_index());
+    let seeds = first_visit::dither_seeds(members, sum.site_index());
     let subgroups = match budget {
         IterationBudget::FirstPass => Subgroup::divide(members),
         // These variants have failed a first pass, and each member has others.
         IterationBudget::UntilConverged => Vec::new(),
     };
-    let visits = first_visit::run(subgroups, thresholds, &mut dither, sum, workers).await?;
+    let visits = first_visit::run(subgroups, thresholds, &seeds, sum, workers).await?;
     let mut visited: Vec<Option<(Vec<Row>, Vec<Called>)>> = members.iter().map(|_| None).collect();
     for visit in visits {
         let unfinished = unfinished::collect(&visit);

@@ -4,7 +4,7 @@
 //! fields, as long as each total fits its width. Widths and units must come from pooled totals, so
 //! that all sites choose the same.
 
-use cofit_core::{Digest, SecureSum};
+use cofit_core::{Digest, SecureSum, VariantIndex};
 
 use crate::BatchError;
 
@@ -89,6 +89,7 @@ impl CappedField {
 /// A site's secret stream of random thresholds, with which it rounds without bias.
 pub(crate) struct Dither {
     stream: blake3::OutputReader,
+    /// The bytes just before the stream's position, unless that is 0.
     block: [u8; DITHER_BLOCK_BYTES],
     used: usize,
 }
@@ -97,6 +98,18 @@ impl Dither {
     pub(crate) fn new(seed: Digest) -> Self {
         let stream = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
         Self { stream, block: [0; DITHER_BLOCK_BYTES], used: DITHER_BLOCK_BYTES }
+    }
+
+    /// Continues with the threshold that has this index. It generates nothing if the block holds it.
+    fn seek(&mut self, index: u64) {
+        let before_end = self.stream.position().wrapping_sub(2 * index);
+        if before_end <= DITHER_BLOCK_BYTES as u64 {
+            self.used = DITHER_BLOCK_BYTES - before_end as usize;
+        } else {
+            self.stream.set_position(2 * index);
+            self.stream.fill(&mut self.block);
+            self.used = 0;
+        }
     }
 
     fn next(&mut self) -> u16 {
@@ -153,21 +166,32 @@ impl Placement {
 
 /// This site's numbers for one round.
 pub(crate) struct Upload<'a> {
-    dither: &'a mut Dither,
+    /// One dither for each scan in the upload, and the index of the one in use.
+    dithers: &'a mut [Dither],
+    scan: usize,
     words: Vec<i64>,
     placement: Placement,
 }
 
 impl<'a> Upload<'a> {
     pub(crate) fn new(dither: &'a mut Dither) -> Self {
-        Self { dither, words: Vec::new(), placement: Placement::default() }
+        Self::for_scans(std::slice::from_mut(dither))
     }
 
-    /// Continues with the part of the dither that belongs to `variant`, so that its rounding does not
-    /// depend on the other variants in the upload.
-    pub(crate) fn seek_dither(&mut self, variant: cofit_core::VariantIndex) {
-        self.dither.stream.set_position(u64::from(variant) << 32);
-        self.dither.used = DITHER_BLOCK_BYTES;
+    /// Starts an upload in which each scan has its own dither.
+    pub(crate) fn for_scans(dithers: &'a mut [Dither]) -> Self {
+        Self { dithers, scan: 0, words: Vec::new(), placement: Placement::default() }
+    }
+
+    /// Continues with the part of that scan's dither that belongs to `variant`. Each of the scan's
+    /// variants has `count` thresholds.
+    ///
+    /// A number's rounding must not depend on what else is in the upload, which a coordinator
+    /// chooses. If the same numbers were rounded afresh many times, the distribution of their total
+    /// would show each site's fractional part.
+    pub(crate) fn seek_dither(&mut self, scan: usize, variant: VariantIndex, count: usize) {
+        self.scan = scan;
+        self.dithers[scan].seek(u64::from(variant) * count as u64);
     }
 
     /// Appends a number, rounded without bias.
@@ -176,7 +200,7 @@ impl<'a> Upload<'a> {
     ///
     /// Fails if the number is not finite or does not fit. The upload must then be dropped.
     pub(crate) fn push(&mut self, field: Field, value: f64) -> Result<(), BatchError> {
-        let steps = self.dither.round(value / field.unit);
+        let steps = self.dithers[self.scan].round(value / field.unit);
         let fits = steps.unsigned_abs() >> (field.bits - u32::from(field.is_signed)) == 0;
         if !(fits && value.is_finite() && (field.is_signed || steps >= 0)) {
             return Err(BatchError::SumOutOfRange);
@@ -199,11 +223,12 @@ impl<'a> Upload<'a> {
             (65536.0 / field.unit, (((1i64 << (field.bits - 1)) - 1) << 16) as f64);
         while !values.is_empty() {
             let (word, shift, count) = self.placement.next_run(field.bits, values.len());
-            let (mut run, mut fits) = (0i64, true);
-            for value in values[..count].iter().rev().map(|value| value * scale) {
+            let (dither, mut run, mut fits) = (&mut self.dithers[self.scan], 0i64, true);
+            // The thresholds are taken in order, so that they do not depend on where a word ends.
+            for (place, value) in (0..).zip(values[..count].iter().map(|value| value * scale)) {
                 fits &= value.abs() <= limit;
-                let steps = (value as i64).wrapping_add(self.dither.next().into()) >> 16;
-                run = (run << field.bits).wrapping_add(steps);
+                let steps = (value as i64).wrapping_add(dither.next().into()) >> 16;
+                run = run.wrapping_add(steps << (place * field.bits));
             }
             if !fits {
                 return Err(BatchError::SumOutOfRange);
@@ -316,6 +341,17 @@ mod tests {
     }
 
     #[test]
+    fn a_threshold_depends_only_on_its_index() {
+        let mut dither = Dither::new(Digest([1; 32]));
+        let in_order: Vec<u16> = (0..3000).map(|_| dither.next()).collect();
+        let mut dither = Dither::new(Digest([1; 32]));
+        for index in [0, 0, 511, 512, 5, 2000, 1999, 2510, 2511, 7, 519, 1031] {
+            dither.seek(index as u64);
+            assert_eq!([dither.next(), dither.next()], in_order[index..index + 2], "at {index}");
+        }
+    }
+
+    #[test]
     fn rounding_has_no_bias() {
         let field = Field::real(8.0, 2.0, 3);
         let mut totals = totals_of(|_, upload| {
@@ -336,7 +372,7 @@ mod tests {
         let mut totals = totals_of(|site, upload| {
             for value in [1.5, -1.5, f64::NAN, f64::NEG_INFINITY, 1e300] {
                 assert_eq!(upload.push(field, value), Err(BatchError::SumOutOfRange));
-                let in_run = Upload::new(upload.dither).push_all(field, &[0.0, value]);
+                let in_run = Upload::for_scans(upload.dithers).push_all(field, &[0.0, value]);
                 assert_eq!(in_run, Err(BatchError::SumOutOfRange));
             }
             for share in [0.1, f64::NAN, 7.0] {

@@ -122,7 +122,7 @@ async fn round(
     let mut upload = Upload::new(&mut dither);
     for (((_, fit), layout), numbers) in zip(&fits, &layouts).zip(mine.chunks(count)) {
         let Some(layout) = layout else { continue };
-        upload.seek_dither(fit.column.variant);
+        upload.seek_dither(0, fit.column.variant, count);
         for (field, &number) in layout.fields(length).zip(numbers) {
             field.map_or(Ok(()), |field| upload.push(field, number))?;
         }

@@ -54,6 +54,7 @@ impl FirstVisit<'_> {
         }
         for fit in self.fits.iter().filter(|fit| fit.member == 0) {
             let field = self.product_field(fit);
+            self.seek_dither(fit, self.subgroup.shape.leader_columns, upload);
             let mut shared = self.centred_products(fit).skip(self.model(fit).own_columns());
             shared.try_for_each(|product| upload.push(field, product)).map_err(self.blame(0))?;
         }

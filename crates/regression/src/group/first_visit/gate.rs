@@ -120,6 +120,7 @@ impl FirstVisit<'_> {
     pub(super) fn write_calls(&self, upload: &mut Upload) -> Result<(), GroupError> {
         let fields = self.call_fields();
         for fit in &self.fits {
+            self.seek_dither(fit, fields[fit.member].len(), upload);
             for (field, count) in fields[fit.member].into_iter().zip(fit.counts) {
                 upload.push(field, count).map_err(self.blame(fit.member))?;
             }

@@ -22,7 +22,7 @@ use self::series::SeriesFields;
 use self::solve::Solution;
 use super::packing::{Dither, Field, Totals, Upload};
 use super::subgroup::Subgroup;
-use super::{GroupError, GroupWorkers, SharedPartials, SharedTask, Tally};
+use super::{GroupError, GroupMember, GroupWorkers, SharedPartials, SharedTask, Tally};
 use crate::{BatchError, SiteModel};
 
 /// The fit of one variant for one member.
@@ -74,7 +74,7 @@ pub(super) struct FirstVisit<'a> {
 pub(super) async fn run<'a>(
     subgroups: Vec<Subgroup<'a>>,
     thresholds: &DisclosureThresholds,
-    dither: &mut Dither,
+    seeds: &[Digest],
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
 ) -> Result<Vec<FirstVisit<'a>>, GroupError> {
@@ -82,7 +82,7 @@ pub(super) async fn run<'a>(
     let mut visits: Vec<FirstVisit> = subgroups.into_iter().map(visit).collect();
     let all = &mut visits;
     ask(all, workers, |v| v.tally_tasks(thresholds), FirstVisit::take_tally).await?;
-    let mut rounds = Rounds { dither, sum };
+    let mut rounds = Rounds { seeds, index: 0, sum };
     let write_gate = |v: &FirstVisit, upload: &mut Upload| v.write_gate(thresholds, upload);
     rounds.run(all, write_gate, |v, totals| v.read_gate(thresholds, totals)).await?;
     rounds.run(all, FirstVisit::write_voters, FirstVisit::read_voters).await?;
@@ -95,11 +95,13 @@ pub(super) async fn run<'a>(
     Ok(visits)
 }
 
-/// Returns this site's dither for a batch. It is the same for every attempt at the same batch.
-pub(super) fn dither_for(members: &[super::GroupMember], site_index: usize) -> Dither {
-    let parts =
-        members.iter().map(|m| (m.model.design().dither_key, m.model.null.loss, m.variants));
-    Dither::new(Digest::of("cofit dither of a batch", &(site_index, parts.collect::<Vec<_>>())))
+/// Returns the seed of each member's dithers at this site. It is the same in every group and batch.
+pub(super) fn dither_seeds(members: &[GroupMember], site_index: usize) -> Vec<Digest> {
+    let seed = |GroupMember { model, .. }: &GroupMember| {
+        let parts = (site_index, model.design().dither_key, model.null.loss);
+        Digest::of("cofit dither of a first visit", &parts)
+    };
+    members.iter().map(seed).collect()
 }
 
 /// Runs every subgroup's tasks, checks the replies, and gives them to the subgroups in order.
@@ -131,7 +133,9 @@ async fn ask<'a>(
 }
 
 struct Rounds<'a, S> {
-    dither: &'a mut Dither,
+    seeds: &'a [Digest],
+    /// The number of rounds so far, including those in which nothing was written.
+    index: u32,
     sum: &'a mut S,
 }
 
@@ -143,7 +147,10 @@ impl<S: SecureSum> Rounds<'_, S> {
         write: impl Fn(&FirstVisit<'a>, &mut Upload) -> Result<(), GroupError>,
         read: impl Fn(&mut FirstVisit<'a>, &mut Totals),
     ) -> Result<(), GroupError> {
-        let mut upload = Upload::new(self.dither);
+        let dither = |seed| Dither::new(Digest::of("cofit dither of a round", &(seed, self.index)));
+        let mut dithers: Vec<Dither> = self.seeds.iter().map(dither).collect();
+        self.index += 1;
+        let mut upload = Upload::for_scans(&mut dithers);
         visits.iter().try_for_each(|visit| write(visit, &mut upload))?;
         let totals = upload.add(self.sum).await;
         let mut totals = totals.map_err(|cause| GroupError { member: None, cause })?;
@@ -185,6 +192,11 @@ impl<'a> FirstVisit<'a> {
     fn place_of_sums(&self, fit: &SharedFit) -> (usize, std::ops::Range<usize>) {
         let ((task, start), starts) = (self.places[fit.at], &self.subgroup.shape.series_starts);
         (task, start + starts[fit.member]..start + starts[fit.member + 1])
+    }
+
+    /// Makes `upload` round the fit's next `count` numbers as it would in any other batch.
+    fn seek_dither(&self, fit: &SharedFit, count: usize, upload: &mut Upload) {
+        upload.seek_dither(self.subgroup.indices[fit.member], self.variants[fit.at], count);
     }
 
     /// Returns a function that attributes an error to the subgroup's member with that index.

@@ -165,6 +165,7 @@ impl FirstVisit<'_> {
         let capped = CappedField::new(SIZE_RESOLUTION, self.site_count);
         for fit in &self.fits {
             let (model, sums) = (self.model(fit), self.sums_of(fit));
+            self.seek_dither(fit, 1, upload);
             upload.push(fit.score_field, sums[SCORE]).map_err(self.blame(fit.member))?;
             let ([second, third, fourth], [cross, slope]) =
                 (moments(model, sums), vectors(model, sums));
@@ -197,6 +198,8 @@ impl FirstVisit<'_> {
     pub(super) fn write_series(&self, upload: &mut Upload) -> Result<(), GroupError> {
         for fit in &self.fits {
             let Some(fields) = &fit.fields else { continue };
+            let count = fields.moments.len() + 2 * self.model(fit).shape().columns;
+            self.seek_dither(fit, count, upload);
             let written = fields.write(self.model(fit), self.sums_of(fit), upload);
             written.map_err(self.blame(fit.member))?;
         }

@@ -1,0 +1,47 @@
+# A review of the shared pass
+
+Scan groups gave the coordinator a new choice, namely which scans and variants share a job. Packed words gave up the rule that
+the tag notices every overflow, because it does not see a carry inside a word. A reviewer who had not written the code read
+`regression/src/group`, the profile rounds' layout and the gateway's batch job, as a lying coordinator and as a curious site.
+It was a short reading. The leaks below are derived from the code, and none was run as an attack, so their sizes are not measured.
+
+## Fixed: a coordinator could draw fresh dithers
+
+The first visit seeded one dither from all members and their lists of variants. Adding or dropping any variant gave new thresholds
+for the same numbers in the same units. The mean of such repeats is the exact total, which is harmless. Their distribution is not:
+it is that of a sum of coin tosses whose probabilities are the sites' fractional parts, and it determines those. With few sites, a site
+could estimate the others' scores modulo the unit.
+
+A threshold now depends only on the site's key, the null model, the round and the variant, as it already did in profile rounds. Each
+variant has a fixed run of its scan's stream, so consecutive variants still share a block of BLAKE3's output. Deriving the threshold from
+the value was rejected: values that differ in their last bits would again be rounded afresh. The cost was not timed.
+
+`a_row_has_the_same_bits_whatever_else_is_in_its_batch` tests this. It failed after the first version of the fix, because a vector's entries
+took their thresholds in reverse within each word, and so depended on where the words ended. A scan's numbers and units still change with its group, so a
+coordinator can get several roundings, but all of them use the same thresholds.
+
+## Left open, and now documented
+
+| finding | why it was not fixed |
+|---|---|
+| The totals of one scan in two groups differ only at the sites whose residualised genotype differs. If one group has a site covariate in common and the other does not, and one of the sites at which it varies carries the variant, then the difference in Σ *w*′ *h*² *z* depends on that site's genotypes alone. This falls short of the promise that no site's contribution is seen. | It needs a change of design. Either the gate also counts the carrying sites at which each site covariate varies, or the signed plan fixes the leader and the common covariates. |
+| The byte kernel's units come from the people of all members, including those that withhold the variant or did not ask for it. They reach another member's noise and bound. | A mask for each variant would slow the innermost loop. The signal is the largest residual in 2,048 people, summed over tiles and sites. |
+| A site at the cap of a size or a share sends a known constant, which leaves the sum over the others. | Sending a random number above the cap would hide most of it, for one more bit in each such field. The numbers are coarse, and three sites can already solve for each other's allele counts. |
+| The count of sites at which members disagree on a covariate shows where two strata overlap, if the covariate is a rank. | The pair check already reveals counts of this kind. |
+
+## Looked for and not found
+
+- **Carries between fields.** Each field's total has a range: counts by their limits, the score and the direction by the Cauchy-Schwarz
+  inequality, and the rest by the pooled sizes. `Field::real` leaves a unit for each site's rounding. NaN counts as the cap or as out of
+  range. A faulty worker whose number fits its own field can still overflow a total, but it could also just send a wrong number.
+- **Shapes that depend on one site.** Widths, units, subgroups, leaders and the number of rounds follow from the null model and
+  from totals. The list of site covariates differs between sites, but enters no length. A site covariate has exact zeros for the shared columns.
+- **Placeholders.** A member that fails stops the whole job before the next upload. A site out of range makes all sites skip the variant.
+- **Sums before the gate.** A member's fit is removed at its own gate and voters, before its calls. A leader that withholds a variant
+  sends no direction for it, and the others use the mean of a member that passed.
+- **Plans.** Each member is checked alone against its request, its site set, the census, its voters and withdrawals. The job's subject
+  covers every member's plan and variants, so sites that were told different groups have different masks.
+- **Public dithers.** The gateway derives the key from its own secret whenever it builds a model.
+- **Unlisted totals.** Every round of the first visit and of the profile rounds is in `docs/protocol.md` or `docs/profile-rounds.md`.
+
+The sparse kernel, the carrier limit's lower bound and the coordinator's scheduling were not read.
