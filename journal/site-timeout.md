@@ -59,6 +59,13 @@ The first three were ruled out on paper. The chosen rule has one known weakness.
 twice, more than a timeout apart in total and with no progress in between, the second is lost first. The status names the
 hung site in the meantime, and no row is published without it.
 
+## Reconnecting for an amendment is not a restart
+
+A gateway reconnects when it accepts an edition of the charter, and again when it changes its key. In 9 of 100,000 simulated schedules,
+the other sites' reconnections kept it from making a useful upload in between, so it was charged for that time and a scan with a 2 s timeout
+stopped. Each such reconnection brings the coordinator a new endorsement, so a change of the charter now keeps earlier disconnections from being
+paired with later ones. A site that keeps restarting gains little from this, since each member endorses an edition only once.
+
 ## Timeouts that survive a coordinator's restart
 
 The clocks were in the driver's memory, so a coordinator that restarted daily never gave up on a site. The driver now

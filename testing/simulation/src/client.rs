@@ -120,6 +120,7 @@ fn is_outdated(cluster: &Cluster, id: &ScanId) -> bool {
 /// Observes and resumes a scan until it is seen to be complete after the faults have ended, or has
 /// ended after a change of members.
 async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
+    let mut has_rebuilt = false;
     loop {
         let had_ended = *cluster.faults_ended.borrow();
         match observe(cluster, id).await {
@@ -132,9 +133,17 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
             Some(ScanState::Complete) => {
                 drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await)
             }
-            Some(ScanState::Held) if has_new_data(cluster) => {
+            // No rebuild hides a new site that is all that tells this scan from an earlier one.
+            Some(ScanState::Held) if has_rebuilt && has_new_members(cluster) => {
+                lock(&cluster.trace).count("scans approved");
+                cluster.analyst("analyst").approve(id, "a site has joined").await.ok();
+                has_rebuilt = false;
+            }
+            Some(ScanState::Held)
+                if has_new_members(cluster) || cluster.scenario == Scenario::Upgrade =>
+            {
                 lock(&cluster.trace).count("histories rebuilt");
-                cluster.analyst("analyst").rebuild_history().await.ok();
+                has_rebuilt = cluster.analyst("analyst").rebuild_history().await.is_ok();
                 sleep(RETRY_INTERVAL).await;
             }
             _ => sleep(Duration::from_millis(rng.u64(500..4000))).await,
@@ -143,9 +152,8 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
     lock(&cluster.trace).scans.entry(id.clone()).and_modify(|scan| scan.finished = true);
 }
 
-/// Returns whether the sites have a reason to hold scans until their histories are rebuilt.
-fn has_new_data(cluster: &Cluster) -> bool {
-    cluster.scenario == Scenario::Upgrade || lock(&cluster.trace).groupings.len() > 1
+fn has_new_members(cluster: &Cluster) -> bool {
+    lock(&cluster.trace).groupings.len() > 1
 }
 
 fn scan_ids(cluster: &Cluster) -> Vec<ScanId> {

@@ -195,7 +195,7 @@ impl ScanDriver {
         let (waits, timeout) = (&self.scan.waits, self.request().site_timeout);
         let mut detector = FailureDetector::new(&self.request().sites, timeout, waits);
         let mut recorder = WaitRecorder::new(waits.clone(), timeout);
-        let mut retry_pause = None;
+        let (mut retry_pause, mut charter) = (None, self.coordinator.charter());
         loop {
             let Some(sites) = self.site_set(&detector) else {
                 return self.conclude(detector.describe()).await;
@@ -211,7 +211,11 @@ impl ScanDriver {
             let site_set_changes = async {
                 while self.site_set(&detector).as_ref() == Some(&sites) {
                     tokio::time::sleep(TICK).await;
+                    let newest = self.coordinator.charter();
                     detector.tick(&sites, |site| self.coordinator.site_connections.activity(site));
+                    if std::mem::replace(&mut charter, newest) != charter {
+                        detector.excuse_disconnections();
+                    }
                     // The next tick tries again, and the scan's own writes report a ledger error.
                     self.record_waits(&mut detector, &mut recorder).await.ok();
                 }

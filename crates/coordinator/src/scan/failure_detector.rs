@@ -113,6 +113,12 @@ impl FailureDetector {
         }
     }
 
+    /// Keeps the disconnections so far from being paired with later ones. Call it when the charter
+    /// gains an edition or an endorsement, since a gateway reconnects for each edition and new key.
+    pub(super) fn excuse_disconnections(&mut self) {
+        self.sites.values_mut().for_each(|site| site.since_disconnection = None);
+    }
+
     /// Records that a site declined. Returns the pause before asking again, or `None` if it is now
     /// lost.
     pub(super) fn decline(
@@ -348,6 +354,21 @@ mod tests {
             fixture.interrupt_b(20);
         }
         assert_eq!(fixture.losses(), [0, 0]);
+    }
+
+    #[test]
+    fn reconnecting_for_an_edition_and_then_for_a_new_key_loses_nobody() {
+        for (is_excused, losses) in [(true, [0, 0]), (false, [0, 1])] {
+            let mut fixture = Fixture::new(&[]);
+            fixture.advance(1);
+            fixture.interrupt_b(1);
+            if is_excused {
+                fixture.detector.excuse_disconnections();
+            }
+            fixture.advance(60);
+            fixture.interrupt_b(1);
+            assert_eq!(fixture.losses(), losses);
+        }
     }
 
     #[test]
