@@ -1,5 +1,6 @@
 //! The census, in which a freeze settles three things about each variant: whether anything about it
-//! may be opened, whether also without one of the privacy groups, and which sites' files hold it.
+//! may be revealed, whether it may also be fitted without one of the privacy groups, and which
+//! sites' files hold it.
 
 use std::collections::BTreeMap;
 use std::io::Read;

@@ -5,6 +5,7 @@
 //! [`Task`] with [`run`] or [`run_fused`]. There are two implementations. The module `reference`
 //! computes each sum directly from its definition. The module `tiled` computes the same sums with
 //! vector instructions and cache blocking, and is used unless `COFIT_SIMD=reference` is set.
+//! Tasks that several scans share are answered by a [`PreparedGroup`].
 //!
 //! # Example
 //!

@@ -1,7 +1,8 @@
 //! Quality control: finds errors in one site's data that its files alone do not show.
 //!
 //! A site counts its genotypes at a fixed sample of the variants, its [`Survey`]. When a scan has
-//! all its rows, the site compares its own data with the [`ScanDigest`] of those rows. Where the
+//! all its rows, the site compares its own data with an extract of those rows, the
+//! [`ScanDigest`], which holds pooled allele frequencies and the strongest associations. Where the
 //! right answer is whatever most sites have, the sites count their votes in a secure sum. Each check
 //! ends in at most one [`SiteWarning`](cofit_core::SiteWarning), and all that it rests on stays in
 //! the site's [`QualityFindings`].

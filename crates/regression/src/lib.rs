@@ -2,7 +2,8 @@
 //!
 //! [`fit_null`] fits the model without any variant, once per scan. [`fit_batch`] then fits one
 //! batch of variants at a time. It gets this site's sums over genotypes from [`Workers`], and adds
-//! them across the sites.
+//! them across the sites. A gateway calls [`fit_group`], which does the same for several scans at
+//! once.
 //!
 //! Every site must take the same decisions and publish the same bits, on any CPU. So everything
 //! that decides the content of a round or a published number is computed from pooled totals, in

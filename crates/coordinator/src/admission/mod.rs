@@ -1,4 +1,8 @@
-//! Has the sites check scans against their history, and carries approvals and rebuilds to them.
+//! Admission, in which the sites apply the disclosure checks to scans before those may run.
+//!
+//! The checks compare each scan with the *history* of admitted scans. A scan that fails them is
+//! held until an approver releases it. A *rebuild* updates the history after sites have corrected
+//! their data or participants have withdrawn.
 //!
 //! [`state`] is what the ledger's events say about admission. [`job`] runs one job on the history,
 //! [`decide`] chooses the scans that are checked together, and [`requests`] serves approvers and

@@ -1,8 +1,9 @@
 //! Runs one scan, from its request in the ledger to its published rows.
 //!
 //! [`driver`] chooses the site set, with the help of [`failure_detector`]. [`plan`] has those sites
-//! admit the scan. [`batch_runner`] then hands its batches to [`group`], which runs and publishes them
-//! together with those of other scans.
+//! admit the scan and fit its null model. [`batch_runner`] then hands its batches to [`group`], which
+//! runs and publishes them together with those of other scans. Last, [`quality`] has the sites check
+//! their data against the rows.
 
 mod batch_runner;
 mod driver;

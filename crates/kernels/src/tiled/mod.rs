@@ -1,5 +1,6 @@
 //! Implements the fast kernels, with SIMD and cache blocking.
 //!
+//! A scan's *design* holds its trait and covariates for each of the site's samples.
 //! A *tile* is a few hundred samples, whose design columns fit the L1 cache. All common variants
 //! are processed for one tile before the next is loaded. In a *fused run* the tasks of several
 //! scans and chunks share that loop, so each design is read once and each variant is decoded once.

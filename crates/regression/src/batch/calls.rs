@@ -1,5 +1,5 @@
-//! The first two rounds of a batch: the minimum-carrier filter, and the pooled mean dosages that
-//! replace missing ones.
+//! The first stage for a scan that is in no subgroup: the minimum-carrier filter, and the pooled
+//! mean dosages that replace missing ones. A *call* is a dosage that is not missing.
 
 use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex};
 

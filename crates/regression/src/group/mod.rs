@@ -1,7 +1,9 @@
 //! Fits one batch of variants for all scans of a scan group, with one message in each round.
 //!
-//! Scans with similar covariates form a [`subgroup`], and take their [`first_visit`] together. What
-//! that leaves [`unfinished`], and every scan that is in no subgroup, takes the [`per_scan`] stages.
+//! Scans with similar covariates form a [`subgroup`], and take their [`first_visit`] together, which
+//! fits most variants from one Taylor series. The fits that it leaves [`unfinished`], and the scans
+//! that are in no subgroup, go through the stages of [`fit_batch`](crate::fit_batch). [`per_scan`]
+//! runs those stages for all scans at once.
 
 mod carrier_limits;
 mod columns;

@@ -1,8 +1,9 @@
 //! Starts the jobs of one site set's scan groups, runs them again when they fail, and publishes
 //! their rows.
 //!
-//! A scheduler is one task, which owns all of its state. A job keeps its place in the window until
-//! its rows are in the ledger, so that a slow ledger applies backpressure.
+//! A scheduler is one task, which owns all of its state. The *window* limits how many jobs are in
+//! flight. A job counts towards it until its rows are in the ledger, so that a slow ledger applies
+//! backpressure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

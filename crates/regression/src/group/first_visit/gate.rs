@@ -1,5 +1,5 @@
 //! The rounds that come before anything else about a variant: each member's minimum-carrier filter,
-//! the count of its covariates' voters, and then its calls.
+//! the shared-covariate test (see `null/sharing.rs`), and then its call count and mean dosage.
 
 use cofit_core::{DisclosureThresholds, Outcome};
 

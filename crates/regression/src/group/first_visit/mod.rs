@@ -1,11 +1,13 @@
 //! The first visit, which fits most variants for all members of a subgroup from one Taylor series at
 //! each member's null fit.
 //!
-//! Each step writes the numbers of every subgroup into one round, and then reads their totals.
+//! The workers read the genotypes twice, before step 1 and before step 3. Each step takes one or
+//! more rounds, and each round holds the numbers of every subgroup.
 //!
-//! 1. [`gate`] applies the minimum-carrier filter, and pools the calls.
-//! 2. [`direction`] chooses the residualised genotype that the members share.
-//! 3. [`series`] pools the sizes of the sums, and then the sums in widths that suit them.
+//! 1. [`gate`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
+//! 2. [`direction`] chooses the residualised genotype that the members share: the dosage minus a
+//!    combination of their common covariates.
+//! 3. [`series`] pools bounds on the series' sums, and then the sums in as few bits as those allow.
 //! 4. [`solve`] finds each estimate, and [`bound`] decides whether it is accurate enough.
 //!
 //! `docs/shared-pass.md` has the derivation.

@@ -1,7 +1,8 @@
 //! The batch job, which fits some variants for each scan of a scan group, under that scan's plan.
 //!
-//! Every member passes the same checks as if it were alone. If some do not, the site names them and
-//! stops before its next upload, and the coordinator starts the job again without them.
+//! Each scan of the group, called a *member*, must pass the same checks as if it were alone. If
+//! some do not, the site names them and stops before its next upload, and the coordinator starts
+//! the job again without them.
 
 use std::collections::BTreeSet;
 use std::fmt;

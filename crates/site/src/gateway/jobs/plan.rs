@@ -1,7 +1,7 @@
 //! The planning job, which fits the null model of an admitted scan on one site set.
 //!
-//! It is the first to open exact totals of the scan's columns, so under a policy with checks it
-//! runs only on columns that every site has signed into the history.
+//! It is the first job to reveal exact totals of the scan's columns, so under a policy with checks
+//! it runs only on columns that every site has signed into the history.
 
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet};

@@ -1,5 +1,6 @@
-//! Turns a request into a recipe for its columns, or refuses it. Nothing here depends on whom the
-//! request's filters keep, so it can precede the disclosure checks.
+//! Turns a request into a *recipe*, the definition of its columns on which all sites agree, or
+//! refuses it. Nothing here depends on whom the request's filters keep, so it can precede the
+//! disclosure checks.
 
 use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::history::Recipe;

@@ -1,7 +1,7 @@
 //! Work stealing between shards: an idle worker borrows a chunk for which tasks are waiting.
 //!
 //! The chunk travels from its holder through the gateway, since workers cannot reach each other. The
-//! borrower keeps it in memory, so one copy serves all of a batch's later visits. A loan only adds a
+//! borrower keeps it in memory, so one copy serves all of a batch's later tasks. A loan only adds a
 //! worker that may run the chunk's tasks, so a loan that fails or comes late loses nothing.
 
 use std::collections::BTreeMap;
