@@ -171,9 +171,10 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
 }
 
 /// A freeze has two jobs, and a site that vanishes between them must not be waited for either.
+/// The pause between them is 20 ms of virtual time, so one of these delays falls in it.
 #[test]
 fn a_freeze_does_not_wait_for_a_site_that_has_gone() {
-    for delay in (0..60).step_by(10).map(Duration::from_millis) {
+    for delay in (0..400).step_by(15).map(Duration::from_millis) {
         run(None, async {
             let mut testbed = Testbed::with_admission(8);
             testbed.start_sites();
