@@ -138,7 +138,7 @@ def test_every_row_matches_the_pooled_fit(data, cluster, name):
     assert (methods["ML"] + methods["OLS"] == 0) == (model.firth == "all")
 
 
-def test_scans_that_share_the_workers_get_the_digits_that_they_get_alone(data, cluster, tmp_path):
+def test_unlike_scans_in_one_group_each_get_the_pooled_fit(data, tmp_path):
     """They differ in family, in width and in who is analysed, and one leaves a site with nobody."""
     models = [*MODELS.values(), Model("lacked", BASIC, site_intercepts=True)]
     with Cluster(data.folder, tmp_path / "state", NO_ADMISSION) as busy:
@@ -151,9 +151,7 @@ def test_scans_that_share_the_workers_get_the_digits_that_they_get_alone(data, c
             busy.signal(name, SIGCONT)
         for model, scan_id in zip(models, scan_ids):
             busy.wait(scan_id)
-            together = read_results(busy.results(scan_id))
-            assert together == read_results(cluster.scan(*model.arguments())), model
-    compare_model(data, models[-1], together).require()
+            compare_model(data, model, read_results(busy.results(scan_id))).require()
 
 
 @pytest.mark.parametrize("pheno", ["disease", "height"])

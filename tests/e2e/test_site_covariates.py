@@ -122,8 +122,6 @@ def test_many_small_levels_of_a_binary_trait(data, cluster):
     rows, status = finish(cluster, *scan.arguments())
     compare(data, scan, rows, sample=8, jobs=1).require()
     assert 500 < int(rows[0]["N"]) < 3000 and notices_with(status, "site's own covariates")
-    (notice,) = notices_with(status, "analyses nobody")
-    assert "site06" in notice
 
 
 def test_a_column_of_measurements_is_not_taken_for_levels(cluster):
@@ -137,6 +135,8 @@ def test_a_tiny_site_that_its_own_columns_separate(data, cluster):
     compare(data, scan, rows, jobs=1).require()
     assert "site06" not in rows[0]["SITES"] and notices_with(status, "site's own covariates")
     assert "secret" not in str(status)
+    (notice,) = notices_with(status, "analyses nobody")
+    assert "site06" in notice
 
 
 @pytest.mark.parametrize("own", [{}, OWN], ids=["shared", "with site covariates"])

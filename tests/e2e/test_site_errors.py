@@ -244,5 +244,5 @@ def test_sex_is_checked_against_x(tmp_path):
         expected = {"shuffled": "different people"}
         assert_only(verdicts(cluster, "--pheno", "y"), expected)
         found = verdicts(cluster, "--pheno", "y", "--stratum", "sex=1", "--chr", "1")
-        assert_only(found, expected | {"reversed": "other way round"})
+        assert_only(found, expected | {"reversed": "other way round", "women": "analyses nobody"})
         assert "Male by X" in own_report(cluster, "reversed")[1]
