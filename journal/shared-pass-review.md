@@ -20,11 +20,26 @@ the value was rejected: values that differ in their last bits would again be rou
 took their thresholds in reverse within each word, and so depended on where the words ended. A scan's numbers and units still change with its group, so a
 coordinator can get several roundings, but all of them use the same thresholds.
 
+## Fixed: two groups could differ at a single site
+
+The totals of one scan in two groups differ only at the sites whose residualised genotype differs. Each site decided alone which of its
+site covariates all members had in common. So if one group had a covariate in common and the other did not, and only one carrying site
+was affected, the difference in Σ *w*′ *h*² *z* depended on that site's genotypes alone. That falls short of promise 3.
+
+| option | result |
+|---|---|
+| Share a subgroup only between scans that name the same site covariates | Not enough. A member whose trait one site lacks still changes that site alone. |
+| Leave site covariates out of the residualised genotype | Safe and simple, but with three site covariates that carry ancestry the first visit finished 3% of the rows of two common traits, against 38% and 27%. For 29 scans of 620,000 people with ten site covariates, it took 284 s of CPU against 227 s, planning included, and 69 bytes a row against 52 (one run each, on an overloaded machine). |
+| **Chosen:** count the sites that cannot use all of the leader's site covariates, or have none, and use them only if the count is zero | One more small field in a batch. A subgroup whose members have the same sites and site covariates is as fast as before. Any other has the second option's cost. |
+
+With one leader there are now only two choices of site covariates, and they differ at every site that analyses somebody. This argument has
+had no second reader. `every_site_leaves_out_its_site_covariates_if_members_disagree_on_one_at_one_site` tests the rule. Dividing
+subgroups by their contributing sites would win back the speed for traits that some sites lack; it is not built.
+
 ## Left open, and now documented
 
 | finding | why it was not fixed |
 |---|---|
-| The totals of one scan in two groups differ only at the sites whose residualised genotype differs. If one group has a site covariate in common and the other does not, and one of the sites at which it varies carries the variant, then the difference in Σ *w*′ *h*² *z* depends on that site's genotypes alone. This falls short of the promise that no site's contribution is seen. | It needs a change of design. Either the gate also counts the carrying sites at which each site covariate varies, or the signed plan fixes the leader and the common covariates. |
 | The byte kernel's units come from the people of all members, including those that withhold the variant or did not ask for it. They reach another member's noise and bound. | A mask for each variant would slow the innermost loop. The signal is the largest residual in 2,048 people, summed over tiles and sites. |
 | A site at the cap of a size or a share sends a known constant, which leaves the sum over the others. | Sending a random number above the cap would hide most of it, for one more bit in each such field. The numbers are coarse, and three sites can already solve for each other's allele counts. |
 | The count of sites at which members disagree on a covariate shows where two strata overlap, if the covariate is a rank. | The pair check already reveals counts of this kind. |

@@ -38,6 +38,8 @@ struct GroupWorker {
     revisited: BTreeSet<(usize, u32)>,
     /// The members and variants whose series was asked for.
     in_series: BTreeSet<(usize, u32)>,
+    /// The coefficients of every residualised genotype that was asked for.
+    directions: Vec<f64>,
 }
 
 impl GroupWorkers for GroupWorker {
@@ -57,6 +59,7 @@ impl GroupWorkers for GroupWorker {
                 let all = task.variants.iter().flat_map(|&v| members.iter().map(move |&m| (m, v)));
                 let wanted = all.zip(&request.means).filter(|(_, mean)| !mean.is_nan());
                 self.in_series.extend(wanted.map(|(pair, _)| pair));
+                self.directions.extend(&request.coefficients);
             }
             let designs: Vec<&Design> = members.iter().map(|&m| &self.designs[m]).collect();
             let chunk = self.store.read(task.chunk, &task.variants).unwrap();
@@ -126,8 +129,9 @@ async fn fit_at(
     models.iter_mut().for_each(SiteModel::drop_design_values);
     let (_folder, store) = store_of(&members[0], &samples);
     let prepared = designs.iter().cloned().map(PreparedDesign::new).collect();
-    let (revisited, in_series) = Default::default();
-    let mut worker = GroupWorker { store, designs, prepared, tamper, revisited, in_series };
+    let (revisited, in_series, directions) = Default::default();
+    let mut worker =
+        GroupWorker { store, designs, prepared, tamper, revisited, in_series, directions };
     let asked = |member| variants_of(members, member).into_iter().filter(|&v| is_asked(v));
     let variants = (0..members.len()).map(|member| asked(member).collect()).collect();
     let mut sum = RecordedSum(sum, Vec::new());
@@ -278,6 +282,22 @@ fn members_that_disagree_on_a_covariate_or_have_other_people() {
         members[4].site_covariates[0][i] = ancestry.exp();
     }
     assert!(check(&members)[3] > 0.7);
+}
+
+/// Otherwise the leader's totals in the two groups would differ by sums over that one site.
+#[test]
+fn every_site_leaves_out_its_site_covariates_if_members_disagree_on_one_at_one_site() {
+    let mut members = week(true, 2, 8);
+    // The direction's columns are the intercept, the two site covariates and three shared ones.
+    let uses_them = |members: &[PooledCohort]| {
+        let directions = fit(members, 0, |_| ()).worker.directions;
+        directions.chunks_exact(6).any(|coefficients| coefficients[1..3] != [0.0; 2])
+    };
+    assert!(uses_them(&members));
+    let PooledCohort { site_covariates, site, .. } = &mut members[4];
+    let at_another_site = site_covariates[1].iter_mut().zip(site).filter(|(_, site)| **site == 1);
+    at_another_site.for_each(|(value, _)| *value = value.exp());
+    assert!(!uses_them(&members));
 }
 
 #[test]

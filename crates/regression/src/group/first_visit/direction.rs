@@ -4,6 +4,9 @@
 //! Any coefficients give the same estimates, provided that those of the shared covariates are the
 //! same at every site. Poor ones only widen the bounds. A variant that the leader withholds, or does
 //! not ask for, is merely centred.
+//!
+//! Either all sites use all of the leader's numeric site covariates, or no site uses any. If each
+//! site decided alone, a scan's totals in two groups could differ by the sums of a single site.
 
 use cofit_core::Family;
 
@@ -42,15 +45,30 @@ impl FirstVisit<'_> {
         both.iter().zip(&both[columns..]).map(move |(dosage, ones)| dosage - mean * ones)
     }
 
+    /// Returns whether this site analyses somebody, and either the leader has no numeric site
+    /// covariate here or some member lacks its values of one.
+    fn objects_to_site_covariates(&self) -> bool {
+        let (designs, members) = (self.subgroup.designs(), &self.subgroup.members);
+        let of_leader = designs[0].covariates.iter().skip(1).filter(|one| one.is_own).count();
+        let named = named_by_all(&designs).into_iter().zip(&self.tally.is_common).skip(1);
+        let common = named.filter(|&(one, &is_common)| one.is_own && is_common).count();
+        members.iter().any(|member| member.model.shape().samples > 0)
+            && (common == 0 || common < of_leader)
+    }
+
     pub(super) fn write_direction(&self, upload: &mut Upload) -> Result<(), GroupError> {
+        if self.fits.is_empty() {
+            return Ok(());
+        }
+        let sites = Field::count(self.site_count as u64);
+        upload.push(sites, self.objects_to_site_covariates().into()).map_err(self.blame(0))?;
         let covariates = named_by_all(&self.subgroup.designs());
-        if self.fits.is_empty() || covariates.iter().all(|one| one.is_own) {
+        if covariates.iter().all(|one| one.is_own) {
             return Ok(());
         }
         for (_, &is_common) in covariates.iter().zip(&self.tally.is_common).filter(|c| !c.0.is_own)
         {
-            let field = Field::count(self.site_count as u64);
-            upload.push(field, (!is_common).into()).map_err(self.blame(0))?;
+            upload.push(sites, (!is_common).into()).map_err(self.blame(0))?;
         }
         for fit in self.fits.iter().filter(|fit| fit.member == 0) {
             let field = self.product_field(fit);
@@ -69,16 +87,17 @@ impl FirstVisit<'_> {
         let (leader, covariates) =
             (self.subgroup.members[0].model, named_by_all(&self.subgroup.designs()));
         let (own, has_shared) = (leader.own_columns(), covariates.iter().any(|one| !one.is_own));
+        let sites = Field::count(self.site_count as u64);
+        let uses_site_covariates = totals.take(sites) == 0.0;
         let (mut own_terms, mut shared_terms) = (Vec::new(), Vec::new());
         for (d, covariate) in covariates.iter().enumerate() {
             let mut whitened = covariate.coefficients.clone();
             if own > 0 {
                 whitened[0] *= leader.ones_products.with_itself.sqrt();
             }
-            if covariate.is_own && self.tally.is_common[d] {
+            if covariate.is_own && (d == 0 || uses_site_covariates) {
                 own_terms.push((d, whitened));
-            } else if !covariate.is_own && totals.take(Field::count(self.site_count as u64)) == 0.0
-            {
+            } else if !covariate.is_own && totals.take(sites) == 0.0 {
                 shared_terms.push((d, whitened));
             }
         }
