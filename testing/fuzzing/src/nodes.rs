@@ -8,7 +8,7 @@ use std::time::Duration;
 use cofit_client::Analyst;
 use cofit_core::Digest;
 use cofit_ledger::Entry;
-use cofit_protocol::analyst::ScanState;
+use cofit_protocol::analyst::{Reply, Request, Response, ScanState};
 use tokio::io::DuplexStream;
 use tokio::time::timeout;
 
@@ -166,9 +166,15 @@ pub(crate) fn recorded_analyst(edit: Option<(usize, &[u8])>) -> Analyst {
     let responses = Arc::new(responses);
     let coordinator = FnDialer(move |_, mut stream: DuplexStream| {
         let responses = responses.clone();
+        // No recording has every query for variants, so the client is sent to the whole list.
+        let no_excerpt =
+            postcard::to_stdvec(&Response::Ok(Reply::Variants(None))).expect("it is encodable");
+        let is_query =
+            |request: &[u8]| matches!(postcard::from_bytes(request), Ok(Request::Variants(..)));
         tokio::spawn(async move {
             while let Ok(Some(request)) = read_frame(&mut stream).await
-                && let Some(response) = responses.get(&request)
+                && let Some(response) =
+                    responses.get(&request).or(is_query(&request).then_some(&no_excerpt))
                 && write_frame(&mut stream, response).await.is_ok()
             {}
         });
