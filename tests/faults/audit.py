@@ -38,6 +38,8 @@ class Job:
 
     log: str
     epoch: Epoch
+    # The coordinator, the job's number and the epoch's, which are the same in every site's log.
+    numbers: tuple
     # Both None unless it is a batch.
     scan: str
     first_variant: int
@@ -47,6 +49,11 @@ class Job:
     @property
     def site(self):
         return self.log.split("-gateway")[0]
+
+    @property
+    def identity(self):
+        """Tells this attempt at a batch from an earlier one that was dropped."""
+        return (self.numbers, self.scan, self.first_variant, frozenset(self.epoch.sites))
 
 
 def read_jobs(history):
@@ -62,7 +69,8 @@ def read_jobs(history):
                 epochs[peer, found[1]] = Epoch(start, set(found[2].split(",")))
             elif (found := JOB.match(event)) and (epoch := epochs.get((peer, found[2]))):
                 members = [(scan, int(first)) for scan, first in MEMBER.findall(event)]
-                parts = [Job(path.name, epoch, *member) for member in members or [(None, None)]]
+                numbers = (peer, found[1], found[2])
+                parts = [Job(path.name, epoch, numbers, *one) for one in members or [(None, None)]]
                 jobs[peer, found[1]] = parts
                 begun += parts
             elif found := ROUND.match(event):
@@ -90,11 +98,10 @@ def no_round_is_uploaded_twice(history, data):
 def every_signed_batch_is_in_every_log(history, data):
     """A sum is signed only once all have uploaded, which none does before its log has the job."""
     batches = [job for job in read_jobs(history) if job.scan]
-    logged = {(job.site, job.scan, job.first_variant, *sorted(job.epoch.sites)) for job in batches}
+    logged = {(job.site, job.identity) for job in batches}
     for job in (job for job in batches if job.signed):
-        sites = sorted(job.epoch.sites)
-        for site in sites:
-            if (site, job.scan, job.first_variant, *sites) not in logged:
+        for site in sorted(job.epoch.sites):
+            if (site, job.identity) not in logged:
                 yield f"{site} logged no {job.scan} from {job.first_variant}, which {job.site} signed"
 
 

@@ -187,6 +187,10 @@ impl Cluster {
         state
     }
 
+    pub(crate) fn reason(&self, scan: &str) -> String {
+        self.dir.run(&format!("scan status {scan}"))["reason"].to_string()
+    }
+
     pub(crate) fn results(&self, scan: &str) -> String {
         self.run(&format!("scan results {scan} --out {scan}.tsv"));
         fs::read_to_string(self.dir.0.path().join(format!("{scan}.tsv"))).unwrap()

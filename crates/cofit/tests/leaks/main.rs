@@ -73,6 +73,8 @@ fn make_mistakes(cluster: &mut Cluster) {
         cluster.add_to_phenotypes("d", &line);
         let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
         assert_eq!(cluster.final_state(&scan), state, "{line}");
+        let reason = cluster.reason(&scan);
+        assert!(reason.contains("site d") && reason.contains("phenotypes.tsv"), "{reason}");
     }
     cluster.add_to_phenotypes("d", "");
     let by_label = ["IID", "height"].map(|column| format!("disease --cat-covar {column}"));

@@ -170,6 +170,34 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
     });
 }
 
+/// Sites keep the phenotypes of a scan that may be rerun. A site that has lost them reads its file.
+#[test]
+fn a_scan_that_allows_a_rerun_never_reveals_sums_of_edited_phenotypes() {
+    run(None, async {
+        let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
+        let (epoch, freeze) = attacker.freeze().await.unwrap();
+        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let mut revealed = Vec::new();
+        for _ in 0..2 {
+            let scan = attacker.send_scan(freeze, request.clone());
+            let plan = attacker.plan(epoch, scan).await.unwrap();
+            take_plaintexts();
+            let row = attacker.run(epoch, plan.batch(COMMON)).await.unwrap().row();
+            revealed.push((row, plaintexts_of(&take_plaintexts(), 1, true)));
+            attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
+        }
+        assert_eq!(revealed[0], revealed[1]);
+
+        attacker.testbed.restart("b");
+        attacker.accept_sites(1).await;
+        let epoch = attacker.epoch(&SITES).await.unwrap();
+        let freeze = attacker.take_freeze(epoch).await;
+        let freeze = attacker.send_freeze(freeze.certified());
+        let scan = attacker.send_scan(freeze, request);
+        assert!(attacker.plan(epoch, scan).await.is_err());
+    });
+}
+
 /// A freeze has two jobs, and a site that vanishes between them must not be waited for either.
 /// The pause between them is 20 ms of virtual time, so one of these delays falls in it.
 #[test]
