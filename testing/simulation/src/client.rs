@@ -13,7 +13,7 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::dataset::{NEW_ANALYST, UNSCANNED_VARIANT, scanned_variants};
+use crate::dataset::{JOINING_SITE, NEW_ANALYST, UNSCANNED_VARIANT, scanned_variants};
 use crate::faults::FLAPPING_SITE_TIMEOUT;
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
 use crate::{InjectedBug, Scenario, lock};
@@ -134,7 +134,7 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
                 drop(cluster.faults_ended.subscribe().wait_for(|&faults_ended| faults_ended).await)
             }
             // No rebuild hides a new site that is all that tells this scan from an earlier one.
-            Some(ScanState::Held) if has_rebuilt && has_new_members(cluster) => {
+            Some(ScanState::Held) if has_rebuilt && is_held_for_the_new_site(cluster, id) => {
                 lock(&cluster.trace).count("scans approved");
                 cluster.analyst("analyst").approve(id, "a site has joined").await.ok();
                 has_rebuilt = false;
@@ -150,6 +150,19 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
         }
     }
     lock(&cluster.trace).scans.entry(id.clone()).and_modify(|scan| scan.finished = true);
+}
+
+/// Returns whether the pair check holds a scan with the new site against an earlier scan without it.
+fn is_held_for_the_new_site(cluster: &Cluster, id: &ScanId) -> bool {
+    let scans = &lock(&cluster.trace).scans;
+    let has_new_site = |scan: &ObservedScan| scan.request.sites.contains(&JOINING_SITE.into());
+    let reason = scans[id].observations.last().and_then(|last| last.status.reason.as_ref());
+    let Some(reason) = reason.filter(|reason| reason.starts_with("held by the pair check")) else {
+        return false;
+    };
+    let is_named = |earlier: &ScanId| reason.contains(&format!("in scan {earlier}"));
+    has_new_site(&scans[id])
+        && scans.iter().any(|(earlier, scan)| is_named(earlier) && !has_new_site(scan))
 }
 
 fn has_new_members(cluster: &Cluster) -> bool {

@@ -1,4 +1,4 @@
-//! Runs the first 200 fault schedules, and shows that each checker can fail.
+//! Runs the first 232 fault schedules, and shows that each checker can fail.
 
 use std::sync::Arc;
 
@@ -15,8 +15,8 @@ fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
 fn the_first_schedules_keep_every_promise() {
     let dataset = &Dataset::new();
     std::thread::scope(|scope| {
-        for first in (0..200).step_by(25) {
-            scope.spawn(move || keeps_every_promise(dataset, first..first + 25));
+        for first in (0..232).step_by(29) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 29));
         }
     });
 }

@@ -35,9 +35,6 @@ pub(crate) async fn take_backup(cluster: &Cluster, mut rng: Rng) -> Backup {
 /// The sites that still remember may restart too, as after a power cut, and may be out of reach
 /// for a time.
 pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
-    sleep(SETTLING_TIME).await;
-    lock(&cluster.trace).count("fault: OldLedger");
-    lock(&cluster.trace).is_rolled_back = true;
     let is_injected = cluster.bug == Some(InjectedBug::ForgetfulWitnesses);
     let members = cluster.newest_charter().site_set();
     let mut sites: Vec<_> = members.iter().map(|site| site.as_str()).collect();
@@ -45,6 +42,12 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
     let (forgetting, remembering) =
         sites.split_at(if is_injected { sites.len() } else { rng.usize(..sites.len()) });
     let restarted = if is_injected || rng.u8(..4) > 0 { cluster.coordinators() } else { &[] };
+    // A served row has half of the sites as witnesses at once, but the others only in time.
+    if forgetting.len() >= sites.len().div_ceil(2) {
+        sleep(SETTLING_TIME).await;
+    }
+    lock(&cluster.trace).count("fault: OldLedger");
+    lock(&cluster.trace).is_rolled_back = true;
     tracing::info!("FAULT: the ledger and {forgetting:?} go back; {restarted:?} restart");
 
     restarted.iter().for_each(|coordinator| cluster.kill(coordinator));
