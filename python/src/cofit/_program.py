@@ -1,0 +1,76 @@
+"""Finds the `cofit` program, runs it and reads its JSON output."""
+
+import json
+import os
+import shutil
+import subprocess
+import warnings
+from contextlib import suppress
+from dataclasses import dataclass
+from importlib import metadata
+from pathlib import Path
+from typing import Any
+
+StrPath = str | os.PathLike[str]
+
+
+class CofitError(Exception):
+    """The `cofit` program failed. The message is the program's own."""
+
+
+class CofitWarning(UserWarning):
+    """A notice from the program, such as a site whose data look wrong."""
+
+
+def find_program() -> Path:
+    """Returns `COFIT_BIN`, else the program installed with this package, else the one on `PATH`."""
+    if named := os.environ.get("COFIT_BIN"):
+        return Path(shutil.which(named) or named).absolute()
+    with suppress(metadata.PackageNotFoundError):
+        for file in metadata.files("cofit") or []:
+            if file.name == "cofit":
+                return Path(file.locate()).resolve()
+    if found := shutil.which("cofit"):
+        return Path(found).absolute()
+    raise CofitError("cannot find the cofit program; put it on PATH, or name it in COFIT_BIN")
+
+
+@dataclass(frozen=True)
+class Program:
+    """The `cofit` program, together with the analyst's profile that each command uses."""
+
+    path: Path
+    profile: Path
+
+    def start(self, *words: str) -> "subprocess.Popen[str]":
+        """Starts a command, with both of its outputs captured."""
+        command = [str(self.path), "--json", f"--profile={self.profile}", *words]
+        try:
+            return subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                encoding="utf-8",
+            )
+        except OSError as error:
+            raise CofitError(f"cannot run {self.path}: {error.strerror}") from error
+
+    def run(self, *words: str, timeout: float | None = None) -> dict[str, Any]:
+        """Runs a command, passes its notices on as warnings, and returns its JSON object."""
+        with self.start(*words) as process:
+            try:
+                stdout, stderr = process.communicate(timeout=timeout)
+            finally:
+                process.kill()
+        if process.returncode != 0:
+            raise failure(process.returncode, stderr)
+        for line in stderr.splitlines():
+            warnings.warn(line, CofitWarning, stacklevel=3)
+        reply: dict[str, Any] = json.loads(stdout)
+        return reply
+
+
+def failure(exit_code: int, stderr: str) -> CofitError:
+    """Returns the error for a command that failed."""
+    return CofitError(stderr.strip().removeprefix("error: ") or f"cofit exited with {exit_code}")

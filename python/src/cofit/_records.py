@@ -1,0 +1,47 @@
+"""The records that the program prints as JSON."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, TypeVar
+
+ScanState = Literal[
+    "queued", "held", "running", "complete", "incomplete", "refused", "failed", "cancelled"
+]
+
+
+@dataclass(frozen=True)
+class Trait:
+    """A column of the sites' phenotype files. Its counts are rounded to tens."""
+
+    name: str
+    kind: Literal["binary", "quantitative", "categorical"]
+    sites: list[str]
+    people: int
+    cases: int | None
+
+
+@dataclass(frozen=True)
+class ScanStatus:
+    """A scan's state and progress. `variants`, `published` and `refused` count variants."""
+
+    id: str
+    name: str | None
+    phenotype: str
+    analyst: str
+    state: ScanState
+    reason: str | None
+    people: int | None
+    cases: int | None
+    variants: int
+    published: int
+    refused: int
+    waiting_for: str | None
+    seconds_left: int | None
+    notices: list[str]
+
+
+Record = TypeVar("Record", Trait, ScanStatus)
+
+
+def parse(record: type[Record], values: dict[str, Any]) -> Record:
+    """Builds a record from a JSON object, and ignores the fields that the record lacks."""
+    return record(**{field.name: values[field.name] for field in fields(record)})

@@ -1,0 +1,131 @@
+"""Follows one scan and fetches its results."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+import tempfile
+import warnings
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal, NoReturn
+
+from ._program import CofitError, CofitWarning, Program, StrPath, failure
+from ._records import ScanStatus, parse
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+    from tqdm import tqdm
+
+# How long the progress bar waits between two requests for the status, and for an answer to one.
+PROGRESS_INTERVAL_S = 1.0
+PROGRESS_TIMEOUT_S = 10.0
+
+
+class ScanNotComplete(CofitError):
+    """A scan is held, has stopped early or is still running. `status` says which, and why."""
+
+    def __init__(self, status: ScanStatus) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        reason = self.status.reason or f"see `cofit scan status {self.status.id}`"
+        return f"scan {self.status.id} is {self.status.state}: {reason}"
+
+
+class Scan:
+    """A submitted scan. It runs in the consortium, whatever happens to this process."""
+
+    def __init__(self, program: Program, id: str) -> None:
+        self._program = program
+        self.id = id
+
+    def __repr__(self) -> str:
+        return f"Scan({self.id!r})"
+
+    def status(self) -> ScanStatus:
+        """Returns the scan's state and progress."""
+        return parse(ScanStatus, self._program.run("scan", "status", self.id))
+
+    def wait(self, *, progress: bool = True) -> ScanStatus:
+        """Waits until the scan is complete, also while coordinators restart.
+
+        Raises `ScanNotComplete` if the scan is held or stops early.
+        """
+        from tqdm.auto import tqdm
+
+        # `cofit scan wait` decides the outcome. The polling only moves the bar.
+        with (
+            tqdm(desc=self.id[:8], unit=" variants", disable=not progress) as bar,
+            self._program.start("scan", "wait", self.id) as process,
+        ):
+            try:
+                while True:
+                    try:
+                        stdout, stderr = process.communicate(timeout=PROGRESS_INTERVAL_S)
+                        break
+                    except subprocess.TimeoutExpired:
+                        if progress:
+                            self._poll(bar)
+            finally:
+                process.kill()
+            reply = json.loads(stdout or "{}")
+            if "state" not in reply:
+                raise failure(process.returncode, stderr)
+            status = parse(ScanStatus, reply)
+            _show(status, bar)
+        for notice in status.notices:
+            warnings.warn(notice, CofitWarning, stacklevel=2)
+        if status.state != "complete":
+            raise ScanNotComplete(status)
+        return status
+
+    def _poll(self, bar: tqdm[NoReturn]) -> None:
+        try:
+            reply = self._program.run("scan", "status", self.id, timeout=PROGRESS_TIMEOUT_S)
+        except (CofitError, subprocess.TimeoutExpired):
+            bar.set_postfix_str("no answer from the coordinator; still trying")
+        else:
+            _show(parse(ScanStatus, reply), bar)
+
+    def export(
+        self,
+        path: StrPath,
+        *,
+        format: Literal["tsv", "ssf", "parquet"] | None = None,
+        partial: bool = False,
+    ) -> Path:
+        """Writes the results to a file that `cofit verify` can check, and returns its path.
+
+        Raises `ScanNotComplete` unless the scan is complete, because missing rows are easy to
+        overlook. With `partial`, it writes the rows that are published so far.
+        """
+        if not partial and (status := self.status()).state != "complete":
+            raise ScanNotComplete(status)
+        options = [f"--format={format}"] if format else []
+        self._program.run("scan", "results", self.id, f"--out={os.fspath(path)}", *options)
+        return Path(path)
+
+    def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:
+        """Returns a row for each variant, in genome order. `partial` is as in `export`."""
+        import pyarrow.parquet
+
+        with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
+            path = self.export(Path(folder, "results.parquet"), partial=partial)
+            return pyarrow.parquet.read_table(path)
+
+    def to_pandas(self, *, partial: bool = False) -> pandas.DataFrame:
+        """Returns the rows of `to_arrow` as a data frame."""
+        frame: pandas.DataFrame = self.to_arrow(partial=partial).to_pandas()
+        return frame
+
+
+def _show(status: ScanStatus, bar: tqdm[NoReturn]) -> None:
+    if bar.disable:
+        return
+    bar.total = status.variants
+    bar.update(status.published - bar.n)
+    site = f", waiting for {status.waiting_for}" if status.waiting_for else ""
+    bar.set_postfix_str(status.state + site)

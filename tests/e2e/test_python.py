@@ -1,0 +1,173 @@
+"""The Python package, its notebook and its Snakemake workflow, against a real cluster.
+
+The package runs from its source, in an environment of its own, and is never imported here.
+`deploy/package.sh` checks the wheel.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import textwrap
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+from .cluster import COFIT, HANG_TIMEOUT_S, Cluster, synth, until
+from .cohorts import read_phenotypes, write_phenotypes
+from .consumers import programs
+
+PYTHON = Path(__file__).parents[2] / "python"
+PRELUDE = "import json, cofit\nconsortium = cofit.connect()\n"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("python")
+    data = synth(folder / "data", sites=5, people=6000, variants=1000)
+    for index, site in enumerate(sorted((data / "sites").iterdir())):
+        table = read_phenotypes(site)
+        # One person lacks this covariate, so the sites hold a scan that would leave them out.
+        table["lacked"] = table.PC1.mask((table.index == 0) & (index == 0))
+        write_phenotypes(site, table)
+    with Cluster(data, folder / "state") as cluster:
+        yield cluster
+
+
+class Analyst:
+    """Runs the programs of an analyst's Python environment in one folder."""
+
+    def __init__(self, cluster, folder):
+        self.folder, self.bin = folder, programs("analyst")
+        self.env = {
+            **os.environ,
+            "COFIT_BIN": str(COFIT.absolute()),
+            "COFIT_PROFILE": str(cluster.profile),
+            "HOME": str(folder),
+            "PATH": f"{self.bin}:{os.environ['PATH']}",
+            "PYTHONPATH": str(PYTHON / "src"),
+        }
+
+    def start(self, program, *words, stderr=subprocess.PIPE):
+        outputs = {"stdout": subprocess.PIPE, "stderr": stderr, "text": True}
+        return subprocess.Popen(
+            [self.bin / program, *words], cwd=self.folder, env=self.env, **outputs
+        )
+
+    def run(self, program, *words):
+        with self.start(program, *words) as process:
+            try:
+                stdout, stderr = process.communicate(timeout=HANG_TIMEOUT_S)
+            finally:
+                process.kill()
+        assert process.returncode == 0, stdout + stderr
+        return stdout
+
+    def python(self, code):
+        """Runs `code` after connecting, and returns the JSON that it prints."""
+        return json.loads(self.run("python", "-c", PRELUDE + textwrap.dedent(code)))
+
+
+@pytest.fixture
+def analyst(cluster, tmp_path):
+    return Analyst(cluster, tmp_path)
+
+
+def scans(cluster):
+    return json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
+
+
+def test_the_tables_hold_what_the_command_line_exports(cluster, analyst):
+    said = analyst.python("""
+        scan = consortium.submit(
+            "height", covar=["age", "PC1-PC9"], site_intercepts=True, region="1-11", request_key="a"
+        )
+        published = scan.wait().published
+        scan.to_pandas().to_json("frame.json", orient="records", double_precision=15)
+        print(json.dumps({
+            "id": consortium.scan(scan.id[:8]).id,
+            "rows": [published, scan.to_arrow().num_rows],
+            "traits": [vars(trait) for trait in consortium.traits()],
+        }))
+    """)
+    assert said["traits"] == json.loads(cluster.run("traits", "--json").stdout)["traits"]
+
+    # A request key is accepted again only for the same model, so this checks every option.
+    options = ["--covar", "age,PC1-PC9", "--site-intercepts", "--region", "1-11"]
+    assert cluster.submit("--pheno", "height", *options, "--request-key", "a") == said["id"]
+
+    expected = pd.read_csv(cluster.results(said["id"]), sep="\t")
+    frame = pd.DataFrame(json.loads((analyst.folder / "frame.json").read_text()))
+    assert said["rows"] == [len(expected)] * 2 and list(frame) == list(expected)
+    assert (expected.STATUS == "OK").sum() > 100
+    columns = ["POS", "ID", "ALT", "N", "BETA", "SE", "LOG10P", "STATUS"]
+    pd.testing.assert_frame_equal(frame[columns], expected[columns], rtol=1e-12, atol=1e-14)
+
+
+def test_failures_are_exceptions_with_the_programs_reason(cluster, analyst):
+    said = analyst.python("""
+        def raised(call):
+            try:
+                call()
+            except cofit.CofitError as error:
+                return f"{type(error).__name__}: {error}"
+
+        consortium.submit("height", covar="PC1", site_intercepts=True, request_key="b").wait()
+        held = consortium.submit("height", covar="lacked", site_intercepts=True)
+        print(json.dumps({
+            "id": held.id,
+            "wait": raised(held.wait),
+            "table": raised(held.to_pandas),
+            "key": raised(lambda: consortium.submit("disease", request_key="b")),
+            "profile": raised(lambda: cofit.connect("absent.toml")),
+        }))
+    """)
+    reason = cluster.scan_status(said["id"])["reason"]
+    assert said["wait"] == said["table"] == f"ScanNotComplete: scan {said['id']} is held: {reason}"
+    assert "belongs to scan" in said["key"] and "absent.toml" in said["profile"]
+
+
+def test_a_second_run_of_the_workflow_scans_nothing(cluster, analyst):
+    def run_workflow():
+        analyst.run("snakemake", "--snakefile", PYTHON / "examples/Snakefile", "--cores", "2")
+        return {path.name: path.read_text() for path in analyst.folder.glob("results/pilot/*.tsv")}
+
+    before = len(scans(cluster))
+    hits = run_workflow()
+    assert set(hits) == {"disease.hits.tsv", "height.hits.tsv"}
+    assert len(hits["height.hits.tsv"].splitlines()) > 1 and len(scans(cluster)) == before + 2
+
+    # Without its files Snakemake runs every rule again, so only the request keys prevent new scans.
+    shutil.rmtree(analyst.folder / "results")
+    shutil.rmtree(analyst.folder / ".snakemake")
+    assert run_workflow() == hits and len(scans(cluster)) == before + 2
+
+
+def test_the_notebook_draws_a_manhattan_plot(analyst):
+    notebook = json.loads((PYTHON / "examples/manhattan.ipynb").read_text())
+    check = "assert sum(len(c.get_offsets()) for c in axes.collections) == len(estimates) > 500"
+    notebook["cells"].append({**notebook["cells"][-1], "id": "check", "source": check})
+    (analyst.folder / "manhattan.ipynb").write_text(json.dumps(notebook))
+    analyst.run("jupyter-execute", f"--startup_timeout={HANG_TIMEOUT_S}", "manhattan.ipynb")
+    assert (analyst.folder / "manhattan.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_waiting_outlasts_a_killed_coordinator(cluster, analyst):
+    worker = cluster.nodes(role="worker")[0]["name"]
+    coordinator = cluster.node(role="coordinator")["name"]
+    cluster.signal(worker, signal.SIGSTOP)
+    code = "print(consortium.submit('height', covar='age', site_intercepts=True).wait().state)"
+    bar = analyst.folder / "stderr"
+    with bar.open("w") as log, analyst.start("python", "-c", PRELUDE + code, stderr=log) as process:
+        try:
+            until(lambda: b"0/1000" in bar.read_bytes(), "the progress bar")
+            cluster.kill(coordinator)
+            until(lambda: b"still trying" in bar.read_bytes(), "the bar to report the outage")
+            cluster.start(coordinator)
+            cluster.signal(worker, signal.SIGCONT)
+            assert process.communicate(timeout=HANG_TIMEOUT_S)[0] == "complete\n"
+        finally:
+            process.kill()
+    assert b"1000/1000" in bar.read_bytes()
