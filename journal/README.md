@@ -15,6 +15,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [site-timeout](site-timeout.md) | When is a site lost, and not merely slow? |
 | [transport](transport.md) | Why frames over TLS, and not gRPC? |
 | [operating](operating.md) | How do keys rotate, and what may the doctor and the metrics touch? |
+| [python-package](python-package.md) | Why does the Python package run the program, and how is the wheel built? |
 | [phenotype-files](phenotype-files.md) | How are half-copied files, withdrawals and codes such as -9 handled? |
 | **Secure sums** | |
 | [blind-coordinator](blind-coordinator.md) | Why does the coordinator see no total? |
