@@ -40,6 +40,7 @@ nav:
       - Exports and reports: results.md
       - Disclosure rules and held scans: disclosure.md
       - The web page: web.md
+      - Python: python.md
   - For a site's operator:
       - Joining a consortium: joining.md
       - Preparing data: preparing-data.md
