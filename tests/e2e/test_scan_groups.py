@@ -150,3 +150,15 @@ def test_a_cancellation_and_a_withdrawal_end_only_their_own_scans(cluster, alone
     assert "withdrawn" in status["reason"]
     assert cluster.scan_status(cancelled)["state"] == "cancelled"
     assert starts_of(cluster, kept) == 1
+
+
+def test_thirty_scans_that_end_together_all_get_their_quality_control(cluster):
+    cluster.signal(WORKER, SIGSTOP)
+    try:
+        scans = [start(cluster, "two", "--chr", "1") for _ in range(30)]
+    finally:
+        cluster.signal(WORKER, SIGCONT)
+    for scan in scans:
+        assert "could not be compared" not in str(cluster.outcome(scan)["notices"])
+    for node in cluster.nodes(role="coordinator"):
+        assert "too many jobs" not in cluster.log(node["name"])

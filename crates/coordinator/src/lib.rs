@@ -88,6 +88,7 @@ pub struct Coordinator {
     excerpts: excerpts::ExcerptCache,
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
+    quality_permits: scan::QualityPermits,
     /// Why each member's last handshake failed. A gateway retries every second, so a reason is
     /// logged only when it changes.
     last_rejections: std::sync::Mutex<BTreeMap<PublicKey, String>>,
@@ -135,6 +136,7 @@ impl Coordinator {
             site_charters: std::sync::Mutex::default(),
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
+            quality_permits: Default::default(),
             schedulers: BatchSchedulers::default(),
             admissions: AdmissionQueues::default(),
             last_rejections: std::sync::Mutex::default(),

@@ -9,6 +9,7 @@ use cofit_core::SiteSet;
 use cofit_ledger::LedgerError;
 use cofit_protocol::QualityVerdicts;
 use cofit_protocol::site::Job;
+use tokio::sync::Semaphore;
 
 use super::driver::ScanDriver;
 use super::failure_detector::TICK;
@@ -20,6 +21,18 @@ use crate::sites::{JobAttempts, SharedJobContext};
 const MAX_CHECK_TIME: Duration = Duration::from_secs(120);
 /// How long the checks wait for sites that are away, which is enough for a gateway to restart.
 const MAX_WAIT_FOR_SITES: Duration = Duration::from_secs(10);
+/// The most scans that are checked at once. A gateway takes sixteen jobs of this size, among them
+/// freezes and admissions, and a refused job breaks the epoch of every running scan.
+const MAX_CHECKS_AT_ONCE: usize = 8;
+
+/// Makes the scans of a group, which end together, take turns at their checks.
+pub(crate) struct QualityPermits(Semaphore);
+
+impl Default for QualityPermits {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_CHECKS_AT_ONCE))
+    }
+}
 
 impl ScanDriver {
     /// Adds the verdicts of the `sites` of `plan` to the scan's notices, if it has all its rows.
@@ -55,6 +68,7 @@ impl ScanDriver {
         sites: &SiteSet,
         plan: &SharedJobContext,
     ) -> Result<Vec<String>, String> {
+        let _permit = self.coordinator.quality_permits.0.acquire().await;
         let job = Job::Quality { plan: plan.id };
         let mut attempts = JobAttempts::new(sites, job, Some(plan), &self.uploaded);
         loop {
