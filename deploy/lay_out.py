@@ -29,7 +29,7 @@ GENOTYPE_SUFFIXES = (".pgen", ".bed", ".bgen", ".vcf.gz", ".bcf")
 
 START = """#!/bin/sh
 # Starts the nodes of one machine, or one node by its name. COFIT names the program.
-# It fails if a node stops within a second.
+# It fails if a node stops within four seconds; one that is already running takes three to say so.
 cd "$(dirname "$0")" || exit
 started=
 start() {{
@@ -40,7 +40,7 @@ start() {{
 }}
 {nodes}
 [ -n "$started" ] || {{ echo "no node has the name or the address $1" >&2; exit 1; }}
-sleep 1
+sleep 4
 for node in $started; do
     kill -0 "${{node#*:}}" 2>/dev/null && continue
     echo "${{node%:*}} has stopped:" >&2

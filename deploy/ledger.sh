@@ -178,7 +178,9 @@ stop_member() {
 ask() {
   local endpoints="" n
   for n in $1; do endpoints+=,$(etcd_at "$n"); done
-  ETCDCTL_API=3 etcdctl --endpoints "${endpoints#,}" --dial-timeout 1s --command-timeout 2s \
+  # etcdctl's own timeout does not cover a transaction, which can then wait for ever.
+  ETCDCTL_API=3 timeout --foreground 10 \
+    etcdctl --endpoints "${endpoints#,}" --dial-timeout 1s --command-timeout 2s \
     --cacert "$certificate" --cert "$certificate" --key "$key" "${@:2}" 2>/dev/null
 }
 

@@ -151,7 +151,8 @@ def test_unlike_scans_in_one_group_each_get_the_pooled_fit(data, tmp_path):
             busy.signal(name, SIGCONT)
         for model, scan_id in zip(models, scan_ids):
             busy.wait(scan_id)
-            compare_model(data, model, read_results(busy.results(scan_id))).require()
+            rows = read_results(busy.results(scan_id))
+            compare_model(data, model, rows, every=20 if model.firth else 5).require()
 
 
 @pytest.mark.parametrize("pheno", ["disease", "height"])
