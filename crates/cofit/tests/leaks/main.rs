@@ -74,7 +74,7 @@ fn make_mistakes(cluster: &mut Cluster) {
         let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
         assert_eq!(cluster.final_state(&scan), state, "{line}");
         let reason = cluster.reason(&scan);
-        assert!(reason.contains("site d") && reason.contains("phenotypes.tsv"), "{reason}");
+        assert!(reason.contains("site d") && reason.contains(".tsv: line "), "{reason}");
     }
     cluster.add_to_phenotypes("d", "");
     let by_label = ["IID", "height"].map(|column| format!("disease --cat-covar {column}"));
