@@ -46,7 +46,7 @@ INSTRUCTION_SETS = {"best": 0.5, "avx2": 0.25, "portable": 0.25}
 # The error in BETA or SE that no row should reach, though 1e-6 is the promise.
 AIM = 3e-7
 # A process refits about this many dosages at a time.
-PIECE_DOSAGES = 8_000_000
+PIECE_DOSAGES = 20_000_000
 # The clusters start side by side, so each chooses from ports of its own.
 PORTS_PER_CLUSTER = 400
 
@@ -67,16 +67,12 @@ def scan_cohort(options, folder, cohort, variants, seed, environment):
 
 
 def refit(folder, scan, rows):
-    """Returns a report for each method."""
     with threadpool_limits(1):
-        data, by_method = Data(folder / "data"), defaultdict(list)
-        for row in rows:
-            by_method[row["METHOD"]].append(row)
-        return {m: compare(data, scan, some, partial=True, jobs=1) for m, some in by_method.items()}
+        return compare(Data(folder / "data"), scan, rows, partial=True, jobs=1)
 
 
 def check(options, scratch, pool):
-    """Yields the reports, each with the cohort, instruction set, scan and method that it covers."""
+    """Yields the reports, each with the cohort, instruction set and scan that it covers."""
     scanning, refitting = {}, {}
     for number, (cohort, variants) in enumerate(VARIANTS.items()):
         for place, (simd, share) in enumerate(INSTRUCTION_SETS.items()):
@@ -93,16 +89,14 @@ def check(options, scratch, pool):
             yield labels, Report([f"the scans failed: {future.exception()}"])
             continue
         for name, path in future.result().items():
-            rows, size = read_results(path), max(40, PIECE_DOSAGES // cohort.people)
+            rows, size = read_results(path), max(80, PIECE_DOSAGES // cohort.people)
             assert len(rows) == count and all(row["STATUS"] != "REFUSED" for row in rows)
             for start in range(0, count, size):
                 piece = pool.submit(refit, folder, cohort.scans()[name], rows[start : start + size])
                 refitting[piece] = (*labels, name)
     for future, labels in refitting.items():
-        if future.exception():
-            yield labels, Report([f"the pooled fit failed: {future.exception()!r}"])
-            continue
-        yield from (((*labels, method), report) for method, report in future.result().items())
+        failure = future.exception()
+        yield labels, Report([f"the pooled fit failed: {failure!r}"]) if failure else future.result()
 
 
 def main():
@@ -128,8 +122,10 @@ def main():
     ):
         for labels, report in check(options, options.keep or Path(scratch), pool):
             report.problems = [f"{'; '.join(labels)}: {text}" for text in report.problems]
+            if report.worst > AIM:
+                print(f"{report.worst:.1e} in {'; '.join(labels)}", flush=True)
             whole.add(report)
-            for title, label in zip(["cohort", "instruction set", "scan", "method"], labels):
+            for title, label in zip(["cohort", "instruction set", "scan"], labels):
                 parts[title][label].add(report)
     for title, reports in parts.items():
         print(f"rows, wrong, worst error in BETA or SE, and in LOG10P, by {title}")

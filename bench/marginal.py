@@ -1,5 +1,6 @@
 """What some scans cost for each further variant: the slope between a short run and a long one."""
 
+import csv
 import json
 import os
 import shutil
@@ -10,7 +11,6 @@ from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
-import pandas as pd
 from e2e.cluster import Cluster
 from meter import Meter
 
@@ -64,8 +64,10 @@ class Cost(NamedTuple):
         return sum(self.short.meter.cpu.values()) - 1e-9 * self.ns() * self.short.dosages
 
 
-def read_table(path):
-    return pd.read_csv(path, sep="\t", usecols=["ID", "N", "BETA", "SE", "METHOD", "STATUS"])
+def _dosages(results):
+    with open(results, newline="") as file:
+        rows = csv.DictReader(file, delimiter="\t")
+        return sum(int(row["N"]) for row in rows if row["STATUS"] == "OK")
 
 
 @contextmanager
@@ -91,10 +93,10 @@ def run(cluster, scans, region):
             cluster.wait(scan_id)
     statuses = [cluster.scan_status(scan_id) for scan_id in ids]
     results = [cluster.results(scan_id) for scan_id in ids]
-    dosages = sum(read_table(path).query("STATUS == 'OK'")["N"].sum() for path in results)
+    dosages = sum(map(_dosages, results))
     sites = len(cluster.nodes(role="gateway"))
     bytes_up = sum(sum(status["bytes_up"].values()) for status in statuses) / sites
-    return Run(meter, results, statuses[0]["variants"], bytes_up, int(dosages), sites)
+    return Run(meter, results, statuses[0]["variants"], bytes_up, dosages, sites)
 
 
 def measure(cluster, scans):

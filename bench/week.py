@@ -23,12 +23,14 @@ from dataclasses import replace
 from itertools import groupby
 from pathlib import Path
 
+import pandas as pd
+
 ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(1, str(ROOT / "tests"))
 
 from e2e.cluster import COFIT, synth  # noqa: E402
 from e2e.cohorts import COVARIATES  # noqa: E402
-from marginal import fresh_cluster, measure, read_table, run  # noqa: E402
+from marginal import fresh_cluster, measure, run  # noqa: E402
 from oracle import Data, Report, Scan, compare, read_results  # noqa: E402
 from pooled_plink import even_sample, time_plink  # noqa: E402
 from scan import machine, note  # noqa: E402
@@ -76,6 +78,10 @@ def build_old_release(folder):
     return folder / "target/release/cofit"
 
 
+def read_table(path):
+    return pd.read_csv(path, sep="\t", usecols=["ID", "N", "BETA", "SE", "STATUS"])
+
+
 def _refit(folder, scan, results, rows):
     with threadpool_limits(1):
         return compare(Data(folder), scan, results, partial=True, sample=rows, jobs=1)
@@ -95,7 +101,7 @@ class Benchmark:
         if not (folder / "variants.tsv").exists():
             size = {"people": options.people, "variants": options.variants}
             if name == "small":
-                size = {"people": SMALL_PEOPLE, "variants": 5 * options.variants}
+                size = {"people": SMALL_PEOPLE, "variants": 3 * options.variants}
             preset = "diverse" if name == "diverse" else "borealis"
             synth(folder, options.cofit, preset=preset, seed=options.seed, **size)
         return folder
@@ -107,6 +113,7 @@ class Benchmark:
     def record(self, name, ours, theirs, target=""):
         self.figures[name].append((ours, theirs))
         self.targets[name] = target
+        note(f"{name.strip()}: {ours:.4g} | {theirs:.4g}")
 
     def check_later(self, data, scans, cost, label):
         for scan, results in zip(scans, cost.long.results):
@@ -261,7 +268,7 @@ def main():
     add("--old", type=Path, help="release 0.1.0's program; default: build it from the git history")
     add("--data", type=Path, help="keep the data here, and reuse them if they are there already")
     add("--people", type=int, default=620_000)
-    add("--variants", type=int, default=10_000, help="each takes 1 MB of disk; default: 10000")
+    add("--variants", type=int, default=20_000, help="each takes 1.5 MB of disk; default: 20000")
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
     add("--turns", type=int, default=3, help="for each program; default: 3")
     add("--check", type=int, default=16, metavar="ROWS", help="to refit of a scan; default: 16")

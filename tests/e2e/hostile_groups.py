@@ -122,10 +122,22 @@ def _leave_people_out(traits, people, rng):
     return table
 
 
+def _near_the_series_limit(y, rng):
+    """Returns rare hard calls whose log odds ratio is about where the first visit's bound gives way.
+    Hölder's inequality is nearly an equality for such calls."""
+    share, log_odds = 10 ** rng.uniform(-2.7, -1.2), rng.choice([-1, 1]) * rng.uniform(0.02, 0.08)
+    dosages = np.zeros(len(y))
+    for side, shift in ((np.flatnonzero(y <= 0), 0), (np.flatnonzero(y > 0), log_odds)):
+        dosages[rng.choice(side, round(len(side) * expit(logit(share) + shift)), replace=False)] = 1
+    return dosages
+
+
 def _draw_variant(people, traits, lead, rng):
     count, kind = len(lead), rng.integers(20)
     y = traits[rng.choice(list(traits))]
     y = y if set(y[:50]) <= {0, 1} else (y - y.mean()) / y.std()
+    if kind >= 17:
+        return _near_the_series_limit(y, rng)
     dosages = draw_dosages(people, y, rng)
     called = dosages >= 0
     if kind == 0:  # In linkage with the lead variant, up to a near copy.

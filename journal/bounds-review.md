@@ -1,0 +1,52 @@
+# A review of the shared pass's bounds
+
+The shared pass publishes a row once a bound on its error is small enough, so a hole in a bound is a wrong answer.
+This review was made by someone who wrote none of that code. It had two parts: deriving each line again on paper, and
+comparing hostile scan groups with the pooled fit.
+
+## On paper
+
+The review covers [the first visit](../docs/shared-pass.md), the packed words, the rounding bound of a
+[profile round](../docs/profile-rounds.md) and the sparse kernel. For [the byte kernel](../docs/byte-kernel.md) it covers
+only the document: that kernel's reported variances were tested, and its code was not read.
+
+| what was derived again | finding |
+|---|---|
+| The error of the third derivative is Σ *w*′ *f*² (3*h* − *f*). | It is within the bound, because the norms of *k* are taken as those of *h* plus those of *f*. |
+| The terms of the fourth and fifth derivatives, and that no derivative of *w* up to the fourth exceeds *w*. | They hold. |
+| Each site takes a maximum over β, SE and *z* before the shares are added. | That can only overstate the total. |
+| An error in *z* of 7e-5 max(2.2, *z*/2). | It takes at most 70% of the tolerance for `LOG10P`. |
+| The ranges of the score, with (*y* − *p*)² ≤ 0.41 × loss, and of the series, from the total of the sizes. | They bound the sum of the sites' absolute values, so no total overflows. |
+| Whatever multiplies a shared covariate is the same at every site. | It is. A shared covariate on which one site's scans disagree is dropped at all sites. |
+| A site's elimination of its own columns in a profile round. | It is the expansion of half the squared length of *G* − *Bt* − *St*²/2. |
+| Widths and units depend on totals alone, and NaN fails each test. | They do. |
+
+**One hole was found, and is closed.** The sum of dosages had 43 bits. That is exact for 16-bit dosages, but leaves an error of about 4e-13
+in the mean of others. The mean replaces missing dosages, so β moves by that error times the missing people's residuals, over the information.
+On paper that reaches 5e-6 for a trait with a standard deviation of 4,500, a rare variant, and calls that are missing where the trait is high.
+No bound counted it. The width now grows with the trait's unit.
+
+**Four things remain allowances.** None was seen to matter.
+
+- The sixth derivative and the slack in *q* are not proved, as the document says.
+- The squared noise in *B*·*B* is counted at its expectation. Its tail is covered by a term that uses one site's kernel variance
+  where the pooled variance is needed. With 14 equal sites, that covers about three standard deviations and not six.
+- A profile round takes a vector's rounding error to be within √*p* + 5 standard deviations. That fails with a chance of up to 4e-6, and not 4e-8.
+  The error would also have to point along the vector that it multiplies.
+- Sums in float32 have an allowance and no bound. The next section shows that this is where errors hide.
+
+## By experiment
+
+`bench/accuracy.py` runs 16 scans together on each of 13 kinds of cohort. [The guide](../docs/performance.md#accuracy) lists them and has the latest figures.
+
+Its first run was on `2e2a18c`, before the shared pass, and **it found a wrong answer that release 0.1.0 also gives.** Of 252,480 rows, one variant was off
+by 1.1e-6 in two scans. One control had a covariate 105 standard deviations out, so the null fit gave that person's outcome a probability of 1.6e-8.
+The variant followed that covariate, and moved the person's log odds by 7. The kernel formed the probability as one minus the residual, which is zero in float32.
+
+Two remedies were considered. Computing the probability from the linear predictor repairs the score, but the gain in likelihood cancels in the same way. So a worker now
+takes a point in float64 whenever a person with a residual above 0.9 can have moved by more than 2.5. That choice needs no total, because more precision is always allowed.
+
+The same run gave `NO_CONVERGENCE` for four least-squares rows whose standard errors were above two million. That is the [documented limit](../docs/models.md) of an absolute tolerance.
+
+The first variants that were drawn left the first visit's bound slack, with a worst error of 1.1e-7 in 10,032 rows. Hölder's inequality is nearly an equality for rare hard calls,
+so the generator now also draws those, with log odds ratios of 0.02 to 0.08, which is where the bound gives way.
