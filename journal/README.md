@@ -25,6 +25,8 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [peer-memory](peer-memory.md) | How is the memory that a peer can take bounded? |
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
 | [shared-pass-review](shared-pass-review.md) | What can a coordinator or a site learn from scan groups and packed words? |
+| [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
+| [week-benchmark](week-benchmark.md) | How is the week measured, and what did each run give? |
 | **Disclosure** | |
 | [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |
 | [admission](admission.md) | How did the first design recognise them? |
