@@ -41,3 +41,16 @@ def test_a_planted_error_is_found(scanned, column, error):
     planted = {**row, column: str(float(row[column]) + error)}
     (problem,) = compare(data, scan, [planted], partial=True, jobs=1).problems
     assert f"{column} is" in problem
+
+
+def test_a_penalised_null_model_with_two_maxima(tmp_path):
+    """An extreme covariate gives it a second one, which is above the alternative's maximum."""
+    cohort = Cohort(5000, 5, outliers=True)
+    scan, data = (
+        cohort.scans()["uncommon"],
+        write_cohort(tmp_path / "data", cohort, 119, [4, 11, 0]),
+    )
+    with Cluster(data, tmp_path / "state", {**NO_ADMISSION, "min_carriers": 1}) as cluster:
+        row = read_results(cluster.scan(*scan.arguments()))[-1]
+    assert row["METHOD"] == "FIRTH"
+    compare(Data(data), scan, [row], partial=True, jobs=1).require()
