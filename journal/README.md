@@ -74,6 +74,7 @@ that lost are in [`experiments/`](../experiments/README.md).
 | [imputation-results](imputation-results.md) | How accurate is it, and what can be learnt about the panel? |
 | **Measuring** | |
 | [baseline](baseline.md) | What did the first complete version cost? |
+| [week-rehearsals](week-rehearsals.md) | What limits a week of 30 scans on separate machines? |
 | [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |
 | [synthetic-cohorts](synthetic-cohorts.md) | How are realistic cohorts drawn at full size? |
 | [mutation-testing](mutation-testing.md) | Which bugs would the tests miss? |
