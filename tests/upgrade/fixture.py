@@ -1,14 +1,19 @@
 """Moves a stopped local cluster into and out of the repository.
 
 A fixture has `data` and `state`, as `cofit local up` takes them, `scans.json` and `expected`.
+From 0.2.0 on, `standalone` has exports with their sidecars.
 Its settings have placeholders for its directory and for each port, and its ledger is compressed.
+From 0.2.0 on, the ledger holds the charter's digest, so the coordinator's port cannot change.
 """
 
+import fcntl
 import lzma
 import os
 import re
 import shutil
+import tempfile
 from collections import defaultdict
+from contextlib import contextmanager
 from pathlib import Path
 
 from e2e.cluster import Cluster
@@ -19,6 +24,18 @@ RELEASES = Path(__file__).parent / "releases"
 # A store records the size and modification time of its input files. Git keeps no times, so the
 # inputs get this arbitrary one both before they are imported and whenever they are restored.
 INPUT_MTIME_S = 1_700_000_000
+
+# A fixture is made with ports from this range, which no test draws from.
+FIXTURE_PORTS = "5900-5999"
+
+
+@contextmanager
+def fixed_port_of(fixture):
+    """Waits until no other test uses the port that the fixture's charter names."""
+    with open(Path(tempfile.gettempdir(), f"cofit-fixture-{os.getuid()}.lock"), "w") as lock:
+        if "@ADDRESS" not in (fixture / "state/charter.toml").read_text():
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def files_under(folder):
@@ -36,12 +53,19 @@ def save(root, fixture):
     for part in ("data", "state"):
         shutil.copytree(root / part, fixture / part, ignore=skipped)
     numbers = defaultdict(lambda: len(numbers))
+    charter = (fixture / "state/charter.toml").read_text()
+
+    def placeholder(address):
+        return address[0] if address[0] in charter else f"@ADDRESS{numbers[address[0]]}@"
+
     for path in sorted(fixture.glob("state/**/*.toml")):
         text = path.read_text().replace(str(root), "@ROOT@")
-        text = re.sub(r"127\.0\.0\.1:\d+", lambda port: f"@ADDRESS{numbers[port[0]]}@", text)
+        text = re.sub(r"127\.0\.0\.1:\d+", placeholder, text)
         path.write_text(text)
     for path in files_under(fixture):
-        assert os.fsencode(root) not in path.read_bytes(), f"{path} holds an absolute path"
+        # A kept table names its source, but only for messages.
+        if path.suffix != ".table":
+            assert os.fsencode(root) not in path.read_bytes(), f"{path} holds an absolute path"
     # A stopped ledger keeps most entries in SQLite's write-ahead log, which repeats many pages.
     for path in files_under(fixture / "state/ledger"):
         Path(f"{path}.xz").write_bytes(lzma.compress(path.read_bytes()))

@@ -1,6 +1,6 @@
 """Has a release of cofit write a small consortium, which every later release must read.
 
-    python tests/upgrade/make_fixture.py target/release/cofit 0.1.0
+    python tests/upgrade/make_fixture.py target/release/cofit 0.2.0
 
 Run this once for each release, and commit `releases/RELEASE`. Never edit or remake a committed
 fixture: it stands for the disks of those who run that release. Its keys are only for tests.
@@ -9,18 +9,19 @@ fixture: it stands for the disks of those who run that release. Its keys are onl
 import argparse
 import gzip
 import json
+import os
+import shutil
 import sys
 import tempfile
 from pathlib import Path
 
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
-from e2e.cluster import Cluster
+from e2e.cluster import SMALL_GROUPS, Cluster
 
 from upgrade.cohorts import write_data
-from upgrade.fixture import RELEASES, restore, save, set_input_times
+from upgrade.fixture import FIXTURE_PORTS, RELEASES, restore, save, set_input_times
 
-RULES = {"min_difference": 20}
 FORBIDDEN_SCAN = "--pheno disease --covar age_corrected,sex --site-intercepts"
 NEW_SCAN = "--pheno albumin --covar age --site-intercepts --chr 2"
 STATUS_FIELDS = ("state", "variants", "published", "refused")
@@ -49,19 +50,20 @@ def run_scans(cluster, expected):
     first_group, second_group = cluster.status()["groups"]
     model = "--covar age --site-intercepts"
     run("logistic", "complete", "--pheno disease --covar age,sex --site-intercepts --info")
-    for kind in ("ssf", "parquet"):
-        out = expected.parent / f"logistic.{kind}"
+    standalone = expected.parent / "standalone"
+    standalone.mkdir()
+    for kind in ("tsv", "ssf", "parquet"):
+        out = standalone / f"logistic.{kind}"
         cluster.run("scan", "results", scans["logistic"]["id"], "--format", kind, "--out", out)
-        out.rename(expected / out.name)
-        for sidecar in expected.parent.glob("logistic.*"):
-            sidecar.unlink()
+        if kind != "tsv":
+            shutil.copy(out, expected)
     males = "--x-males 0/1 --males sex=1 --build b38"
     run("categorical", "complete", f"--pheno level --covar age --cat-covar diet {males}")
     region = "--region 1:5000000-5060000 --condition v1_15"
     run("conditional", "complete", f"--pheno height {model} {region}")
     run("stratum", "complete", f"--pheno weight {model} --stratum sex=2 --chr 2,X")
     run("one_group", "complete", f"--pheno pulse {model} --chr 2 --sites {','.join(first_group)}")
-    run("refused", "refused", "--pheno level --covar age_corrected --chr 1")
+    run("held", "held", "--pheno level --covar age_corrected --chr 1")
 
     cluster.kill(f"{second_group[-1]}-gateway")
     model += " --chr 2"
@@ -82,7 +84,7 @@ def make_fixture(program, fixture, scratch):
     root, expected = scratch / "original", fixture / "expected"
     expected.mkdir(parents=True)
     write_data(root / "data")
-    with Cluster(root / "data", root / "state", rules=RULES, program=program) as cluster:
+    with Cluster(root / "data", root / "state", SMALL_GROUPS, program=program) as cluster:
         # `local up` writes the variant list itself, so the stores can record its fixed
         # modification time only in a second import.
         cluster.down()
@@ -109,8 +111,9 @@ def make_fixture(program, fixture, scratch):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("program", type=Path, help="the release's cofit binary")
-    parser.add_argument("release", help="the release's name, such as 0.1.0")
+    parser.add_argument("release", help="the release's name, such as 0.2.0")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch:
+    os.environ["COFIT_PORTS"] = FIXTURE_PORTS
+    with tempfile.TemporaryDirectory(dir="/tmp") as scratch:
         fixture = RELEASES / arguments.release
         make_fixture(arguments.program.resolve(), fixture, Path(scratch).resolve())

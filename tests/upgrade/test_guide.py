@@ -14,11 +14,7 @@ from .fixture import RELEASES, restore
 PAGE = Path(__file__).resolve().parents[2] / "docs/upgrading.md"
 
 
-@pytest.fixture(params=sorted(RELEASES.iterdir()), ids=lambda path: path.name)
-def release(request):
-    return request.param
-
-
+@pytest.mark.parametrize("release", [RELEASES / "0.1.0"], ids=["0.1.0"], indirect=True)
 def test_the_steps_with_nodes_started_one_by_one(release, tmp_path):
     scans, cluster = json.loads((release / "scans.json").read_text()), restore(release, tmp_path)
     blocks = re.findall(r"(?s)```sh\n(.*?)```", PAGE.read_text().partition("\n## What changes")[0])

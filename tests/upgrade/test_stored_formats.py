@@ -13,10 +13,9 @@ from e2e.cluster import Failed
 
 from .fixture import RELEASES, files_under, restore
 
-
-@pytest.fixture(scope="module", params=sorted(RELEASES.iterdir()), ids=lambda path: path.name)
-def release(request):
-    return request.param
+FIRST_RELEASE_ONLY = pytest.mark.parametrize(
+    "release", [RELEASES / "0.1.0"], ids=["0.1.0"], indirect=True
+)
 
 
 @pytest.fixture
@@ -55,7 +54,8 @@ def check_stopped_scans(cluster, release, scans):
             rows = read_rows(export.read_bytes())
             for row, old in zip(rows, expected_rows(release, name), strict=True):
                 assert old.items() <= row.items(), name
-                check_derived_columns(row)
+                if release.name == "0.1.0":
+                    check_derived_columns(row)
             cluster.run("verify", export)
 
 
@@ -90,6 +90,27 @@ def test_the_releases_own_exports_verify(cluster, release, scans):
                 cluster.run("verify", export, "--scan", scan["id"])
 
 
+@pytest.mark.parametrize("release", [RELEASES / "0.2.0"], ids=["0.2.0"], indirect=True)
+class TestSecondRelease:
+    @pytest.mark.parametrize("kind", ["tsv", "ssf", "parquet"])
+    def test_its_exports_verify_without_the_consortium(self, cluster, release, kind):
+        export = release / "standalone" / f"logistic.{kind}"
+        cluster.run("verify", export, "--charter", cluster.state / "charter.toml")
+
+    def test_its_unfinished_scans_finish(self, cluster, release, scans):
+        with cluster:
+            check_finishes(cluster, release, "in_flight", scans["in_flight"])
+            for name in ("reduced", "incomplete"):
+                cluster.run("scan", "resume", scans["stopped"][name]["id"])
+                check_finishes(cluster, release, name, scans["stopped"][name]["id"])
+
+    def test_its_history_still_holds_scans(self, cluster, release, scans):
+        with cluster:
+            check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))
+            status = cluster.outcome(cluster.submit(*scans["forbidden"]))
+        assert status["state"] == "held" and status["published"] == 0
+
+
 def test_cases_are_counted_for_an_old_scan(cluster, scans):
     tables = [pd.read_csv(path, sep="\t") for path in cluster.data.glob("sites/*/phenotypes.tsv")]
     analysed = pd.concat(tables).dropna(subset=["disease", "age", "sex"])
@@ -103,6 +124,7 @@ def test_cases_are_counted_for_an_old_scan(cluster, scans):
     assert status["cases"] == int(row["N_CASES"]) == analysed.disease.sum()
 
 
+@FIRST_RELEASE_ONLY
 def test_unfinished_scans_stop_with_their_rows_and_say_to_submit_again(cluster, release, scans):
     with cluster:
         for name in ("in_flight", "reduced", "incomplete"):
@@ -123,6 +145,7 @@ def test_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
     assert before.items() <= store_files(cluster).items()
 
 
+@FIRST_RELEASE_ONLY
 @pytest.mark.parametrize("has_archive", [True, False])
 def test_nothing_is_admitted_until_a_rebuild_carries_the_history_over(cluster, scans, has_archive):
     if not has_archive:
