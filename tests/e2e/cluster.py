@@ -9,9 +9,10 @@
 import json
 import os
 import signal
+import sqlite3
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 COFIT = Path(os.environ.get("COFIT_BIN", Path(__file__).parents[2] / "target/release/cofit"))
@@ -60,13 +61,34 @@ def synth(out, program=None, **options):
     return Path(out)
 
 
-def until(condition, what, timeout=HANG_TIMEOUT_S):
+def until(condition, what, timeout=HANG_TIMEOUT_S, interval_s=0.02):
     """Polls `condition` until it gives something true, and returns that."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.02)
+        time.sleep(interval_s)
     return value
+
+
+def pause(pid):
+    """Stops a process, and returns once none of its threads runs."""
+
+    def has_stopped():
+        with suppress(FileNotFoundError, ProcessLookupError):  # A thread has ended meanwhile.
+            stats = (path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+            return all(stat.rpartition(")")[2].split()[0] == "T" for stat in stats)
+
+    os.kill(pid, signal.SIGSTOP)
+    until(has_stopped, f"process {pid} to stop", interval_s=0.001)
+
+
+@contextmanager
+def paused(pid):
+    pause(pid)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def processes_under(folder):
@@ -178,19 +200,35 @@ class Cluster:
     def rebuild(self):
         return json.loads(self.as_approver("history", "rebuild", "--json").stdout)
 
-    def hold_midway(self, scan_id, name, burst_s=0.03):
-        """Lets a paused node run in bursts until some rows are out, and leaves it paused."""
-        pid = self.node(name=name)["pid"]
+    def hold_midway(self, scan_id, name):
+        """Lets a paused node work until more of the scan's rows are out, and leaves it paused.
 
-        def burst():
-            os.kill(pid, signal.SIGCONT)
-            time.sleep(burst_s)
-            os.kill(pid, signal.SIGSTOP)
-            status = self.scan_status(scan_id)
-            return status["published"] > 0 and status
+        The node and the coordinator take turns, so a job advances by at most one round trip in a
+        turn, however fast the machine is. The coordinator starts further batches only when some
+        are in the ledger, and the node gets no turn after that. So the scan cannot finish, if it
+        runs alone and has more batches than the first window: about 20, or 10,000 variants.
+        """
+        node, coordinator = self.node(name=name)["pid"], self.node(role="coordinator")["pid"]
+        before, published = self._batches_in_ledger(scan_id), self.scan_status(scan_id)["published"]
 
-        status = until(burst, "the first rows")
-        assert status["state"] == "running" and status["published"] < status["variants"]
+        def take_turns():
+            with paused(coordinator):
+                if self._batches_in_ledger(scan_id) > before:
+                    return True
+                os.kill(node, signal.SIGCONT)
+                time.sleep(0.02)
+                pause(node)
+
+        until(take_turns, "a batch to reach the ledger")
+        until(lambda: self.scan_status(scan_id)["published"] > published, "its rows")
+        status = self.scan_status(scan_id)
+        assert status["state"] == "running" and status["published"] < status["variants"], status
+
+    def _batches_in_ledger(self, scan_id):
+        location = f"file:{self.state}/ledger/ledger.sqlite?mode=ro"
+        with closing(sqlite3.connect(location, uri=True, timeout=self.timeout)) as ledger:
+            query = "SELECT count(*) FROM entries WHERE kind = 'batch' AND name = ?"
+            return ledger.execute(query, [scan_id]).fetchone()[0]
 
     def results(self, scan_id, out=None):
         """Exports what is published so far, and returns the file."""

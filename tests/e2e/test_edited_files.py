@@ -49,7 +49,7 @@ def half_done(cluster):
     cluster.signal(WORKER, SIGSTOP)
     try:
         scan = cluster.submit(*LONG)
-        cluster.hold_midway(scan, WORKER, burst_s=0.01)
+        cluster.hold_midway(scan, WORKER)
         yield scan
     finally:
         cluster.signal(WORKER, SIGCONT)

@@ -50,7 +50,7 @@ def test_a_killed_coordinator_resumes(cluster, finished):
     os.kill(gateway_pid, signal.SIGSTOP)
     try:
         scan_id = cluster.submit(*SCAN.arguments())
-        cluster.hold_midway(scan_id, "site01-gateway", burst_s=0.003)
+        cluster.hold_midway(scan_id, "site01-gateway")
         before = read_results(cluster.results(scan_id))
         assert 0 < len(before) < VARIANTS
         cluster.kill(coordinator)

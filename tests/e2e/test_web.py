@@ -17,7 +17,7 @@ import pandas as pd
 import pytest
 
 from .browser import Browser, fetch, login_link, sign_in
-from .cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from .cluster import NO_ADMISSION, Cluster, cofit, paused, synth, until
 
 VARIANTS = 30_000
 HOSTILE = "<img src=x onerror=alert(1)>"
@@ -138,7 +138,7 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
     os.kill(gateway, signal.SIGSTOP)
     try:
         scan_id = cluster.submit("--pheno", "disease")
-        cluster.hold_midway(scan_id, "site02-gateway", burst_s=0.003)
+        cluster.hold_midway(scan_id, "site02-gateway")
         visit(browser, login_link(cluster, scan_id))
         browser.wait_for("#figures", "site02, unreachable")
         browser.wait_for("#legend", "Not in yet")
@@ -158,22 +158,21 @@ def test_a_scan_is_followed_through_a_stalled_site_and_a_restart(browser, cluste
 
 
 def test_a_running_scan_tells_its_time_left(cluster):
-    worker = cluster.node(role="worker", site="site02")["pid"]
-
-    def pause_briefly():
-        """Slows the scan, so that it lasts long enough to report a throughput."""
-        os.kill(worker, signal.SIGSTOP)
+    def with_time_left():
         status = cluster.scan_status(scan_id)
-        time.sleep(0.3)
-        os.kill(worker, signal.SIGCONT)
         assert status["state"] != "complete"
         return status["seconds_left"] and status
 
-    scan_id = cluster.submit("--pheno", "disease", "--full-newton")
-    status = until(pause_briefly, "a time left")
-    left = (VARIANTS - status["published"]) / status["variants_per_second"]
-    assert status["seconds_left"] == math.ceil(left)
-    cluster.run("scan", "cancel", scan_id)
+    with paused(cluster.node(name="site02-worker-1")["pid"]):
+        scan_id = cluster.submit("--pheno", "disease", "--full-newton")
+        cluster.hold_midway(scan_id, "site02-worker-1")
+        # A throughput is reported with the first rows that come a second or more after the start.
+        time.sleep(1)
+        cluster.hold_midway(scan_id, "site02-worker-1")
+        status = until(with_time_left, "a time left")
+        left = (VARIANTS - status["published"]) / status["variants_per_second"]
+        assert status["seconds_left"] == math.ceil(left)
+        cluster.run("scan", "cancel", scan_id)
     assert cluster.scan_status(scan_id)["seconds_left"] is None
 
 
