@@ -145,6 +145,12 @@ def test_a_second_run_of_the_workflow_scans_nothing(cluster, analyst):
     assert run_workflow() == hits and len(scans(cluster)) == before + 2
 
 
+def test_the_workflow_rejects_a_study_that_was_read_as_a_number(analyst):
+    words = ["--snakefile", PYTHON / "examples/Snakefile", "--cores", "1", "--config", "study=1.10"]
+    with pytest.raises(AssertionError, match="start it with a letter"):
+        analyst.run("snakemake", *words)
+
+
 def test_the_notebook_draws_a_manhattan_plot(analyst):
     notebook = json.loads((PYTHON / "examples/manhattan.ipynb").read_text())
     check = "assert sum(len(c.get_offsets()) for c in axes.collections) == len(estimates) > 500"

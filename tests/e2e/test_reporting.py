@@ -62,6 +62,27 @@ def report(cluster, scan_id, tmp_path):
     return (tmp_path / "report.html").read_text()
 
 
+def test_a_pseudoautosomal_name_selects_only_that_part_of_x(cluster):
+    def scanned(name):
+        rows = read_results(cluster.scan("--pheno", "disease", "--chr", name))
+        return [row["CHROM"] for row in rows]
+
+    assert scanned("PAR1") == ["PAR1"] * 10 and scanned("chrPAR2") == ["PAR2"] * 10
+    assert scanned("XY") == scanned("25") == ["PAR1"] * 10 + ["PAR2"] * 10
+    assert scanned("X") == PARTS_OF_X
+    for name in ("PAR2:1-375000", "25-26"):
+        assert cluster.run("scan", "submit", "--pheno", "few", "--chr", name, check=False).returncode
+
+
+def test_ssf_metadata_states_the_whole_model(cluster, tmp_path):
+    model = "--cat-covar few --site-covar tiny --condition v5 --keep-if disease=1 --chr X"
+    scan_id, _ = finish(cluster, "--pheno", "drifted", *model.split())
+    cluster.run("scan", "results", scan_id, "--format", "ssf", "--out", tmp_path / "x.tsv.gz")
+    metadata = (tmp_path / "x.tsv.gz-meta.yaml").read_text()
+    assert 'covariates: ["few","tiny (within each site)","1:5001:A:G","site"]' in metadata
+    assert "keep_if: disease=1" in metadata and "state: complete" in metadata
+
+
 def test_cases_controls_and_withheld_rows_are_counted_everywhere(cluster, tmp_path):
     scan_id, status = finish(cluster, "--pheno", "disease")
     tables = [pd.read_csv(path, sep="\t") for path in cluster.data.glob("sites/*/phenotypes.tsv")]

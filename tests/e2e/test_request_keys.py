@@ -48,3 +48,50 @@ def test_one_key_covers_several_traits(cluster):
     words = ["scan", "submit", "--pheno", "height,disease", "--request-key", "both", "--json"]
     first, second = (json.loads(cluster.run(*words).stdout)["ids"] for _ in range(2))
     assert first == second and len(set(first)) == 2
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        ["--chr", "6"],
+        [],
+        ["--chr", "2", "--on-site-loss", "reduce"],
+        ["--chr", "2", "--sites", "site01,site02"],
+    ],
+)
+def test_a_key_never_gives_a_scan_of_something_else_even_after_a_freeze(cluster, change):
+    words = ["--pheno", "height", "--request-key", f"locus {' '.join(change)}"]
+    scan = cluster.submit(*words, "--chr", "2")
+    cluster.wait(scan)
+    for _ in range(2):
+        done = cluster.run("scan", "submit", *words, *change, check=False)
+        assert done.returncode != 0 and f"belongs to scan {scan}" in done.stderr
+        cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+        assert cluster.submit(*words, "--chr", "2") == scan
+
+
+def test_a_key_finds_a_trait_whether_it_is_alone_or_among_others(cluster):
+    def submit(traits, key):
+        words = ["scan", "submit", "--pheno", traits, "--request-key", key, "--json"]
+        answer = json.loads(cluster.run(*words).stdout)
+        return answer.get("ids") or [answer["id"]]
+
+    assert submit("height", "grows") == submit("height,disease", "grows")[:1]
+    assert submit("height,disease", "shrinks")[1:] == submit("disease", "shrinks")
+
+
+def test_a_key_finds_its_scan_after_a_freeze_that_lacks_its_variants(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=200)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        words = ["--pheno", "height", "--chr", "1", "--request-key", "first"]
+        scan = cluster.submit(*words)
+        cluster.wait(scan)
+        cluster.down()
+        listed = cluster.state / "variants.tsv"
+        lines = listed.read_text().splitlines(keepends=True)
+        for path in (listed, data / "variants.tsv"):
+            path.write_text("".join(line for line in lines if not line.startswith("1\t")))
+        cluster.up()
+        cluster.run("freeze", "--variants", listed)
+        assert cluster.run("scan", "submit", *words[:4], check=False).returncode != 0
+        assert cluster.submit(*words) == scan

@@ -9,7 +9,7 @@ import subprocess
 from contextlib import ExitStack, closing
 
 import pytest
-from e2e.cluster import Cluster, cofit, synth, until
+from e2e.cluster import Cluster, cofit, processes_under, synth, until
 from e2e.settings import amend
 from operating.support import doctor
 
@@ -96,6 +96,16 @@ def consortium(request, data, tmp_path):
 
 
 class TestDamage:
+    def test_an_export_that_lacks_rows_leaves_the_earlier_export(self, consortium, tmp_path):
+        cluster, (scan, rows) = consortium.cluster, consortium.scan(*HEIGHT)
+        out = cluster.results(scan, tmp_path / "height.tsv")
+        consortium.damage("batch")
+        said = failure(cluster.run("scan", "results", scan, "--out", out, check=False))
+        assert out.read_bytes() == rows and "partial-1-height.tsv lacks" in said
+        cluster.run("verify", out)
+        rest = (tmp_path / "partial-1-height.tsv").read_bytes()
+        assert set(rest.splitlines()) < set(rows.splitlines())
+
     def test_a_damaged_batch_costs_only_its_rows_until_it_is_repaired(self, consortium, tmp_path):
         cluster, (scan, rows) = consortium.cluster, consortium.scan(*HEIGHT)
         consortium.ledger("backup", tmp_path / "backup")
@@ -272,6 +282,27 @@ class TestPostgres:
                 assert "durability" not in doctor(cluster.config("coordinator-1"))
                 server.configure(fsync="off")
                 assert "`fsync` is off" in doctor(cluster.config("coordinator-1"))["durability"]
+
+
+def test_a_start_while_the_database_file_is_away_changes_nothing(data, tmp_path):
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        scan, folder = cluster.submit(*HEIGHT), cluster.state / "ledger"
+        cluster.wait(scan)
+        rows = cluster.results(scan).read_bytes()
+        cluster.kill("coordinator-1")
+        until(lambda: not processes_under(folder), "the ledger's helpers to end")
+        away = (folder / "ledger.sqlite").rename(tmp_path / "away")
+        log = (folder / "ledger.sqlite-wal").read_bytes()
+
+        cluster.run("local", "start", "--state", cluster.state, "coordinator-1", check=False)
+        has_begun_anew = (folder / "ledger.sqlite").exists
+        until(lambda: "put the file back" in cluster.log("coordinator-1") or has_begun_anew(), "it")
+        assert not has_begun_anew() and (folder / "ledger.sqlite-wal").read_bytes() == log
+
+        cluster.down()
+        away.rename(folder / "ledger.sqlite")
+        cluster.up()
+        assert cluster.results(scan).read_bytes() == rows
 
 
 @pytest.mark.parametrize("removed", [[], ["-shm"]])

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, Row};
 use cofit_genotypes::{Excerpt, MAX_EXCERPT_VARIANTS, VariantList, VariantQuery};
 use cofit_protocol::analyst::{Request, ScanState, Snapshot};
-use cofit_protocol::{FreezeOutline, Selection};
+use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed};
 use cofit_report::Results;
 
 use crate::{Analyst, Error, Evidence, ScanReader, ask, freeze, untrusted};
@@ -19,6 +19,22 @@ pub struct FoundVariants {
 }
 
 impl Analyst {
+    /// Returns the request that this analyst submitted under a request key, with its freeze.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Untrusted`] if the freeze does not verify.
+    pub async fn request_with_key(
+        &mut self,
+        key: &str,
+    ) -> Result<Option<(Box<Signed<ScanRequest>>, FreezeOutline)>, Error> {
+        let Some(request) = ask!(self, Request::WithKey(key.into()), WithKey) else {
+            return Ok(None);
+        };
+        let outline = freeze(self, request.body.freeze).await?;
+        Ok(Some((request, outline)))
+    }
+
     /// Fetches and verifies the variants of a freeze that `query` asks for, with some others. Without
     /// a query, or for a large one, that is the whole list.
     ///

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use cofit_protocol::analyst::ScanState;
-use cofit_report::{Report, Results, write_sidecar, write_tsv};
+use cofit_report::{Format, Report, Results, write_export};
 use serde_json::json;
 
 use crate::local::{self, LocalCluster, UpArgs};
@@ -92,8 +92,7 @@ async fn scan(cluster: &LocalCluster, covariates: &[&str], out: &Path) -> Result
     }
     let (results, evidence, missing) = analyst.results_with_evidence(&id).await?;
     ensure!(missing == 0, cofit_client::Error::MissingRows);
-    write_tsv(&results, out).with_context(|| format!("cannot write {}", out.display()))?;
-    write_sidecar(&results, out, |description| analyst.sign_evidence(evidence, description))?;
+    write_export(&results, Format::Tsv, out, |digest| analyst.sign_evidence(evidence, digest))?;
     Ok(results)
 }
 

@@ -75,6 +75,7 @@ pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()>
             (VariantList::union(&lists?), args.out)
         }
     };
+    output.keep_out_of(&out);
     list.write_tsv(&out).with_context(|| format!("cannot write {}", out.display()))?;
     output.print(
         &format!("{} variants in {}", list.len(), out.display()),

@@ -179,7 +179,10 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Qc(args) => qc::run(args, output),
         Command::Import(args) => genotypes::import(args, output),
         Command::Panel(command) => output.print_value(&command.run()?),
-        Command::Impute(args) => output.print_value(&args.run()?),
+        Command::Impute(args) => {
+            output.keep_out_of(&args.out);
+            output.print_value(&args.run()?)
+        }
         Command::Freeze(args) => block_on(genotypes::freeze(args, profile, output)),
         Command::History(command) => block_on(history::run(command, profile, output)),
         Command::Ledger(command) => block_on(ledger::run(command, profile, output)),

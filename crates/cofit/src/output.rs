@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::fmt::Display;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -12,12 +14,23 @@ use serde_json::json;
 pub(crate) struct Printer {
     is_json: bool,
     has_printed: Cell<bool>,
+    is_stdout_taken: Cell<bool>,
 }
 
 impl Printer {
     /// Creates a printer that prints JSON if `is_json` is set, and text otherwise.
     pub(crate) fn new(is_json: bool) -> Self {
-        Self { is_json, has_printed: Cell::new(false) }
+        Self { is_json, has_printed: Cell::new(false), is_stdout_taken: Cell::new(false) }
+    }
+
+    /// Prints to standard error from now on, if `file`, which the command writes, is standard output.
+    pub(crate) fn keep_out_of(&self, file: &Path) {
+        let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+        let is_null = identity(file) == identity("/dev/null".as_ref());
+        if !is_null && identity(file).is_some_and(|id| Some(id) == identity("/dev/stdout".as_ref()))
+        {
+            self.is_stdout_taken.set(true);
+        }
     }
 
     /// Prints a value that has both a text form and a JSON form.
@@ -32,7 +45,12 @@ impl Printer {
         if line.is_empty() {
             return Ok(());
         }
-        match writeln!(std::io::stdout(), "{}", line.trim_end()) {
+        let stream: &mut dyn Write = if self.is_stdout_taken.get() {
+            &mut std::io::stderr()
+        } else {
+            &mut std::io::stdout()
+        };
+        match writeln!(stream, "{}", line.trim_end()) {
             Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),
         }

@@ -109,6 +109,11 @@ impl RequestHandler<'_> {
             }
             Request::Freeze(request) => self.freeze(request).await?,
             Request::Traits(request) => self.traits(request).await?,
+            Request::WithKey(key) => {
+                let registry = view.registry.borrow();
+                let scan = registry.with_request_key(self.analyst, &key);
+                Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
+            }
             Request::Submit(request) => self.submit(request).await?,
             Request::ScanControl(id, control) => self.control(id, control).await?,
             Request::Approve(id, approval) => {
@@ -292,19 +297,10 @@ impl RequestHandler<'_> {
         let Some(scan) = key.and_then(|key| registry.with_request_key(self.analyst, key)) else {
             return Ok(None);
         };
-        let earlier = &scan.request.body;
-        // Another freeze may have other sites and number its variants differently.
-        let is_same = match earlier.freeze == request.freeze {
-            true => {
-                (&earlier.analysis, &earlier.sites, &earlier.variants)
-                    == (&request.analysis, &request.sites, &request.variants)
-            }
-            false => earlier.analysis.to_string() == request.analysis.to_string(),
-        };
-        if !is_same {
+        if !scan.request.body.asks_the_same_as(request) {
             return Err(rejected(format!(
-                "that request key belongs to scan {}, which has another model, other sites or other \
-                 variants; choose a new key",
+                "that request key belongs to scan {}, which has another model, freeze, sites, \
+                 variants or rule for lost sites; choose a new key",
                 scan.id
             )));
         }

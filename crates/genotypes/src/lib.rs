@@ -59,5 +59,5 @@ pub use store::{
 pub use variants::{
     ChromosomeKey, Excerpt, ExcerptSource, GenomePosition, HAPLOID_X, IdentityProof,
     MAX_EXCERPT_VARIANTS, OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantQuery,
-    chromosome_key,
+    chromosome_covers, chromosome_key, is_pseudoautosomal,
 };

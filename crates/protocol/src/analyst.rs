@@ -56,6 +56,8 @@ pub enum Request {
     AcceptLoss(Signed<LossAcceptance>),
     /// Asks for some variants of the freeze with this digest.
     Variants(Digest, VariantQuery),
+    /// Asks for the request that this analyst submitted under a request key.
+    WithKey(String),
 }
 
 /// A change to a scan that was already submitted.
@@ -101,6 +103,8 @@ pub enum Reply {
     Rebuilt(RebuildReport),
     /// The result of [`Request::Variants`], or `None` if the analyst must fetch the whole list.
     Variants(Option<OfferedExcerpt>),
+    /// The result of [`Request::WithKey`], or `None` if the key is unused.
+    WithKey(Option<Box<Signed<ScanRequest>>>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.

@@ -135,6 +135,15 @@ impl ScanRequest {
         4096 + 64 * self.sites.len() + names + lists
     }
 
+    /// Returns whether the two requests allow the same rows, so that one scan can answer both.
+    pub fn asks_the_same_as(&self, other: &Self) -> bool {
+        let reduces_after =
+            |one: &Self| (one.on_site_loss == OnSiteLoss::Reduce).then_some(one.site_timeout);
+        (self.freeze, &self.analysis, &self.sites, &self.variants, self.dry_run)
+            == (other.freeze, &other.analysis, &other.sites, &other.variants, other.dry_run)
+            && reduces_after(self) == reduces_after(other)
+    }
+
     /// Returns whether the analyst agreed to results from exactly these sites.
     pub fn may_run_on(&self, sites: &SiteSet) -> bool {
         match self.on_site_loss {

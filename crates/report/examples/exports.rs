@@ -8,7 +8,7 @@ mod synthetic;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use cofit_report::{Report, compare, write_parquet, write_ssf, write_tsv};
+use cofit_report::{Format, Report, compare, write_export};
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let (start, outcome) = (Instant::now(), work());
@@ -25,9 +25,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let results = timed("simulate", || synthetic::scan(variants));
 
     let [tsv, ssf, parquet] = ["scan.tsv", "scan.tsv.gz", "scan.parquet"].map(|n| folder.join(n));
-    timed("write TSV", || write_tsv(&results, &tsv))?;
-    timed("write GWAS-SSF", || write_ssf(&results, &ssf))?;
-    timed("write Parquet", || write_parquet(&results, &parquet))?;
+    timed("write TSV", || write_export(&results, Format::Tsv, &tsv, |_| Vec::new()))?;
+    timed("write GWAS-SSF", || write_export(&results, Format::Ssf, &ssf, |_| Vec::new()))?;
+    timed("write Parquet", || write_export(&results, Format::Parquet, &parquet, |_| Vec::new()))?;
     for (what, file) in
         [("compare TSV", tsv), ("compare GWAS-SSF", ssf), ("compare Parquet", parquet)]
     {

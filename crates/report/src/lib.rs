@@ -11,7 +11,7 @@
 //!
 //! use cofit_core::{Outcome, Row, SiteSet};
 //! use cofit_genotypes::Variant;
-//! use cofit_report::{Provenance, Results, compare, write_tsv};
+//! use cofit_report::{Format, Provenance, Results, compare, write_export};
 //!
 //! let variant =
 //!     Variant { chromosome: "1", position: 100, id: "rs1", reference: "A", alternate: "G" };
@@ -23,7 +23,7 @@
 //!
 //! let folder = tempfile::tempdir()?;
 //! let path = folder.path().join("results.tsv");
-//! write_tsv(&results, &path)?;
+//! write_export(&results, Format::Tsv, &path, |_| Vec::new())?;
 //! assert_eq!(compare(&results, &path)?.rows, 1);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -36,8 +36,8 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Mismatch, Sidecar, compare, read_provenance, read_sidecar, sidecar_path,
-    stream_bgzipped_tsv, write_parquet, write_sidecar, write_ssf, write_tsv,
+    Checked, Format, Mismatch, Sidecar, compare, read_provenance, read_sidecar, safe_destination,
+    sidecar_path, stream_bgzipped_tsv, write_export,
 };
 pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};

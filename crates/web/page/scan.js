@@ -57,11 +57,26 @@ function showStatus(status) {
   fill("loading", `Checking the sites' signatures: ${Math.floor(100 * (share || 0))}%`);
 }
 
-function describe(status, { model, covariates, site_intercepts }) {
+const MODEL_TERMS = {
+  categorical_covariates: "categories",
+  site_covariates: "within each site",
+  site_categorical_covariates: "categories within each site",
+  conditioned_on: "conditioned on",
+  stratum: "stratum",
+  keep_if: "keeping",
+  offsets: "offsets",
+  males_coded_0_1_on_x: "0/1 on X for",
+  firth: "Firth for",
+  test: "test",
+};
+
+function describe(status, { model, covariates, site_intercepts, ...options }) {
+  const terms = Object.entries(MODEL_TERMS).filter(([field]) => options[field]);
   const parts = [
     model && `${model} model`,
     covariates?.replaceAll(",", ", "),
     site_intercepts === "true" && "site intercepts",
+    ...terms.map(([field, words]) => `${words} ${options[field].replaceAll(",", ", ")}`),
     `scan ${status.id} by ${status.analyst}`,
   ];
   return parts.filter(Boolean).join(" · ");

@@ -1,7 +1,7 @@
 //! Finds a variant by its ID or position, or a region by its range of positions.
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{VariantList, chromosome_key};
+use cofit_genotypes::{VariantList, chromosome_covers, chromosome_key, is_pseudoautosomal};
 use rayon::prelude::*;
 
 use crate::genome::AxisChromosome;
@@ -33,33 +33,45 @@ pub(crate) fn search(
 
 fn by_position(list: &VariantList, genome: &[AxisChromosome], query: &str) -> Option<SearchResult> {
     let mut parts = query.split(':');
-    let key = chromosome_key(parts.next()?);
+    let name = parts.next()?;
+    let key = chromosome_key(name);
     let chromosome = genome.iter().find(|chromosome| chromosome_key(&chromosome.name) == key)?;
     let position = |text: &str| text.trim().replace(',', "").parse::<u32>().ok().map(f64::from);
     let region = |first: f64, last: f64| SearchResult::Region {
         from: chromosome.offset + first.min(last),
         to: chromosome.offset + first.max(last),
     };
+    let is_covered = |&variant: &VariantIndex| {
+        let variant = list.get(variant);
+        chromosome_covers(name, variant.chromosome, variant.position)
+    };
     match parts.collect::<Vec<_>>()[..] {
+        [] if is_pseudoautosomal(name) => {
+            let covered = || chromosome.variants.clone().filter(is_covered);
+            let at = |variant| f64::from(list.position(variant));
+            Some(region(at(covered().next()?), at(covered().next_back()?)))
+        }
         [] => Some(SearchResult::Region { from: chromosome.from, to: chromosome.to }),
         [span] => match span.split_once(['-', '–']) {
             Some((first, last)) => Some(region(position(first)?, position(last)?)),
             None => {
                 let at = position(span)?;
-                let variant = chromosome.between(list, at, at).next();
+                let variant = chromosome.between(list, at, at).find(is_covered);
                 Some(variant.map_or(region(at, at), SearchResult::Variant))
             }
         },
         [at, one, other] => {
-            let has_alleles = |&variant: &VariantIndex| {
-                let variant = list.get(variant);
-                [(one, other), (other, one)].iter().any(|(reference, alternate)| {
+            let at = position(at)?;
+            let find = |reference: &str, alternate: &str| {
+                chromosome.between(list, at, at).filter(is_covered).find(|&variant| {
+                    let variant = list.get(variant);
                     variant.reference.eq_ignore_ascii_case(reference)
                         && variant.alternate.eq_ignore_ascii_case(alternate)
                 })
             };
-            let at = position(at)?;
-            chromosome.between(list, at, at).find(has_alleles).map(SearchResult::Variant)
+            // An indel with its alleles swapped is another variant: an insertion for a deletion.
+            let swapped = || find(other, one).filter(|_| one.len() == other.len());
+            find(one, other).or_else(swapped).map(SearchResult::Variant)
         }
         _ => None,
     }
@@ -71,6 +83,32 @@ mod tests {
 
     use super::*;
     use crate::genome::lay_out;
+
+    #[test]
+    fn a_search_never_gives_a_mirrored_indel_or_another_part_of_x() {
+        let variants = [
+            ("1", 100, "A", "AT"),
+            ("1", 100, "AT", "A"),
+            ("1", 200, "A", "AT"),
+            ("PAR1", 20_000, "A", "C"),
+            ("X", 3_000_000, "A", "C"),
+        ];
+        let variant = |(chromosome, position, reference, alternate)| Variant {
+            chromosome,
+            position,
+            id: ".",
+            reference,
+            alternate,
+        };
+        let list: VariantList = variants.into_iter().map(variant).collect();
+        let find = |query| search(&list, &lay_out(&list), query);
+        for (query, variant) in [("1:100:A:AT", 0), ("1:100:AT:A", 1), ("PAR1:20000:A:C", 3)] {
+            assert_eq!(find(query), Some(SearchResult::Variant(variant)), "{query}");
+        }
+        for query in ["1:200:AT:A", "PAR2", "PAR2:20000:A:C", "PAR1:3000000:A:C"] {
+            assert_eq!(find(query), None, "{query}");
+        }
+    }
 
     #[test]
     fn ids_positions_and_regions_are_found() {

@@ -88,7 +88,7 @@ fn main() -> Fallible<()> {
         let people = sites.iter().map(|site| site.people as u32).sum();
         let cohort = results.add_cohort(analysing.collect(), people);
         rows.into_iter().try_for_each(|row| results.insert(cohort, row))?;
-        cofit_report::write_tsv(&results, out)?;
+        cofit_report::write_export(&results, cofit_report::Format::Tsv, out, |_| Vec::new())?;
     }
     Ok(())
 }

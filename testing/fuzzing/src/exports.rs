@@ -4,10 +4,7 @@ use std::fs;
 use std::sync::LazyLock;
 
 use cofit_client::{CoordinatorApi, Evidence, prove};
-use cofit_report::{
-    Results, compare, read_provenance, read_sidecar, write_parquet, write_sidecar, write_ssf,
-    write_tsv,
-};
+use cofit_report::{Format, Results, compare, read_provenance, read_sidecar, write_export};
 
 use crate::consortium::{BASELINE, in_virtual_time};
 use crate::edits::{apply, overwrite};
@@ -35,15 +32,14 @@ static VALID: LazyLock<Vec<Export>> = LazyLock::new(|| {
     let export = |results: &'static Results, name: &str| {
         let folder = scratch();
         let path = folder.path().join(name);
-        let written = match name {
-            "parquet" => write_parquet(results, &path),
-            "ssf" => write_ssf(results, &path).map(drop),
-            _ => write_tsv(results, &path),
+        let format = match name {
+            "parquet" => Format::Parquet,
+            "ssf" => Format::Ssf,
+            _ => Format::Tsv,
         };
-        written.expect("the temporary folder is writable");
         let (_, evidence) = scanned();
         let sign = |description| recorded_analyst(None).sign_evidence(evidence, description);
-        write_sidecar(results, &path, sign).expect("the temporary folder is writable");
+        write_export(results, format, &path, sign).expect("the temporary folder is writable");
         compare(results, &path).expect("an export passes");
         let provenance = fs::read(folder.path().join(format!("{name}.provenance.json")));
         Export {

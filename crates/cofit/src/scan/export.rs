@@ -9,7 +9,7 @@ use cofit_client::Analyst;
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Report, Results, write_parquet, write_sidecar, write_ssf, write_tsv};
+use cofit_report::{Format, Report, Results, safe_destination, write_export};
 use serde_json::json;
 
 use super::{ScanIdArg, full_id};
@@ -88,7 +88,8 @@ pub(crate) async fn results(
     args: ResultsArgs,
     output: &Printer,
 ) -> Result<()> {
-    let ResultsArgs { scan, out, format, assembly } = args;
+    let ResultsArgs { scan, out: asked, format, assembly } = args;
+    output.keep_out_of(&asked);
     let id = full_id(analyst, &scan.id).await?;
     require_rows(analyst, &id).await?;
     let (mut results, evidence, missing) = analyst.results_with_evidence(&id).await?;
@@ -96,14 +97,16 @@ pub(crate) async fn results(
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
     let by_name =
-        if extension(&out) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };
+        if extension(&asked) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };
     let format = format.unwrap_or(by_name);
-    let rows = match format {
-        ExportFormat::Tsv => write_tsv(&results, &out).map(|()| published + refused)?,
-        ExportFormat::Parquet => write_parquet(&results, &out).map(|()| published + refused)?,
-        ExportFormat::Ssf => write_ssf(&results, &out)?,
+    let kind = match format {
+        ExportFormat::Tsv => Format::Tsv,
+        ExportFormat::Parquet => Format::Parquet,
+        ExportFormat::Ssf => Format::Ssf,
     };
-    write_sidecar(&results, &out, |description| analyst.sign_evidence(evidence, description))?;
+    let out = safe_destination(&results, &asked, missing > 0);
+    let rows =
+        write_export(&results, kind, &out, |digest| analyst.sign_evidence(evidence, digest))?;
     let RowCounts { estimates, withheld, .. } = results.counts();
     let mut text = format!(
         "{published} published rows ({estimates} with estimates, {withheld} withheld) and {refused} \
@@ -122,11 +125,19 @@ pub(crate) async fn results(
     let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
         "withheld": withheld, "refused": refused, "missing": missing });
     output.print(&text, &object)?;
-    anyhow::ensure!(
+    let (out_name, asked_name) = (out.display(), asked.display());
+    let kept =
+        format!("{asked_name} was left as it is, since it may be the last copy of some rows");
+    ensure!(
         missing == 0,
-        "{} lacks {missing} published rows: {}",
-        out.display(),
-        cofit_client::Error::MissingRows
+        "{out_name} lacks {missing} published rows: {}{}",
+        cofit_client::Error::MissingRows,
+        if out == asked { String::new() } else { format!("; {kept}") }
+    );
+    ensure!(
+        out == asked,
+        "the ledger has fewer rows of scan {id} than the earlier export; {kept}, and the ledger's \
+         rows are in {out_name}"
     );
     Ok(())
 }

@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use cofit_client::{Analyst, FoundVariants};
 use cofit_genotypes::{
-    ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_key,
+    ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_covers,
+    chromosome_key, is_pseudoautosomal,
 };
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
@@ -31,10 +32,19 @@ struct Region {
     /// The value as it was written.
     text: String,
     chromosomes: RangeInclusive<ChromosomeKey>,
+    /// The name that was given, if it stands for only the pseudoautosomal regions of X.
+    pseudoautosomal: Option<String>,
     positions: RangeInclusive<u32>,
 }
 
 impl Region {
+    /// Returns whether the region has this variant, which is on one of its chromosomes.
+    fn has(&self, variant: &Variant) -> bool {
+        let is_covered = |name| chromosome_covers(name, variant.chromosome, variant.position);
+        self.positions.contains(&variant.position)
+            && self.pseudoautosomal.as_deref().is_none_or(is_covered)
+    }
+
     /// Returns the first and the last place that the region can include.
     fn span(&self) -> (GenomePosition, GenomePosition) {
         let Self { chromosomes, positions, .. } = self;
@@ -44,32 +54,40 @@ impl Region {
 }
 
 fn parse_region(text: &str) -> Result<Region, String> {
-    let Some((chromosome, span)) = text.rsplit_once(':') else {
-        return Ok(Region {
-            text: text.into(),
-            chromosomes: chromosomes(text),
-            positions: 0..=u32::MAX,
-        });
+    let (name, positions) = match text.rsplit_once(':') {
+        None => (text, 0..=u32::MAX),
+        Some((name, span)) => {
+            let (from, to) = span.split_once('-').unwrap_or((span, span));
+            match (from.parse(), to.parse()) {
+                (Ok(from), Ok(to)) if from <= to => (name, from..=to),
+                _ => {
+                    return Err(
+                        "write a region as 6:25000000-35000000, without commas in the numbers"
+                            .into(),
+                    );
+                }
+            }
+        }
     };
-    let (from, to) = span.split_once('-').unwrap_or((span, span));
-    match (from.parse(), to.parse()) {
-        (Ok(from), Ok(to)) if from <= to => Ok(Region {
-            text: text.into(),
-            chromosomes: chromosomes(chromosome),
-            positions: from..=to,
-        }),
-        _ => Err("write a region as 6:25000000-35000000, without commas in the numbers".into()),
-    }
+    let pseudoautosomal = is_pseudoautosomal(name).then(|| name.into());
+    Ok(Region { text: text.into(), chromosomes: chromosomes(name)?, pseudoautosomal, positions })
 }
 
 /// Parses one chromosome's name, or a range such as `1-22`, `1-23` or `1-X`.
-fn chromosomes(text: &str) -> RangeInclusive<ChromosomeKey> {
+fn chromosomes(text: &str) -> Result<RangeInclusive<ChromosomeKey>, String> {
     let is_number = |name| !matches!(chromosome_key(name), ChromosomeKey::Contig(_));
     let ends = text.split_once('-').filter(|&(first, last)| is_number(first) && is_number(last));
-    let (first, last) = ends.unwrap_or((text, text));
+    let Some((first, last)) = ends else { return Ok(chromosome_key(text)..=chromosome_key(text)) };
     // PLINK's 25 is a part of X, but in a range it comes after Y.
-    let end = if ends.is_some() && last == "25" { ChromosomeKey::Y } else { chromosome_key(last) };
-    chromosome_key(first)..=end
+    let end = if last == "25" { ChromosomeKey::Y } else { chromosome_key(last) };
+    let skips_x =
+        chromosome_key(first) == ChromosomeKey::Y && end >= ChromosomeKey::Y && first != last;
+    if is_pseudoautosomal(first) || (is_pseudoautosomal(last) && last != "25") || skips_x {
+        return Err(
+            "name the chromosomes after X, and its pseudoautosomal regions, one by one".into()
+        );
+    }
+    Ok(chromosome_key(first)..=end)
 }
 
 /// Formats a variant as `CHR:POS:REF:ALT`.
@@ -120,10 +138,10 @@ impl SelectionArgs {
     /// Returns the indices of the variants in any region, or of all variants if none was given.
     /// It fails if a region has no variant, since that is more often a mistake than not.
     fn in_regions(&self, list: &VariantList) -> Result<Vec<u32>> {
-        for Region { text, chromosomes, positions } in &self.region {
+        for region @ Region { text, chromosomes, .. } in &self.region {
             let has_variant = |(name, variants): &(String, std::ops::Range<u32>)| {
                 chromosomes.contains(&chromosome_key(name))
-                    && variants.clone().any(|index| positions.contains(&list.position(index)))
+                    && variants.clone().any(|index| region.has(&list.get(index)))
             };
             ensure!(
                 list.chromosomes().iter().any(has_variant),
@@ -135,9 +153,7 @@ impl SelectionArgs {
             let is_here =
                 |region: &&Region| region.chromosomes.contains(&chromosome_key(&chromosome));
             let regions: Vec<_> = self.region.iter().filter(is_here).collect();
-            let is_inside = |&index: &u32| {
-                regions.iter().any(|r| r.positions.contains(&list.get(index).position))
-            };
+            let is_inside = |&index: &u32| regions.iter().any(|r| r.has(&list.get(index)));
             chosen.extend(variants.filter(|index| self.region.is_empty() || is_inside(index)));
         }
         Ok(chosen)

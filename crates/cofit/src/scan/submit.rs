@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cofit_client::{Analyst, Error, fresh_nonce};
 use cofit_core::{Analysis, SiteSet};
-use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::analyst::{FreezeSummary, ScanState, ScanStatus};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest};
 use serde_json::json;
 
@@ -84,13 +84,25 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
     let mut scans = Vec::new();
     let key = args.request_key.clone().unwrap_or_else(random_key);
-    let requests = requests(analyst, args).await?;
+    let phenotypes = args.phenotypes()?;
+    // Every trait's key is checked before anything is submitted.
+    let (mut earlier, mut current) = (Vec::new(), None);
+    for phenotype in &phenotypes {
+        earlier.push(earlier_scan(analyst, args, phenotype, phenotypes.len() == 1).await?);
+    }
+    if earlier.contains(&None) {
+        current = Some(requests(analyst, args).await?);
+    }
     analyst.request_lifetime = Some(args.expires_in);
-    let is_one_scan = requests.len() == 1;
-    for mut request in requests {
-        let phenotype = request.analysis.phenotype.clone();
+    for (phenotype, earlier) in phenotypes.iter().cloned().zip(earlier) {
+        if let Some(id) = earlier {
+            scans.push((phenotype, id));
+            continue;
+        }
+        let request = current.iter().flatten().find(|one| one.analysis.phenotype == phenotype);
+        let mut request = request.context("the file of traits changed; submit again")?.clone();
         request.labels.request_key =
-            Some(if is_one_scan { key.clone() } else { format!("{key}/{phenotype}") });
+            Some(if phenotypes.len() == 1 { key.clone() } else { format!("{key}/{phenotype}") });
         let id = match analyst.submit(request).await {
             Err(error @ Error::Unavailable(_)) if !args.dry_run => bail!(
                 "{error}. The scan may have been submitted all the same. To be sure that it runs \
@@ -112,6 +124,45 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         }
         (_, true) => give_verdicts(analyst, scans.iter().map(|(_, id)| id), output).await,
     }
+}
+
+/// Returns the scan of this trait that already has the command's request key, if there is one.
+///
+/// The options are applied to that scan's own freeze, since a later one may have other sites and
+/// number its variants differently. It is an error if they then ask for anything else.
+async fn earlier_scan(
+    analyst: &mut Analyst,
+    args: &SubmitArgs,
+    phenotype: &str,
+    is_alone: bool,
+) -> Result<Option<ScanId>> {
+    let Some(key) = &args.request_key else { return Ok(None) };
+    // A trait that was submitted alone has the key itself, and one of several has KEY/TRAIT.
+    for (stored, may_be_another_trait) in
+        [(format!("{key}/{phenotype}"), true), (key.clone(), !is_alone)]
+    {
+        let Some((earlier, freeze)) = analyst.request_with_key(&stored).await? else { continue };
+        if may_be_another_trait && earlier.body.analysis.phenotype != phenotype {
+            continue;
+        }
+        let id = earlier.id();
+        let differs = format!(
+            "that request key belongs to scan {id}, which has another model, other sites, other \
+             variants or another rule for lost sites; choose a new key"
+        );
+        let summary = FreezeSummary { digest: earlier.body.freeze, variants: freeze.variants };
+        let sites = args.sites_among(freeze.sites);
+        let asked = match requests_on(analyst, args, summary, sites).await {
+            Err(error) if !error.is::<Error>() => return Err(error.context(differs)),
+            asked => asked?,
+        };
+        let is_same = |asked: &ScanRequest| {
+            asked.analysis.phenotype == phenotype && asked.asks_the_same_as(&earlier.body)
+        };
+        ensure!(asked.iter().any(is_same), differs);
+        return Ok(Some(id));
+    }
+    Ok(None)
 }
 
 /// Returns a request key for a command that was given none, so that it too can be repeated safely.
@@ -156,11 +207,18 @@ async fn give_verdicts(
 /// This function only reads from the coordinator, so cancelling it changes nothing there.
 pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<ScanRequest>> {
     let freeze = analyst.current_freeze().await?;
-    let sites = match &args.sites[..] {
-        [] => analyst.charter.site_set(),
-        sites => sites.iter().map(|site| site.as_str().into()).collect(),
-    };
+    let sites = args.sites_among(analyst.charter.site_set());
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
+    requests_on(analyst, args, freeze, sites).await
+}
+
+/// Builds one request for each trait, on this freeze and these sites.
+async fn requests_on(
+    analyst: &mut Analyst,
+    args: &SubmitArgs,
+    freeze: FreezeSummary,
+    sites: SiteSet,
+) -> Result<Vec<ScanRequest>> {
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
     let analysis_of = |phenotype| {
@@ -172,7 +230,7 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
         nonce: fresh_nonce(),
         freeze: freeze.digest,
         analysis,
-        sites: SiteSet::clone(&sites),
+        sites: sites.clone(),
         variants: variants.clone(),
         on_site_loss: match args.on_site_loss {
             SiteLossArg::Refuse => OnSiteLoss::Refuse,
@@ -186,6 +244,14 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
 }
 
 impl SubmitArgs {
+    /// Returns the sites that `--sites` names, or else `all`.
+    fn sites_among(&self, all: SiteSet) -> SiteSet {
+        match &self.sites[..] {
+            [] => all,
+            sites => sites.iter().map(|site| site.as_str().into()).collect(),
+        }
+    }
+
     /// Returns the traits from `--pheno`, or from the lines of the `--traits` file.
     fn phenotypes(&self) -> Result<Vec<String>> {
         let Some(path) = &self.traits else { return Ok(self.pheno.clone()) };

@@ -51,11 +51,30 @@ impl std::fmt::Display for ChromosomeKey {
     }
 }
 
+/// Returns whether the name `asked` covers a variant that the list has at `position` of `listed`.
+///
+/// `X` covers its pseudoautosomal regions. But `PAR1`, `PAR2` and `XY` cover only the variants that
+/// the list itself calls pseudoautosomal, because those regions' ends depend on the genome build.
+pub fn chromosome_covers(asked: &str, listed: &str, position: u32) -> bool {
+    if !is_pseudoautosomal(asked) {
+        return chromosome_key(asked) == chromosome_key(listed);
+    }
+    let by_position = if position < HAPLOID_X.end() / 2 { "PAR1" } else { "PAR2" };
+    let region = |name| {
+        ["PAR1", "PAR2"]
+            .into_iter()
+            .find(|region| without_prefix(name).eq_ignore_ascii_case(region))
+    };
+    let found = region(listed).unwrap_or(by_position);
+    is_pseudoautosomal(listed) && region(asked).is_none_or(|asked| asked == found)
+}
+
+fn without_prefix(name: &str) -> &str {
+    name.get(..3).filter(|prefix| prefix.eq_ignore_ascii_case("chr")).map_or(name, |_| &name[3..])
+}
+
 /// Returns whether `name` stands for pseudoautosomal regions of X, and not for the whole of it.
-pub(super) fn is_pseudoautosomal(name: &str) -> bool {
-    let bare = name
-        .get(..3)
-        .filter(|prefix| prefix.eq_ignore_ascii_case("chr"))
-        .map_or(name, |_| &name[3..]);
+pub fn is_pseudoautosomal(name: &str) -> bool {
+    let bare = without_prefix(name);
     ["PAR1", "PAR2", "XY", "25"].iter().any(|region| bare.eq_ignore_ascii_case(region))
 }

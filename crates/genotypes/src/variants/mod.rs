@@ -16,8 +16,9 @@ use std::sync::OnceLock;
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 
 pub use builder::VariantListBuilder;
-use chromosome::is_pseudoautosomal;
-pub use chromosome::{ChromosomeKey, HAPLOID_X, chromosome_key};
+pub use chromosome::{
+    ChromosomeKey, HAPLOID_X, chromosome_covers, chromosome_key, is_pseudoautosomal,
+};
 pub use excerpt::{
     Excerpt, ExcerptSource, GenomePosition, MAX_EXCERPT_VARIANTS, OfferedExcerpt, VariantQuery,
 };

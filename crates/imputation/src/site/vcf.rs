@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::is_stream;
+use cofit_core::durable::{folder_of, is_stream};
 use cofit_genotypes::ImputationOrigin;
 use rayon::prelude::*;
 
@@ -32,7 +32,8 @@ pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Res
     let partial = PathBuf::from(format!("{}.partial", out.display()));
     let written = write(model, array, &partial).and_then(|variants| {
         let synced = File::open(&partial).and_then(|file| file.sync_all());
-        synced.and_then(|()| fs::rename(&partial, out)).map_err(Error::io(out))?;
+        let renamed = synced.and_then(|()| fs::rename(&partial, out));
+        renamed.and_then(|()| File::open(folder_of(out))?.sync_all()).map_err(Error::io(out))?;
         Ok(variants)
     });
     if written.is_err() {

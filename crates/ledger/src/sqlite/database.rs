@@ -123,8 +123,19 @@ impl SqliteDatabase {
             let directory = File::open(&self.directory)?;
             directory.lock()?;
             if !path.exists() {
+                // The log may have the only copy of the newest entries. Even an empty one shows that
+                // the file is only away, and a new ledger's log would corrupt it when it came back.
+                let log = self.directory.join("ledger.sqlite-wal");
+                if log.exists() {
+                    return Err(LedgerError::Unavailable(format!(
+                        "{} is missing, but its log is there; put the file back, or move {} away \
+                         too if that file is lost",
+                        path.display(),
+                        log.display()
+                    )));
+                }
                 let draft = self.directory.join("draft.sqlite");
-                for leftover in ["draft.sqlite", "ledger.sqlite-wal", "ledger.sqlite-shm"] {
+                for leftover in ["draft.sqlite", "ledger.sqlite-shm"] {
                     let _ = fs::remove_file(self.directory.join(leftover));
                 }
                 let connection = Connection::open(&draft)?;

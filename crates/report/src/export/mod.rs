@@ -15,33 +15,73 @@ mod tabix;
 mod text;
 
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use cofit_core::Digest;
+use cofit_core::durable::is_stream;
 pub use compare::{Checked, Mismatch, compare};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
 pub(crate) use output::write_atomically;
-pub use parquet::write_parquet;
-pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path, write_sidecar};
+use output::{OutputFiles, with_prefix};
+pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path};
 pub(crate) use ssf::p_value;
-pub use ssf::write_ssf;
 
 use crate::Results;
 
-/// Writes every published or refused variant as TSV.
+/// The kind of file that an export is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// Every published or refused variant, as text. If the file's name ends in `.gz`, it is bgzipped
+    /// and gets a tabix index.
+    Tsv,
+    /// The estimates in GWAS-SSF, bgzipped, with a tabix index and the metadata `FILE-meta.yaml`.
+    Ssf,
+    /// The rows of [`Format::Tsv`], in Parquet.
+    Parquet,
+}
+
+/// Writes an export with its sidecar and other companions, and returns its number of rows.
 ///
-/// If the name ends in `.gz`, the file is bgzipped and gets a tabix index.
+/// `evidence` is given the digest of the sidecar's description, so that it can sign it. A pipe or a
+/// device gets no companions.
 ///
 /// # Errors
 ///
-/// Fails if any of the files cannot be written.
-pub fn write_tsv(results: &Results, path: &Path) -> io::Result<()> {
-    let write =
-        if results.has_info() { write_text::<InfoLayout> } else { write_text::<NativeLayout> };
-    write(results, path)
+/// Fails if any of the files cannot be written. An earlier export at `path` is then as it was.
+pub fn write_export(
+    results: &Results,
+    format: Format,
+    path: &Path,
+    evidence: impl FnOnce(Digest) -> Vec<u8>,
+) -> io::Result<u64> {
+    let (mut files, all) = (OutputFiles::new(path), results.published() + results.refused());
+    let rows = match format {
+        Format::Tsv if results.has_info() => {
+            write_text::<InfoLayout>(results, &mut files).map(|()| all)
+        }
+        Format::Tsv => write_text::<NativeLayout>(results, &mut files).map(|()| all),
+        Format::Ssf => ssf::write(results, &mut files),
+        Format::Parquet => parquet::write_table(results, &mut files).map(|()| all),
+    }?;
+    sidecar::write(results, &mut files, evidence)?;
+    files.commit().map(|()| rows)
 }
 
-/// Writes to `out` the bytes that [`write_tsv`] would put in a `.gz` file.
+/// Returns where to export `results` without destroying what may be the last copy of some rows.
+///
+/// That is `path`, unless a file is there and either the ledger `lacks_rows` that it has published,
+/// or that file has more rows of this scan. It is then an unused name beside `path`.
+pub fn safe_destination(results: &Results, path: &Path, lacks_rows: bool) -> PathBuf {
+    let earlier = || sidecar::published_rows(path, &results.provenance.scan).unwrap_or(0);
+    if is_stream(path) || !path.exists() || !(lacks_rows || earlier() > results.published()) {
+        return path.into();
+    }
+    let mut beside = (1..).map(|number| with_prefix(&format!("partial-{number}-"), path));
+    beside.find(|other| !other.exists()).expect("some name is unused")
+}
+
+/// Writes to `out` the bytes that [`Format::Tsv`] has in a `.gz` file.
 ///
 /// # Errors
 ///
@@ -54,11 +94,11 @@ pub fn stream_bgzipped_tsv(results: &Results, out: &mut impl Write) -> io::Resul
     written.map(drop)
 }
 
-fn write_text<L: Layout>(results: &Results, path: &Path) -> io::Result<()> {
-    if path.extension().is_some_and(|extension| extension == "gz") {
-        return tabix::write::<L>(results, path).map(drop);
+fn write_text<L: Layout>(results: &Results, files: &mut OutputFiles) -> io::Result<()> {
+    if files.path().extension().is_some_and(|extension| extension == "gz") {
+        return tabix::write::<L>(results, files).map(drop);
     }
-    write_atomically(path, |file| {
+    files.write(|file| {
         file.write_all(text::header::<L>().as_bytes())?;
         let variants = 0..results.list.len();
         text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))

@@ -19,7 +19,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
-use super::output::write_atomically;
+use super::output::OutputFiles;
 use super::pages::column_reader;
 use super::unreadable;
 use crate::Results;
@@ -119,12 +119,8 @@ fn empty_columns<L: Layout>() -> Vec<ColumnBuffer> {
 }
 
 /// Writes every published or refused variant as Parquet, with the columns of the TSV export.
-///
-/// # Errors
-///
-/// Fails if the file cannot be written.
-pub fn write_parquet(results: &Results, path: &Path) -> io::Result<()> {
-    write_atomically(path, |file| {
+pub(super) fn write_table(results: &Results, files: &mut OutputFiles) -> io::Result<()> {
+    files.write(|file| {
         let written = if results.has_info() {
             write::<InfoLayout>(results, file)
         } else {

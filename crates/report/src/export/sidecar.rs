@@ -1,17 +1,16 @@
 //! Writes and reads the JSON file beside an export, which describes the scan and holds the evidence
 //! for its rows.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use cofit_core::Digest;
-use cofit_core::durable::is_stream;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::output::{with_suffix, write_atomically};
+use super::output::{OutputFiles, SIDECAR_SUFFIX, with_suffix};
 use super::parquet;
 use crate::{Provenance, Results};
 
@@ -29,7 +28,7 @@ pub struct Sidecar {
 
 /// Returns the path of an export's sidecar.
 pub fn sidecar_path(export: &Path) -> PathBuf {
-    with_suffix(export, ".provenance.json")
+    with_suffix(export, SIDECAR_SUFFIX)
 }
 
 /// Hashes what a description says, whatever its layout and the order of its keys.
@@ -38,28 +37,32 @@ fn digest(mut description: Value) -> Digest {
     Digest::of_bytes("cofit export description", description.to_string().as_bytes())
 }
 
-/// Writes the sidecar of the export at `export`, unless that is a pipe or a device. `evidence` is
-/// given the digest of the description, so that it can sign it.
-///
-/// # Errors
-///
-/// Fails if the file cannot be written.
-pub fn write_sidecar(
+/// Writes an export's sidecar. `evidence` is given the digest of the description, to sign.
+pub(super) fn write(
     results: &Results,
-    export: &Path,
+    files: &mut OutputFiles,
     evidence: impl FnOnce(Digest) -> Vec<u8>,
 ) -> io::Result<()> {
-    if is_stream(export) {
-        return Ok(());
-    }
     let description = results.description();
     let readable = format!("{description:#}");
     let evidence = STANDARD.encode(evidence(digest(description)));
     // The evidence is by far the longest value, so it goes last, where it is in no reader's way.
     let readable = readable.trim_end_matches('}').trim_end();
-    write_atomically(&sidecar_path(export), |file| {
-        writeln!(file, "{readable},\n  \"{EVIDENCE_KEY}\": \"{evidence}\"\n}}")
-    })
+    let text = format!("{readable},\n  \"{EVIDENCE_KEY}\": \"{evidence}\"\n}}\n");
+    files.write_companion(SIDECAR_SUFFIX, text.as_bytes())
+}
+
+/// Returns how many published rows of this scan the export at `export` says that it has.
+pub(super) fn published_rows(export: &Path, scan: &str) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct Counted {
+        scan: String,
+        published: u64,
+    }
+    let sidecar = || std::fs::read_to_string(sidecar_path(export)).ok();
+    let found: Counted =
+        serde_json::from_str(&parquet::provenance(export).or_else(sidecar)?).ok()?;
+    (found.scan == scan).then_some(found.published)
 }
 
 /// Reads an export's sidecar. Returns `None` if there is none, or if it has no evidence, like those

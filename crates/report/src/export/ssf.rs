@@ -1,32 +1,25 @@
 //! Writes GWAS-SSF, the GWAS Catalog's format for summary statistics.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
-use cofit_core::durable::is_stream;
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 use serde_json::{Value, json};
 
 use super::layout::{Cell, Layout, ListedVariant};
-use super::output::{with_suffix, write_atomically};
+use super::output::{METADATA_SUFFIX, OutputFiles};
 use super::tabix;
-use crate::{Results, SiteSetInfo, VariantStatus};
+use crate::{Provenance, Results, SiteSetInfo, VariantStatus};
 
 /// Writes a bgzipped GWAS-SSF file, and returns its number of rows.
 ///
 /// Beside it go the tabix index `FILE.tbi` and the metadata `FILE-meta.yaml`. The
 /// format cannot hold rows without an estimate, symbolic alleles or unplaced contigs, so those are
 /// omitted. The provenance's field `assembly` names the genome build.
-///
-/// # Errors
-///
-/// Fails if any of the files cannot be written.
-pub fn write_ssf(results: &Results, path: &Path) -> io::Result<u64> {
-    let written = tabix::write::<SsfLayout>(results, path)?;
-    if !is_stream(path) {
-        let yaml = metadata(results, path, &written.md5);
-        write_atomically(&with_suffix(path, "-meta.yaml"), |file| file.write_all(yaml.as_bytes()))?;
-    }
+pub(super) fn write(results: &Results, files: &mut OutputFiles) -> io::Result<u64> {
+    let written = tabix::write::<SsfLayout>(results, files)?;
+    let yaml = metadata(results, files.path(), &written.md5);
+    files.write_companion(METADATA_SUFFIX, yaml.as_bytes())?;
     Ok(written.rows)
 }
 
@@ -117,10 +110,7 @@ pub(crate) fn p_value(log10p: f64) -> (f64, u64) {
 /// escaping by hand.
 fn metadata(results: &Results, path: &Path, md5: &str) -> String {
     let provenance = &results.provenance;
-    let list = |name| {
-        let items = provenance.field(name).filter(|items| !items.is_empty())?;
-        Some(items.split(',').collect::<Vec<_>>())
-    };
+    let covariates = adjusted_covariates(provenance);
     let full = results.full_site_set();
     let mut sample = json!({
         "sample_size": full.map(|site_set| site_set.people),
@@ -134,6 +124,11 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         format!(" {rows} variants were scanned in {people} people at sites {label}.")
     });
     let notes = notes.chain([" n counts the people who have a dosage.".into()]);
+    // The format has no key for the rest of the model, or for a scan that lacks rows.
+    let is_noted = |name: &str| !["analyst", "consortium", "freeze", "version"].contains(&name);
+    let fields =
+        provenance.fields.iter().filter(|(name, value)| is_noted(name) && !value.is_empty());
+    let notes = notes.chain(fields.map(|(name, value)| format!(" {name}: {value}.")));
     let freeze = provenance.field("freeze").unwrap_or("unknown");
     let notes = format!("Scan {}, freeze {freeze}.{}", provenance.scan, notes.collect::<String>());
     let entries = [
@@ -146,13 +141,30 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         ("file_type", json!("GWAS-SSF v1.0")),
         ("data_file_md5sum", json!(md5)),
         ("analysis_software", json!(crate::provenance::PROGRAM)),
-        ("adjusted_covariates", json!(list("covariates"))),
+        ("adjusted_covariates", json!((!covariates.is_empty()).then_some(covariates))),
         ("is_harmonised", json!(false)),
         ("is_sorted", json!(true)),
     ];
     let known = entries.into_iter().filter(|(_, value)| *value != Value::Null);
     let lines: String = known.map(|(key, value)| format!("{key}: {value}\n")).collect();
     format!("date_metadata_last_modified: {}\n{lines}", today())
+}
+
+/// Returns the name of everything that the model adjusts for.
+fn adjusted_covariates(provenance: &Provenance) -> Vec<String> {
+    let kinds = [
+        ("covariates", ""),
+        ("categorical_covariates", ""),
+        ("site_covariates", " (within each site)"),
+        ("site_categorical_covariates", " (within each site)"),
+        ("conditioned_on", ""),
+    ];
+    let named = kinds.into_iter().flat_map(|(field, remark)| {
+        let names = provenance.field(field).unwrap_or_default().split(',');
+        names.filter(|name| !name.is_empty()).map(move |name| format!("{name}{remark}"))
+    });
+    let site = (provenance.field("site_intercepts") == Some("true")).then(|| "site".into());
+    named.chain(site).collect()
 }
 
 fn today() -> String {

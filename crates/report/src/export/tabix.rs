@@ -3,10 +3,8 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::Path;
 
 use cofit_core::VariantIndex;
-use cofit_core::durable::is_stream;
 use md5::{Digest, Md5};
 use noodles_bgzf::VirtualPosition;
 use noodles_bgzf::io::writer::{Builder, CompressionLevel};
@@ -17,7 +15,7 @@ use noodles_tabix::index::Indexer;
 use rayon::prelude::*;
 
 use super::layout::Layout;
-use super::output::{with_suffix, write_atomically};
+use super::output::{INDEX_SUFFIX, OutputFiles};
 use super::text;
 use crate::Results;
 
@@ -43,15 +41,13 @@ struct CompressedSegment {
     line_ends: Vec<(VariantIndex, VirtualPosition)>,
 }
 
-/// Writes `path` and its index, `path.tbi`.
-pub(super) fn write<L: Layout>(results: &Results, path: &Path) -> io::Result<BgzfSummary> {
-    let written = write_atomically(path, |file| write_blocks::<L>(results, file))?;
-    let index = with_suffix(path, ".tbi");
-    match &written.index {
-        _ if is_stream(path) => {}
-        Some(bytes) => write_atomically(&index, |file| file.write_all(bytes))?,
-        None => drop(std::fs::remove_file(index)),
-    }
+/// Writes the main file and its index.
+pub(super) fn write<L: Layout>(
+    results: &Results,
+    files: &mut OutputFiles,
+) -> io::Result<BgzfSummary> {
+    let written = files.write(|file| write_blocks::<L>(results, file))?;
+    written.index.iter().try_for_each(|index| files.write_companion(INDEX_SUFFIX, index))?;
     Ok(written)
 }
 

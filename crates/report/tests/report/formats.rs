@@ -5,18 +5,16 @@ use std::path::Path;
 use std::process::Command;
 
 use cofit_core::{Outcome, Row};
-use cofit_report::{
-    Results, compare, read_provenance, write_parquet, write_sidecar, write_ssf, write_tsv,
-};
+use cofit_report::{Format, Results, compare, read_provenance, safe_destination, write_export};
 
 use crate::synthetic;
 
 type Write = fn(&Results, &Path);
 
 const WRITERS: [Write; 3] = [
-    |results, path| write_tsv(results, path).unwrap(),
-    |results, path| _ = write_ssf(results, path).unwrap(),
-    |results, path| write_parquet(results, path).unwrap(),
+    |results, path| _ = write_export(results, Format::Tsv, path, |_| Vec::new()).unwrap(),
+    |results, path| _ = write_export(results, Format::Ssf, path, |_| Vec::new()).unwrap(),
+    |results, path| _ = write_export(results, Format::Parquet, path, |_| Vec::new()).unwrap(),
 ];
 
 /// The same results, with one variant's row changed or left out.
@@ -48,13 +46,27 @@ fn each_format_verifies_and_a_one_bit_change_fails() {
     for (number, write) in WRITERS.iter().enumerate() {
         let path = folder.path().join(number.to_string());
         write(&results, &path);
-        write_sidecar(&results, &path, |_| Vec::new()).unwrap();
         assert_eq!(read_provenance(&path).as_ref(), Some(&results.provenance));
         assert_eq!(compare(&results, &path).unwrap().lacking, 0);
         assert!(compare(&altered, &path).unwrap_err().problem.contains("but the sites signed"));
         assert!(compare(&without, &path).unwrap_err().problem.contains("no such result"));
         write(&without, &path);
         assert_eq!(compare(&results, &path).unwrap().lacking, 1);
+    }
+}
+
+#[test]
+fn an_export_with_more_rows_of_the_scan_is_not_replaced() {
+    let (results, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
+    let fewer = with(&results, (0..).find(|&v| results.estimate(v).is_some()).unwrap(), |_| None);
+    let (path, beside) = (folder.path().join("export"), folder.path().join("partial-1-export"));
+    assert_eq!(safe_destination(&fewer, &path, true), path);
+    for write in WRITERS {
+        write(&results, &path);
+        assert_eq!(safe_destination(&results, &path, false), path);
+        assert_eq!(safe_destination(&fewer, &path, false), beside);
+        write(&fewer, &path);
+        assert_eq!(safe_destination(&results, &path, false), path);
     }
 }
 
@@ -81,7 +93,7 @@ fn damaged_files_fail_without_a_panic() {
 fn tabix_finds_exactly_the_rows_of_a_region() {
     let (results, folder) = (synthetic::scan(100_000), tempfile::tempdir().unwrap());
     let path = folder.path().join("scan.tsv.gz");
-    write_ssf(&results, &path).unwrap();
+    write_export(&results, Format::Ssf, &path, |_| Vec::new()).unwrap();
     let run = |program, arguments: &[&str]| {
         let output = Command::new(program).arg(&path).args(arguments).output().unwrap();
         assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");

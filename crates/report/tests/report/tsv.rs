@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::{CallStats, Estimate, Method, Outcome, Row};
 use cofit_genotypes::Variant;
 use cofit_report::{
-    Checked, DuplicateRow, Provenance, Results, compare, read_provenance, write_sidecar, write_tsv,
+    Checked, DuplicateRow, Format, Provenance, Results, compare, read_provenance, write_export,
 };
 
 const EXPECTED: &str = "\
@@ -71,9 +71,8 @@ fn check(lines: &[&str]) -> Result<Checked, String> {
 fn every_status_has_its_documented_row() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("out.tsv");
-    write_tsv(&results(), &path).unwrap();
+    write_export(&results(), Format::Tsv, &path, |_| Vec::new()).unwrap();
     assert_eq!(fs::read_to_string(&path).unwrap(), EXPECTED.replace(' ', "\t"));
-    write_sidecar(&results(), &path, |_| Vec::new()).unwrap();
     assert_eq!(read_provenance(&path), Some(results().provenance));
     let checked = compare(&results(), &path).unwrap();
     assert_eq!(
@@ -130,7 +129,7 @@ fn an_earlier_export_passes_and_says_what_it_lacks() {
 fn a_refusal_is_forged_if_the_scan_never_refused() {
     let (mut results, folder) = (results(), tempfile::tempdir().unwrap());
     let path = folder.path().join("out.tsv");
-    write_tsv(&results, &path).unwrap();
+    write_export(&results, Format::Tsv, &path, |_| Vec::new()).unwrap();
     results.has_had_refusals = false;
     assert!(compare(&results, &path).unwrap_err().problem.starts_with("line 5"));
 }
