@@ -1,9 +1,11 @@
 """Ordinary cohorts with many complete traits, and ways to change their files as sites do."""
 
+import json
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
+from e2e.cluster import until
 from e2e.cohorts import read_phenotypes, write_phenotypes, write_vcf
 
 SITES = list("abcdef")
@@ -79,6 +81,23 @@ def is_held(cluster, check, trait, *words):
 def runs_once_approved(cluster, scan_id):
     cluster.approve(scan_id)
     cluster.wait(scan_id)
+
+
+def consent(cluster, site, *subject):
+    config = cluster.config(f"{site}-gateway")
+    return json.loads(
+        cluster.run("history", "consent", "--config", config, *subject, "--json").stdout
+    )
+
+
+def wait_for_sites(cluster):
+    """Waits until every site can take part in a job."""
+
+    def all_answer():
+        listed = cluster.run("traits", "--json", check=False)
+        return listed.returncode == 0 and not json.loads(listed.stdout)["absent_sites"]
+
+    until(all_answer, "every site to be ready")
 
 
 def audit_log(cluster, site):

@@ -12,11 +12,13 @@ from .cohort import (
     SITES,
     audit_log,
     blank,
+    consent,
     correct,
     is_held,
     passes,
     restart,
     runs_once_approved,
+    wait_for_sites,
     withdraw,
     write_cohorts,
 )
@@ -25,23 +27,19 @@ PEOPLE = 300
 TRAITS = [f"y{k}" for k in range(10)]
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """Sites e and f ask their operators for consent."""
-    folder = tmp_path_factory.mktemp("approvals")
-    data = write_cohorts(folder / "data", PEOPLE, TRAITS)
-    with Cluster(data, folder / "state", SMALL_GROUPS, register=REGISTERED) as cluster:
+@pytest.fixture
+def cluster(tmp_path):
+    """Sites e and f ask their operators for consent.
+
+    Each test has its own cluster, since a verdict depends on all earlier scans and edits.
+    """
+    data = write_cohorts(tmp_path / "data", PEOPLE, TRAITS)
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, register=REGISTERED) as cluster:
         for site in "ef":
             amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
         restart(cluster, "ef")
+        wait_for_sites(cluster)
         yield cluster
-
-
-def consent(cluster, site, *subject):
-    config = cluster.config(f"{site}-gateway")
-    return json.loads(
-        cluster.run("history", "consent", "--config", config, *subject, "--json").stdout
-    )
 
 
 def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
@@ -66,6 +64,13 @@ def test_a_site_that_is_singled_out_consents_once_for_all_such_scans(cluster):
 
 def test_a_site_outside_a_scan_must_consent_if_the_scan_singles_it_out(cluster):
     """Beside the scans without e, a scan of a, b and c gives the sum of d and f."""
+    blank(cluster, "e", "y1")
+    without_e = is_held(cluster, "pair check", "y1")
+    cluster.approve(without_e)
+    assert "consent: e. " in cluster.outcome(without_e)["reason"]
+    consent(cluster, "e", without_e)
+    cluster.wait(without_e)
+
     scan_id = is_held(cluster, "pair check", "y0", "--sites", "a,b,c")
     cluster.approve(scan_id)
     assert "consent: f. " in cluster.outcome(scan_id)["reason"]
@@ -159,3 +164,4 @@ def test_changed_genotypes_need_an_approver_and_the_sites_consent(cluster):
     consent(cluster, "f", "freeze")
     cluster.as_approver(*freeze)
     passes(cluster, "y8")
+    assert consent(cluster, "f") == {"requests": []}

@@ -7,16 +7,13 @@ use clap::Subcommand;
 use cofit_protocol::analyst::Response;
 use cofit_protocol::history::{ConsentGiven, RebuildReport};
 use cofit_protocol::{Coordinator, HealthReport};
-use cofit_site::Consents;
 use cofit_site::gateway::Gateway;
+use cofit_site::{ConsentRequest, Consents};
 use cofit_transport::{Dial, TlsDialer, request_health};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
 use crate::output::Printer;
-
-/// The name by which an operator consents to the site's present files.
-const CHANGES: &str = "changes";
 
 /// The subcommands of `cofit history`.
 #[derive(Subcommand)]
@@ -89,10 +86,10 @@ fn list_requests(gateway: &Gateway, output: &Printer) -> Result<()> {
 
 async fn consent(gateway: &Gateway, name: &str, output: &Printer) -> Result<()> {
     let consents = Consents::new(&gateway.history_dir);
-    let (subject, description) = if name == CHANGES {
-        let description = "the next `cofit history rebuild` accepting this site's phenotypes and \
-                           withdrawals as they are now. Scans from before and after a change could \
-                           expose the participants whom it concerns";
+    let (subject, description) = if name == ConsentRequest::CHANGES {
+        let description = "the next `cofit history rebuild` accepting this site's phenotypes, \
+                           offsets and withdrawals as they are now. Scans from before and after a \
+                           change could expose the participants whom it concerns";
         (gateway.data_digest().context("cannot read the site's files")?, description.to_owned())
     } else {
         let request = consents.requests()?.into_iter().find(|request| request.name == name);
@@ -103,8 +100,8 @@ async fn consent(gateway: &Gateway, name: &str, output: &Printer) -> Result<()> 
         })?;
         (request.subject, request.description)
     };
-    consents.give(subject).context("cannot write to `history_dir`")?;
-    if ![CHANGES, "freeze"].contains(&name) {
+    consents.give(name, subject).context("cannot write to `history_dir`")?;
+    if ![ConsentRequest::CHANGES, ConsentRequest::FREEZE].contains(&name) {
         announce(gateway).await.with_context(|| {
             format!("the consent is saved, but no coordinator knows; run this again, or `cofit scan resume {name}`")
         })?;

@@ -39,6 +39,7 @@ pub(crate) async fn answer(
     let unknown = || rejected("your key is no analyst's key in the newest charter");
     let analyst = charter.analyst_with_key(analyst).ok_or_else(unknown)?;
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
+    handler.check_signer(&request)?;
     let request = match request {
         Request::AcceptLoss(acceptance) => {
             return crate::loss::accept(coordinator, acceptance).await;
@@ -176,8 +177,32 @@ impl RequestHandler<'_> {
         Ok(Reply::Done)
     }
 
+    /// Checks that a signed request is signed with the key of this link, which is a current one.
+    fn check_signer(&self, request: &Request) -> Result<(), RequestError> {
+        match request {
+            Request::Freeze(signed) => self.check_signature(signed),
+            Request::Submit(signed) => self.check_signature(signed),
+            Request::Traits(signed) => self.check_signature(signed),
+            Request::Approve(_, signed) => self.check_signature(signed),
+            Request::Rebuild(signed) => self.check_signature(signed),
+            Request::AcceptLoss(signed) => self.check_signature(signed),
+            Request::Overview
+            | Request::PutListPart(_)
+            | Request::Status(_)
+            | Request::List
+            | Request::ScanControl(..)
+            | Request::Snapshot(_)
+            | Request::Batches { .. }
+            | Request::Document(_)
+            | Request::WebLogin
+            | Request::Charter
+            | Request::WithKey(_)
+            | Request::Variants(..) => Ok(()),
+        }
+    }
+
     fn check_signature<T: Signable>(&self, request: &Signed<T>) -> Result<(), RequestError> {
-        match request.analyst(&self.coordinator.charter()) {
+        match request.current_analyst(&self.coordinator.charter()) {
             Ok(signer) if signer == self.analyst => Ok(()),
             _ => Err(rejected("the request is not signed with your key")),
         }
@@ -192,7 +217,6 @@ impl RequestHandler<'_> {
     }
 
     async fn freeze(&self, request: Signed<FreezeRequest>) -> Response {
-        self.check_signature(&request)?;
         let charter = self.coordinator.charter();
         let behind = charter.sites_behind(|edition| {
             (edition.terms(), edition.model()) == (charter.terms(), charter.model())
@@ -233,7 +257,6 @@ impl RequestHandler<'_> {
 
     /// Lists the traits of those privacy groups whose sites are all ready.
     async fn traits(&self, request: Signed<TraitsRequest>) -> Response {
-        self.check_signature(&request)?;
         let (charter, uploaded) = (self.coordinator.charter(), UploadedBytes::default());
         let not_ready = self.not_ready(&charter.site_set());
         let sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
@@ -259,7 +282,6 @@ impl RequestHandler<'_> {
     }
 
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
-        self.check_signature(&signed)?;
         let (view, charter) = (&self.coordinator.view, self.coordinator.charter());
         let (request, id) = (&signed.body, signed.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;
@@ -405,6 +427,7 @@ impl RequestHandler<'_> {
         let variants_per_second = note.variants_per_second.filter(|_| is_progressing);
         let left = variants.saturating_sub(progress.published) as f64;
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
+        let approvals = view.registry.borrow().approvals_of(&scan);
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
         let why_waiting = || {
@@ -443,7 +466,7 @@ impl RequestHandler<'_> {
             priority: scan.priority,
             notices: [notices, duplicate_notices].concat(),
             name: request.labels.name.clone(),
-            approvals: scan.admission.approvals,
+            approvals,
             hold: scan.admission.hold,
             variants_per_second,
             seconds_left: variants_per_second

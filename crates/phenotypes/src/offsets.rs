@@ -9,12 +9,14 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use cofit_core::Analysis;
-use cofit_core::lines_within;
+use cofit_core::{Analysis, Digest, lines_within};
 use flate2::read::MultiGzDecoder;
 
 use crate::table::{TableErrorKind, number};
-use crate::{PhenotypeTable, TableError};
+use crate::{PhenotypeTable, TableError, text};
+
+/// The end of the name of a file that lists a run's traits.
+const LIST_SUFFIX: &str = "_pred.list";
 
 /// Returns the offsets of each chromosome on which the analysis has a segment, in the order of
 /// `samples`. If they are not `needed`, no file is read and all are NaN.
@@ -28,7 +30,7 @@ pub(crate) fn read(
     let missing = analysis.segments.iter().map(|s| (s.chromosome, vec![f64::NAN; samples.len()]));
     let mut offsets = missing.collect();
     if needed {
-        let path = find(&table.folder().join(format!("{run}_pred.list")), &analysis.phenotype)?;
+        let path = find(&table.folder().join(format!("{run}{LIST_SUFFIX}")), &analysis.phenotype)?;
         let lines = open(&path).map_err(|error| TableErrorKind::NoOffsets(error.to_string()));
         let filled = lines.and_then(|lines| fill(lines, samples, &mut offsets));
         filled.map_err(|kind| TableError::new(&path, kind))?;
@@ -40,6 +42,25 @@ pub(crate) fn read(
 /// name a file outside the phenotype file's folder.
 pub(crate) fn is_plain_name(run: &str) -> bool {
     run.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c))
+}
+
+/// Returns a digest of every list in `folder`, and of the offsets that each gives for each trait. A
+/// file that cannot be read yields no offsets, and counts as absent.
+pub(crate) fn digest(folder: &Path) -> Result<Digest, TableError> {
+    let unlisted = |error| TableError::io(folder, &error);
+    let mut digests = BTreeMap::new();
+    for file in std::fs::read_dir(folder).map_err(unlisted)? {
+        let list = file.map_err(unlisted)?.path();
+        let name = list.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let lines = name.ends_with(LIST_SUFFIX).then(|| text::read_bytes(&list).ok()).flatten();
+        let lines = String::from_utf8(lines.unwrap_or_default()).unwrap_or_default();
+        for phenotype in lines.lines().filter_map(|line| line.split_whitespace().next()) {
+            let file = find(&list, phenotype).ok().and_then(|path| text::open(&path).ok());
+            let digest = file.and_then(|file| Digest::of_reader("cofit offsets", file).ok());
+            digests.insert((name.clone(), phenotype.to_owned()), digest);
+        }
+    }
+    Ok(Digest::of("cofit files of offsets", &digests))
 }
 
 /// Returns the path that `list` gives for the trait.

@@ -3,6 +3,7 @@
 
 use cofit_core::format::Stored;
 use cofit_core::{ContextId, Digest, SiteSet};
+pub use cofit_disclosure::checks::CoveredColumn;
 use cofit_disclosure::checks::{Fingerprints, HistoryRecord, Voters};
 use cofit_phenotypes::ResolvedModel;
 use serde::{Deserialize, Serialize};
@@ -238,7 +239,8 @@ pub enum Ruling {
     Waiting(String),
     /// The scan must be checked again: its outcome depended on another that was held.
     Deferred,
-    /// The scan must be checked again without its approval, because a site's data have changed.
+    /// The scan must be checked again without its approval, because a site's data have changed, or
+    /// because the approver's key was replaced before any site had seen the approval.
     ApprovalLapsed,
     /// The scan asks for what no approval allows, for this reason.
     Refused(String),
@@ -253,7 +255,9 @@ impl std::fmt::Display for Ruling {
             Self::Held(reason, _) => f.write_str(reason),
             Self::Waiting(reason) => write!(f, "held: {reason}"),
             Self::Deferred => f.write_str("it is checked again"),
-            Self::ApprovalLapsed => f.write_str("its approval lapsed, because the data changed"),
+            Self::ApprovalLapsed => {
+                f.write_str("its approval lapsed, because the data or the approver's key changed")
+            }
             Self::Refused(reason) => write!(f, "refused: {reason}"),
             Self::Failed(reason) => write!(f, "failed: {reason}"),
         }

@@ -61,6 +61,11 @@ pub enum VerificationError {
     /// The request does not carry a valid signature of one of the charter's analysts.
     #[error("a request is not signed by an analyst of the charter")]
     Analyst,
+    /// A new request is signed with a key that its analyst has replaced.
+    #[error(
+        "a request is signed with a key that has been replaced; make it again with the new key"
+    )]
+    FormerKey,
 }
 
 /// A value with one member's signature. The signature is not checked until a method is asked to.
@@ -159,6 +164,19 @@ impl<T: Signable> Signed<T> {
             .filter(|_| self.is_authentic() || !Defence::SignedRequests.is_enabled())
             .map(|a| a.name.as_str())
             .ok_or(VerificationError::Analyst)
+    }
+
+    /// Does what [`Signed::analyst`] does, but accepts only the analyst's current key.
+    ///
+    /// Use this when a request is first accepted, and [`Signed::analyst`] from then on, so that a
+    /// replaced key starts nothing and a rotation undoes nothing.
+    ///
+    /// # Errors
+    ///
+    /// Fails unless the signature is valid for the current key of one of the charter's analysts.
+    pub fn current_analyst<'a>(&self, charter: &'a Charter) -> Result<&'a str, VerificationError> {
+        let name = self.analyst(charter)?;
+        charter.analyst_with_key(&self.signer).map(|_| name).ok_or(VerificationError::FormerKey)
     }
 
     /// Does what [`Signed::analyst`] does, but also accepts an analyst who was later revoked.

@@ -10,7 +10,7 @@ pub use cofit_regression::IterationBudget;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::history::{HistoryJob, HistoryUpdate};
+use crate::history::{Approval, HistoryJob, HistoryUpdate};
 use crate::{
     Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Selection, Signed,
     WitnessedPosition,
@@ -58,6 +58,9 @@ pub enum ToSite {
     /// Shows the charter as the coordinator has it, once it has been amended. The site decides for
     /// itself whether to accept its editions.
     Charter(Box<CharterChain>),
+    /// Shows an approval that the coordinator has accepted, so that the site can honour it even after its
+    /// key has been replaced.
+    Approved(Box<Signed<Approval>>),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.

@@ -2,6 +2,9 @@
 //!
 //! The gateway writes the requests and `cofit history consent` writes the answers, as files under
 //! the site's `history_dir`. A consent that is lost only has to be given again.
+//!
+//! A consent names a digest of exactly what it covers. It replaces any earlier one of the same name,
+//! and one to a rebuild or a freeze is used up by it, so that none waits for old data to come back.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -19,6 +22,13 @@ pub struct ConsentRequest {
     pub subject: Digest,
     /// What the consent would allow, in words.
     pub description: String,
+}
+
+impl ConsentRequest {
+    /// The name of the consent to the site's present files, which the next rebuild uses up.
+    pub const CHANGES: &str = "changes";
+    /// The name of the consent to the site's present genotypes, which the next freeze uses up.
+    pub const FREEZE: &str = "freeze";
 }
 
 impl Stored for ConsentRequest {
@@ -52,37 +62,67 @@ impl Consents {
     ///
     /// Fails if a request cannot be read.
     pub fn requests(&self) -> io::Result<Vec<ConsentRequest>> {
-        let files = match fs::read_dir(&self.0) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            files => files?,
-        };
         let mut requests = Vec::new();
-        for file in files {
-            let path = file?.path();
-            if path.extension().is_some_and(|extension| extension == "request") {
-                let unreadable = |error| io::Error::other(format!("{}: {error}", path.display()));
-                requests.push(ConsentRequest::from_stored(&fs::read(&path)?).map_err(unreadable)?);
-            }
+        for path in self.files("request")? {
+            let unreadable = |error| io::Error::other(format!("{}: {error}", path.display()));
+            requests.push(ConsentRequest::from_stored(&fs::read(&path)?).map_err(unreadable)?);
         }
         requests.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(requests)
     }
 
-    /// Records the operator's consent to `subject`.
+    /// Records the operator's consent to `subject`, in place of any earlier one called `name`.
     ///
     /// # Errors
     ///
-    /// Fails if the file cannot be written.
-    pub fn give(&self, subject: Digest) -> io::Result<()> {
-        durable::write(&self.0.join(format!("{subject}.given")), &[])
+    /// Fails if a file cannot be written or removed.
+    pub fn give(&self, name: &str, subject: Digest) -> io::Result<()> {
+        for path in self.files("given")?.into_iter().filter(|path| *path != self.answer(subject)) {
+            if fs::read(&path).is_ok_and(|earlier| earlier == name.as_bytes()) {
+                remove(&path)?;
+            }
+        }
+        durable::write(&self.answer(subject), name.as_bytes())
     }
 
     pub(crate) fn is_given(&self, subject: Digest) -> bool {
-        self.0.join(format!("{subject}.given")).exists()
+        self.answer(subject).exists()
+    }
+
+    /// Removes the consent to `subject`, which has taken effect, and any request for it.
+    pub(crate) fn use_up(&self, subject: Digest) -> io::Result<()> {
+        for path in self.files("request")? {
+            if ConsentRequest::from_stored(&fs::read(&path)?).is_ok_and(|r| r.subject == subject) {
+                remove(&path)?;
+            }
+        }
+        remove(&self.answer(subject))
+    }
+
+    fn answer(&self, subject: Digest) -> PathBuf {
+        self.0.join(format!("{subject}.given"))
+    }
+
+    fn files(&self, extension: &str) -> io::Result<Vec<PathBuf>> {
+        let files = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            files => files?,
+        };
+        let mut paths = files.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|found| found == extension));
+        Ok(paths)
     }
 
     /// Records a request, in place of any earlier one with its name.
     pub(crate) fn ask(&self, request: &ConsentRequest) -> io::Result<()> {
         durable::write(&self.0.join(format!("{}.request", request.name)), &request.to_stored())
+    }
+}
+
+/// Removes a file durably, if it is there.
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| fs::File::open(durable::folder_of(path))?.sync_all()),
     }
 }

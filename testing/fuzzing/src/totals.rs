@@ -210,7 +210,9 @@ async fn admit_twice(
         recipe: vec![columns],
         sites: consortium.sites.clone(),
     });
-    rebuild(consortium, history, source, Digest::default(), true, &scans[..1], sum).await.ok()?;
+    rebuild(consortium, history, source, Digest::default(), || true, &scans[..1], sum)
+        .await
+        .ok()?;
     let submissions = scans.map(|scan| Submission { scan, dry_run: false, approval: None });
     admit(consortium, history, source, &submissions, sum).await.ok().map(drop)
 }

@@ -279,7 +279,8 @@ fn effect(scan: &RegisteredScan, ruling: &Ruling, update: Digest) -> Option<Deci
             let lapsed = match scan.admission.approvals.is_empty() {
                 true => "",
                 false => {
-                    " The earlier approval no longer applies, because the columns have changed."
+                    " The earlier approval no longer applies, because the columns have changed, or \
+                     because no site saw it before the approver's key was replaced."
                 }
             };
             let (reason, id) = (reason.trim_end_matches('.'), &scan.id);

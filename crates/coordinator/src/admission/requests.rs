@@ -8,6 +8,7 @@ use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
 use cofit_protocol::history::{
     Approval, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildReport, RebuildRequest, Ruling,
 };
+use cofit_protocol::site::ToSite;
 use cofit_protocol::{Certified, FreezeRequest, Plan, ScanRequest, Signed, keys};
 
 use super::AdmissionEvent;
@@ -42,6 +43,7 @@ impl Coordinator {
         }
         // A scan that has been admitted meanwhile needs no approval, and a retry finds it so.
         if scan.admission.hold.is_some() {
+            self.site_connections.broadcast(&ToSite::Approved(Box::new(approval.clone())));
             let event = LedgerEvent::Admission(AdmissionEvent::Approved(scan.id, approval));
             self.record(vec![event.entry(None)]).await?;
         }

@@ -1,10 +1,10 @@
 //! What the ledger's events say about the history of scans, and about each scan's admission.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Digest, SiteSet};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::history::Approval;
+use cofit_protocol::history::{Approval, CoveredColumn};
 use cofit_protocol::{CharterChain, ScanId, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +90,12 @@ impl ScanRegistry {
                 if !scan.admission.approvals.contains(&note) {
                     scan.admission.approvals.push(note);
                 }
-                scan.admission.approval = Some(approval);
+                // A late copy of an earlier approval does not displace that of the latest hold.
+                let is_latest = |a: &Signed<Approval>| Some(a.body.hold) == scan.admission.hold;
+                if is_latest(&approval) || !scan.admission.approval.as_ref().is_some_and(is_latest)
+                {
+                    scan.admission.approval = Some(approval);
+                }
                 self.check_held_scans_again();
             }
             AdmissionEvent::Consented => self.check_held_scans_again(),
@@ -99,6 +104,18 @@ impl ScanRegistry {
                 self.check_held_scans_again();
             }
         }
+    }
+
+    /// Returns who has approved a scan and why, and then the approvals of other scans that cover it.
+    pub(crate) fn approvals_of(&self, scan: &RegisteredScan) -> Vec<String> {
+        let others = scan.notices.iter().filter_map(|text| CoveredColumn::approved_scan_in(text));
+        let others = BTreeSet::from_iter(others).into_iter();
+        let covering =
+            others.filter_map(|id| self.scans.get(&ScanId(id.into()))).flat_map(|other| {
+                let approvals = other.admission.approvals.iter();
+                approvals.map(|approval| format!("{approval} (for scan {})", other.id))
+            });
+        scan.admission.approvals.iter().cloned().chain(covering).collect()
     }
 
     fn check_held_scans_again(&mut self) {

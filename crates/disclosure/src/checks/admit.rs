@@ -6,7 +6,7 @@ use cofit_core::{Digest, SecureSum};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::column::ColumnSource;
+use super::column::{ColumnSource, Role};
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::distance::Distances;
 use super::evaluate::Evaluator;
@@ -99,7 +99,7 @@ pub async fn admit(
     if reports.iter().any(|report| report.scans.len() != submissions.len()) {
         return Err(HistoryError::Peer);
     }
-    let decisions = decisions(&job, outcome.verdicts, &reports);
+    let decisions = decisions(&job, outcome, &reports);
     let parts = reports.into_iter().map(|report| report.part).collect();
     let record = has_record.then(|| history.commit(body, parts)).transpose()?;
     Ok(Admissions { decisions, record })
@@ -136,6 +136,7 @@ fn enter_columns(
             entry.standing == *standing && job.has_definition(index, &entry.spec, scan)
         });
         let duplicate = known.map(|known| known.reference()).or(here.map(EntryRef::Here));
+        let duplicate = duplicate.filter(|_| !belongs_to_approval(job, outcome, index));
         references.insert(index, duplicate.unwrap_or(EntryRef::Here(body.entries.len())));
         if duplicate.is_none() {
             let scan = job.scan_of(index).map(|scan| {
@@ -168,6 +169,17 @@ fn enter_columns(
     (part, max_consents)
 }
 
+/// Returns whether a column has approved outliers, or says who is analysed in a scan that has them.
+/// Such a column always gets an entry, so that one record says what the approval covers.
+fn belongs_to_approval(job: &CheckJob, outcome: &JobVerdicts, column: usize) -> bool {
+    let is_approved =
+        |column: usize| outcome.standings[column].as_ref().is_some_and(|s| s.outliers_approved);
+    match job.columns[column].spec.role {
+        Role::Analysed => job.scan_of(column).is_some_and(|s| s.columns.clone().any(is_approved)),
+        _ => is_approved(column),
+    }
+}
+
 /// Returns those of `pairs` to which this site objects, by the consents already in the history.
 fn objections(job: &CheckJob, pairs: &[(usize, Target)]) -> impl Iterator<Item = (usize, Target)> {
     pairs.chunk_by(|a, b| a.0 == b.0).flat_map(|of_one_column| {
@@ -184,7 +196,7 @@ fn withholds_consent(job: &CheckJob, outcome: &JobVerdicts, scan: usize) -> bool
 /// Completes the verdicts with what the sites reported.
 fn decisions(
     job: &CheckJob,
-    verdicts: Vec<CheckVerdict>,
+    JobVerdicts { verdicts, covered, .. }: JobVerdicts,
     reports: &[ClosingStatement],
 ) -> Vec<CheckResult> {
     let decision = |(index, mut verdict): (usize, CheckVerdict)| {
@@ -198,6 +210,7 @@ fn decisions(
             answers().filter(|(site, _)| job.scans[index].submission.scan.sites.contains(site));
         CheckResult {
             verdict,
+            covered: covered[index].clone(),
             fingerprints: in_scan.map(|(site, (digest, _))| (site, digest)).collect(),
         }
     };

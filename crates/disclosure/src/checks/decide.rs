@@ -3,15 +3,17 @@
 //! The scans are taken in order. A column is judged against the history, the scans admitted so far
 //! and its own scan, so a held scan neither helps nor hinders another.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use cofit_core::SiteSet;
 
+use super::coverage;
 use super::distance::Distances;
-use super::history::{Known, Standing};
+use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
+use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
-use super::verdict::{Cause, CheckVerdict, Earlier, Voters};
+use super::verdict::{Cause, CheckVerdict, CoveredColumn, Earlier, Voters};
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 
@@ -20,8 +22,7 @@ static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 pub(crate) struct CheckTotals<'a> {
     pub(crate) pairs: &'a Pairs,
     pub(crate) distances: Option<&'a Distances>,
-    /// Whether each column that was tested has an outlier.
-    pub(crate) outliers: Option<&'a BTreeMap<usize, bool>>,
+    pub(crate) outliers: Option<&'a Outliers>,
 }
 
 /// The verdicts of a job.
@@ -32,6 +33,8 @@ pub(crate) struct JobVerdicts {
     pub(crate) standings: Vec<Option<Standing>>,
     /// For each scan, its pairs that pass or fail by consent. Only an approved scan has any.
     pub(crate) consent_pairs: Vec<Vec<(usize, Target)>>,
+    /// For each scan, the columns whose outliers another scan's approval covers.
+    pub(crate) covered: Vec<Vec<CoveredColumn>>,
 }
 
 struct Decider<'a> {
@@ -46,7 +49,7 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
     let built_in = job.columns.iter().map(|c| c.scan.is_none().then(|| Standing::exempt(&c.spec)));
     let mut decider =
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
-    let (mut verdicts, mut consent_pairs) = (Vec::new(), Vec::new());
+    let (mut verdicts, mut consent_pairs, mut covered) = (Vec::new(), Vec::new(), Vec::new());
     for scan in &job.scans {
         let pairs = decider.visible_pairs(scan).filter(|_| scan.is_approved);
         consent_pairs
@@ -56,9 +59,10 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
             decider.standings[scan.columns.clone()].fill(None);
             decider.has_dropped_columns |= !scan.columns.is_empty();
         }
+        covered.push(if verdict.is_ok() { decider.covered_columns(scan) } else { Vec::new() });
         verdicts.push(verdict.map_or_else(|verdict| verdict, CheckVerdict::Admitted));
     }
-    JobVerdicts { verdicts, standings: decider.standings, consent_pairs }
+    JobVerdicts { verdicts, standings: decider.standings, consent_pairs, covered }
 }
 
 impl Decider<'_> {
@@ -71,10 +75,7 @@ impl Decider<'_> {
             voters.iter().for_each(|voters| all_voters.include(voters));
             self.standings[column] = Some(Standing { voters, outliers_approved: false });
         }
-        for column in scan.columns.clone() {
-            let outliers_approved = self.check_outliers(scan, column)?;
-            self.standings[column].iter_mut().for_each(|s| s.outliers_approved = outliers_approved);
-        }
+        self.check_outliers(scan)?;
         Ok(all_voters)
     }
 
@@ -152,32 +153,54 @@ impl Decider<'_> {
         }
     }
 
-    /// Returns whether a column's outliers are approved, or the scan's verdict if they stop it.
-    fn check_outliers(&self, scan: &Scan, column: usize) -> Result<bool, CheckVerdict> {
-        let Some(outliers) = self.evidence.outliers else { return Ok(false) };
-        let (spec, definition) = (&self.job.columns[column].spec, &scan.submission.scan);
-        // A rerun on fewer sites repeats no column, but keeps what was approved for the whole scan.
-        let is_earlier_run = |known: &&Known| {
-            let is_wider = |sites: &SiteSet| sites.len() > definition.sites.len();
-            known.entry.spec == *spec
-                && known
-                    .scan()
-                    .is_some_and(|s| s.id == definition.id || spec.registered && is_wider(&s.sites))
-        };
-        let earlier_runs = self.job.view.entries.iter().filter(is_earlier_run);
-        let repeats = self.repeats(column).filter_map(|target| self.standing_of(target));
-        if repeats
-            .chain(earlier_runs.map(|known| &known.entry.standing))
-            .any(|s| s.outliers_approved)
-        {
-            return Ok(true);
+    /// Records which of a scan's columns have approved outliers, or returns the scan's verdict if
+    /// others stop it. The hold names every such column, since an approval would cover them all.
+    fn check_outliers(&mut self, scan: &Scan) -> Result<(), CheckVerdict> {
+        let Some(outliers) = self.evidence.outliers else { return Ok(()) };
+        let mut columns = Vec::new();
+        for column in scan.columns.clone() {
+            let has_outlier = *outliers.found.get(&column).ok_or(CheckVerdict::Deferred)?;
+            let is_approved =
+                has_outlier && scan.is_approved || self.approved_in(scan, column).is_some();
+            let spec = &self.job.columns[column].spec;
+            columns.extend((has_outlier && !is_approved).then(|| (spec.name.clone(), spec.role)));
+            self.standings[column].iter_mut().for_each(|s| s.outliers_approved = is_approved);
         }
-        match *outliers.get(&column).ok_or(CheckVerdict::Deferred)? {
-            true if !scan.is_approved => {
-                Err(scan.held(Cause::Outlier { column: spec.name.clone(), role: spec.role }))
+        if columns.is_empty() { Ok(()) } else { Err(scan.held(Cause::Outlier { columns })) }
+    }
+
+    /// Returns the id of the first scan in which a column's outliers were approved, with these values
+    /// and for these people.
+    fn approved_in(&self, scan: &Scan, column: usize) -> Option<&str> {
+        if let Some(&entry) = self.evidence.outliers?.approved_in.get(&column) {
+            return Some(&self.job.view.entries[entry].scan()?.id);
+        }
+        let earlier = (0..scan.columns.start).find(|&earlier| {
+            self.standings[earlier].as_ref().is_some_and(|standing| standing.outliers_approved)
+                && coverage::is_same_in_job(self.job, self.evidence.pairs, column, earlier)
+        });
+        Some(&self.job.scan_of(earlier?)?.submission.scan.id)
+    }
+
+    /// Returns the columns of an admitted scan that rest on the approval of another. Under the strict
+    /// policy each site decides alone whether it needs one, so all that it may use are listed.
+    fn covered_columns(&self, scan: &Scan) -> Vec<CoveredColumn> {
+        let mut covered = Vec::new();
+        for column in scan.columns.clone().filter(|_| self.evidence.outliers.is_some()) {
+            let spec = &self.job.columns[column].spec;
+            let mut scans = BTreeSet::from_iter(self.approved_in(scan, column));
+            if scans.is_empty() && self.job.is_strict() && !scan.is_approved {
+                let versions = approved_versions(self.job, column);
+                scans.extend(versions.filter_map(|(_, known)| Some(&*known.scan()?.id)));
             }
-            has_outlier => Ok(has_outlier),
+            scans.remove(&*scan.submission.scan.id);
+            covered.extend(scans.into_iter().map(|id| CoveredColumn {
+                approved_scan: id.into(),
+                column: spec.name.clone(),
+                role: spec.role,
+            }));
         }
+        covered
     }
 
     fn repeats(&self, column: usize) -> impl Iterator<Item = Target> {

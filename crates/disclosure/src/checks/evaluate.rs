@@ -184,6 +184,22 @@ impl<'a> Evaluator<'a> {
         digests
     }
 
+    /// Returns the columns of a recipe whose smallest or largest value, or whose rarest level, the
+    /// pending withdrawals change. Returns `None` if the files do not yield the columns.
+    pub(crate) fn ranges_changed_by_withdrawals(&self, recipe: &[u8]) -> Option<Vec<ColumnSpec>> {
+        let ranges = |left_out| {
+            let columns = self.source.scan(recipe, left_out).ok()?;
+            let range = |(column, analysed): (&Column, _)| {
+                let spread = Spread::of(column.role, &column.values, analysed);
+                (column.spec(), spread.min, spread.max, spread.rare_level())
+            };
+            Some(Vec::from_iter(columns.iter().zip(analysed_of(&columns)).map(range)))
+        };
+        let (before, after) = (ranges(&self.accepted)?, ranges(self.source.withdrawn())?);
+        let changed = before.into_iter().zip(after).filter(|(before, after)| before != after);
+        Some(changed.map(|((spec, ..), _)| spec).collect())
+    }
+
     /// Returns whether an entry's definition covers this site's people. A scan of the whole
     /// consortium also covers the sites that joined later.
     fn is_covered_by(&self, known: &Known) -> bool {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use cofit_core::defence::Defence;
 use cofit_core::{Policy, SecureSum};
 
-use super::column::{ColumnSpec, ScanDefinition};
+use super::column::{ColumnSpec, Role, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
 use super::verdict::{Cause, CheckVerdict, Fingerprints, Hold};
@@ -159,6 +159,12 @@ impl<'a> CheckJob<'a> {
     /// Returns a column's scan, or `None` for the column of everyone.
     pub(crate) fn scan_of(&self, column: usize) -> Option<&Scan<'a>> {
         self.columns[column].scan.map(|index| &self.scans[index])
+    }
+
+    /// Returns the column that says who is analysed in `column`.
+    pub(crate) fn people_of(&self, column: usize) -> usize {
+        let is_people = |column: &NewColumn| column.spec.role == Role::Analysed;
+        self.columns[..=column].iter().rposition(is_people).expect("a scan starts with its people")
     }
 
     /// Returns whether a column is computed in the same way as one with `spec` in `scan`.

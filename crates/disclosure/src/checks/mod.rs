@@ -2,6 +2,7 @@
 
 mod admit;
 mod column;
+mod coverage;
 mod decide;
 mod digest;
 mod distance;
@@ -21,4 +22,6 @@ pub use freeze::{FreezeVerdict, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::{ApprovedHold, Submission};
 pub use rebuild::{Rebuilt, rebuild};
-pub use verdict::{Cause, CheckResult, CheckVerdict, Earlier, Fingerprints, Hold, Voters};
+pub use verdict::{
+    Cause, CheckResult, CheckVerdict, CoveredColumn, Earlier, Fingerprints, Hold, Voters,
+};

@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 use cofit_core::SecureSum;
 
 use super::column::Role;
+use super::coverage;
 use super::distance::Values;
-use super::job::{CheckJob, NewColumn};
+use super::history::Known;
+use super::job::CheckJob;
 use super::pair::Pairs;
 use crate::counts::count_sites;
 
@@ -80,6 +82,11 @@ impl Spread {
         self.has_three_values || self.max - self.min > 2.0
     }
 
+    /// Returns the size of the rarest level, if that is too small.
+    pub(crate) fn rare_level(&self) -> Option<usize> {
+        self.rarest_level.filter(|&people| people < MIN_LEVEL_PEOPLE)
+    }
+
     fn is_in_range(&self) -> bool {
         self.min.abs().max(self.max.abs()) <= MAX_MAGNITUDE
     }
@@ -116,14 +123,22 @@ impl Spread {
     }
 }
 
-/// Tests the `columns` of the job, in at most two rounds, and returns whether each has an outlier.
+/// The results of the outlier check, which are the same at every site.
+pub(crate) struct Outliers {
+    /// Whether each column that was tested has an outlier at some site.
+    pub(crate) found: BTreeMap<usize, bool>,
+    /// The first entry of the history whose approval covers a column, for each that has one.
+    pub(crate) approved_in: BTreeMap<usize, usize>,
+}
+
+/// Tests the `columns` of the job, in at most two rounds.
 pub(crate) async fn find_outliers(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
     values: Option<&Values<'_>>,
     sum: &mut impl SecureSum,
-) -> BTreeMap<usize, bool> {
+) -> Outliers {
     let spread = |column: usize| &job.columns[column].summary.spread;
     let pooled: Vec<usize> =
         columns.iter().copied().filter(|&c| pairs.column(c).is_quantitative).collect();
@@ -145,13 +160,38 @@ pub(crate) async fn find_outliers(
                 && spread(column).has_local_outlier(job.is_strict())
         }
     };
-    let sites = count_sites(columns.iter().map(has_outlier).collect(), sum).await;
-    columns.into_iter().zip(sites).map(|(column, sites)| (column, sites > 0)).collect()
+    let candidates = columns.iter().flat_map(|&column| {
+        coverage::candidates(job, pairs, column).into_iter().map(move |entry| (column, entry))
+    });
+    let candidates: Vec<_> = candidates.collect();
+    let changes =
+        candidates.iter().map(|&(column, entry)| coverage::has_changed(job, column, entry));
+    let sites = count_sites(columns.iter().map(has_outlier).chain(changes).collect(), sum).await;
+    let (with_outlier, with_change) = sites.split_at(columns.len());
+    let mut approved_in = BTreeMap::new();
+    for ((column, entry), _) in candidates.into_iter().zip(with_change).filter(|(_, n)| **n == 0) {
+        approved_in.entry(column).or_insert(entry);
+    }
+    let found = columns.into_iter().zip(with_outlier).map(|(column, &sites)| (column, sites > 0));
+    Outliers { found: found.collect(), approved_in }
 }
 
-/// Returns whether everyone here who lies beyond [`MAX_DEVIATIONS`] in a column was already far out,
-/// with the same value, in a column whose outliers were approved. A skewed trait then needs one
-/// approval, and not another for each stratum and each set of covariates.
+/// Returns the history's entries with a column's name and role whose outliers were approved, each
+/// with its index.
+pub(crate) fn approved_versions<'a>(
+    job: &'a CheckJob<'a>,
+    column: usize,
+) -> impl Iterator<Item = (usize, &'a Known<'a>)> {
+    let spec = &job.columns[column].spec;
+    job.view.entries.iter().enumerate().filter(move |(_, Known { entry, .. })| {
+        entry.standing.outliers_approved
+            && (&entry.spec.name, entry.spec.role) == (&spec.name, spec.role)
+    })
+}
+
+/// Returns whether everyone here who lies beyond [`MAX_DEVIATIONS`] in a column was analysed and
+/// already far out, with the same value, in a column whose outliers were approved. A skewed trait then
+/// needs one approval, and not another for each stratum and each set of covariates.
 fn are_approved_outliers(
     job: &CheckJob,
     column: usize,
@@ -159,19 +199,26 @@ fn are_approved_outliers(
     variance: f64,
     values: &Values,
 ) -> bool {
-    let NewColumn { spec, summary, .. } = &job.columns[column];
     let read = |digest| Some(values.read(digest).ok()?.to_vec(values.people));
-    let is_far = |x: f64| (x - mean).powi(2) > MAX_DEVIATIONS.powi(2) * variance;
-    // The stored values do not tell an analysed zero from a person who is left out.
-    let may_have_far_zero = is_far(0.0) && (summary.spread.min..=summary.spread.max).contains(&0.0);
-    let Some(new) = read(summary.digests.used).filter(|_| !may_have_far_zero) else { return false };
-    let approved = job.view.entries.iter().filter(|known| {
-        known.entry.standing.outliers_approved && known.entry.spec.name == spec.name
+    let read_new = |column: usize| read(job.columns[column].summary.digests.used);
+    // Values that a rebuild has replaced are not those that the approver saw held.
+    let read_old =
+        |known: &Known| read(known.approved.filter(|_| known.approved == known.current)?);
+    let Some((new, is_analysed)) = read_new(column).zip(read_new(job.people_of(column))) else {
+        return false;
+    };
+    let is_far = |&person: &usize| {
+        is_analysed[person] != 0.0
+            && (new[person] - mean).powi(2) > MAX_DEVIATIONS.powi(2) * variance
+    };
+    let far: Vec<usize> = (0..values.people).filter(is_far).collect();
+    let mut approved = approved_versions(job, column).filter_map(|(index, known)| {
+        Some((read_old(known)?, read_old(&job.view.entries[job.view.people_of(index)?])?))
     });
-    approved.filter_map(|known| read(known.current?)).any(|old| {
-        let then = Spread::of(spec.role, &old, &old);
+    approved.any(|(old, was_analysed)| {
+        let then = Spread::of(job.columns[column].spec.role, &old, &was_analysed);
         let was_far = |x: f64| (x - then.mean).abs() > MIN_APPROVED_DEVIATIONS * then.deviation;
-        new.iter().zip(&old).all(|(&x, &old)| x == 0.0 || !is_far(x) || x == old && was_far(x))
+        far.iter().all(|&p| was_analysed[p] != 0.0 && new[p] == old[p] && was_far(old[p]))
     })
 }
 

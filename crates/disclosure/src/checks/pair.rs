@@ -72,8 +72,8 @@ pub(crate) struct Comparer<'a> {
 
 impl<'a> Comparer<'a> {
     pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
-        let digests = job.columns[column].summary.digests;
-        Self { job, digests, consented: job.view.consented_against(digests.used) }
+        let (digests, role) = (job.columns[column].summary.digests, job.columns[column].spec.role);
+        Self { job, digests, consented: job.view.consented_against(digests.used, role) }
     }
 
     /// Returns whether the pair differs, counts and is objected to at this site, by the consents

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::column::{ColumnSource, ScanDefinition};
+use super::coverage::outlasts_withdrawals;
 use super::digest::ColumnDigest;
 use super::distance::update_span;
 use super::evaluate::Evaluator;
@@ -31,9 +32,10 @@ pub struct Rebuilt {
 
 /// Recomputes every column of the history from the sites' present files.
 ///
-/// A site that gives its `consent` keeps both the original and the recomputed digests, and from then
+/// A site that `consents` keeps both the original and the recomputed digests, and from then
 /// on counts either as unchanged. Under the strict policy it also replaces the stored values, which
-/// erases those of people who have withdrawn.
+/// erases those of people who have withdrawn. `consents` is asked once the files have been read, so
+/// that it can tell whether they are still those to which the operator consented.
 ///
 /// Each `request` is applied once, so a replay returns the first result. `carry_over` lists scans
 /// that ran before there was a history. They are entered unchecked, as today's files give them.
@@ -46,7 +48,7 @@ pub async fn rebuild(
     history: &mut History,
     source: &impl ColumnSource,
     request: Digest,
-    consent: bool,
+    consents: impl FnOnce() -> bool,
     carry_over: &[ScanDefinition],
     sum: &mut impl SecureSum,
 ) -> Result<Rebuilt, HistoryError> {
@@ -65,6 +67,8 @@ pub async fn rebuild(
     let has_changed =
         !changed_here.is_empty() || view.needs_rebuild || evaluator.has_pending_withdrawals();
 
+    let stays_approved = outlasts_withdrawals(&view, &evaluator);
+    let consent = has_changed && consents();
     let answers = gather(has_changed.then_some(consent), sum).await?;
     let sites_with = |wanted| {
         let sites = consortium.sites.iter().zip(&answers);
@@ -82,13 +86,14 @@ pub async fn rebuild(
         Event::Rebuild { request, accepted, without_consent, carried_over: postponed.is_empty() };
     let mut body = Body::new(consortium, history.next_number(), event);
     let mut part = enter_scans(consortium, &evaluator, &present, &mut body, sum).await?;
-    if has_changed && consent {
+    if consent {
+        part.stays_approved = stays_approved;
         let mut recomputed = recomputed.into_iter();
         let by_record = entries.chunk_by(|a, b| a.record == b.record);
         part.recomputed =
             by_record.map(|r| (r[0].record, recomputed.by_ref().take(r.len()).collect())).collect();
     }
-    if has_changed && consent || view.withdrawals.is_none() && !view.needs_rebuild {
+    if consent || view.withdrawals.is_none() && !view.needs_rebuild {
         part.withdrawals = Some(evaluator.withdrawals());
     }
     let parts = gather(history.seal(&part, &body, 0), sum).await?;

@@ -19,6 +19,34 @@ pub struct CheckResult {
     pub verdict: CheckVerdict,
     /// The data on which the verdict was reached.
     pub fingerprints: Fingerprints,
+    /// The columns of an admitted scan whose outliers were approved in another scan.
+    pub covered: Vec<CoveredColumn>,
+}
+
+/// A column that needed no approval of its outliers, because an earlier scan's covers them. It is
+/// displayed as a notice for the analyst.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoveredColumn {
+    pub(crate) approved_scan: String,
+    pub(crate) column: String,
+    pub(crate) role: Role,
+}
+
+impl CoveredColumn {
+    const NOTICE_START: &str = "the approval of scan ";
+
+    /// Returns the id of the approved scan, if `notice` is that of a covered column.
+    pub fn approved_scan_in(notice: &str) -> Option<&str> {
+        notice.strip_prefix(Self::NOTICE_START)?.split(' ').next()
+    }
+}
+
+impl fmt::Display for CoveredColumn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (start, column) = (Self::NOTICE_START, describe(&self.column, self.role));
+        write!(f, "{start}{} also covers this scan's outliers in {column}", self.approved_scan)?;
+        f.write_str(", if it has any")
+    }
 }
 
 /// Whether a scan may run.
@@ -95,10 +123,8 @@ pub enum Cause {
     },
     /// One person, or a few, carry too much of a column.
     Outlier {
-        /// The column's name.
-        column: String,
-        /// The column's role.
-        role: Role,
+        /// The name and the role of each such column.
+        columns: Vec<(String, Role)>,
     },
     /// The scan is approved, but singles out sites that have not consented.
     Consent {
@@ -175,22 +201,23 @@ impl fmt::Display for Hold {
                 describe(column, *role),
                 if *role == Role::Covariate { UNSHARE } else { REBUILD },
             ),
-            Cause::Outlier { column, role } => write!(
-                f,
-                "held by the outlier check: {} has {}, so the results could expose the genotypes \
-                 of those people. {}, or {APPROVE}",
-                describe(column, *role),
-                if role.is_local() {
-                    "an extreme value or a very rare level"
-                } else {
-                    "an extreme value"
-                },
-                if *role == Role::SiteCategorical {
-                    "Ask the sites to merge levels of under five people"
-                } else {
-                    "Use log() or rint() of it, ask the sites to look for mistyped values"
-                },
-            ),
+            Cause::Outlier { columns } => {
+                let fault = |(column, role): &(String, Role)| {
+                    let level = if role.is_local() { " or a very rare level" } else { "" };
+                    format!("{} has an extreme value{level}", describe(column, *role))
+                };
+                write!(
+                    f,
+                    "held by the outlier check: {}, so the results could expose the genotypes of \
+                     those people. {}, or {APPROVE}",
+                    Vec::from_iter(columns.iter().map(fault)).join(" and "),
+                    if columns.iter().all(|(_, role)| *role == Role::SiteCategorical) {
+                        "Ask the sites to merge levels of under five people"
+                    } else {
+                        "Use log() or rint() of it, ask the sites to look for mistyped values"
+                    },
+                )
+            }
             Cause::Consent { sites, absent } => {
                 let all: SiteSet = sites.union(absent).cloned().collect();
                 write!(

@@ -125,8 +125,16 @@ fn a_replayed_rebuild_accepts_no_later_change() {
     assert_eq!(network.check(&Model::of("y")), "admitted");
     let replay = |network: &mut Network| {
         network.run(async |consortium, site, sum| {
-            rebuild(consortium, &mut site.history, &site.files, Digest::default(), true, &[], sum)
-                .await
+            rebuild(
+                consortium,
+                &mut site.history,
+                &site.files,
+                Digest::default(),
+                || true,
+                &[],
+                sum,
+            )
+            .await
         })
     };
     let first = replay(&mut network).unwrap();

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod cohort;
+mod coverage;
 mod damage;
 mod holds;
 mod network;
@@ -43,7 +44,10 @@ fn summary(verdict: &CheckVerdict) -> String {
         }
         Cause::Pair { column, earlier, .. } => format!("pair {column}: {earlier:?}"),
         Cause::Distance { column, .. } => format!("distance {column}"),
-        Cause::Outlier { column, .. } => format!("outlier {column}"),
+        Cause::Outlier { columns } => {
+            let names = Vec::from_iter(columns.iter().map(|(name, _)| &**name));
+            format!("outlier {}", names.join(", "))
+        }
         Cause::Consent { sites, absent } => format!("consent {sites}; absent {absent}"),
     }
 }

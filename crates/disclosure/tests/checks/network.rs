@@ -241,7 +241,7 @@ impl Network {
         let rebuilt = self.run(async |consortium, site, sum| {
             let Site { history, files, consents, .. } = site;
             let rebuilt =
-                rebuild(consortium, history, files, request, *consents, carry_over, sum).await?;
+                rebuild(consortium, history, files, request, || *consents, carry_over, sum).await?;
             Ok(Rebuilt { changed_here: Vec::new(), ..rebuilt })
         });
         let rebuilt = rebuilt.unwrap();

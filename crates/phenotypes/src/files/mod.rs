@@ -170,6 +170,15 @@ impl PhenotypeFiles {
         Ok(combined_digest(tables, recode.as_ref().map(digest).transpose()?))
     }
 
+    /// Returns a digest of the present contents of all files of offsets that a scan could name.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the phenotype file's folder cannot be listed.
+    pub fn offsets_digest(&self) -> Result<Digest, TableError> {
+        crate::offsets::digest(cofit_core::durable::folder_of(&self.path))
+    }
+
     /// Records the operator's word that the files are whole as they are now, and returns their table.
     /// A running gateway notices this by itself.
     ///

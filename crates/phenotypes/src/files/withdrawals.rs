@@ -85,15 +85,16 @@ impl WithdrawalList {
         Ok(state.record.as_ref().map_or(0, |record| record.entries.len()))
     }
 
-    /// Returns a digest of the list's present contents, or `None` if there is no list.
+    /// Returns a digest of the entries that the list has or has ever had, all of which are obeyed.
     ///
     /// # Errors
     ///
-    /// Fails if the list cannot be read.
-    pub fn digest(&self) -> Result<Option<Digest>, TableError> {
-        let read = super::is_there(&self.path).then(|| std::fs::read(&self.path)).transpose();
-        let bytes = read.map_err(|error| TableError::io(&self.path, &error))?;
-        Ok(bytes.map(|bytes| Digest::of_bytes("cofit input file", &bytes)))
+    /// Fails if the list or the record of earlier entries cannot be read.
+    pub fn digest(&self) -> Result<Digest, TableError> {
+        let mut state = State::default();
+        self.refresh_state(&mut state, false)?;
+        let entries = state.record.iter().flat_map(|record| record.entries.keys());
+        Ok(Digest::of("cofit withdrawals", &Vec::from_iter(entries)))
     }
 
     /// Reads the list, and returns who in `cohort` is on it or ever was.

@@ -46,11 +46,15 @@ impl InputFiles {
         }
     }
 
-    /// Returns a digest of all the files' present contents.
+    /// Returns a digest of all that the site's columns are computed from, apart from its genotypes.
     pub(super) fn digest(&self) -> Result<Digest, TableError> {
         Ok(Digest::of(
             "cofit site's data",
-            &(self.phenotypes.digest()?, self.withdrawals.digest()?),
+            &(
+                self.phenotypes.digest()?,
+                self.phenotypes.offsets_digest()?,
+                self.withdrawals.digest()?,
+            ),
         ))
     }
 }

@@ -6,6 +6,7 @@
 //! - `membership`, which connects again whenever the site accepts a new charter or key;
 //! - `session`, which handles the messages on one link and agrees the keys of each epoch;
 //! - `context_cache`, which verifies the freezes, scans and plans to which jobs refer;
+//! - `accepted`, which remembers the signed requests that the site has accepted;
 //! - `jobs`, which takes a freeze, admits or plans scans, or fits a batch, with the secure sums of `rounds`;
 //! - `inputs` and `kept_columns`, which read the phenotypes and withdrawals, and keep each running
 //!   scan's columns;
@@ -14,6 +15,7 @@
 //! - `audit`, which logs every message before it is sent;
 //! - `witness`, which remembers the ledger's position, so that a rollback is detected.
 
+mod accepted;
 mod audit;
 mod context_cache;
 mod decline;
@@ -222,10 +224,10 @@ impl GatewayState {
             || Consents::new(&self.settings.history_dir).is_given(subject)
     }
 
-    /// Returns whether a rebuild may accept the site's files as they are now.
-    fn consents_to_present_data(&self) -> bool {
-        self.settings.delegates_consent
-            || self.settings.data_digest().is_ok_and(|data| self.consents_to(data))
+    /// Removes the operator's consent to `subject`, once it has taken effect.
+    fn use_up_consent(&self, subject: Digest) -> Result<(), DeclineReason> {
+        let removed = Consents::new(&self.settings.history_dir).use_up(subject);
+        removed.map_err(|error| format!("it cannot write to its `history_dir`: {error}").into())
     }
 
     /// Leaves a request for the operator, and mentions it in the log.

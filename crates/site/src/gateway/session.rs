@@ -165,6 +165,10 @@ impl CoordinatorSession {
         let (id, handled) = match message {
             ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
             ToSite::Charter(shown) => return self.sender.site.settings.membership.consider(*shown),
+            ToSite::Approved(approval) => {
+                self.sender.site.accept_approval(&approval);
+                return;
+            }
             ToSite::JobContext(id, context) => {
                 return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }

@@ -11,7 +11,7 @@ use crate::attacker::MaliciousCoordinator;
 use crate::run;
 use crate::testbed::{Testbed, identity};
 
-async fn connect(testbed: &Testbed, name: &str) -> Option<Link> {
+pub(crate) async fn connect(testbed: &Testbed, name: &str) -> Option<Link> {
     let dialer = testbed.network.dialer(identity(name).public());
     let mut link = dialer.dial("memory", identity("coordinator").public()).await.unwrap();
     handshake(&mut link, Some(testbed.charter.root())).await.ok().map(|()| link)

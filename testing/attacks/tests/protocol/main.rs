@@ -11,6 +11,7 @@ mod changes;
 mod coefficients;
 mod exhaustion;
 mod forgeries;
+mod former_keys;
 mod keys;
 mod memory;
 mod oracles;

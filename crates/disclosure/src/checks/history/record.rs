@@ -106,6 +106,9 @@ pub(crate) struct PrivatePart {
     pub(crate) recomputed: Vec<(Digest, Vec<Option<ColumnDigest>>)>,
     /// The withdrawals that are accepted from now on, if this record changes them.
     pub(crate) withdrawals: Option<Vec<Pseudonym>>,
+    /// For each digest of `recomputed` in turn, whether an approval of its entry extends to it. Release
+    /// 0.2.0 wrote no such list, and the zeros that pad its parts are read as an empty one.
+    pub(crate) stays_approved: Vec<bool>,
 }
 
 impl Stored for HistoryRecord {
@@ -213,6 +216,7 @@ mod tests {
             consents: vec![(far, far); if full { 200 } else { 0 }],
             recomputed: vec![(Digest::default(), vec![full.then(ColumnDigest::default); 200]); 200],
             withdrawals: Some(vec![[1; 8]; if full { 1000 } else { 0 }]),
+            stays_approved: vec![true; if full { 200 * 200 } else { 0 }],
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));
         assert_eq!(empty.len(), full.len());

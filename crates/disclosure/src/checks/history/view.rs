@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{Digest, SiteSet};
 
 use super::{Body, EntryRef, History, HistoryEntry};
-use crate::checks::column::ScanDefinition;
+use crate::checks::column::{Role, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::verdict::Voters;
 
@@ -13,8 +13,9 @@ use crate::checks::verdict::Voters;
 pub(crate) struct View<'a> {
     /// The entries of all records, in an order on which the sites agree.
     pub(crate) entries: Vec<Known<'a>>,
-    /// For each difference that this site has agreed to, the versions of its two columns.
-    consents: Vec<[Vec<ColumnDigest>; 2]>,
+    /// For each difference that this site has agreed to, the role of the approved scan's column, and
+    /// the versions of that column and of the one from which it differs.
+    consents: Vec<(Role, [Vec<ColumnDigest>; 2])>,
     /// The accepted withdrawals, or `None` if this site has never had a part in a record.
     pub(crate) withdrawals: Option<&'a [Pseudonym]>,
     /// Whether the record that accepted those withdrawals is known to be in the ledger.
@@ -35,6 +36,9 @@ pub(crate) struct Known<'a> {
     rebuilt: Option<ColumnDigest>,
     /// The digest of the values that the distance check uses, or `None` if a rebuild erased them.
     pub(crate) current: Option<ColumnDigest>,
+    /// The digest that an approval of the entry covers: the one at admission, or what withdrawals
+    /// alone have made of it.
+    pub(crate) approved: Option<ColumnDigest>,
     /// Whether this site knows that the entry's record is in the ledger.
     pub(crate) is_in_ledger: bool,
     /// Whether another record has the same number, so that neither was checked against the other.
@@ -99,6 +103,7 @@ impl<'a> View<'a> {
                         original,
                         rebuilt,
                         current,
+                        approved: current,
                         is_in_ledger,
                         is_forked,
                     });
@@ -115,33 +120,66 @@ impl<'a> View<'a> {
                 (view.withdrawals, view.needs_rebuild) = (Some(&withdrawals[..]), false);
                 view.withdrawals_in_ledger = history.is_in_ledger(id);
             }
+            let mut stays_approved = part.stays_approved.iter();
             for (record, digests) in &part.recomputed {
-                let entries = ranges.get(record).cloned().unwrap_or_default();
-                for (known, &digest) in view.entries[entries].iter_mut().zip(digests) {
+                let mut entries = ranges.get(record).cloned().unwrap_or_default();
+                for &digest in digests {
+                    let stays = stays_approved.next() == Some(&true);
+                    let Some(known) = entries.next().map(|at| &mut view.entries[at]) else {
+                        continue;
+                    };
                     (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
+                    known.approved = if stays { digest } else { known.approved };
                 }
             }
             consents.extend(part.consents.iter().map(|&(a, b)| (id, [a, b])));
         }
-        let versions = |own_record: Digest, reference| {
+        let entry = |own_record: Digest, reference| {
             let (record, index) = match reference {
-                EntryRef::Zero => return vec![ColumnDigest::ZERO],
+                EntryRef::Zero => return None,
                 EntryRef::Here(index) => (own_record, index),
                 EntryRef::In(record, index) => (record, index),
             };
-            let position = ranges.get(&record).and_then(|range| range.clone().nth(index));
-            position.into_iter().flat_map(|position| view.entries[position].versions()).collect()
+            Some(&view.entries[ranges.get(&record)?.clone().nth(index)?])
         };
-        let consents = consents.into_iter().map(|(id, pair)| pair.map(|entry| versions(id, entry)));
+        let versions = |own_record, reference| match reference {
+            EntryRef::Zero => vec![ColumnDigest::ZERO],
+            _ => entry(own_record, reference).into_iter().flat_map(Known::versions).collect(),
+        };
+        let consents = consents.into_iter().filter_map(|(id, pair)| {
+            Some((entry(id, pair[0])?.entry.spec.role, pair.map(|entry| versions(id, entry))))
+        });
         view.consents = consents.collect::<BTreeSet<_>>().into_iter().collect();
         view
     }
 
-    /// Returns the digests from which this site has agreed that `digest` may differ.
+    /// Returns the index of the entry that says who was analysed in the entry at `index`, if its
+    /// record has one.
+    pub(crate) fn people_of(&self, index: usize) -> Option<usize> {
+        let (entries, own) = (&self.entries, &self.entries[index]);
+        let is_of_scan = |&at: &usize| {
+            entries[at].record == own.record && entries[at].entry.scan == own.entry.scan
+        };
+        let mut earlier = (0..=index).rev().take_while(is_of_scan);
+        earlier.find(|&at| entries[at].entry.spec.role == Role::Analysed)
+    }
+
+    /// Returns the digests from which this site has agreed that `digest` may differ, in `role`.
     ///
-    /// A consent names two entries rather than two digests, so it follows both through rebuilds.
-    pub(crate) fn consented_against(&self, digest: ColumnDigest) -> BTreeSet<ColumnDigest> {
-        let both_ways = self.consents.iter().flat_map(|[a, b]| [(a, b), (b, a)]);
+    /// A consent names two entries rather than two digests, so it follows both through rebuilds. It
+    /// covers the approved scan's column only in the role that it had there: a site that lets its own
+    /// values be a covariate has not agreed to their being the trait.
+    pub(crate) fn consented_against(
+        &self,
+        digest: ColumnDigest,
+        role: Role,
+    ) -> BTreeSet<ColumnDigest> {
+        let both_ways = self.consents.iter().flat_map(|(approved_as, [approved, other])| {
+            (*approved_as == role)
+                .then_some((approved, other))
+                .into_iter()
+                .chain([(other, approved)])
+        });
         both_ways
             .filter(|(one, _)| one.contains(&digest))
             .flat_map(|(_, other)| other)

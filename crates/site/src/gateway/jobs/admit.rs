@@ -26,6 +26,8 @@ struct VerifiedCandidate<'a> {
     /// What an earlier job established, if the recipe comes from one.
     earlier: Option<CheckedScan>,
     is_approved: bool,
+    /// Whether it came with an approval that no site accepted while its key was current.
+    has_lapsed: bool,
 }
 
 /// Decides on each of `candidates`, whose verified requests are `scans`.
@@ -37,7 +39,9 @@ pub(super) async fn decide(
 ) -> Result<HistoryJobResult, Interruption> {
     let site = run.site;
     let applicants =
-        candidates.iter().zip(scans).map(|(candidate, scan)| verify(run, candidate, scan));
+        candidates.iter().zip(scans).zip(accepted_approvals(run, candidates, sum).await);
+    let applicants = applicants
+        .map(|((candidate, scan), is_accepted)| verify(run, candidate, scan, is_accepted));
     let applicants: Vec<VerifiedCandidate> = applicants.collect::<Result<_, _>>()?;
     let freeze = &scans.first().ok_or("an admission needs a scan")?.freeze;
     run.audit(&format!("checking {} scans against the history", scans.len()))?;
@@ -60,7 +64,7 @@ pub(super) async fn decide(
     })
     .await;
     let mut submissions = Vec::new();
-    for (applicant, checked) in applicants.iter().zip(&prepared) {
+    for (applicant, checked) in applicants.iter().zip(&prepared).filter(|(a, _)| !a.has_lapsed) {
         let Ok(checked) = checked else { continue };
         data.fetch_dosages(site, &checked.recipe).await;
         submissions.push(submission(run, applicant, checked));
@@ -82,7 +86,9 @@ pub(super) async fn decide(
 
     let mut decisions = Vec::new();
     for (applicant, checked) in applicants.into_iter().zip(prepared) {
-        let ruling = match checked.map(|checked| (checked, verdicts.next())) {
+        let verdict = (checked.is_ok() && !applicant.has_lapsed).then(|| verdicts.next()).flatten();
+        let ruling = match checked.map(|checked| (checked, verdict)) {
+            _ if applicant.has_lapsed => Ruling::ApprovalLapsed,
             Err(Rejection::Refused(reason)) => Ruling::Refused(reason),
             Err(Rejection::Failed(reason)) => Ruling::Failed(reason),
             Ok((_, None)) => Ruling::Waiting(NEEDS_CARRYING_OVER.into()),
@@ -94,11 +100,33 @@ pub(super) async fn decide(
     Ok((record, HistoryOutcome::Decided(decisions)))
 }
 
-/// Verifies what a candidate is based on, and writes its request and any approval to the audit log.
+/// Returns, for each candidate, whether some site of the job accepted its approval while the
+/// approver's key was current. A site that was away at the time takes the others' word for that.
+async fn accepted_approvals(
+    run: &HistoryRun<'_>,
+    candidates: &[Candidate],
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
+    if !candidates.iter().any(|candidate| matches!(candidate.basis, Basis::Approval(..))) {
+        return vec![false; candidates.len()];
+    }
+    let is_accepted = |candidate: &Candidate| match &candidate.basis {
+        Basis::Approval(approval, _) => {
+            run.site.accept_approval(approval) || !Defence::Approvers.is_enabled()
+        }
+        Basis::Request | Basis::Separation(_) => false,
+    };
+    let mine = candidates.iter().map(|candidate| is_accepted(candidate).into()).collect();
+    sum.sum_i64(mine).await.into_iter().map(|sites| sites > 0).collect()
+}
+
+/// Verifies what a candidate is based on, and writes its request and any approval that `is_accepted`
+/// to the audit log.
 fn verify<'a>(
     run: &HistoryRun,
     candidate: &Candidate,
     scan: &'a VerifiedScan,
+    is_accepted: bool,
 ) -> Result<VerifiedCandidate<'a>, DeclineReason> {
     let (charter, id) = (run.site.charter(), scan.request.id());
     let (sites, earlier) = match &candidate.basis {
@@ -128,7 +156,9 @@ fn verify<'a>(
             let cause = cause.split(", so ").next().unwrap_or_default();
             let notice =
                 format!("approved by {approver} ({}), after it was {cause}", approval.body.reason);
-            run.sender.audit(&format!("scan {id} was {notice}"));
+            if is_accepted {
+                run.sender.audit(&format!("scan {id} was {notice}"));
+            }
             checked.approvals.push(format!("the scan was {notice}"));
             (sites, Some(*checked))
         }
@@ -138,12 +168,9 @@ fn verify<'a>(
         return Err("the analyst did not ask for this site set".into());
     }
     run.sender.audit(&format!("admission of {}", scan.description));
-    Ok(VerifiedCandidate {
-        scan,
-        sites,
-        earlier,
-        is_approved: matches!(candidate.basis, Basis::Approval(..)),
-    })
+    let is_approved = matches!(candidate.basis, Basis::Approval(..));
+    let has_lapsed = is_approved && !is_accepted;
+    Ok(VerifiedCandidate { scan, sites, earlier, is_approved, has_lapsed })
 }
 
 /// Identifies what a site consents to: one scan, on the data on which it was approved.
@@ -171,7 +198,7 @@ fn ruling(
     run: &HistoryRun,
     applicant: &VerifiedCandidate,
     mut checked: CheckedScan,
-    checks::CheckResult { verdict, fingerprints }: checks::CheckResult,
+    checks::CheckResult { verdict, fingerprints, covered }: checks::CheckResult,
 ) -> Result<Ruling, DeclineReason> {
     if applicant.is_approved && fingerprints != checked.fingerprints {
         return Ok(Ruling::ApprovalLapsed);
@@ -180,6 +207,10 @@ fn ruling(
     let id = applicant.scan.request.id();
     Ok(match verdict {
         CheckVerdict::Admitted(voters) => {
+            for notice in covered.iter().map(ToString::to_string) {
+                run.sender.audit(&format!("scan {id}: {notice}"));
+                checked.approvals.extend((!checked.approvals.contains(&notice)).then_some(notice));
+            }
             Ruling::Admitted(Box::new(CheckedScan { voters, ..checked }))
         }
         CheckVerdict::Deferred => Ruling::Deferred,

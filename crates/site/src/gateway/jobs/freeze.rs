@@ -39,6 +39,7 @@ pub(super) async fn accept(
     );
     let refusal = match verdict.await.map_err(unusable)? {
         FreezeVerdict::Accepted(record) => {
+            site.use_up_consent(subject)?;
             if let (Some(_), Ok(approver)) = (&record, approver) {
                 run.audit(&format!("the genotypes of a new freeze were approved by {approver}"))?;
             }
@@ -55,7 +56,7 @@ pub(super) async fn accept(
                 let description = "a freeze with this site's present genotypes. Comparing scans on \
                                    it with earlier ones could expose this site's own sums, or the \
                                    participants whose genotypes changed";
-                let (name, description) = ("freeze".into(), description.into());
+                let (name, description) = (ConsentRequest::FREEZE.into(), description.into());
                 site.ask_for_consent(&ConsentRequest { name, subject, description })?;
             }
             format!(
@@ -164,7 +165,7 @@ async fn requested_genotypes(
     request: &Signed<FreezeRequest>,
     sites: &SiteSet,
 ) -> Result<Arc<SiteManifest>, DeclineReason> {
-    request.analyst(site.charter()).map_err(|e| e.to_string())?;
+    request.current_analyst(site.charter()).map_err(|e| e.to_string())?;
     request.check_expiry()?;
     if *sites != site.charter().site_set() {
         return Err("a freeze takes every site of the charter".into());

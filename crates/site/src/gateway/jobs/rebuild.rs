@@ -21,6 +21,7 @@ pub(super) async fn run(
     sum: &mut impl SecureSum,
 ) -> Result<HistoryJobResult, Interruption> {
     let site = run.site;
+    request.current_analyst(site.charter()).map_err(|error| error.to_string())?;
     let approver = request.approver(site.charter())?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     if now.as_secs() > request.body.expires {
@@ -35,9 +36,10 @@ pub(super) async fn run(
         request.digest()
     ))?;
     // The consent must hold both before and after the files are read, or they may be others.
-    let consented = site.consents_to_present_data();
+    let (delegates, present) =
+        (site.settings.delegates_consent, || site.settings.data_digest().ok());
+    let consented = (!delegates).then(present).flatten().filter(|&data| site.consents_to(data));
     let mut data = SiteData::read(site, site.pool.manifest().await)?;
-    let consent = consented && site.consents_to_present_data();
     let carried_over = carry_over(run, &data, earlier, sum).await?;
     sum.sum_i64(vec![0]).await;
 
@@ -53,14 +55,19 @@ pub(super) async fn run(
         &mut history,
         &data,
         request.digest(),
-        consent,
+        || delegates || consented.is_some() && consented == present(),
         &carried_over,
         sum,
     );
     let Rebuilt { record, accepted, without_consent, changed_here } =
         rebuilt.await.map_err(unusable)?;
+    consented.map(|data| site.use_up_consent(data)).transpose()?;
     if !changed_here.is_empty() {
-        let effect = if consent { "accepted" } else { "not accepted, for want of consent" };
+        let effect = if accepted.contains(&site.name) {
+            "accepted"
+        } else {
+            "not accepted, for want of consent"
+        };
         let line =
             format!("the changes to these columns were {effect}: {}", changed_here.join(", "));
         tracing::warn!("{line}");

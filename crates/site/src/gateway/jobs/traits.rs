@@ -16,7 +16,7 @@ pub(super) async fn list(
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<TraitList, DeclineReason> {
-    request.analyst(site.charter()).map_err(|error| error.to_string())?;
+    request.current_analyst(site.charter()).map_err(|error| error.to_string())?;
     request.check_expiry()?;
     let manifest = site.pool.manifest().await;
     let table = site.inputs(&manifest)?.table;

@@ -1,0 +1,129 @@
+//! What an approval or a consent covers besides its own scan.
+
+use cofit_core::Policy::{Standard, Strict};
+use cofit_disclosure::checks::{CheckResult, CoveredColumn};
+
+use crate::cohort::Model;
+use crate::network::approved;
+use crate::{sites, six_sites, summary};
+
+fn in_clinic(outcome: &str, clinic: f64) -> Model {
+    Model::of(outcome).and("age").keep("clinic", clinic..clinic + 1.0)
+}
+
+#[test]
+fn an_approval_of_a_registered_covariates_outlier_covers_only_the_same_people() {
+    let mut network = six_sites(Standard);
+    network.add("clinic", |_, _, person| (person / 30) as f64);
+    network.add("other", |r, _, _| r.chance(0.4).into());
+    [0, 30].into_iter().for_each(|person| network.column(0, "age")[person] = 400.0);
+    for (clinic, approved_scan) in [(0.0, "scan1"), (1.0, "scan3")] {
+        assert_eq!(network.approve(&in_clinic("y", clinic)), "admitted");
+        let repeat = network.submission(&in_clinic("other", clinic));
+        let CheckResult { verdict, covered, .. } = network.decide(&[repeat]).remove(0);
+        assert_eq!(summary(&verdict), "admitted");
+        let [notice] = &Vec::from_iter(covered.iter().map(ToString::to_string))[..] else {
+            panic!("{covered:?}")
+        };
+        assert_eq!(CoveredColumn::approved_scan_in(notice), Some(approved_scan));
+    }
+}
+
+#[test]
+fn an_approval_covers_only_the_same_people_among_the_scans_of_its_own_job() {
+    let mut network = six_sites(Standard);
+    network.add("clinic", |_, _, person| (person / 30) as f64);
+    [0, 30].into_iter().for_each(|person| network.column(0, "age")[person] = 400.0);
+    let mut scans = [0.0, 0.0, 1.0].map(|clinic| network.submission(&in_clinic("y", clinic)));
+    scans[0] = approved(&scans[0], &network.decide(&scans)[0]);
+    let verdicts = Vec::from_iter(network.decide(&scans).iter().map(|d| summary(&d.verdict)));
+    assert_eq!(verdicts, ["admitted", "admitted", "outlier age"]);
+}
+
+#[test]
+fn an_approved_registered_outlier_passes_in_a_rerun_but_not_in_another_stratum_of_a_group() {
+    let mut network = six_sites(Standard);
+    network.groups = vec![sites("abc"), sites("def")];
+    network.add("clinic", |_, _, person| (person / 30) as f64);
+    [0, 30].into_iter().for_each(|person| network.column(0, "age")[person] = 400.0);
+    assert_eq!(network.approve(&in_clinic("y", 0.0)), "admitted");
+    let mut repeat = network.submission(&in_clinic("y", 0.0));
+    assert_eq!(summary(&network.decide(std::slice::from_ref(&repeat))[0].verdict), "admitted");
+    (network.present, repeat.scan.sites) = (sites("abc"), sites("abc"));
+    assert_eq!(summary(&network.decide(&[repeat])[0].verdict), "admitted");
+    assert_eq!(network.check(&in_clinic("y", 1.0)), "outlier age");
+}
+
+#[test]
+fn an_approval_of_outliers_does_not_outlive_the_values_even_in_its_own_scan() {
+    for (policy, outlier) in [(Standard, 1e6), (Strict, 1e6), (Strict, 20.0)] {
+        let mut network = six_sites(policy);
+        network.add("score", |r, _, _| r.normal());
+        network.column(0, "score")[0] = if policy == Strict { 20.0 } else { 100.0 };
+        let submission = network.submission(&Model::of("score"));
+        let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+        let verdict = network.decide(&[approved(&submission, &hold)]).remove(0).verdict;
+        assert_eq!(summary(&verdict), "admitted");
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("score")), "admitted");
+
+        network.column(3, "score")[7] = outlier;
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("score")), "outlier score");
+        assert_eq!(summary(&network.decide(&[submission])[0].verdict), "outlier score");
+        assert_eq!(network.approve(&Model::of("score")), "admitted");
+        assert_eq!(network.check(&Model::of("score")), "admitted");
+    }
+}
+
+#[test]
+fn an_approval_outlasts_withdrawals_but_not_its_outliers_or_an_edit_beside_them() {
+    for (policy, column, edits) in
+        [(Standard, "score", false), (Standard, "age", true), (Strict, "age", false)]
+    {
+        let mut network = six_sites(policy);
+        network.add("score", |r, _, _| r.normal());
+        (network.column(0, column)[0], network.column(1, column)[0]) = (1e8, 1e5);
+        let model = Model::of("y").and(column);
+        assert_eq!(network.approve(&model), "admitted");
+        for person in [1, 2] {
+            network.sites.iter_mut().for_each(|site| site.files.withdrawn[person] = true);
+            network.rebuild(&[]);
+            assert_eq!(network.check(&model), "admitted");
+        }
+        network.sites[0].files.withdrawn[if edits { 3 } else { 0 }] = true;
+        network.column(0, column)[4] += f64::from(edits);
+        network.rebuild(&[]);
+        assert_eq!(network.check(&model), format!("outlier {column}"));
+    }
+}
+
+#[test]
+fn under_strict_an_approval_covers_no_far_person_whom_its_scan_left_out() {
+    let mut network = six_sites(Strict);
+    network.add("half", |_, _, person| (person % 2) as f64);
+    [0, 1].into_iter().for_each(|person| network.column(0, "age")[person] = 300.0);
+    let of = |half: f64| Model::of("y").and("age").keep("half", half..half + 1.0);
+    assert_eq!(network.approve(&of(0.0)), "admitted");
+    assert_eq!(network.check(&of(1.0)), "outlier age");
+}
+
+#[test]
+fn a_hold_names_every_column_whose_outliers_its_approval_would_cover() {
+    let mut network = six_sites(Standard);
+    network.add("score", |r, _, _| r.normal());
+    ["score", "age"].iter().for_each(|name| network.column(0, name)[0] = 1e6);
+    assert_eq!(network.check(&Model::of("score").and("age")), "outlier score, age");
+}
+
+#[test]
+fn an_approval_of_a_covariates_outlier_does_not_cover_it_as_the_trait() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        network.add("score", |r, _, _| r.normal());
+        network.column(0, "score")[0] = 1e6;
+        assert_eq!(network.approve(&Model::of("y").and("score")), "admitted");
+        assert_eq!(network.check(&Model::of("y").and("score")), "admitted");
+        assert_eq!(network.check(&Model::of("score")), "outlier score");
+    }
+}

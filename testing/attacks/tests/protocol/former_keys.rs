@@ -1,0 +1,107 @@
+//! Requests that are signed with a key which its analyst has replaced.
+
+use cofit_masking::Identity;
+use cofit_protocol::analyst::{Request, RequestError, Response};
+use cofit_protocol::history::{
+    Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest, Ruling,
+};
+use cofit_protocol::site::ToSite;
+use cofit_protocol::{LedgerGeneration, LossAcceptance, Signed};
+
+use crate::access::connect;
+use crate::attacker::{MaliciousCoordinator, signed};
+use crate::run;
+use crate::testbed::{SITES, Testbed, identity};
+
+/// Gives the approver a new key, and returns the old one.
+fn rotate(testbed: &mut Testbed) -> Identity {
+    testbed.amend(|charter| {
+        let approver = charter.analysts.iter_mut().find(|a| a.name == "approver").unwrap();
+        approver.former_keys.push(approver.key);
+        approver.key = identity("successor").public();
+    });
+    identity("approver")
+}
+
+fn rebuild_request(key: &Identity) -> Signed<RebuildRequest> {
+    Signed::new(RebuildRequest { nonce: [1; 16], expires: u64::MAX }, key)
+}
+
+#[test]
+fn a_coordinator_takes_no_request_under_a_former_key() {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        let old = rotate(&mut testbed);
+        let _coordinator = testbed.honest_coordinator();
+        testbed.start_sites();
+        let mut analyst = testbed.analyst("analyst");
+        let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+        let request = testbed.request(freeze, "disease");
+        let (scan, hold) = (signed(request.clone()).digest(), Default::default());
+        let id = analyst.submit(request).await.unwrap();
+
+        for sender in ["analyst", "successor"] {
+            let mut link = connect(&testbed, sender).await.unwrap();
+            let approval = Approval { scan, hold, reason: "minute 12".into() };
+            let loss = LossAcceptance { generation: LedgerGeneration(1), reason: "fire".into() };
+            for request in [
+                Request::Approve(id.clone(), Signed::new(approval, &old)),
+                Request::Rebuild(rebuild_request(&old)),
+                Request::AcceptLoss(Signed::new(loss, &old)),
+                Request::Submit(Signed::new(testbed.request(freeze, "height"), &old).into()),
+            ] {
+                link.sender.send(&request);
+                let answer: Response = link.receiver.recv().await.unwrap();
+                let Err(RequestError::Rejected(reason)) = answer else { panic!("it was served") };
+                assert_eq!(reason, "the request is not signed with your key");
+            }
+        }
+    });
+}
+
+#[test]
+fn sites_honour_an_approval_under_a_former_key_only_if_one_of_them_saw_it_in_time() {
+    for was_shown in [false, true] {
+        run(None, async {
+            let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
+            let (epoch, freeze) = attacker.freeze().await.unwrap();
+            let request = attacker.testbed.request_on_present_files(freeze.digest, "disease");
+            attacker.scan(epoch, freeze, request.clone()).await.unwrap();
+            attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
+            let frozen = attacker.take_freeze(epoch).await.certified();
+            let freeze = attacker.send_freeze(frozen.clone());
+            let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+            let scan = attacker.send_scan(freeze, request.clone());
+            let hold = attacker.admit(epoch, scan, Basis::Request).await.unwrap().certified();
+            let reason = "minute 12".into();
+            let approval = Approval { scan: request.digest(), hold: hold.digest(), reason };
+            let approval = Box::new(Signed::new(approval, &identity("approver")));
+            if was_shown {
+                attacker.send_to(&["d"], &ToSite::Approved(approval.clone()));
+                attacker.epoch(&SITES).await.unwrap();
+            }
+
+            let old = rotate(&mut attacker.testbed);
+            SITES.iter().for_each(|site| attacker.testbed.restart(site));
+            attacker.accept_sites(SITES.len()).await;
+            let epoch = attacker.epoch(&SITES).await.unwrap();
+            let freeze = attacker.send_freeze(frozen);
+            let scan = attacker.send_scan(freeze, request.clone());
+            let update = attacker.admit(epoch, scan, Basis::Approval(approval, hold)).await;
+            let HistoryOutcome::Decided(decisions) =
+                update.unwrap().decode::<HistoryUpdate>().outcome
+            else {
+                panic!("the sites decided nothing")
+            };
+            match &decisions[0].ruling {
+                Ruling::Admitted(_) if was_shown => {}
+                Ruling::ApprovalLapsed if !was_shown => {}
+                ruling => panic!("{ruling}"),
+            }
+
+            let task = HistoryTask::Rebuild { request: rebuild_request(&old), earlier: Vec::new() };
+            let refusal = attacker.run_history_job(epoch, task).await.err().unwrap();
+            assert!(refusal.contains("has been replaced"), "{refusal}");
+        });
+    }
+}

@@ -1,0 +1,141 @@
+"""An approval or a consent covers exactly the data and the people that it was given for."""
+
+import numpy as np
+import pytest
+from e2e.cluster import SMALL_GROUPS, Cluster, until
+from e2e.cohorts import write_vcf
+from e2e.settings import amend
+
+from .cohort import (
+    REGISTERED,
+    SITES,
+    audit_log,
+    consent,
+    correct,
+    edit,
+    is_held,
+    passes,
+    restart,
+    runs_once_approved,
+    wait_for_sites,
+    withdraw,
+    write_cohorts,
+)
+
+PEOPLE = 300
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Site f asks its operator for consent."""
+    data = write_cohorts(tmp_path / "data", PEOPLE, ["y0", "y1"])
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, register=REGISTERED) as cluster:
+        amend(cluster.config("f-gateway"), delegate_consent=False)
+        restart(cluster, "f")
+        wait_for_sites(cluster)
+        yield cluster
+
+
+def put(cluster, site, row, **values):
+    def change(table):
+        table.loc[row, list(values)] = list(values.values())
+
+    edit(cluster, site, change)
+
+
+def test_an_approved_outlier_covers_only_the_same_people(cluster):
+    put(cluster, "c", 0, sex=0, age=260)
+    put(cluster, "c", 1, sex=1, age=270)
+    men, same_men, women = (
+        is_held(cluster, "outlier check: the covariate age", trait, "--keep-if", f"sex={sex}")
+        for trait, sex in [("y0", 1), ("y1", 1), ("y0", 0)]
+    )
+    cluster.approve(men, "minute 3")
+    cluster.wait(men)
+    cluster.wait(same_men)
+    assert cluster.outcome(women)["state"] == "held"
+    assert cluster.scan_status(same_men)["approvals"] == [f"approver: minute 3 (for scan {men})"]
+    assert f"scan {same_men}: the approval of scan {men}" in audit_log(cluster, "a")
+
+
+def test_an_approved_outlier_covers_no_value_that_a_rebuild_accepts_later(cluster):
+    put(cluster, "a", 5, y0=40)
+    runs_once_approved(cluster, is_held(cluster, "outlier check", "y0"))
+    passes(cluster, "y0")
+    put(cluster, "d", 11, y0=3e6)
+    assert cluster.rebuild()["accepted"] == ["d"]
+    runs_once_approved(cluster, is_held(cluster, "outlier check", "y0"))
+
+
+def test_the_approval_of_a_refused_covariate_does_not_release_it_as_the_trait(cluster):
+    def clear(table):
+        table["y1"] = 0
+
+    edit(cluster, SITES[1:], clear)
+    first = is_held(cluster, "pair check", "y0", "--covar", "y1", "--site-intercepts")
+    cluster.approve(first)
+    assert cluster.outcome(first)["state"] == "refused"
+    is_held(cluster, "pair check", "y1", "--model", "linear", "--site-intercepts")
+
+
+def test_a_consent_to_changes_covers_no_later_offsets(cluster):
+    def write_offsets(site, shift=0):
+        values = np.random.default_rng(ord(site)).normal(size=PEOPLE).round(3)
+        values[3] += shift
+        names = " ".join(f"{site}{row}_{site}{row}" for row in range(PEOPLE))
+        folder = cluster.data / "sites" / site
+        (folder / "step1_1.loco").write_text(f"FID_IID {names}\n1 {' '.join(map(str, values))}\n")
+        (folder / "step1_pred.list").write_text("y0 step1_1.loco\n")
+
+    for site in SITES:
+        write_offsets(site)
+    passes(cluster, "y0", "--offsets", "step1")
+    consent(cluster, "f", "changes")
+    write_offsets("f", shift=0.5)
+    scan_id = is_held(cluster, "pair check", "y0", "--offsets", "step1")
+    assert cluster.rebuild()["without_consent"] == ["f"]
+    assert cluster.outcome(scan_id)["state"] == "held"
+    consent(cluster, "f", "changes")
+    assert cluster.rebuild()["accepted"] == ["f"]
+    cluster.wait(scan_id)
+
+
+def test_a_consent_to_changes_covers_no_withdrawal_that_was_taken_off_the_list(cluster):
+    withdraw(cluster, "f1")
+    passes(cluster, "y0")
+    consent(cluster, "f", "changes")
+    withdraw(cluster, "f2")
+    is_held(cluster, "pair check", "y0")
+    (cluster.data / "sites/f/withdrawn.txt").write_text("f1\n")
+    assert cluster.rebuild()["without_consent"] == ["f"]
+
+
+def test_a_consent_to_changes_does_not_wait_for_its_files_to_come_back(cluster):
+    path = cluster.data / "sites/f/phenotypes.tsv"
+    passes(cluster, "y0")
+    versions = []
+    for is_used in (True, False, True):
+        correct(cluster, "f", "y0")
+        versions.append(path.read_bytes())
+        consent(cluster, "f", "changes")
+        assert not is_used or cluster.rebuild()["accepted"] == ["f"]
+    for used_or_replaced in versions[:2]:
+        path.write_bytes(used_or_replaced)
+        assert cluster.rebuild()["without_consent"] == ["f"]
+
+
+def test_a_consent_to_a_freeze_is_used_once(cluster):
+    people = [f"f{row}" for row in range(PEOPLE)]
+    freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+    for version in (0, 1, 0):
+        dosages = [[(row + k + version) % 3 for row in range(PEOPLE)] for k in range(6)]
+        variants = [(1 + k, "A", "C", values) for k, values in enumerate(dosages)]
+        cluster.kill("f-worker-1")
+        cluster.kill("f-gateway")
+        write_vcf(cluster.data / "sites/f", people, variants)
+        cluster.start("f-gateway")
+        cluster.start("f-worker-1")
+        until(lambda: "an approver must" in cluster.run(*freeze, check=False).stderr, "the change")
+        assert "needs the consent" in cluster.as_approver(*freeze, check=False).stderr
+        consent(cluster, "f", "freeze")
+        cluster.as_approver(*freeze)
