@@ -153,7 +153,7 @@ def test_a_withdrawal_outlives_the_list_and_the_state_directory(cluster):
     assert people(cluster) == before - 1
 
 
-def test_an_unreadable_list_stops_uploads_and_a_mistyped_entry_is_reported(cluster):
+def test_an_unreadable_list_or_a_mistyped_entry_stops_uploads(cluster):
     path = cluster.folder / "withdrawn.txt"
     path.write_text("")
     with half_done(cluster) as scan:
@@ -164,9 +164,10 @@ def test_an_unreadable_list_stops_uploads_and_a_mistyped_entry_is_reported(clust
     later = cluster.submit(*QUICK)
     waits(cluster, later, "withdrawal list cannot be read")
     path.write_text("s1q17\n")
+    assert "s1q17" not in waits(cluster, later, "matches no genotyped sample")["reason"]
+    assert waits(cluster, scan, "matches no genotyped sample")["published"] < status["variants"]
+    path.write_text("")
     cluster.wait(scan), cluster.wait(later)
-    (notice,) = [one for one in cluster.scan_status(later)["notices"] if "withdrawal" in one]
-    assert "site01" in notice and "s1q17" not in notice
 
 
 @pytest.mark.parametrize("is_readable", [True, False])

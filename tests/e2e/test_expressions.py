@@ -107,8 +107,11 @@ def test_traits(cluster):
         ("local", "binary", ["site02"]),
         ("private", "quantitative", ["site01", "site02", "site04"]),
     ]:
-        values = pd.concat(tables[site][name] for site in sites)
-        cases = (int(values.sum()) + 5) // 10 * 10 if kind == "binary" else None
-        people = (values.count() + 5) // 10 * 10
-        assert traits[name] == dict(name=name, kind=kind, sites=sites, people=people, cases=cases)
+        values = pd.concat(tables[site][~tables[site].IID.isin(WITHDRAWN)][name] for site in sites)
+        # A site with a withdrawal leaves out ten more people, who may or may not have a value.
+        hidden = range(11 if "site01" in sites else 1)
+        tens = lambda count: {(count - fewer + 5) // 10 * 10 for fewer in hidden}
+        assert traits[name].pop("people") in tens(values.count())
+        assert traits[name].pop("cases") in (tens(int(values.sum())) if kind == "binary" else [None])
+        assert traits[name] == dict(name=name, kind=kind, sites=sites)
     assert "smoker" in cluster.run("traits").stdout

@@ -119,7 +119,9 @@ def test_withdrawals_that_would_not_work(examine, tmp_path):
     withdrawn = tmp_path / "withdrawn.txt"
     assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "fail", "empty")
     withdrawn.write_text("s1p1\nS1P2\n")
-    assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "warn", "1 of its 2")
+    assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "fail", "line 2 has an id")
+    withdrawn.write_text("s1p1 s1p2\n")
+    assert says(examine(GATEWAY, withdrawn=withdrawn)["withdrawn"], "warn", "several people")
 
 
 def test_stores(cluster, examine, tmp_path):

@@ -66,7 +66,13 @@ def run(tmp_path_factory):
             stack.callback(processes[name].kill)
         until(lambda: all(map(is_listening, ports.values())), "the nodes")
 
-        said = [cluster.wait(cluster.submit("--pheno", "disease", "--covar", "age")).stderr]
+        first = cluster.submit("--pheno", "disease", "--covar", "age")
+        until(lambda: "in doubt" in (cluster.scan_status(first)["reason"] or ""), "the doubt")
+        doubt = cluster.scan_status(first)["reason"]
+        doubt += cofit("doctor", cluster.config("site01-gateway"), check=False).stdout
+        settings = ["--gateway", cluster.config("site01-gateway")]
+        cofit("withdrawals", "confirm", *settings, "PLANTED_NOBODY")
+        said = [doubt + cluster.wait(first).stderr]
         said.append(cluster.wait(cluster.submit("--pheno", "bmi"), check=False).stderr)
         table = cluster.data / "sites/site02/phenotypes.tsv"
         table.write_text(table.read_text() + table.read_text().splitlines()[3] + "\n")

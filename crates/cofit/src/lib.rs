@@ -35,6 +35,7 @@ pub mod scan;
 mod site;
 mod verify;
 mod web;
+mod withdrawals;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -108,6 +109,9 @@ enum Command {
     /// Confirm a site's phenotype files after rows were removed on purpose
     #[command(subcommand)]
     Phenotypes(phenotypes::PhenotypesCommand),
+    /// Settle the entries of a site's withdrawal list that are in doubt
+    #[command(subcommand)]
+    Withdrawals(withdrawals::WithdrawalsCommand),
     /// Build a model of a reference panel that sites can impute from, or audit one
     #[command(subcommand)]
     Panel(cofit_imputation::cli::PanelCommand),
@@ -167,6 +171,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
         Command::Traits => block_on(phenotypes::traits(profile, output)),
         Command::Phenotypes(command) => phenotypes::run(command, output),
+        Command::Withdrawals(command) => withdrawals::run(command, output),
         Command::Web(args) => block_on(web::run(args, profile, output)),
         Command::Verify(args) => block_on(verify::run(args, profile, output)),
         Command::Local(command) => block_on(local::run(command, output)),

@@ -56,6 +56,7 @@ pub(crate) fn run(command: SiteCommand, output: &Printer) -> Result<()> {
         listen = listen
         worker_keys = [worker_key]
         phenotypes = phenotypes
+        withdrawn = "withdrawn.txt"
 
         [genotypes]
         files = genotypes
@@ -64,6 +65,8 @@ pub(crate) fn run(command: SiteCommand, output: &Printer) -> Result<()> {
     if !allow.is_empty() {
         gateway.insert("allowed_columns".into(), Value::from(crate::scan::expand_ranges(&allow)));
     }
+    let list = std::fs::File::options().create(true).append(true).open("withdrawn.txt");
+    list.context("cannot create withdrawn.txt")?;
     // The gateway's settings come last, so that an interrupted run can be repeated.
     for (name, text) in [
         ("site.pub", format!("{site_key}\n")),

@@ -1,7 +1,7 @@
 //! What a site tells the others about the columns that an analysis names.
 //!
 //! The report is sent before the scan is admitted. It is therefore made from all the site's genotyped
-//! people, whatever the filters. Otherwise an analyst could filter down to one person, and read that
+//! people who have not withdrawn, whatever the filters. Otherwise an analyst could filter down to one person, and read that
 //! person's values from the errors and notices.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -47,7 +47,9 @@ mod text;
 mod traits;
 
 pub use error::ModelError;
-pub use files::{GenotypedSamples, PhenotypeFiles, WithdrawalList, Withdrawn, find_table};
+pub use files::{
+    GenotypedSamples, PhenotypeFiles, WithdrawalDoubt, WithdrawalList, Withdrawn, find_table,
+};
 pub use model::{ResolvedModel, columns, count_left_out, has_level, levels, values};
 pub use resolve::resolve_model;
 pub use table::{PhenotypeTable, TableCopy, TableError};

@@ -45,8 +45,7 @@ pub enum TraitKind {
 /// Lists the sites' columns in the order of their names. Every site calls this at once, and gets the
 /// same result. A site tells the others only of the columns that `is_allowed`.
 ///
-/// The counts are over all of `samples`. They ignore withdrawals, or two lists would show the traits
-/// of somebody who withdrew between them.
+/// The counts are over all of `samples`.
 ///
 /// # Errors
 ///

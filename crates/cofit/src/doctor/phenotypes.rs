@@ -1,7 +1,7 @@
 //! The doctor's checks of a site's phenotype files and withdrawal list.
 
 use cofit_core::Digest;
-use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList};
+use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles};
 
 use super::Findings;
 use crate::config::{GatewayConfig, Loaded};
@@ -23,13 +23,7 @@ pub(super) fn check(
         families,
     };
 
-    let list = settings.withdrawn.as_ref().map(|path| config.path(path));
-    let list = WithdrawalList::new(
-        list.as_deref(),
-        &path,
-        &history_dir,
-        &config.path(&settings.state_dir),
-    );
+    let list = crate::withdrawals::list_of(config);
     let withdrawn = findings.require("withdrawn", list.inspect(cohort), "scans wait until then");
     match withdrawn.as_ref().filter(|_| samples.is_some()).map(|all| (&all.warning, &all.flags)) {
         Some((Some(warning), _)) => {

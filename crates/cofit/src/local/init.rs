@@ -215,7 +215,14 @@ impl LocalCluster {
     fn check_people(&self, site: &SiteInputs, cohort: GenotypedSamples) -> Result<()> {
         let state_dir = self.state_dir(&site.gateway());
         let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
-        let withdrawn = list.inspect(cohort)?;
+        let withdrawn = match list.inspect(cohort) {
+            Ok(withdrawn) => withdrawn,
+            // The remedies need a running gateway, which waits until they are applied.
+            Err(error) => {
+                eprintln!("warning: scans will wait for site {}: {error}", site.name);
+                return Ok(PhenotypeFiles::parse(&site.phenotypes, cohort.families).map(drop)?);
+            }
+        };
         let table = PhenotypeFiles::parse(&site.phenotypes, cohort.families)?;
         let mut warnings = table.warnings(cohort.samples, &withdrawn.flags);
         warnings.extend(withdrawn.warning.into_iter().chain(table.code_warnings(cohort.samples)));

@@ -1,25 +1,47 @@
 //! Parses the entries of a withdrawal list, and finds the samples that each one names.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use super::GenotypedSamples;
 use crate::table::matching::{as_number, split_id};
 
-/// Returns the lines that are not blank, comments or a header, with their numbers. Returns `None` if
+/// One line of a withdrawal list.
+pub(super) struct ListEntry {
+    pub line: usize,
+    pub text: String,
+    /// Whether a line break follows it.
+    pub is_ended: bool,
+}
+
+/// Returns the lines that are not blank, comments or a header. Returns `None` if
 /// there are control characters, as in a damaged file.
-pub(super) fn entries(text: &str) -> Option<Vec<(usize, String)>> {
+pub(super) fn entries(text: &str) -> Option<Vec<ListEntry>> {
     let is_header =
         |line: &str| matches!(&fields(&line.to_uppercase())[..], ["IID"] | ["FID", "IID", ..]);
     let lines = (1..).zip(text.lines().map(str::trim));
     let lines =
         lines.filter(|(_, line)| !(line.is_empty() || line.starts_with('#') || is_header(line)));
     let is_text = !text.contains(|c: char| c.is_ascii_control() && !c.is_ascii_whitespace());
-    is_text.then(|| lines.map(|(number, line)| (number, line.to_owned())).collect())
+    let ended = text.matches('\n').count();
+    let entry = |(line, text): (usize, &str)| ListEntry {
+        line,
+        text: text.into(),
+        is_ended: line <= ended,
+    };
+    is_text.then(|| lines.map(entry).collect())
 }
 
 fn fields(entry: &str) -> Vec<&str> {
     let fields = entry.split(|c: char| c.is_whitespace() || ",;\"".contains(c));
     fields.filter(|field| !field.is_empty()).take_while(|field| !field.starts_with('#')).collect()
+}
+
+/// The samples that an entry could mean.
+#[derive(Default)]
+pub(super) struct Named {
+    pub samples: BTreeSet<usize>,
+    /// Whether a part of the entry may be a mistyped id, and so mean somebody else.
+    pub has_unknown_id: bool,
 }
 
 /// Finds the samples that an entry names. Where it is in doubt, it errs towards withdrawing.
@@ -42,32 +64,65 @@ impl<'a> SampleIndex<'a> {
         index
     }
 
-    pub(super) fn named_by(&self, entry: &str) -> Vec<usize> {
-        let exact = |id: &str| self.by_id.get(id).cloned();
-        let loose = |id: &str| {
-            let alias = |id| self.by_alias.get(id).cloned();
-            exact(id).or_else(|| alias(id)).or_else(|| alias(as_number(id)?))
-        };
+    /// Reads an entry as `IID`, as `FID IID` with any notes after it, or else as several ids.
+    pub(super) fn named_by(&self, entry: &str) -> Named {
+        if let Some(samples) = self.by_id.get(entry) {
+            return Named { samples: samples.iter().copied().collect(), has_unknown_id: false };
+        }
+        let (fields, mut named) = (fields(entry), Named::default());
+        if let [family, id, ..] = fields[..] {
+            named.samples.extend(self.with_family(family, id));
+        }
+        let is_pair = !named.samples.is_empty();
+        let is_family_unchecked = named.samples.iter().any(|&one| self.family_of(one) != fields[0]);
+        let others = &fields[if is_pair { 2 } else { 0 }..];
         let is_note = |field: &str| {
             field.contains(|c: char| !c.is_ascii_alphanumeric() && !"_-.".contains(c))
         };
-        let found = exact(entry).or_else(|| match fields(entry)[..] {
-            [] => None,
-            [id] => loose(id),
-            [family, id, ..] => exact(&format!("{family}_{id}"))
-                .or_else(|| Some(self.of_family(loose(id)?, family)))
-                .or_else(|| loose(family).filter(|_| is_note(id))),
-        });
-        found.unwrap_or_default()
+        // A line with two people's ids is a list of ids, of which any may be mistyped.
+        let is_list = !is_pair || others.iter().any(|field| !self.with_id(field).is_empty());
+        for (place, field) in others.iter().enumerate() {
+            let samples = self.with_id(field);
+            let may_be_note = is_note(field) && (is_pair || place > 0);
+            named.has_unknown_id |= is_list && samples.is_empty() && !may_be_note;
+            named.samples.extend(samples);
+        }
+        named.has_unknown_id |= named.samples.is_empty() || (is_list && is_family_unchecked);
+        named
     }
 
-    /// Returns those of the `namesakes` that are in `family`. A unique IID needs no FID, so it is
-    /// returned whatever its family.
-    fn of_family(&self, namesakes: Vec<usize>, family: &str) -> Vec<usize> {
-        let GenotypedSamples { samples, families, .. } = self.cohort;
-        let is_member =
-            |&sample: &usize| split_id(&samples[sample], families.get(sample)).0 == family;
-        let members: Vec<_> = namesakes.iter().copied().filter(is_member).collect();
-        if namesakes.len() == 1 { namesakes } else { members }
+    /// Returns the samples with this IID, in any of its forms, or with this `FID_IID`.
+    fn with_id(&self, id: &str) -> Vec<usize> {
+        let joined = || {
+            let pairs = id.match_indices('_').map(|(at, _)| (&id[..at], &id[at + 1..]));
+            pairs.flat_map(|(family, id)| self.with_family(family, id)).collect()
+        };
+        self.with_iid(id).map_or_else(joined, <[_]>::to_vec)
+    }
+
+    fn with_iid(&self, id: &str) -> Option<&[usize]> {
+        let alias = |id| self.by_alias.get(id);
+        self.by_id.get(id).or_else(|| alias(id)).or_else(|| alias(as_number(id)?)).map(|v| &v[..])
+    }
+
+    /// Returns the samples that this FID and IID name.
+    ///
+    /// A sample without an FID is in any family, unless that could be another sample's id.
+    fn with_family(&self, family: &str, id: &str) -> Vec<usize> {
+        if let Some(samples) = self.by_id.get(&*format!("{family}_{id}")) {
+            return samples.clone();
+        }
+        let namesakes = self.with_iid(id).unwrap_or_default();
+        let is_other_id = self.with_iid(family).is_some_and(|others| others != namesakes);
+        let is_member = |&sample: &usize| match self.family_of(sample) {
+            own if own == family => true,
+            "" | "0" => !is_other_id,
+            _ => (family == "0" || family == id) && namesakes.len() == 1 && !is_other_id,
+        };
+        namesakes.iter().copied().filter(is_member).collect()
+    }
+
+    fn family_of(&self, sample: usize) -> &str {
+        split_id(&self.cohort.samples[sample], self.cohort.families.get(sample)).0
     }
 }

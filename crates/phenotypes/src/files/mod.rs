@@ -7,6 +7,7 @@
 mod entries;
 mod remembered;
 mod whole;
+mod withdrawal_record;
 mod withdrawals;
 
 use std::io;
@@ -15,6 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use cofit_core::{Digest, SiteWarning};
 
+pub use self::withdrawal_record::WithdrawalDoubt;
 pub use self::withdrawals::{WithdrawalList, Withdrawn};
 use crate::table::FileContents;
 use crate::{PhenotypeTable, TableError, text};

@@ -1,57 +1,69 @@
 //! Reads a site's list of the participants who have withdrawn their consent, and remembers every
 //! entry for good.
+//!
+//! It fails closed: while an entry could mean somebody who would be analysed, that person is left
+//! out, or reading the list is an error.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::SystemTime;
 
-use cofit_core::format::Stored;
 use cofit_core::{Digest, SiteWarning};
-use serde::{Deserialize, Serialize};
 
-use super::entries::{SampleIndex, entries};
+use super::entries::{ListEntry, SampleIndex, entries};
+use super::withdrawal_record::{
+    RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
+};
 use super::{GenotypedSamples, is_there, remembered};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
+
+/// The list's usual name.
+const FILE_NAME: &str = "withdrawn.txt";
 
 /// A site's withdrawal list, together with all that it has ever said.
 pub struct WithdrawalList {
     path: PathBuf,
     is_required: bool,
+    /// The places where the site's staff may put a list, in the belief that it is read.
+    usual_places: [PathBuf; 2],
     /// The two copies of the record, so that losing either directory forgets nobody.
     copies: [PathBuf; 2],
+    decisions_path: PathBuf,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The record as it is on the disk, once it has been loaded.
+    /// The record, once it has been loaded.
     record: Option<RememberedWithdrawals>,
-    /// The list's bytes when they were last read, and its entries with their line numbers.
-    last_read: (Vec<u8>, Vec<(usize, String)>),
+    /// Each copy's stamp, if it is known to hold `record`.
+    saved: [Option<Stamp>; 2],
+    decisions: WithdrawalDecisions,
+    /// The list's bytes when they were last read, and the line of each of its entries.
+    last_read: Option<(Vec<u8>, BTreeMap<String, usize>)>,
     /// The samples that the record names, for the cohort with this digest.
     resolved: Option<(Digest, Arc<Withdrawn>)>,
 }
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct RememberedWithdrawals {
-    /// Whether the list has ever existed. From then on, it must.
-    has_existed: bool,
-    /// Each entry that was ever seen, with the number of the edit that added it, counted from 1.
-    entries: BTreeMap<String, u32>,
-}
+/// A file's size and modification time.
+type Stamp = (u64, Option<SystemTime>);
 
-impl Stored for RememberedWithdrawals {
-    const NAME: &'static str = "the record of withdrawals";
-    const FORMAT: u8 = 1;
+fn stamp(path: &Path) -> Option<Stamp> {
+    path.metadata().ok().map(|file| (file.len(), file.modified().ok()))
 }
 
 /// The samples of a cohort that have withdrawn.
 pub struct Withdrawn {
     /// Whether each sample has withdrawn.
     pub flags: Vec<bool>,
-    /// A warning, if entries of the present list name nobody, or several people.
+    /// A warning, if entries could mean several people.
     pub warning: Option<SiteWarning>,
+    /// The number of the last edit that added an entry.
+    pub last_edit: u32,
+    /// Why somebody who is not flagged may have withdrawn, or the reverse.
+    doubt: Option<String>,
     /// The number of the edit in which each sample withdrew, if it has.
     edits: Vec<Option<u32>>,
 }
@@ -66,101 +78,206 @@ impl WithdrawalList {
         state_dir: &Path,
     ) -> Self {
         Self {
-            path: path.map_or_else(|| phenotypes.with_file_name("withdrawn.txt"), Path::to_owned),
+            path: path.map_or_else(|| phenotypes.with_file_name(FILE_NAME), Path::to_owned),
             is_required: path.is_some(),
+            usual_places: [phenotypes, state_dir].map(|beside| beside.with_file_name(FILE_NAME)),
             copies: [history_dir, state_dir].map(|dir| remembered::folder(dir).join("withdrawn")),
+            decisions_path: remembered::folder(history_dir).join("withdrawal-decisions"),
             state: Mutex::default(),
         }
     }
 
-    /// Reads the list, saves any entries that are new, and returns how many it has ever had.
+    /// Reads the list, saves any entries that are new, and returns [`Withdrawn::last_edit`]. This is
+    /// for a site that does not know its samples yet.
     ///
     /// # Errors
     ///
     /// Fails if the list or the record of earlier entries cannot be read, or if the record cannot be
     /// saved. The site must then send nothing about its participants.
-    pub fn refresh(&self) -> Result<usize, TableError> {
+    pub fn refresh(&self) -> Result<u32, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        self.refresh_state(state, true)?;
-        Ok(state.record.as_ref().map_or(0, |record| record.entries.len()))
+        self.refresh_state(state)?;
+        self.save(state)?;
+        self.check_for_other_lists(state)?;
+        Ok(state.record.as_ref().map_or(0, RememberedWithdrawals::last_edit))
     }
 
-    /// Returns a digest of the entries that the list has or has ever had, all of which are obeyed.
+    /// Returns a digest of the entries that the list has or has ever had, and that are obeyed.
     ///
     /// # Errors
     ///
     /// Fails if the list or the record of earlier entries cannot be read.
     pub fn digest(&self) -> Result<Digest, TableError> {
         let mut state = State::default();
-        self.refresh_state(&mut state, false)?;
-        let entries = state.record.iter().flat_map(|record| record.entries.keys());
-        Ok(Digest::of("cofit withdrawals", &Vec::from_iter(entries)))
+        self.refresh_state(&mut state)?;
+        let entries = state.record.iter().flat_map(|record| &record.entries);
+        let obeyed = entries.filter(|(text, entry)| !state.decisions.has_forgotten(text, entry));
+        Ok(Digest::of("cofit withdrawals", &Vec::from_iter(obeyed.map(|(text, _)| text))))
     }
 
     /// Reads the list, and returns who in `cohort` is on it or ever was.
     ///
     /// # Errors
     ///
-    /// Fails as [`Self::refresh`] does.
+    /// Fails as [`Self::refresh`] does, and while an entry is in doubt.
     pub fn read(&self, cohort: GenotypedSamples) -> Result<Arc<Withdrawn>, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        self.refresh_state(state, true)?;
+        self.refresh_state(state)?;
         let cached = state.resolved.take().filter(|(digest, _)| *digest == cohort.digest);
         let resolved =
             cached.unwrap_or_else(|| (cohort.digest, Withdrawn::new(state, cohort).into()));
-        Ok(state.resolved.insert(resolved).1.clone())
+        let withdrawn = state.resolved.insert(resolved).1.clone();
+        self.save(state)?;
+        self.check_for_other_lists(state)?;
+        self.require_no_doubt(&withdrawn).map(|()| withdrawn)
     }
 
-    /// Returns what [`Self::read`] would, but saves nothing.
+    /// Returns what [`Self::read`] would, but saves nothing. If `cohort` has no samples, because
+    /// they are not known, no entry is in doubt.
     ///
     /// # Errors
     ///
-    /// Fails if the list or the record of earlier entries cannot be read.
+    /// Fails if the list or the record of earlier entries cannot be read, or an entry is in doubt.
     pub fn inspect(&self, cohort: GenotypedSamples) -> Result<Withdrawn, TableError> {
         let mut state = State::default();
-        self.refresh_state(&mut state, false)?;
-        Ok(Withdrawn::new(&state, cohort))
+        self.refresh_state(&mut state)?;
+        self.check_for_other_lists(&state)?;
+        let withdrawn = Withdrawn::new(&mut state, cohort);
+        if !cohort.samples.is_empty() {
+            self.require_no_doubt(&withdrawn)?;
+        }
+        Ok(withdrawn)
     }
 
-    fn refresh_state(&self, state: &mut State, saves: bool) -> Result<(), TableError> {
-        let is_loaded = state.record.is_some();
-        let mut record = if is_loaded { None } else { Some(self.load()?) };
-        let has_existed = state.record.iter().chain(&record).any(|record| record.has_existed);
-        if !(self.is_required || has_existed || is_there(&self.path)) {
-            state.record = state.record.take().or(record);
+    /// Returns the entries about which the gateway is waiting for a decision, or warning.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the record or the decisions cannot be read.
+    pub fn doubts(&self) -> Result<Vec<(String, WithdrawalDoubt)>, TableError> {
+        let (record, decisions) = (self.load()?, self.load_decisions());
+        let open = |(text, entry): (String, RememberedEntry)| {
+            let doubt = decisions.open(&text, entry.doubt)?;
+            (!decisions.has_forgotten(&text, &entry)).then_some((text, doubt))
+        };
+        Ok(record.entries.into_iter().filter_map(open).collect())
+    }
+
+    /// Records the operator's word that an entry among [`Self::doubts`] is right as it is. A running
+    /// gateway notices this by itself.
+    ///
+    /// # Errors
+    ///
+    /// Fails if there is no doubt about the entry, or if the decision cannot be saved.
+    pub fn confirm(&self, entry: &str) -> Result<(), TableError> {
+        let doubt = self.load()?.entries.get(entry).and_then(|entry| entry.doubt);
+        let doubt = doubt.ok_or_else(|| self.wrong_entry("the gateway has no doubt about it"))?;
+        let mut decisions = self.load_decisions();
+        decisions.confirmed.insert(entry.into(), doubt);
+        remembered::save(&self.decisions_path, &decisions)
+    }
+
+    /// Records the operator's word that an entry was a mistake, so that it withdraws nobody unless it
+    /// is listed again.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the entry is still on the list or never was, or if the decision cannot be saved.
+    pub fn forget(&self, entry: &str) -> Result<(), TableError> {
+        let mut state = State::default();
+        self.refresh_state(&mut state)?;
+        if state.last_read.is_some_and(|(_, lines)| lines.contains_key(entry)) {
+            return Err(self.wrong_entry("it is still on the list"));
+        }
+        let known = state.record.and_then(|record| record.entries.get(entry).copied());
+        let known = known.ok_or_else(|| self.wrong_entry("it was never on the list"))?;
+        state.decisions.forgotten.insert(entry.into(), known.edit);
+        remembered::save(&self.decisions_path, &state.decisions)
+    }
+
+    fn wrong_entry(&self, problem: &'static str) -> TableError {
+        TableError::new(&self.path, TableErrorKind::WrongWithdrawal(problem))
+    }
+
+    fn require_no_doubt(&self, withdrawn: &Withdrawn) -> Result<(), TableError> {
+        let Some(doubt) = withdrawn.doubt.clone() else { return Ok(()) };
+        Err(TableError::new(&self.path, TableErrorKind::DoubtfulWithdrawal(doubt)))
+    }
+
+    /// Fails if a file in one of the usual places has an entry that the list has never had.
+    fn check_for_other_lists(&self, state: &State) -> Result<(), TableError> {
+        let is_known = |entry: &ListEntry| {
+            state.record.iter().any(|all| all.entries.contains_key(&entry.text))
+        };
+        for other in
+            self.usual_places.iter().filter(|&other| *other != self.path && is_there(other))
+        {
+            let found = text::read_bytes(other).and_then(text::decode).ok();
+            if !found.and_then(|text| entries(&text)).is_some_and(|all| all.iter().all(is_known)) {
+                return Err(TableError::new(other, TableErrorKind::OtherWithdrawals));
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings `state` up to date with the list and the decisions.
+    fn refresh_state(&self, state: &mut State) -> Result<(), TableError> {
+        let record = match &mut state.record {
+            Some(record) => record,
+            none => none.insert(self.load()?),
+        };
+        if !(self.is_required || record.has_existed || is_there(&self.path)) {
             return Ok(());
         }
         let unreadable = |error: std::io::Error| {
             TableError::new(&self.path, TableErrorKind::NoWithdrawals(error.to_string()))
         };
+        let decisions = self.load_decisions();
         let bytes = text::read_bytes(&self.path).map_err(unreadable)?;
-        if is_loaded && has_existed && bytes == state.last_read.0 {
+        let is_same = state.last_read.as_ref().is_some_and(|(before, _)| *before == bytes);
+        if is_same && decisions == state.decisions {
             return Ok(());
         }
         let entries = entries(&text::decode(bytes.clone()).map_err(unreadable)?);
         let entries = entries.ok_or_else(|| unreadable(std::io::Error::other("it is not text")))?;
-        let record =
-            state.record.insert(record.take().or(state.record.clone()).unwrap_or_default());
-        let edit = record.entries.values().max().map_or(1, |last| last + 1);
-        for (_, entry) in &entries {
-            record.entries.entry(entry.clone()).or_insert(edit);
+        let edit = decisions.forgotten.values().fold(record.last_edit(), |a, &b| a.max(b)) + 1;
+        for ListEntry { text, is_ended, .. } in &entries {
+            let entry = record.entries.entry(text.clone()).or_insert(RememberedEntry::new(edit));
+            if decisions.has_forgotten(text, entry) {
+                *entry = RememberedEntry::new(edit);
+            }
+            entry.was_ended |= is_ended;
         }
-        // Until it is saved, the record in memory must not look as if it were up to date.
-        (state.last_read, state.resolved) = ((vec![0], Vec::new()), None);
         record.has_existed = true;
-        if saves {
-            let [first, second] = self.copies.each_ref().map(|path| remembered::save(path, record));
-            first.or(second)?;
-        }
-        state.last_read = (bytes, entries);
+        let lines = entries.into_iter().rev().map(|entry| (entry.text, entry.line)).collect();
+        (state.last_read, state.decisions) = (Some((bytes, lines)), decisions);
+        (state.resolved, state.saved) = (None, [None; 2]);
         Ok(())
+    }
+
+    /// Writes each copy that is out of date or has gone. One is enough to go on, and the other is
+    /// tried again at every call.
+    fn save(&self, state: &mut State) -> Result<(), TableError> {
+        let Some(record) = state.record.as_ref().filter(|record| record.has_existed) else {
+            return Ok(());
+        };
+        let [first, second] = [0, 1].map(|copy| {
+            let (path, saved) = (&self.copies[copy], &mut state.saved[copy]);
+            if saved.is_none() || *saved != stamp(path) {
+                *saved = None;
+                remembered::save(path, record)?;
+                *saved = stamp(path);
+            }
+            Ok(())
+        });
+        first.or(second)
     }
 
     /// Returns the union of the two copies. One may be unreadable if the other exists.
     fn load(&self) -> Result<RememberedWithdrawals, TableError> {
         match self.copies.each_ref().map(|path| remembered::load::<RememberedWithdrawals>(path)) {
             [Ok(Some(mut first)), Ok(Some(second))] => {
-                first.entries.extend(second.entries);
+                first.merge(second);
                 Ok(first)
             }
             [Ok(Some(only)), _] | [_, Ok(Some(only))] => Ok(only),
@@ -168,33 +285,55 @@ impl WithdrawalList {
             [Ok(None), Ok(None)] => Ok(RememberedWithdrawals::default()),
         }
     }
+
+    /// Unreadable decisions count as none, since every decision only lifts a precaution.
+    fn load_decisions(&self) -> WithdrawalDecisions {
+        remembered::load(&self.decisions_path).ok().flatten().unwrap_or_default()
+    }
 }
 
 impl Withdrawn {
-    fn new(state: &State, cohort: GenotypedSamples) -> Self {
+    /// Finds whom the record names, and notes that in the record.
+    fn new(state: &mut State, cohort: GenotypedSamples) -> Self {
         let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
-        let (mut unmatched, entries) =
-            (Vec::<usize>::new(), state.record.as_ref().map(|all| &all.entries));
-        if let Some(entries) = entries.filter(|entries| !entries.is_empty()) {
-            let index = SampleIndex::new(cohort);
-            for (entry, &edit) in entries {
-                for sample in index.named_by(entry) {
-                    edits[sample] = Some(edits[sample].map_or(edit, |other| other.min(edit)));
+        let (mut doubts, mut ambiguous) = (Vec::new(), Vec::new());
+        let State { record, decisions, last_read, saved, .. } = state;
+        if let Some(record) = record.as_mut().filter(|record| !record.entries.is_empty()) {
+            let (index, before) = (SampleIndex::new(cohort), record.entries.clone());
+            for (text, entry) in
+                before.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
+            {
+                let named = index.named_by(text);
+                for &sample in &named.samples {
+                    edits[sample] = Some(edits[sample].map_or(entry.edit, |e| e.min(entry.edit)));
+                }
+                let line = last_read.as_ref().and_then(|(_, lines)| lines.get(text).copied());
+                match decisions.open(text, record.compare(text, &named, line.is_some())) {
+                    Some(WithdrawalDoubt::Ambiguous) => ambiguous.push(line),
+                    Some(doubt) => doubts.push((line, doubt)),
+                    None => {}
                 }
             }
-            let lines =
-                state.last_read.1.iter().filter(|(_, entry)| index.named_by(entry).len() != 1);
-            unmatched.extend(lines.map(|(number, _)| number));
+            if record.entries != before {
+                *saved = [None; 2];
+            }
         }
-        let warning = unmatched.first().map(|first| {
-            let verdict = "its withdrawal list has entries that match no genotyped sample, or \
-                           several, so the wrong people may be analysed or left out; correct or \
-                           remove those entries";
-            let (count, all) = (unmatched.len(), state.last_read.1.len());
-            let detail = format!("{count} of its {all} entries, the first on line {first}");
+        let describe = |line: Option<usize>| {
+            line.map_or("an entry that is no longer on it".into(), |line| format!("line {line}"))
+        };
+        let warning = ambiguous.first().map(|&line| {
+            let verdict = "its withdrawal list has entries that could mean several people, who are \
+                           all left out; its operator should run `cofit withdrawals review`";
+            let detail = format!("{} such entries, among them {}", ambiguous.len(), describe(line));
             SiteWarning::new("withdrawals", verdict, detail)
         });
-        Self { flags: edits.iter().map(Option::is_some).collect(), warning, edits }
+        Self {
+            flags: edits.iter().map(Option::is_some).collect(),
+            warning,
+            last_edit: record.as_ref().map_or(0, RememberedWithdrawals::last_edit),
+            doubt: doubts.first().map(|(line, doubt)| format!("{} {doubt}", describe(*line))),
+            edits,
+        }
     }
 
     /// Returns the flags as they were before each edit that withdrew somebody, the latest first.
@@ -203,63 +342,26 @@ impl Withdrawn {
             |edit: u32| self.edits.iter().map(|own| own.is_some_and(|own| own < edit)).collect();
         self.edits.iter().flatten().copied().collect::<BTreeSet<_>>().into_iter().rev().map(before)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn withdrawn(list: &WithdrawalList) -> Result<(Vec<usize>, bool), TableError> {
-        let samples = ["a", "f\t1", "g\t1", "h_b", "0600"].map(String::from);
-        let withdrawn = list.read(GenotypedSamples {
-            digest: Digest::default(),
-            samples: &samples,
-            families: &[],
-        })?;
-        let flagged = (0..samples.len()).filter(|&sample| withdrawn.flags[sample]);
-        Ok((flagged.collect(), withdrawn.warning.is_some()))
-    }
-
-    fn open(folder: &Path) -> WithdrawalList {
-        WithdrawalList::new(
-            None,
-            &folder.join("p.tsv"),
-            &folder.join("history"),
-            &folder.join("state"),
-        )
-    }
-
-    #[test]
-    fn an_entry_names_one_person_or_causes_a_warning() {
-        for (text, samples, has_warning) in [
-            ("IID\n a # by letter\n", &[0][..], false),
-            ("0 a\ng,1\n", &[0, 2], false),
-            ("h b\n600\na (M\u{fc}ller)", &[0, 3, 4], false),
-            ("1", &[1, 2], true),
-            ("other 1\nA", &[], true),
-        ] {
-            let folder = tempfile::tempdir().unwrap();
-            std::fs::write(folder.path().join("withdrawn.txt"), text).unwrap();
-            assert_eq!(
-                withdrawn(&open(folder.path())),
-                Ok((samples.into(), has_warning)),
-                "{text}"
-            );
+    /// Returns `samples` with the ids of those who have withdrawn replaced by ids that match no line,
+    /// so that they have no values.
+    ///
+    /// If anybody has withdrawn, the same goes for `others` more samples, which each withdrawal draws
+    /// anew. Totals from before and after a withdrawal then do not differ by that one person.
+    pub fn without_values(&self, samples: &[String], others: usize) -> Vec<String> {
+        let mut is_hidden = self.flags.clone();
+        let ids = |is_wanted| (0..samples.len()).filter(move |&i| self.flags[i] == is_wanted);
+        if others > 0 && self.flags.contains(&true) {
+            let withdrawn = Vec::from_iter(ids(true).map(|sample| &samples[sample]));
+            let key = Digest::of("cofit withdrawn samples", &(withdrawn, samples));
+            let draw = |sample: usize| (Digest::of("cofit hidden sample", &(key, sample)), sample);
+            let drawn = BTreeSet::from_iter(ids(false).map(draw));
+            drawn.into_iter().take(others).for_each(|(_, sample)| is_hidden[sample] = true);
         }
-    }
-
-    #[test]
-    fn one_sound_copy_is_enough_and_none_is_not_taken_for_empty() {
-        let folder = tempfile::tempdir().unwrap();
-        let list = open(folder.path());
-        std::fs::write(&list.path, "a").unwrap();
-        list.refresh().unwrap();
-        std::fs::write(&list.path, "").unwrap();
-        for copy in &list.copies {
-            std::fs::write(copy, "damaged").unwrap();
-            assert_eq!(withdrawn(&open(folder.path())), Ok((vec![0], false)));
-        }
-        list.copies.iter().for_each(|copy| std::fs::write(copy, "damaged").unwrap());
-        assert!(withdrawn(&open(folder.path())).is_err());
+        let id = |sample: usize| match is_hidden[sample] {
+            true => format!("\n{sample}"),
+            false => samples[sample].clone(),
+        };
+        (0..samples.len()).map(id).collect()
     }
 }

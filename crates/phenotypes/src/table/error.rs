@@ -57,6 +57,18 @@ pub(crate) enum TableErrorKind {
          no withdrawals"
     )]
     NoWithdrawals(String),
+    #[error(
+        "the withdrawal list is in doubt: {0}. The site's operator corrects the list, or runs \
+         `cofit withdrawals review --gateway FILE`"
+    )]
+    DoubtfulWithdrawal(String),
+    #[error(
+        "this is not the withdrawal list that the gateway reads, which its `withdrawn` setting \
+         names. Add these entries to that list, or move this file away"
+    )]
+    OtherWithdrawals,
+    #[error("nothing was decided about that entry, because {0}")]
+    WrongWithdrawal(&'static str),
     #[error("cannot be read: {0}. Restore it from the backup of `history_dir`")]
     RecordUnreadable(String),
     #[error("cannot be written: {0}. Free some space on that disk, or check its permissions")]

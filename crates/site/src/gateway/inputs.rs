@@ -70,7 +70,7 @@ impl GatewayState {
     }
 
     /// Reads the withdrawal list, and returns who is on it or ever was. It declines while the list is
-    /// unreadable.
+    /// unreadable or in doubt.
     pub(super) fn withdrawn(
         &self,
         manifest: &SiteManifest,
@@ -156,11 +156,15 @@ fn unknown_withdrawals(error: TableError) -> DeclineReason {
     format!("it cannot tell who has withdrawn: {error}").into()
 }
 
-/// Reads the withdrawal list, and returns how many entries it has ever had. It declines while the
-/// list is unreadable.
-pub(super) async fn count_withdrawals(site: &Arc<GatewayState>) -> Result<usize, DeclineReason> {
+/// Reads the withdrawal list, and returns the number of the last edit that added to it. It declines
+/// while the list is unreadable or in doubt.
+pub(super) async fn last_withdrawal(site: &Arc<GatewayState>) -> Result<u32, DeclineReason> {
     let site = site.clone();
-    run_blocking(move || site.input_files.withdrawals.refresh()).await.map_err(unknown_withdrawals)
+    let read = move || match site.pool.known_manifest() {
+        Some(manifest) => Ok(site.withdrawn(&manifest)?.last_edit),
+        None => site.input_files.withdrawals.refresh().map_err(unknown_withdrawals),
+    };
+    run_blocking(read).await
 }
 
 /// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before
@@ -178,7 +182,7 @@ pub(super) async fn read_at_start(site: Arc<GatewayState>) {
 pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
     let mut last_error = None;
     loop {
-        let error = count_withdrawals(&site).await.err();
+        let error = last_withdrawal(&site).await.err();
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             tracing::warn!("scans will wait for this site, because {error}");
         }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
-use super::inputs::count_withdrawals;
+use super::inputs::last_withdrawal;
 
 /// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
 /// again that it has derived from it.
@@ -32,8 +32,8 @@ pub(super) struct RemoteSum {
     /// Counts the job's memory against the coordinator's budget, in proportion to its largest
     /// upload so far.
     pub reservation: Option<Reservation>,
-    /// The number of withdrawals when the job began, if the job is one that honours them.
-    pub withdrawals: Option<usize>,
+    /// The withdrawal list's last edit when the job began, if the job is one that honours them.
+    pub withdrawals: Option<u32>,
 }
 
 /// The slot through which a session gives a job the total that it is waiting for.
@@ -74,7 +74,7 @@ impl RemoteSum {
     /// and the new job finds out whether that is so.
     async fn check_withdrawals(&mut self) -> Result<(), DeclineReason> {
         match self.withdrawals {
-            Some(at_start) if count_withdrawals(&self.sender.site).await? != at_start => {
+            Some(at_start) if last_withdrawal(&self.sender.site).await? != at_start => {
                 Err("its withdrawal list has just changed, so its work starts again".into())
             }
             _ => Ok(()),

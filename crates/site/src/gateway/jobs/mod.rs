@@ -33,7 +33,7 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
 use super::decline::DeclineReason;
-use super::inputs::count_withdrawals;
+use super::inputs::last_withdrawal;
 use super::rounds::RemoteSum;
 use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
@@ -150,11 +150,10 @@ impl ResolvedJob {
         conditioning.any(|named| named.variant / cofit_core::CHUNK_VARIANTS == chunk)
     }
 
-    /// Returns whether the job's uploads depend on who has withdrawn. A freeze describes the stores,
-    /// and the list of traits counts everybody.
+    /// Returns whether the job's uploads depend on who has withdrawn. A freeze describes the stores.
     fn honours_withdrawals(&self) -> bool {
         match self {
-            Self::Freeze(_) | Self::Traits(_) => false,
+            Self::Freeze(_) => false,
             Self::History(job, _) => !matches!(job.task, HistoryTask::Freeze(_)),
             _ => true,
         }
@@ -163,8 +162,8 @@ impl ResolvedJob {
     async fn run_to_end(&self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         if self.honours_withdrawals() {
-            match count_withdrawals(&site).await {
-                Ok(count) => sum.withdrawals = Some(count),
+            match last_withdrawal(&site).await {
+                Ok(edit) => sum.withdrawals = Some(edit),
                 Err(reason) => return sum.decline(reason),
             }
         }

@@ -44,7 +44,7 @@ pub(super) async fn resolve(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, String> {
-    let samples = &data.manifest.samples;
+    let samples = &data.inputs.withdrawn.without_values(&data.manifest.samples, 0);
     let model =
         cofit_phenotypes::resolve_model(&data.inputs.table, &site.name, samples, analysis, sum);
     let list = (!analysis.conditioning.is_empty()).then_some(data.manifest.list);

@@ -4,6 +4,11 @@ use cofit_core::{SecureSum, SiteSet};
 use cofit_protocol::{Signed, TraitList, TraitsRequest};
 
 use super::{DeclineReason, GatewayState};
+use crate::gateway::inputs::Inputs;
+
+/// How many other people a site leaves out of the counts along with those who have withdrawn, so
+/// that two lists do not show one person's traits. It is chosen to match the rounding to tens.
+const HIDDEN_WITH_WITHDRAWN: usize = 10;
 
 /// Lists the traits of `sites`, of which this site contributes those that it allows.
 ///
@@ -19,12 +24,12 @@ pub(super) async fn list(
     request.current_analyst(site.charter()).map_err(|error| error.to_string())?;
     request.check_expiry()?;
     let manifest = site.pool.manifest().await;
-    let table = site.inputs(&manifest)?.table;
+    let Inputs { table, withdrawn } = site.inputs(&manifest)?;
+    let samples = withdrawn.without_values(&manifest.samples, HIDDEN_WITH_WITHDRAWN);
     table.check_ids().map_err(|error| error.to_string())?;
     let allowed = site.settings.allowed_columns.as_ref();
     let is_allowed = |name: &str| allowed.is_none_or(|all| all.iter().any(|one| one == name));
-    let traits =
-        cofit_phenotypes::list_traits(&table, &site.name, &manifest.samples, is_allowed, sum);
+    let traits = cofit_phenotypes::list_traits(&table, &site.name, &samples, is_allowed, sum);
     let traits = traits.await.map_err(|error| error.to_string())?;
     Ok(TraitList { request: request.digest(), sites, traits })
 }

@@ -118,6 +118,11 @@ impl WorkerPool {
         or_pending(known).await
     }
 
+    /// Returns the site's latest manifest, if there has been one.
+    pub(super) fn known_manifest(&self) -> Option<Arc<SiteManifest>> {
+        self.manifest.borrow().clone()
+    }
+
     /// Prepares the model with this key for use by tasks. A worker is sent the
     /// design with its first such task, and is told to forget it once the result has been dropped.
     pub(super) fn register_model(

@@ -1,0 +1,72 @@
+//! `cofit withdrawals`, with which a site's operator settles the entries that are in doubt.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cofit_phenotypes::WithdrawalList;
+use serde_json::json;
+
+use crate::config::{GatewayConfig, Loaded};
+use crate::output::{Printer, table};
+
+/// The subcommands of `cofit withdrawals`.
+#[derive(clap::Subcommand)]
+pub(crate) enum WithdrawalsCommand {
+    /// List the entries that the gateway has found to be in doubt
+    Review {
+        /// The gateway's settings
+        #[arg(long, value_name = "FILE")]
+        gateway: PathBuf,
+    },
+    /// Declare that entries are right as they are, such as one for somebody who was never genotyped
+    Confirm(EntryArgs),
+    /// Declare that entries which are no longer on the list were mistakes, and withdraw nobody
+    Forget(EntryArgs),
+}
+
+/// The options of `cofit withdrawals confirm` and `forget`.
+#[derive(clap::Args)]
+pub(crate) struct EntryArgs {
+    /// The gateway's settings
+    #[arg(long, value_name = "FILE")]
+    gateway: PathBuf,
+    /// Whole entries, as `review` shows them
+    #[arg(required = true, value_name = "ENTRY")]
+    entries: Vec<String>,
+}
+
+/// Runs a subcommand of `cofit withdrawals`, and prints the entries that are then in doubt.
+pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
+    use WithdrawalsCommand::{Confirm, Forget, Review};
+    let (Review { gateway }
+    | Confirm(EntryArgs { gateway, .. })
+    | Forget(EntryArgs { gateway, .. })) = &command;
+    let list = list_of(&Loaded::read(gateway)?);
+    match &command {
+        Review { .. } => {}
+        Confirm(args) => args.entries.iter().try_for_each(|entry| list.confirm(entry))?,
+        Forget(args) => args.entries.iter().try_for_each(|entry| list.forget(entry))?,
+    }
+    let doubts = list.doubts()?;
+    let text = match doubts.is_empty() {
+        true => "the gateway has found no entry that is still in doubt".into(),
+        false => {
+            let rows = doubts.iter().map(|(entry, doubt)| [entry.clone(), doubt.to_string()]);
+            table(rows)
+                + "Correct the list. Then use `cofit withdrawals confirm` for an entry that is right as \
+                   it is, and `cofit withdrawals forget` for one that was a mistake."
+        }
+    };
+    let doubts =
+        doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));
+    output.print(&text, &json!({ "doubts": Vec::from_iter(doubts) }))
+}
+
+/// Returns the withdrawal list that a gateway with these settings reads.
+pub(crate) fn list_of(config: &Loaded<GatewayConfig>) -> WithdrawalList {
+    let GatewayConfig { withdrawn, phenotypes, history_dir, state_dir, .. } = &config.settings;
+    let [phenotypes, history_dir, state_dir] =
+        [phenotypes, history_dir, state_dir].map(|p| config.path(p));
+    let path = withdrawn.as_ref().map(|path| config.path(path));
+    WithdrawalList::new(path.as_deref(), &phenotypes, &history_dir, &state_dir)
+}

@@ -1,0 +1,152 @@
+//! What a site remembers of its withdrawal list, and what its operator has decided about entries
+//! that are in doubt.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use cofit_core::format::{FormatError, Stored, decode};
+use serde::{Deserialize, Serialize};
+
+use super::entries::Named;
+
+/// Every entry that the list has ever had. Only the gateway writes it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RememberedWithdrawals {
+    /// Whether the list has ever existed. From then on, it must.
+    pub has_existed: bool,
+    pub entries: BTreeMap<String, RememberedEntry>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct RememberedEntry {
+    /// The number of the edit that added it, counted from 1.
+    pub edit: u32,
+    /// The most samples that it has named, or `None` if it was never compared with them.
+    pub max_samples: Option<u32>,
+    /// Whether it was ever followed by a line break, which shows that it was not cut short.
+    pub was_ended: bool,
+    /// The doubt about it when it was last compared with the samples.
+    pub doubt: Option<WithdrawalDoubt>,
+}
+
+/// A reason to ask a site's operator about an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WithdrawalDoubt {
+    /// It names fewer samples than it once did, so the person may now have another id.
+    Vanished {
+        /// The most samples that it has named.
+        before: Option<u32>,
+        /// The number that it names now.
+        now: u32,
+    },
+    /// It has an id that no sample has, so it may be mistyped.
+    Unmatched,
+    /// It was only seen at the very end of the list, and a longer entry starts with it.
+    CutShort,
+    /// It could mean several samples. All of them are left out, so scans need not wait.
+    Ambiguous,
+}
+
+impl fmt::Display for WithdrawalDoubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Vanished { .. } => "may once have named a sample that now has another id",
+            Self::Unmatched => "has an id that matches no genotyped sample",
+            Self::CutShort => "may have been cut short while the list was being copied",
+            Self::Ambiguous => "could mean several people, who are all left out",
+        })
+    }
+}
+
+impl Stored for RememberedWithdrawals {
+    const NAME: &'static str = "the record of withdrawals";
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        let (has_existed, edits): (bool, BTreeMap<String, u32>) = decode(Self::NAME, body)?;
+        let entry = |edit| RememberedEntry { was_ended: true, ..RememberedEntry::new(edit) };
+        let entries = edits.into_iter().map(|(text, edit)| (text, entry(edit))).collect();
+        Ok(Self { has_existed, entries })
+    }
+}
+
+impl RememberedEntry {
+    pub(super) fn new(edit: u32) -> Self {
+        Self { edit, max_samples: None, was_ended: false, doubt: None }
+    }
+}
+
+impl RememberedWithdrawals {
+    /// Returns the number of the last edit that added an entry.
+    pub(super) fn last_edit(&self) -> u32 {
+        self.entries.values().map(|entry| entry.edit).max().unwrap_or(0)
+    }
+
+    /// Adds all that another copy knows.
+    pub(super) fn merge(&mut self, other: Self) {
+        self.has_existed |= other.has_existed;
+        for (text, theirs) in other.entries {
+            let ours = self.entries.entry(text).or_insert(theirs);
+            ours.edit = ours.edit.max(theirs.edit);
+            ours.max_samples = ours.max_samples.max(theirs.max_samples);
+            ours.was_ended |= theirs.was_ended;
+            ours.doubt = ours.doubt.or(theirs.doubt);
+        }
+    }
+
+    /// Notes whom the entry `text` names now, and returns the doubt about it, if there is one.
+    pub(super) fn compare(
+        &mut self,
+        text: &str,
+        named: &Named,
+        is_listed: bool,
+    ) -> Option<WithdrawalDoubt> {
+        let next = self.entries.range::<str, _>((Excluded(text), Unbounded)).next();
+        let starts_another = next.is_some_and(|(other, _)| other.starts_with(text));
+        let (entry, now) = (self.entries.get_mut(text)?, named.samples.len() as u32);
+        if is_listed || now > 0 {
+            entry.max_samples = entry.max_samples.max(Some(now));
+        }
+        entry.doubt = if entry.max_samples.is_none_or(|before| now < before) {
+            Some(WithdrawalDoubt::Vanished { before: entry.max_samples, now })
+        } else if is_listed && named.has_unknown_id {
+            Some(WithdrawalDoubt::Unmatched)
+        } else if !is_listed && !entry.was_ended && starts_another && now > 0 {
+            Some(WithdrawalDoubt::CutShort)
+        } else {
+            (now > 1).then_some(WithdrawalDoubt::Ambiguous)
+        };
+        entry.doubt
+    }
+}
+
+/// The operator's decisions. Only the operator's commands write them, and losing them only makes
+/// the site ask again.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct WithdrawalDecisions {
+    /// The entries that are right as they are, each with the doubt that this settled.
+    pub confirmed: BTreeMap<String, WithdrawalDoubt>,
+    /// The entries that were mistakes, each with the edit that added it.
+    pub forgotten: BTreeMap<String, u32>,
+}
+
+impl Stored for WithdrawalDecisions {
+    const NAME: &'static str = "the decisions about withdrawals";
+    const FORMAT: u8 = 1;
+}
+
+impl WithdrawalDecisions {
+    pub(super) fn has_forgotten(&self, text: &str, entry: &RememberedEntry) -> bool {
+        self.forgotten.get(text) == Some(&entry.edit)
+    }
+
+    /// Returns `doubt`, unless the operator has settled it.
+    pub(super) fn open(
+        &self,
+        text: &str,
+        doubt: Option<WithdrawalDoubt>,
+    ) -> Option<WithdrawalDoubt> {
+        doubt.filter(|doubt| self.confirmed.get(text) != Some(doubt))
+    }
+}

@@ -1,0 +1,132 @@
+//! A withdrawal list fails closed, and forgets nothing without the operator's word.
+
+use std::fs;
+use std::path::PathBuf;
+
+use cofit_core::Digest;
+use cofit_phenotypes::{GenotypedSamples, WithdrawalList};
+use tempfile::TempDir;
+
+const SAMPLES: [&str; 7] = ["a", "f\t1", "g\t1", "h_b", "0600", "a21", "a214"];
+
+struct Site {
+    folder: TempDir,
+    list: WithdrawalList,
+}
+
+impl Site {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self { list: Self::open(&folder), folder }
+    }
+
+    fn open(folder: &TempDir) -> WithdrawalList {
+        let [table, history, state] =
+            ["data/p.tsv", "history", "state"].map(|n| folder.path().join(n));
+        fs::create_dir_all(folder.path().join("data")).unwrap();
+        WithdrawalList::new(None, &table, &history, &state)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// Writes the list, and returns who is left out and whether there is a warning. Returns `None` if
+    /// the site waits.
+    fn write(&self, text: &str) -> Option<(Vec<usize>, bool)> {
+        fs::write(self.path("data/withdrawn.txt"), text).unwrap();
+        self.read(&SAMPLES, &[])
+    }
+
+    fn read(&self, samples: &[&str], families: &[&str]) -> Option<(Vec<usize>, bool)> {
+        let owned = |ids: &[&str]| Vec::from_iter(ids.iter().map(|&id| id.to_owned()));
+        let digest = Digest::of("test", &(samples, families));
+        let cohort =
+            GenotypedSamples { digest, samples: &owned(samples), families: &owned(families) };
+        let withdrawn = self.list.read(cohort).ok()?;
+        let flagged = (0..samples.len()).filter(|&sample| withdrawn.flags[sample]);
+        Some((flagged.collect(), withdrawn.warning.is_some()))
+    }
+}
+
+#[test]
+fn an_entry_leaves_out_everybody_whom_it_could_mean() {
+    for (text, samples, has_warning) in [
+        ("IID\n a # by letter\n", &[0][..], false),
+        ("0 a\ng,1\n", &[0, 2], false),
+        ("h b\n600\na (M\u{fc}ller)", &[0, 3, 4], false),
+        ("g 1 2027-01-05\ng_1\na_a", &[0, 2], false),
+        ("1", &[1, 2], true),
+        ("a21 a214", &[5, 6], true),
+        ("a,a21,a214", &[0, 5, 6], true),
+        ("g 1 a21", &[2, 5], true),
+    ] {
+        assert_eq!(Site::new().write(text), Some((samples.into(), has_warning)), "{text}");
+    }
+}
+
+#[test]
+fn the_site_waits_for_an_unknown_id_until_it_is_corrected_or_confirmed() {
+    for text in ["A", "other 1", "a21a214", "a21 a2l4", "a a21 a2l4", "a2l4 a21 a"] {
+        let site = Site::new();
+        assert_eq!(site.write(text), None, "{text}");
+        site.list.confirm(text).unwrap();
+        assert!(site.write(text).is_some(), "{text}");
+        assert_eq!(site.write(&format!("{text}\nanother")), None, "{text}");
+        assert!(site.write(&format!("{text}\n")).is_some(), "{text}");
+    }
+    let site = Site::new();
+    fs::write(site.path("data/withdrawn.txt"), "x b\n").unwrap();
+    assert_eq!(site.read(&["a", "b"], &["f", "g"]), None, "b is not in the family x");
+}
+
+#[test]
+fn an_entry_that_stops_matching_needs_a_confirmation() {
+    let site = Site::new();
+    site.write("h_b\n");
+    assert_eq!(site.write(""), Some((vec![3], false)));
+    assert_eq!(site.read(&["a", "b"], &["f", "h"]), Some((vec![1], false)));
+    assert_eq!(site.read(&["a", "renamed"], &[]), None);
+    site.list.confirm("h_b").unwrap();
+    assert_eq!(site.read(&["a", "renamed"], &[]), Some((vec![], false)));
+    assert_eq!(site.write(""), Some((vec![3], false)));
+}
+
+#[test]
+fn an_id_that_was_cut_short_is_forgotten_only_on_the_operators_word() {
+    let site = Site::new();
+    assert_eq!(site.write("a\na21"), Some((vec![0, 5], false)));
+    assert!(site.list.forget("a21").is_err());
+    assert_eq!(site.write("a\na214\n"), None);
+    site.list.forget("a21").unwrap();
+    assert_eq!(site.write("a\na214\n"), Some((vec![0, 6], false)));
+    site.write("a21\n");
+    assert_eq!(site.write(""), Some((vec![0, 5, 6], false)));
+}
+
+#[test]
+fn a_list_in_another_usual_place_is_not_ignored() {
+    let site = Site::new();
+    fs::write(site.path("withdrawn.txt"), "a\n").unwrap();
+    assert_eq!(site.read(&SAMPLES, &[]), None);
+    assert_eq!(site.write("a\n"), Some((vec![0], false)));
+}
+
+#[test]
+fn one_sound_copy_is_enough_and_none_is_not_taken_for_empty() {
+    let mut site = Site::new();
+    site.write("a");
+    let copies = ["history", "state"].map(|name| site.path(name).join("inputs/withdrawn"));
+    for copy in &copies {
+        fs::write(copy, "damaged").unwrap();
+        site.list = Site::open(&site.folder);
+        assert_eq!(site.write(""), Some((vec![0], false)));
+    }
+    // A running gateway writes a lost copy again.
+    fs::remove_file(&copies[0]).unwrap();
+    site.write("");
+    assert!(copies[0].exists());
+    copies.iter().for_each(|copy| fs::write(copy, "damaged").unwrap());
+    site.list = Site::open(&site.folder);
+    assert_eq!(site.write(""), None);
+}
