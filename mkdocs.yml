@@ -33,6 +33,7 @@ validation:
 nav:
   - Introduction: index.md
   - Frequently asked questions: faq.md
+  - Known issues: known-issues.md
   - Glossary: glossary.md
   - For analysts:
       - A first scan: analysing.md

@@ -1,0 +1,15 @@
+# A site declines every scan if its only copy of a history record is damaged
+
+**Status.** Open.
+
+**Found by.** An outside test of faults and upkeep.
+
+**How it showed.** It takes a crash during an admission, and then damage.
+
+**Cause.** An unsigned record has no other copy to be read back from. This comes from reading the code.
+
+**Fix.** None yet. Proposed: set such a record aside.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** None. The crash must fall within one admission. It has no test yet.

@@ -1,0 +1,17 @@
+# Some faults leave no trace in a file
+
+**Status.** Open.
+
+**Found by.** A review of the documents against the promises.
+
+**How it showed.** A changed bit can still be a genotype, a `.fam` can be reordered, and a code can lie among
+the true values. The [checks between sites](../../docs/quality-control.md) miss many such errors.
+
+**Cause.** The faulty file is also a valid file of other data.
+
+**Fix.** None is known. No reader can tell the two apart without a checksum from the file's source.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** `tests/known_issues/test_genotype_files.py::test_a_changed_bit_in_a_bed_file_is_not_used`, which is
+expected to fail.

@@ -1,0 +1,18 @@
+# A ledger with one copy does not survive the loss of its disk
+
+**Status.** Open.
+
+**Found by.** A review of the documents against the promises.
+
+**How it showed.** Everything since the last backup is gone, on the embedded ledger or on one PostgreSQL
+server. Accepting the loss ends every unfinished scan.
+
+**Cause.** The rows are stored only there.
+
+**Fix.** None is known. No program can read a lost disk. Only a second copy before each acknowledgement helps,
+and that is the replicated ledger.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** `tests/known_issues/test_serving.py::test_published_rows_outlive_the_disk_of_an_embedded_ledger`,
+which is expected to fail.

@@ -1,0 +1,15 @@
+# -9 in a categorical covariate drops people with no warning
+
+**Status.** Open.
+
+**Found by.** An outside test of the input files.
+
+**How it showed.** The same column as a numeric covariate gives a notice.
+
+**Cause.** Codes are reported only for numeric columns. This comes from reading the code.
+
+**Fix.** None yet. Proposed: report them for all.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** None. The rows are right and only the notice is missing. It has no test yet.

@@ -1,0 +1,17 @@
+# A scan without a group shows that group's sum
+
+**Status.** Open.
+
+**Found by.** A review of the documents against the promises.
+
+**How it showed.** A coordinator can fake the outage that causes such a rerun.
+
+**Cause.** The two exact results differ by that group.
+
+**Fix.** None is known. It cannot be hidden while both results are published.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.**
+`tests/known_issues/test_disclosure.py::test_a_scan_without_a_group_does_not_show_that_groups_allele_counts`,
+which is expected to fail.

@@ -1,0 +1,18 @@
+# The shared pass shows a site more than the pooled sum
+
+**Status.** Open.
+
+**Found by.** A review of the documents against the promises.
+
+**How it showed.** One batch in two scan groups, as after a retry, gives totals whose difference one site may
+dominate. A site at a cap sends a known constant, and a site that lacks the leading trait may stand out. This
+was found by reading.
+
+**Cause.** A scan's totals depend on the other scans of its group, and on caps. This comes from reading the
+code.
+
+**Fix.** None yet. Proposed: make each scan's totals independent of its group, at a cost in speed.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** None. Only a gateway sees these totals, so a test needs a gateway that is changed to record them.

@@ -1,0 +1,182 @@
+"""No result or verdict is one person's or one site's own. Holding a scan is a right answer."""
+
+import json
+import math
+
+import numpy as np
+from e2e.cluster import SMALL_GROUPS
+
+from .marker import known_issue, require
+from .study import Study, snps, variant_id
+from .support import estimates
+
+MODEL = ("--pheno", "y", "--site-intercepts")
+STANDARD = {}  # The rules of `local up`: the standard policy, and groups of five.
+
+
+def allele_counts(cluster, *words):
+    rows = estimates(cluster, *words)
+    return {row["ID"]: 2 * float(row["ALT_FREQ"]) * int(row["N_CALLED"]) for row in rows}
+
+
+def require_hidden(study, people, whole, *parts):
+    """Subtracting the counts of `parts` from `whole` does not give these people's genotypes."""
+    assert whole
+    truth = {variant_id(v): np.nansum(dosages[people]) for v, dosages in study.dosages.items()}
+    carried = [name for name in whole if truth[name] and all(name in part for part in parts)]
+    rests = {name: whole[name] - sum(part[name] for part in parts) for name in carried}
+    found = [name for name, rest in rests.items() if abs(rest - truth[name]) < 0.01]
+    require(not found, f"a difference of scans gives their alleles at {len(found)} variants")
+
+
+def require_no_estimates(cluster, *words):
+    rows = estimates(cluster, *words)
+    require(not rows, f"{len(rows)} estimates are published with no approval")
+
+
+# One person
+
+
+@known_issue("the pair check compares only two scans at a time")
+def test_everyone_less_men_and_women_is_not_the_person_of_unknown_sex(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["sex"] = study.random.integers(1, 3, len(study.table))
+    study.table.loc[17, "sex"] = 0
+    cluster = start(study.write(), STANDARD, register="age,sex")
+    everyone = allele_counts(cluster, *MODEL)
+    strata = [allele_counts(cluster, *MODEL, "--stratum", f"sex={sex}") for sex in (1, 2)]
+    require_hidden(study, [17], everyone, *strata)
+
+
+@known_issue("the pair check counts the sites that differ, and not the people")
+def test_a_filter_that_omits_three_people_does_not_show_their_genotypes(start, tmp_path):
+    study, omitted = Study(tmp_path, sites=6), [4, 304, 604]
+    study.table.loc[omitted, "age"] = 75
+    cluster = start(study.write(), STANDARD)
+    everyone = allele_counts(cluster, *MODEL)
+    require_hidden(study, omitted, everyone, allele_counts(cluster, *MODEL, "--keep-if", "age<75"))
+
+
+@known_issue("the outlier check skips a column that has two values at each site")
+def test_a_trait_that_is_nearly_all_one_persons_is_held(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["y"] = 0.0
+    study.table.loc[[7, 307, 607], "y"] = [0.8, 0.001, 0.002]
+    require_no_estimates(start(study.write(), STANDARD), *MODEL, "--model", "linear")
+
+
+@known_issue("--keep-if takes a column that names people")
+def test_a_filter_on_a_record_number_does_not_give_a_diagnosis(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["record"] = 100_000 + study.table.index
+    study.table["disease"] = study.table.index % 2
+    cluster, cases = start(study.write(), STANDARD), (*MODEL, "--keep-if", "disease=1")
+    assert estimates(cluster, *cases)
+
+    def verdict(record):
+        words = ("scan", "submit", "--dry-run", *cases, "--keep-if", f"record!={record}")
+        return cluster.run(*words, check=False).returncode
+
+    require(verdict(100_010) == verdict(100_011), "a dry run tells a case from a control")
+
+
+@known_issue("a notice names each site at which a power overflows")
+def test_a_notice_does_not_give_the_largest_value_at_a_site(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["height"] = (170 + 8 * study.normal()).round(2)
+    cluster = start(study.write(), {"min_carriers": 20}, policy="strict", register="age")
+
+    def notices(bound):  # The power is over 1e60, and so undefined, for heights beyond `bound`.
+        trait = f"rint((height^6)^{math.log(1e60) / math.log(bound) / 6!r})"
+        words = ("--dry-run", "--json", "--pheno", trait, "--keep-if", "height<175")
+        done = cluster.run("scan", "submit", *words, check=False)
+        return [] if done.returncode else json.loads(done.stdout)["notices"]
+
+    tallest = study.table.height.max()
+    require(notices(tallest - 0.01) == notices(tallest + 0.01), "notices show the tallest person")
+
+
+# One site
+
+
+@known_issue("the test that a sum is shared does not look at the trait")
+def test_a_trait_that_varies_at_one_site_is_not_published(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table.loc[~study.at("a"), "y"] = -999
+    require_no_estimates(start(study.write(), STANDARD), *MODEL)
+
+
+@known_issue("a site's share is limited among the genotyped, and not among the analysed")
+def test_a_trait_that_one_site_has_for_nearly_all_its_people_is_not_published(start, tmp_path):
+    study = Study(tmp_path, sites=10, people=[3000] + [800] * 9)
+    few = study.at("bc") & (study.table.groupby(study.home).cumcount() < 14)
+    study.table.loc[~(study.at("a") | few), "y"] = np.nan
+    require_no_estimates(start(study.write(), STANDARD), *MODEL)
+
+
+@known_issue("a covariate counts as shared unless one site alone dominates it")
+def test_a_covariate_that_two_sites_dominate_is_not_used(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["weight"] = (70 + 9 * study.normal()) * np.where(study.at("ab"), 1000, 1)
+    require_no_estimates(start(study.write(), STANDARD), *MODEL, "--covar", "weight")
+
+
+@known_issue("without site intercepts, a covariate may single out two sites")
+def test_a_covariate_whose_value_only_two_sites_share_is_not_used(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["array"] = np.where(study.at("ab"), 3, 2)
+    require_no_estimates(start(study.write(), STANDARD), "--pheno", "y", "--covar", "array")
+
+
+@known_issue("three analysing sites suffice, whatever the size of the privacy groups")
+def test_a_trait_of_three_sites_is_not_published_where_groups_have_five(start, tmp_path):
+    study = Study(tmp_path, sites=10)
+    study.table.loc[~study.at("abc"), "y"] = np.nan
+    require_no_estimates(start(study.write(), STANDARD), *MODEL, "--info")
+
+
+@known_issue("nothing asks which of the sites that lack a trait hold the variant")
+def test_two_traits_do_not_differ_by_the_one_other_site_that_has_a_variant(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["ldl"] = np.where(study.at("abc"), study.normal(), np.nan)
+    for variant in snps(5):
+        study.dosages[variant][study.at("ef")] = np.nan
+    cluster = start(study.write(), STANDARD)
+    everyone = allele_counts(cluster, *MODEL)
+    some = allele_counts(cluster, "--pheno", "ldl", "--site-intercepts")
+    require_hidden(study, study.at("d"), everyone, some)
+
+
+@known_issue("the pair check adds up the differing sites of all absent groups")
+def test_all_sites_less_two_groups_are_not_one_site(start, tmp_path):
+    study = Study(tmp_path, sites=15, people=range(250, 175, -5))
+    study.table.loc[study.at("lmno"), "y"] = np.nan
+    cluster = start(study.write(), STANDARD)
+    *others, third = cluster.status()["groups"]
+    assert third == list("klmno")
+    if everyone := allele_counts(cluster, *MODEL):
+        groups = [allele_counts(cluster, *MODEL, "--sites", ",".join(sites)) for sites in others]
+        require_hidden(study, study.at("k"), everyone, *groups)
+
+
+# What follows from exact results, where no fix is known
+
+
+@known_issue("exact rows on all sites and on fewer differ by the absent group's sum")
+def test_a_scan_without_a_group_does_not_show_that_groups_allele_counts(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    cluster = start(study.write(), SMALL_GROUPS)
+    present, absent = cluster.status()["groups"]
+    everyone = allele_counts(cluster, *MODEL)
+    fewer = allele_counts(cluster, *MODEL, "--sites", ",".join(present))
+    require_hidden(study, study.at(absent), everyone, fewer)
+
+
+@known_issue("exact rows before and after a withdrawal differ by that person")
+def test_a_withdrawal_does_not_show_the_persons_genotypes(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    cluster = start(study.write(), STANDARD)
+    before = allele_counts(cluster, *MODEL)
+    study.file("withdrawn.txt").write_text("a17\n")
+    cluster.rebuild()
+    require_hidden(study, [17], before, allele_counts(cluster, *MODEL))

@@ -1,0 +1,163 @@
+"""With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
+
+import shutil
+import time
+from pathlib import Path
+
+from disclosure.cohort import correct
+from e2e.cluster import SMALL_GROUPS, synth, until
+from e2e.settings import amend, settings_of
+from faults.rig import empty
+from operating.support import restart
+
+from .marker import inconclusive, known_issue, require
+from .study import Study, write_records
+from .support import (
+    COORDINATOR,
+    DISEASE,
+    HEIGHT,
+    WORKER,
+    amend_charter,
+    completes_soon,
+    disk,
+    finish,
+    kill,
+    own_charter,
+    part_done,
+    soon,
+    start_nodes,
+    state,
+)
+
+GATEWAY = "site01-gateway"
+
+
+def require_completes(cluster, scan):
+    is_complete = completes_soon(cluster, scan)
+    require(is_complete, "the scan is {state}: {reason}".format(**cluster.scan_status(scan)))
+
+
+@known_issue("a store is repaired only at the request of a worker that could open it")
+def test_a_damaged_store_is_imported_again_although_the_worker_restarts(start):
+    cluster = start()
+    cluster.kill(WORKER)
+    index = disk(cluster, GATEWAY) / "store/index"
+    damaged = bytearray(index.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    index.write_bytes(damaged)
+    cluster.start(WORKER)
+    require_completes(cluster, cluster.submit(*HEIGHT))
+
+
+@known_issue("a gateway keeps the first store that a worker offers, frozen or not", strict=False)
+def test_a_worker_with_older_files_does_not_take_a_site_over(start, tmp_path):
+    study = Study(tmp_path, sites=3)
+    cluster, good, stale = start(study.write(), workers=2), "a-worker-1", "a-worker-2"
+    older = write_records(tmp_path / "older.vcf.gz", study.ids(), study.calls("b"))
+    kill(cluster, "a-gateway", good, stale)
+    settings = cluster.config("a-gateway")
+    settings.write_text(settings.read_text().split("[genotypes]")[0])
+    for worker, file in {good: study.file("genotypes.vcf.gz"), stale: older}.items():
+        amend(settings := cluster.config(worker), store=tmp_path / worker)
+        source = f'files = ["{file}"]\nvariants = "{cluster.state}/variants.tsv"\n'
+        settings.write_text(f"{settings.read_text()}\n[genotypes]\n{source}")
+    start_nodes(cluster, "a-gateway", stale)
+    cluster.outcome(cluster.submit("--pheno", "y", "--site-timeout", "3s"))
+    cluster.start(good)
+    require_completes(cluster, cluster.submit("--pheno", "y"))
+
+
+@known_issue(
+    "each site uses its own list of registered covariates, and a mismatch is final", strict=False
+)
+def test_a_scan_waits_for_a_site_that_has_yet_to_accept_a_registered_covariate(start):
+    cluster = start(rules=SMALL_GROUPS)
+    behind = own_charter(cluster, GATEWAY)
+    amend_charter(cluster, "add", "--register", "age")
+    restart(cluster, "site02-gateway", "site03-gateway", COORDINATOR)
+    scan = cluster.submit(*HEIGHT, "--covar", "age")
+    soon(lambda: state(cluster, scan) not in ("queued", "running"))
+    shutil.copy(cluster.state / "charter.toml", behind)
+    status = cluster.outcome(scan)
+    require(status["state"] == "complete", status["reason"])
+
+
+@known_issue("a rotating gateway has its earlier key only in memory")
+def test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key(start, tmp_path):
+    cluster = start()
+    own_charter(cluster, "site03-gateway")
+    key, new = Path(settings_of(cluster.config(GATEWAY))["key"]), tmp_path / "next.key"
+    public = cluster.run("key", "rotate", key, new).stdout.strip()
+    amend_charter(cluster, "rotate", f"--site=site01,{public}")
+    new.replace(key)
+    finish(cluster, *HEIGHT)
+    amend(cluster.config(WORKER), gateway_key=public)
+    restart(cluster, GATEWAY, WORKER)
+    require_completes(cluster, cluster.submit(*DISEASE))
+
+
+@known_issue("a site remembers only in state_dir that it took a request up in time")
+def test_a_held_scan_does_not_expire_at_a_site_that_empties_its_state(start, tmp_path):
+    cluster = start(Study(tmp_path).write(), SMALL_GROUPS)
+    finish(cluster, "--pheno", "y")
+    correct(cluster, "b", "y")
+    expired_by = time.time() + 6
+    scan = cluster.submit("--pheno", "y", "--expires-in", "5s")
+    if cluster.outcome(scan)["state"] != "held":
+        inconclusive("the request expired before the sites saw it")
+    until(lambda: time.time() > expired_by, "the request's deadline")
+    kill(cluster, "c-gateway", "c-worker-1")
+    empty(disk(cluster, "c-gateway"))
+    start_nodes(cluster, "c-gateway", "c-worker-1")
+    until(
+        lambda: not cluster.as_approver("history", "rebuild", check=False).returncode, "a rebuild"
+    )
+    require_completes(cluster, scan)
+
+
+@known_issue("a look-up needs one of the 32 slots of its analyst's long scans", strict=False)
+def test_a_look_up_does_not_wait_for_32_long_scans(start_rig):
+    rig = start_rig(variants=60_000)
+    cluster = rig.cluster
+    with rig.throttled(WORKER, share=0.1):
+        long = [cluster.submit(*DISEASE, "--covar", "age,sex,PC1-PC9") for _ in range(32)]
+        until(lambda: state(cluster, long[-1]) != "queued", "the long scans to start")
+        look_up = cluster.submit(*HEIGHT, "--chr", "22")
+        require(soon(lambda: state(cluster, look_up) != "queued"), "the look-up stays queued")
+
+
+@known_issue(
+    "a cancel makes the gateways forget what the genome-wide checks have seen", strict=False
+)
+def test_a_cancelled_and_resumed_scan_still_checks_the_sites(start, tmp_path):
+    error = {"site-error": "site02:ambiguous-strand"}
+    cluster = start(synth(tmp_path / "data", sites=6, people=3000, variants=20_000, **error))
+    with part_done(cluster, *HEIGHT, "--covar", "age,sex", "--site-intercepts") as scan:
+        cluster.run("scan", "cancel", scan)
+    cluster.run("scan", "resume", scan)
+    status = cluster.outcome(scan)
+    assert status["state"] == "complete"
+    require(any("site02" in notice for notice in status["notices"]), status["notices"])
+
+
+@known_issue("adding to the largest site timeout overflows", strict=False)
+def test_the_largest_site_timeout_does_not_crash_the_coordinator(start):
+    cluster = start()
+    (cluster.data / "sites/site02/phenotypes.tsv").unlink()
+    largest = f"{2**64 - 1}s 999ms"
+    cluster.run("scan", "submit", *HEIGHT, "--site-timeout", largest, check=False)
+    require(not soon(lambda: cluster.node(name=COORDINATOR)["pid"] is None), "the coordinator died")
+
+
+@known_issue("the size of a stored request leaves out the values of its filters")
+def test_an_analysts_stored_requests_stay_near_the_memory_limit(start):
+    cluster = start()
+    amend(cluster.config(COORDINATOR), peer_memory_mb=16)
+    restart(cluster, COORDINATOR)
+    finish(cluster, *HEIGHT)
+    cluster.kill(WORKER)
+    filters = ["--keep-if", "age!=" + "x" * 1000] * 900
+    for _ in range(40):
+        if cluster.run("scan", "submit", *HEIGHT, *filters, check=False).returncode:
+            return
+    require(False, "36 MB of requests are kept under a limit of 16 MB")
