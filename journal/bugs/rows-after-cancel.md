@@ -1,16 +1,19 @@
-# Rows are published after a confirmed cancel
+# Rows were published after a confirmed cancel
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** An outside test of access and exports.
+**Found by.** Two outside tests, of the clients and of a record of requests.
 
-**How it showed.** A few more batches can appear. Their rows are right.
+**How it showed.** The count of published rows rose after `scan cancel` had returned, once from 2,559 to 5,631. The rows
+were correct.
 
-**Cause.** A cancel does not revoke the scan's lease. This comes from reading the code.
+**Cause.** The scan's driver stopped only when its coordinator had read the cancel, and its lease let it commit until
+then.
 
-**Fix.** None yet. Proposed: revoke it in the same commit.
+**Fix.** The coordinator that takes a cancel invalidates the scan's lease, whoever holds it, and waits for the earlier
+commits to be witnessed before it confirms. If too few sites witness them within three seconds, those earlier rows
+become visible later.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A cancel takes two more writes to the ledger, which were not measured.
 
-**Test.** `tests/known_issues/test_cancelling.py::test_no_row_is_published_after_a_confirmed_cancel`, which is
-expected to fail.
+**Test.** `a_cancel_fences_a_driver_that_has_not_heard_of_it` in `testing/attacks/tests/protocol/cancels.rs`.

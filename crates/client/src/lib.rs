@@ -48,6 +48,8 @@ pub use results::read_results;
 /// The largest part in which a variant list is uploaded. It is well under the limit on a request,
 /// and takes a few seconds on a slow link.
 const MAX_LIST_PART_BYTES: usize = 16 << 20;
+/// How often a change to a scan is signed again because another came first. This only ends the loop.
+const MAX_CONTROL_ATTEMPTS: usize = 100;
 
 /// A client that acts for one analyst. It connects on first use, to any coordinator in the charter.
 ///
@@ -237,14 +239,24 @@ impl Analyst {
         Ok(ask!(self, Request::List, List))
     }
 
-    /// Cancels, resumes or reprioritises a scan.
+    /// Cancels, resumes or reprioritises a scan. The change takes effect once, however often it is
+    /// sent, and a cancelled scan gets no more rows once this has returned.
     ///
     /// # Errors
     ///
     /// Returns [`Error::Rejected`] on an attempt to change another analyst's scan without the right
     /// to, or to resume one that was refused or failed.
     pub async fn control(&mut self, id: &ScanId, control: ScanControl) -> Result<(), Error> {
-        self.ask_for_done(Request::ScanControl(id.clone(), control)).await
+        let mut number = ask!(self, Request::ControlNumber(id.clone()), ControlNumber);
+        for _ in 0..MAX_CONTROL_ATTEMPTS {
+            let request = cofit_protocol::ControlRequest { scan: id.clone(), number, control };
+            match self.ask(Request::ScanControl(Signed::new(request, &self.identity))).await? {
+                Reply::Done => return Ok(()),
+                Reply::ControlNumber(next) => number = next,
+                _ => return Err(untrusted("the reply does not match the request")),
+            }
+        }
+        Err(Error::Unavailable(format!("other commands keep changing scan {id}; try again")))
     }
 
     /// Returns a login link to the web page of the first coordinator that serves one.

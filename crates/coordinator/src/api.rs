@@ -10,10 +10,10 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
-    FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanControl, ScanState,
-    ScanStatus, Snapshot,
+    FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanState, ScanStatus,
+    Snapshot,
 };
-use cofit_protocol::site::{Job, ToSite};
+use cofit_protocol::site::Job;
 use cofit_protocol::{
     Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, TraitsRequest, keys,
 };
@@ -116,7 +116,12 @@ impl RequestHandler<'_> {
                 Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
             }
             Request::Submit(request) => self.submit(request).await?,
-            Request::ScanControl(id, control) => self.control(id, control).await?,
+            Request::ControlNumber(id) => {
+                Reply::ControlNumber(self.scan(&id).await?.controls.next_number())
+            }
+            Request::ScanControl(request) => {
+                self.coordinator.control(self.scan(&request.body.scan).await?, request).await?
+            }
             Request::Approve(id, approval) => {
                 self.coordinator.approve(self.scan(&id).await?, approval).await?
             }
@@ -183,6 +188,7 @@ impl RequestHandler<'_> {
             Request::Freeze(signed) => self.check_signature(signed),
             Request::Submit(signed) => self.check_signature(signed),
             Request::Traits(signed) => self.check_signature(signed),
+            Request::ScanControl(signed) => self.check_signature(signed),
             Request::Approve(_, signed) => self.check_signature(signed),
             Request::Rebuild(signed) => self.check_signature(signed),
             Request::AcceptLoss(signed) => self.check_signature(signed),
@@ -190,7 +196,7 @@ impl RequestHandler<'_> {
             | Request::PutListPart(_)
             | Request::Status(_)
             | Request::List
-            | Request::ScanControl(..)
+            | Request::ControlNumber(_)
             | Request::Snapshot(_)
             | Request::Batches { .. }
             | Request::Document(_)
@@ -342,40 +348,6 @@ impl RequestHandler<'_> {
             ));
         }
         Ok(())
-    }
-
-    async fn control(&self, id: ScanId, control: ScanControl) -> Response {
-        let scan = self.scan(&id).await?;
-        let charter = self.coordinator.charter();
-        let (is_owner, is_approver) =
-            (scan.analyst == self.analyst, charter.is_approver(self.analyst));
-        let is_allowed = match control {
-            ScanControl::Resume => is_owner || is_approver || scan.state() != ScanState::Cancelled,
-            ScanControl::Cancel => {
-                is_owner || is_approver && scan.request.analyst(&charter).is_err()
-            }
-            _ => is_owner,
-        };
-        match (control, scan.state()) {
-            (ScanControl::Resume, _) if scan.is_closed_by_loss => Err(rejected(format!(
-                "scan {id} may have published rows that the ledger has lost; submit a new one"
-            ))),
-            (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
-                Err(rejected(format!("scan {id} is {state}, which is final; submit a new one")))
-            }
-            _ if !is_allowed => {
-                Err(rejected(format!("scan {id} belongs to {}; ask them", scan.analyst)))
-            }
-            _ => {
-                let event = LedgerEvent::Controlled(id, control).entry(None);
-                let reply = self.record_entries(vec![event]).await?;
-                if matches!(control, ScanControl::Cancel) {
-                    let ended = ToSite::ScanEnded(scan.request.digest());
-                    self.coordinator.site_connections.broadcast(&ended);
-                }
-                Ok(reply)
-            }
-        }
     }
 
     async fn list(&self) -> Result<Vec<ScanStatus>, LedgerError> {

@@ -21,6 +21,20 @@ impl Coordinator {
         lease.or_else(|error| self.view.record_write_error(Err(error)))
     }
 
+    /// Invalidates the lease `name` whoever holds it, so that nothing more is written under it.
+    ///
+    /// Renewing a lease in its holder's name gives its token, and taking a free one replaces that.
+    pub(crate) async fn revoke_lease(&self, name: &str) -> Result<(), LedgerError> {
+        let ledger = &self.view.ledger;
+        let leases = ledger.leases().await?;
+        let holder = leases.iter().find(|(held, _)| held == name).map_or(&self.name, |(_, by)| by);
+        match ledger.lease(name, holder, LEASE_DURATION).await? {
+            Some(lease) => ledger.release(&lease).await,
+            // Another coordinator has taken it since, which has invalidated the earlier token.
+            None => Ok(()),
+        }
+    }
+
     /// Runs `work` while renewing the lease, and then releases the lease.
     ///
     /// # Errors

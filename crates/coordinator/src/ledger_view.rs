@@ -13,8 +13,8 @@ use cofit_ledger::maintenance::note_rollback;
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError, RecordFilter};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{
-    Charter, CharterChain, Cohort, Endorsement, LedgerGeneration, OnSiteLoss, ScanId, ScanRequest,
-    Signed, WitnessedPosition,
+    Charter, CharterChain, Cohort, ControlRequest, Endorsement, LedgerGeneration, OnSiteLoss,
+    ScanId, ScanRequest, Signed, WitnessedPosition,
 };
 use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ use tokio::sync::watch;
 
 use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
+use crate::control::ScanControls;
 use crate::lock;
 use crate::loss::AcceptedLoss;
 use crate::scan::SiteWait;
@@ -42,7 +43,7 @@ pub(crate) enum LedgerEvent {
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String>, cohort: Option<Cohort> },
     /// A scan's driver finished.
     Ended(ScanId, TerminalStatus),
-    /// An analyst cancelled, resumed or reprioritised a scan.
+    /// An analyst cancelled, resumed or reprioritised a scan, with a release up to 0.2.0.
     Controlled(ScanId, ScanControl),
     /// A scan is now waiting for exactly these sites.
     Waiting(ScanId, Vec<SiteWait>),
@@ -58,6 +59,8 @@ pub(crate) enum LedgerEvent {
     LossAccepted(Box<AcceptedLoss>),
     /// Quality control gave a scan these notices, after its last row.
     Noticed(ScanId, Vec<String>),
+    /// An analyst cancelled, resumed or reprioritised a scan.
+    SignedControl(Box<Signed<ControlRequest>>),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -97,6 +100,7 @@ pub(crate) struct RegisteredScan {
     /// Whether the scan was unfinished when a loss was accepted. It can then never run again.
     pub is_closed_by_loss: bool,
     pub admission: ScanAdmission,
+    pub controls: ScanControls,
 }
 
 /// The newest freeze and all scans, as of one ledger position.
@@ -425,6 +429,7 @@ impl ScanRegistry {
                     has_had_refusals: false,
                     is_closed_by_loss: false,
                     admission: ScanAdmission::default(),
+                    controls: ScanControls::default(),
                 };
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
@@ -443,7 +448,12 @@ impl ScanRegistry {
                 self.update(&scan, |scan| scan.terminate(terminal_status))
             }
             LedgerEvent::Controlled(scan, control) => {
-                self.update(&scan, |scan| scan.control(control))
+                self.update(&scan, |scan| scan.apply_unsigned_control(control))
+            }
+            LedgerEvent::SignedControl(request) => {
+                if let Some(scan) = self.scans.get_mut(&request.body.scan) {
+                    scan.apply_control(*request, charter);
+                }
             }
             LedgerEvent::Waiting(scan, waits) => self.update(&scan, |scan| scan.waits = waits),
         }
@@ -479,22 +489,5 @@ impl RegisteredScan {
     fn terminate(&mut self, terminal_status: TerminalStatus) {
         self.has_had_refusals |=
             self.terminal_status.get_or_insert(terminal_status).state == ScanState::Incomplete;
-    }
-
-    fn control(&mut self, control: ScanControl) {
-        match (control, self.state()) {
-            (ScanControl::Prioritise(priority), _) => self.priority = priority,
-            (
-                ScanControl::Resume,
-                ScanState::Incomplete | ScanState::Cancelled | ScanState::Held,
-            ) => {
-                (self.terminal_status, self.waits) = (None, Vec::new());
-            }
-            (ScanControl::Resume, _) => {}
-            (ScanControl::Cancel, _) => {
-                self.terminal_status.take_if(|status| status.state == ScanState::Held);
-                self.terminate(TerminalStatus { state: ScanState::Cancelled, reason: None })
-            }
-        }
     }
 }

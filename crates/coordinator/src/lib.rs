@@ -35,6 +35,7 @@
 mod admission;
 mod api;
 mod charter;
+mod control;
 mod excerpts;
 mod health;
 mod lease;

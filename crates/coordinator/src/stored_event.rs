@@ -12,9 +12,13 @@ use crate::scan::{SiteWait, WaitCause};
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 
-    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        // Format 3 only adds variants at the end of format 2.
+        if format == 2 {
+            return decode(Self::NAME, body);
+        }
         Ok(match decode(Self::NAME, body)? {
             Event::Frozen { .. } => Self::FrozenByEarlierRelease,
             Event::Submitted(request) => Self::Submitted(Box::new(request.upgrade()?)),

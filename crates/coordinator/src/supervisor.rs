@@ -210,6 +210,7 @@ impl Supervisor {
     }
 }
 
-fn lease_name(scan: &ScanId) -> String {
+/// Returns the name of the lease under which a scan is driven.
+pub(crate) fn lease_name(scan: &ScanId) -> String {
     format!("scan/{scan}")
 }

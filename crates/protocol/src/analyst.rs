@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, RebuildReport, RebuildRequest};
-use crate::{CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed};
+use crate::{
+    CharterChain, ControlRequest, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed,
+};
 
 /// A request from an analyst to a coordinator.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +30,7 @@ pub enum Request {
     /// Asks for the status of every scan.
     List,
     /// Resumes, cancels or reprioritises a scan.
-    ScanControl(ScanId, ScanControl),
+    ScanControl(Signed<ControlRequest>),
     /// Asks for a consistent view of a scan, which fixes the rows that an export will hold.
     Snapshot(ScanId),
     /// Asks for the next page of a scan's certified batches.
@@ -58,6 +60,8 @@ pub enum Request {
     Variants(Digest, VariantQuery),
     /// Asks for the request that this analyst submitted under a request key.
     WithKey(String),
+    /// Asks for the number that a scan's next [`ControlRequest`] must have.
+    ControlNumber(ScanId),
 }
 
 /// A change to a scan that was already submitted.
@@ -105,6 +109,9 @@ pub enum Reply {
     Variants(Option<OfferedExcerpt>),
     /// The result of [`Request::WithKey`], or `None` if the key is unused.
     WithKey(Option<Box<Signed<ScanRequest>>>),
+    /// The result of [`Request::ControlNumber`]. It is also the reply to a [`Request::ScanControl`]
+    /// that had no effect because another request took its number.
+    ControlNumber(u64),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.

@@ -12,8 +12,8 @@ use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, HistoryJob, HistoryUpdate};
 use crate::{
-    Certified, CharterChain, Freeze, FreezeRequest, Plan, ScanRequest, Selection, Signed,
-    WitnessedPosition,
+    Certified, CharterChain, ControlRequest, Freeze, FreezeRequest, Plan, ScanRequest, Selection,
+    Signed, WitnessedPosition,
 };
 
 /// A message from a coordinator to a gateway.
@@ -61,6 +61,8 @@ pub enum ToSite {
     /// Shows an approval that the coordinator has accepted, so that the site can honour it even after its
     /// key has been replaced.
     Approved(Box<Signed<Approval>>),
+    /// Shows that a scan was cancelled or resumed. The site takes no part in a cancelled scan.
+    Controlled(Box<(Signed<ScanRequest>, Signed<ControlRequest>)>),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.

@@ -270,6 +270,8 @@ impl ScanDriver {
         was_declined: bool,
     ) -> Result<Option<TerminalStatus>, RunError> {
         self.check_analyst_is_known(sites)?;
+        // A site that was away may know of a cancel, and not of the resume that followed it.
+        self.coordinator.show_latest_control(&self.scan.id);
         let schedulers = &self.coordinator.schedulers;
         let registration = (!self.request().dry_run).then(|| schedulers.reserve(self, sites));
         let plan = match self.plan(sites).await? {

@@ -1,15 +1,48 @@
 //! Remembers the signed requests that this site has accepted, as files under its `history_dir`.
 //!
-//! A request is accepted once, if its key is current then. From then on the note stands for it, so a
-//! later rotation undoes nothing, and a coordinator cannot bring in a new request under an old key.
+//! An approval is accepted if its key is current then. From then on the note stands for it, so a
+//! later rotation undoes nothing, and a coordinator cannot bring in a new one under an old key.
+//!
+//! Of a scan's cancels and resumes, the note keeps the one with the highest number. A coordinator
+//! therefore cannot run a scan that this site knows to be cancelled.
 
 use std::path::PathBuf;
 
+use cofit_core::format::Stored;
 use cofit_core::{Digest, durable};
-use cofit_protocol::Signed;
+use cofit_protocol::analyst::ScanControl;
 use cofit_protocol::history::Approval;
+use cofit_protocol::{ControlRequest, ScanRequest, Signed};
 
 use super::GatewayState;
+use super::audit::AuditedSender;
+use super::decline::DeclineReason;
+
+/// Notes a cancel or a resume, unless its signer has no authority over `scan` or it is not the latest.
+///
+/// A former key is enough here, as it is for the scan itself: a site that was away hears of a resume
+/// only when the scan runs, which may be after a rotation.
+pub(super) fn accept_control(
+    sender: &AuditedSender,
+    scan: &Signed<ScanRequest>,
+    request: &Signed<ControlRequest>,
+) {
+    let (site, digest) = (&sender.site, scan.digest());
+    let verb = match request.body.control {
+        ScanControl::Cancel => "cancelled",
+        ScanControl::Resume => "resumed",
+        ScanControl::Prioritise(_) => return,
+    };
+    let Some(signer) = request.authority(scan, site.charter()) else { return };
+    if site.latest_control(digest).is_some_and(|latest| latest.number >= request.body.number) {
+        return;
+    }
+    let (id, note) = (&request.body.scan, site.note(digest));
+    sender.audit(&format!("scan {id} was {verb} by {signer}"));
+    if let Err(error) = durable::write(&note, &request.body.to_stored()) {
+        tracing::error!("cannot note in {} that scan {id} was {verb}: {error}", note.display());
+    }
+}
 
 impl GatewayState {
     /// Accepts an approval if an approver's current key signed it. Returns whether this site has
@@ -27,6 +60,21 @@ impl GatewayState {
             tracing::warn!("cannot note an approval in {}: {error}", note.display());
         }
         is_current
+    }
+
+    /// Declines if the latest that this site has heard of the scan with this digest is its cancel.
+    pub(super) fn check_not_cancelled(&self, scan: Digest) -> Result<(), DeclineReason> {
+        match self.latest_control(scan) {
+            Some(ControlRequest { control: ScanControl::Cancel, scan, .. }) => Err(format!(
+                "scan {scan} was cancelled; its owner or an approver can run `cofit scan resume {scan}`"
+            )
+            .into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn latest_control(&self, scan: Digest) -> Option<ControlRequest> {
+        ControlRequest::from_stored(&std::fs::read(self.note(scan)).ok()?).ok()
     }
 
     fn note(&self, name: Digest) -> PathBuf {

@@ -169,6 +169,9 @@ impl CoordinatorSession {
                 self.sender.site.accept_approval(&approval);
                 return;
             }
+            ToSite::Controlled(shown) => {
+                return super::accepted::accept_control(&self.sender, &shown.0, &shown.1);
+            }
             ToSite::JobContext(id, context) => {
                 return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }

@@ -8,6 +8,7 @@ use cofit_protocol::site::{FromSite, ToSite};
 use cofit_transport::{Link, handshake};
 
 use crate::attacker::MaliciousCoordinator;
+use crate::cancels::control;
 use crate::run;
 use crate::testbed::{Testbed, identity};
 
@@ -79,8 +80,12 @@ fn an_analyst_acts_only_in_their_own_name() {
             (signed_by("colleague"), true),
             (signed_by("analyst"), false),
             (signed_by("stranger"), false),
-            (Request::ScanControl(id.clone(), ScanControl::Cancel), false),
-            (Request::ScanControl(id, ScanControl::Prioritise(-1)), false),
+            (Request::ScanControl(control("colleague", &id, 0, ScanControl::Cancel)), false),
+            (Request::ScanControl(control("analyst", &id, 0, ScanControl::Cancel)), false),
+            (
+                Request::ScanControl(control("colleague", &id, 0, ScanControl::Prioritise(-1))),
+                false,
+            ),
         ] {
             colleague.sender.send(&request);
             let answer: Response = colleague.receiver.recv().await.unwrap();

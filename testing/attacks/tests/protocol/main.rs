@@ -7,6 +7,7 @@
 #![cfg(debug_assertions)]
 
 mod access;
+mod cancels;
 mod changes;
 mod coefficients;
 mod exhaustion;

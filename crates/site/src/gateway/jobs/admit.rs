@@ -129,6 +129,7 @@ fn verify<'a>(
     is_accepted: bool,
 ) -> Result<VerifiedCandidate<'a>, DeclineReason> {
     let (charter, id) = (run.site.charter(), scan.request.id());
+    run.site.check_not_cancelled(scan.digest)?;
     let (sites, earlier) = match &candidate.basis {
         Basis::Request => (run.sites.clone(), None),
         Basis::Separation(plan) => {

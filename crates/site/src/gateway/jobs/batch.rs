@@ -167,6 +167,7 @@ impl Member {
         sites: &SiteSet,
     ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
         let Self { plan, variants } = self;
+        site.check_not_cancelled(plan.scan.digest)?;
         let (request, freeze) = (&plan.scan.request, &plan.scan.freeze.record);
         let is_requested = variants.iter().all(|variant| request.variants.contains(variant));
         if (!is_requested || *sites != plan.sites) && Defence::AsRequested.is_enabled() {

@@ -34,6 +34,7 @@ pub(super) async fn make(
     if !scan.request.may_run_on(&sites) && Defence::AsRequested.is_enabled() {
         return Err("the analyst did not ask for this site set".into());
     }
+    site.check_not_cancelled(scan.digest)?;
     let has_checks = site.charter().rules.policy.has_checks() && Defence::Admission.is_enabled();
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
     let mut data = SiteData::read_for(site, frozen_genotypes(site, &scan.freeze).await?, scan)?;

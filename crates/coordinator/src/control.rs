@@ -1,0 +1,154 @@
+//! Cancels, resumes and reprioritises scans.
+//!
+//! Each request is signed and numbered, and the ledger stores one event for each number. That is a
+//! compare-and-swap: a request that a paused coordinator carries out late, or that was checked before
+//! somebody else's took effect, finds its number taken and changes nothing.
+
+use cofit_core::Digest;
+use cofit_protocol::analyst::{Reply, Response, ScanControl, ScanState};
+use cofit_protocol::site::ToSite;
+use cofit_protocol::{CharterChain, ControlRequest, ScanId, Signed};
+
+use crate::Coordinator;
+use crate::api::{rejected, request_error};
+use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
+use crate::supervisor::lease_name;
+
+/// The signed changes that a scan has had.
+#[derive(Clone, Default)]
+pub(crate) struct ScanControls {
+    /// The [`identify`] digest of each, in the order of their numbers.
+    applied: Vec<Digest>,
+    /// The latest cancel or resume by somebody with authority, which the sites obey too.
+    latest: Option<Signed<ControlRequest>>,
+}
+
+impl ScanControls {
+    /// Returns the number that the next request must have.
+    pub(crate) fn next_number(&self) -> u64 {
+        self.applied.len() as u64
+    }
+
+    fn has(&self, request: &Signed<ControlRequest>) -> bool {
+        let number = usize::try_from(request.body.number).ok();
+        number.and_then(|number| self.applied.get(number)) == Some(&identify(request))
+    }
+}
+
+/// Returns a digest of a request and its signer.
+fn identify(request: &Signed<ControlRequest>) -> Digest {
+    Digest::of("cofit applied control", &(request.digest(), request.signer))
+}
+
+impl Coordinator {
+    /// Carries out a request for `scan`, whose signature has been checked.
+    pub(crate) async fn control(
+        &self,
+        mut scan: RegisteredScan,
+        request: Signed<ControlRequest>,
+    ) -> Response {
+        let (view, number, control) = (&self.view, request.body.number, request.body.control);
+        if number == scan.controls.next_number() {
+            if !scan.needs_recording(&request, &self.charter()).map_err(rejected)? {
+                return Ok(Reply::Done);
+            }
+            self.record_charter().await.map_err(request_error)?;
+            let key = format!("control/{}/{number}", scan.id);
+            let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));
+            view.append(None, vec![entry]).await.map_err(request_error)?;
+            view.catch_up().await.map_err(request_error)?;
+            scan = view.scan(&scan.id).unwrap_or(scan);
+        }
+        if !scan.controls.has(&request) {
+            return Ok(Reply::ControlNumber(scan.controls.next_number()));
+        }
+        // A retry does the rest again, since the first coordinator may have stopped before it.
+        if matches!(control, ScanControl::Cancel) && scan.state().has_ended() {
+            self.revoke_lease(&lease_name(&scan.id)).await.map_err(request_error)?;
+        }
+        self.show_latest_control(&scan.id);
+        let head = view.ledger.head().await.map_err(request_error)?;
+        view.wait_until_witnessed(head.sequence).await.map_err(request_error)?;
+        let has_ended = view.scan(&scan.id).is_some_and(|now| now.state().has_ended());
+        if matches!(control, ScanControl::Cancel) && has_ended {
+            self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Shows the connected sites a scan's latest cancel or resume, if it has had one.
+    pub(crate) fn show_latest_control(&self, id: &ScanId) {
+        let Some(scan) = self.view.scan(id) else { return };
+        if let Some(latest) = scan.controls.latest {
+            let shown = Box::new(((*scan.request).clone(), latest));
+            self.site_connections.broadcast(&ToSite::Controlled(shown));
+        }
+    }
+}
+
+impl RegisteredScan {
+    /// Checks that a request is allowed, and returns whether it belongs in the ledger.
+    ///
+    /// One that changes nothing still takes a number, and so rules out any earlier one that is under
+    /// way. That needs authority, or anybody could keep the owner's cancel from getting a number.
+    fn needs_recording(
+        &self,
+        request: &Signed<ControlRequest>,
+        charter: &CharterChain,
+    ) -> Result<bool, String> {
+        let id = &self.id;
+        match (request.body.control, self.state()) {
+            (ScanControl::Resume, _) if self.is_closed_by_loss => Err(format!(
+                "scan {id} may have published rows that the ledger has lost; submit a new one"
+            )),
+            (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
+                Err(format!("scan {id} is {state}, which is final; submit a new one"))
+            }
+            _ if request.authority(&self.request, charter).is_some() => Ok(true),
+            (ScanControl::Resume, state) if state != ScanState::Cancelled => {
+                Ok(matches!(state, ScanState::Incomplete | ScanState::Held))
+            }
+            _ => Err(format!("scan {id} belongs to {}; ask them", self.analyst)),
+        }
+    }
+
+    /// Applies a request from the ledger.
+    pub(crate) fn apply_control(
+        &mut self,
+        request: Signed<ControlRequest>,
+        charter: &CharterChain,
+    ) {
+        self.controls.applied.push(identify(&request));
+        if self.is_closed_by_loss {
+            return;
+        }
+        let control = request.body.control;
+        if matches!(control, ScanControl::Cancel) {
+            self.terminal_status.take_if(|status| status.state == ScanState::Incomplete);
+        }
+        self.apply_unsigned_control(control);
+        let is_for_sites = !matches!(control, ScanControl::Prioritise(_));
+        if is_for_sites && request.authority(&self.request, charter).is_some() {
+            self.controls.latest = Some(request);
+        }
+    }
+
+    /// Applies a change as releases up to 0.2.0 did, in which a cancel left a scan incomplete.
+    pub(crate) fn apply_unsigned_control(&mut self, control: ScanControl) {
+        match (control, self.state()) {
+            (ScanControl::Prioritise(priority), _) => self.priority = priority,
+            (
+                ScanControl::Resume,
+                ScanState::Incomplete | ScanState::Cancelled | ScanState::Held,
+            ) => {
+                (self.terminal_status, self.waits) = (None, Vec::new());
+            }
+            (ScanControl::Resume, _) => {}
+            (ScanControl::Cancel, _) => {
+                self.terminal_status.take_if(|status| status.state == ScanState::Held);
+                let cancelled = TerminalStatus { state: ScanState::Cancelled, reason: None };
+                self.terminal_status.get_or_insert(cancelled);
+            }
+        }
+    }
+}

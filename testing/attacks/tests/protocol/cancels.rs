@@ -1,0 +1,115 @@
+//! Cancels and resumes that arrive late, twice, or from somebody without authority.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_ledger::{Ledger, LedgerError, MemoryLedger};
+use cofit_protocol::analyst::ScanControl::{self, Cancel, Resume};
+use cofit_protocol::analyst::{Reply, Request, Response, ScanState};
+use cofit_protocol::site::ToSite;
+use cofit_protocol::{ControlRequest, ScanId, Signed};
+
+use crate::access::connect;
+use crate::attacker::{MaliciousCoordinator, signed};
+use crate::run;
+use crate::testbed::{COMMON, SITES, Testbed, identity};
+
+pub(crate) fn control(
+    signer: &str,
+    scan: &ScanId,
+    number: u64,
+    control: ScanControl,
+) -> Signed<ControlRequest> {
+    Signed::new(ControlRequest { scan: scan.clone(), number, control }, &identity(signer))
+}
+
+/// Submits a scan that cannot end, because a site is away.
+async fn waiting_scan(testbed: &mut Testbed) -> ScanId {
+    testbed.start_sites();
+    let mut analyst = testbed.analyst("analyst");
+    let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+    testbed.stop("a");
+    let mut request = testbed.request(freeze, "disease");
+    request.site_timeout = Duration::from_secs(24 * 3600);
+    analyst.submit(request).await.unwrap()
+}
+
+#[test]
+fn a_request_that_arrives_again_or_late_changes_nothing() {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        let _coordinator = testbed.honest_coordinator();
+        let id = waiting_scan(&mut testbed).await;
+        for (signer, number, change, is_done, is_cancelled) in [
+            ("colleague", 0, Resume, true, false),
+            ("analyst", 0, Cancel, true, true),
+            ("colleague", 0, Resume, false, true),
+            ("analyst", 1, Resume, true, false),
+            ("analyst", 0, Cancel, true, false),
+            ("analyst", 1, Cancel, false, false),
+            ("analyst", 3, Cancel, false, false),
+            ("analyst", 2, Cancel, true, true),
+            ("analyst", 1, Resume, true, true),
+            ("colleague", 3, Resume, false, true),
+            ("approver", 3, Resume, true, false),
+        ] {
+            let mut link = connect(&testbed, signer).await.unwrap();
+            link.sender.send(&Request::ScanControl(control(signer, &id, number, change)));
+            let answer: Response = link.receiver.recv().await.unwrap();
+            let state = testbed.analyst("analyst").status(&id).await.unwrap().state;
+            let outcome = (matches!(answer, Ok(Reply::Done)), state == ScanState::Cancelled);
+            assert_eq!(outcome, (is_done, is_cancelled), "{change:?} {number} by {signer}");
+        }
+    });
+}
+
+#[test]
+fn a_cancel_fences_a_driver_that_has_not_heard_of_it() {
+    run(None, async {
+        let (mut testbed, ledger) = (Testbed::without_admission(), Arc::new(MemoryLedger::new()));
+        let _coordinator = testbed.honest_coordinator_on(ledger.clone());
+        let id = waiting_scan(&mut testbed).await;
+        let mut analyst = testbed.analyst("analyst");
+        analyst.control(&id, Cancel).await.unwrap();
+        let (name, hour) = (format!("scan/{id}"), Duration::from_secs(3600));
+        let lease = loop {
+            match ledger.lease(&name, "paused coordinator", hour).await.unwrap() {
+                Some(lease) => break lease,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        };
+        analyst.control(&id, Resume).await.unwrap();
+        ledger.append(Some(&lease), Vec::new()).await.unwrap();
+        analyst.control(&id, Cancel).await.unwrap();
+        assert!(matches!(ledger.append(Some(&lease), Vec::new()).await, Err(LedgerError::Fenced)));
+    });
+}
+
+#[test]
+fn sites_run_a_cancelled_scan_only_after_a_later_resume_by_its_owner_or_an_approver() {
+    run(None, async {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let other = attacker.testbed.request(freeze.digest, "disease").id();
+        let (id, scan) = (request.id(), attacker.send_scan(freeze, request.clone()));
+        let plan = attacker.plan(epoch, scan).await.unwrap();
+        for (signer, of, number, change, runs) in [
+            ("colleague", &id, 0, Cancel, true),
+            ("analyst", &id, 1, Cancel, false),
+            ("analyst", &id, 0, Resume, false),
+            ("analyst", &other, 2, Resume, false),
+            ("colleague", &id, 2, Resume, false),
+            ("stranger", &id, 2, Resume, false),
+            ("approver", &id, 2, Resume, true),
+            ("analyst", &id, 1, Cancel, true),
+        ] {
+            let shown = Box::new((request.clone(), control(signer, of, number, change)));
+            attacker.send_to(&SITES, &ToSite::Controlled(shown));
+            let planned = attacker.plan(epoch, scan).await.err();
+            for refusal in [planned, attacker.run(epoch, plan.batch(COMMON)).await.err()] {
+                assert_eq!(refusal.is_none(), runs, "{change:?} {number} by {signer}");
+                assert!(refusal.is_none_or(|reason| reason.contains("was cancelled")));
+            }
+        }
+    });
+}
