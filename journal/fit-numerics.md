@@ -15,9 +15,8 @@ real variants (almost a function of one site or one covariate) use that up quick
 - Gram-Schmidt, a column at a time, is as safe but takes two round trips per covariate. Not built.
 - A constant such as 0.1 does not equal its own rounded mean, so its variance is not zero. It is
   recognised by having all its deviations on one side.
-- Separation is told from a distant maximum by the Newton decrement. From 1e-9 a real maximum is two
-  steps away, while under separation the decrement only falls by a factor of e a step. Waiting for
-  the coefficients to grow would not do: rounding makes a false maximum at about 30.
+- Separation was first told from a distant maximum by how fast the Newton decrement falls. That missed many
+  cases, and [a certificate](site-covariates.md#separation) has replaced it.
 
 CPU for 620,000 people and 11 covariates, all sites together, one run each on a busy machine: 0.9 to
 1.1 s for a logistic trait and 0.15 s for a linear one, plus 0.1 to 0.2 s to build the designs.

@@ -37,13 +37,20 @@ has not been tried.
 
 ## Separation
 
-Rules for levels alone would miss a tiny site that its PCs separate. A linear programme finds everybody, but cannot be
-solved from sums, so only the oracle uses one. cofit lets Newton-Raphson run until the squared decrement is below 1e-9.
-A step then still moves the nearest separated person's log odds by about 1, and nobody else's. Those people are left
-out, and the fit is repeated.
+Rules for levels alone would miss a tiny site that its PCs separate. Release 0.2.0 watched how the logistic fit's steps
+behaved, and [often missed separation](bugs/separation-missed.md). The sites now solve the linear programme, and check a certificate.
 
-A site must find the same people after losing its disk, and the plan may not list them. So the plan holds the shared
-coefficients and the last step, and the site recomputes its own part of both.
+- **A maximum exists** if a Newton-Raphson step changes nobody's log odds by 1, because the normal equations then give
+  positive multipliers for Stiemke's theorem. The decrement times the length of the whitened columns bounds those changes.
+  So an ordinary fit proves itself, in the rounds that it took before.
+- **Otherwise the sites search,** with Newton-Raphson steps on the loss |η| - log(1 + |η|) - sη, where s is 1 for a case and -1 for a
+  control. Its weights fall as 1/η², so all separated people double their distance together, and none is lost in rounding. Each
+  step is tested for being a certificate of either kind. Plain steps swung from side to side in 39 of 600 cohorts, and primal-dual weights cured that.
+- A loss with a weight of 1 on the wrong side would be simpler, but its totals would show the cases' cross products.
+- A site runs the same search alone on its own columns, before the disclosure checks.
+
+A site must find the same people after losing its disk, and the plan may not list them. So the plan holds the direction's shared
+coefficients, and the site recomputes its own part. The sites check that recomputed direction, and not the search's.
 
 **A fault that another seed found.** The site refitted its own columns from a cold start. One large shared value, once
 regressed on those columns, had moved everybody's log odds so far that the fit failed. The site then left out

@@ -30,8 +30,10 @@ def _has_moderate_maximum(x, y):
     log_odds = np.zeros(len(y))
     for _ in range(20):
         case, control = special.expit(log_odds), special.expit(-log_odds)
+        # `y - case` would round to zero for a case who is far out, and hide that they still move.
+        residuals = np.where(y == 1, control, -case)
         try:
-            change = np.linalg.solve(x * (case * control) @ x.T, x @ (y - case)) @ x
+            change = np.linalg.solve(x * (case * control) @ x.T, x @ residuals) @ x
         except np.linalg.LinAlgError:
             return False
         if np.abs(change).max() < 1e-5:

@@ -8,6 +8,25 @@ use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 use crate::null::{OwnColumns, add};
 use crate::{CarrierLimit, DosageCounts};
 
+/// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
+///
+/// That is what remains of a variant whose carriers were all left out as separated. It is then a
+/// constant, which the null fit drops.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn dosage_if_no_carriers(
+    dosages: &[f64],
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Option<f64> {
+    let (analysed, homozygous) = (columns.of_analysed(dosages), [0.0, 2.0]);
+    let has_other = |only| analysed.iter().any(|&dosage| !dosage.is_nan() && dosage != only);
+    let sites = add(sum, homozygous.map(has_other).map(f64::from).into()).await;
+    homozygous.into_iter().zip(sites).find_map(|(only, sites)| (sites == 0.0).then_some(only))
+}
+
 /// Returns the pooled mean dosage of the analysed samples, or `None` if the minimum-carrier filter
 /// withholds the variant.
 ///

@@ -48,7 +48,7 @@ mod task;
 
 pub use batch::{BatchError, IterationBudget, fit_batch};
 pub use carrier_count::CarrierLimit;
-pub use conditioning::mean_if_enough_carriers;
+pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, NamedCovariate, NullTerms};
 pub use group::{
     CovariateUnion, DirectionColumns, GroupError, GroupMember, GroupShape, GroupWorkers,

@@ -156,6 +156,9 @@ pub enum Earlier {
 const APPROVE: &str = "an approver can let the scan run as it is";
 const REBUILD: &str = "If a site has corrected its files or somebody has withdrawn, an approver can \
                        accept the change with `cofit history rebuild`.";
+const SEPARATED: &str = "A scan of a binary trait also leaves out people whose status its covariates \
+                         predict exactly, as in a batch without cases. A rebuild does not remove \
+                         that difference: merge such levels, or drop the covariate.";
 const UNSHARE: &str = "If only a few sites have this covariate, drop it or give it as a site \
                        covariate (--site-covar, --site-cat-covar).";
 
@@ -187,6 +190,9 @@ impl fmt::Display for Hold {
                 write!(f, ", so the results could expose a site or a person. ")?;
                 if matches!(earlier, Earlier::Everyone | Earlier::Scan { .. }) {
                     write!(f, "{REBUILD} ")?;
+                    if *role == Role::Analysed {
+                        write!(f, "{SEPARATED} ")?;
+                    }
                 }
                 if *role == Role::Covariate {
                     write!(f, "{UNSHARE} ")?;

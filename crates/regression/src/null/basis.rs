@@ -3,6 +3,7 @@
 use cofit_core::SecureSum;
 use serde::{Deserialize, Serialize};
 
+use super::own_columns::largest;
 use super::{AnalysedData, add, add_matrices};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, total};
@@ -77,6 +78,11 @@ enum CholeskyOutcome {
 }
 
 impl Basis {
+    /// Returns a basis without any shared column.
+    pub(super) fn empty() -> Self {
+        Self { sources: Vec::new(), mix: PackedTriangle::default() }
+    }
+
     /// Drops collinear covariates in order, and returns an orthonormal basis of the others.
     ///
     /// This is Cholesky QR. It is repeated on the new columns whenever a pivot has lost too many
@@ -168,6 +174,26 @@ impl Basis {
     pub(crate) fn terms_along(&self, direction: &[f64]) -> f64 {
         let terms = self.mix.transposed_times(direction);
         dot(&terms, &terms).sqrt()
+    }
+
+    /// Returns the total size of the terms that make up `values` at this site, given that they are
+    /// this `combination` of the shared columns plus one of the own. Their rounding error is in
+    /// proportion to it.
+    pub(super) fn largest_terms(
+        &self,
+        data: &AnalysedData,
+        combination: &[f64],
+        values: &[f64],
+    ) -> f64 {
+        let (mut size, mut own_part) = (largest(values), values.to_vec());
+        for (source, part) in self.sources.iter().zip(self.mix.transposed_times(combination)) {
+            if let BasisColumn::Covariate { place, scale } = *source {
+                let raw = data.covariate(place);
+                size += part.abs() * (largest(&raw) + scale.centre.abs()) / scale.spread;
+                add_scaled(&mut own_part, -part, &scale.apply(&raw));
+            }
+        }
+        size + data.own.largest_terms(&own_part)
     }
 
     /// Returns the indices of the covariates that contribute most to a combination of the shared
@@ -286,7 +312,7 @@ fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64>]) {
 }
 
 /// Multiplies the columns by `mix`, in place.
-fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
+pub(super) fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
     let samples = columns.first().map_or(0, Vec::len);
     for start in (0..samples).step_by(BLOCK) {
         let block = start..samples.min(start + BLOCK);

@@ -30,7 +30,7 @@ pub enum NullFitError {
          remove the trait, or what it was computed from, from --covar"
     )]
     TraitExplained,
-    /// Covariates separate all cases from all controls, or the fit does not converge.
+    /// Covariates separate all cases from all controls.
     #[error(
         "separation by the covariate {}: it tells the cases from the controls, so the model has \
          no fit. Remove it from --covar, or merge its rare levels",
@@ -40,6 +40,13 @@ pub enum NullFitError {
         /// The names of the covariates that contribute most to the separation.
         covariates: Vec<String>,
     },
+    /// Rounding error hides whether the likelihood has a maximum, or where it is.
+    #[error(
+        "the model without any variant cannot be fitted accurately, because the covariates all but \
+         tell some cases from the controls, or have values of very different sizes. Look for codes \
+         such as 99999999 that stand for missing values, and drop covariates that nearly repeat others"
+    )]
+    Inaccurate,
     /// Covariates predict some people's case status exactly. The caller should leave them out with
     /// [`Separation::leave_out`], apply the disclosure checks again, and repeat the fit.
     #[error(

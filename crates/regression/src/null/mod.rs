@@ -4,6 +4,7 @@
 
 mod basis;
 mod case_rates;
+mod checked_fit;
 mod data;
 mod error;
 mod leverage;
@@ -11,6 +12,7 @@ mod named_covariates;
 mod newton;
 mod null_columns;
 mod own_columns;
+mod search;
 mod segments;
 mod separation;
 mod sharing;
@@ -24,7 +26,6 @@ use self::basis::{Basis, ColumnScale, unweighted_gram};
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
-use self::null_columns::NullColumns;
 pub(crate) use self::own_columns::OwnColumns;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
@@ -264,16 +265,7 @@ async fn fit_with(
     let share = match columns.family {
         Family::Linear => fit_linear(&mut null, &data, sum).await?,
         Family::Logistic => {
-            if let Err(diverged) = newton::fit_logistic(&mut null, &data, sum).await {
-                return Err(separation::explain(&null, diverged, columns, sum).await);
-            }
-            let at_null = NullColumns::new(&null, &data);
-            let squares = at_null.shared().iter().map(|column| dot(column, column)).collect();
-            let leverages = LeverageMoments::contribution(&at_null);
-            let share = at_null.information_share();
-            drop(at_null);
-            null.lengths = add(sum, squares).await.into_iter().map(f64::sqrt).collect();
-            null.leverage = LeverageMoments::pooled(leverages, sum).await;
+            let share = checked_fit::fit_logistic(&mut null, &data, columns, sum).await?;
             null.case_rates_differ = !null.site_intercepts
                 && case_rates::differ(&data.outcome, outcome_scale.centre, counts[1], sum).await;
             share
@@ -318,6 +310,21 @@ pub(crate) async fn add(sum: &mut impl SecureSum, mine: Vec<f64>) -> Vec<f64> {
     let totals = sum.sum_f64(mine).await;
     assert_eq!(totals.len(), length, "a secure sum returns as many numbers as it was given");
     totals
+}
+
+/// Returns, for each of `values`, the least power of two from 2^-128 to 2^127 that no site's value
+/// exceeds, or zero if all are smaller. The sites learn only how many of them have each power.
+async fn powers_of_two_above<const N: usize>(
+    values: [f64; N],
+    sum: &mut impl SecureSum,
+) -> [f64; N] {
+    const POWERS: usize = 256;
+    let power = |place: usize| libm::ldexp(1.0, place as i32 - 128);
+    let exceeds = |value: f64| (0..POWERS).map(move |place| i64::from(value > 0.5 * power(place)));
+    let sites = sum.sum_i64(values.into_iter().flat_map(exceeds).collect()).await;
+    std::array::from_fn(|i| {
+        sites[i * POWERS..][..POWERS].iter().rposition(|&count| count > 0).map_or(0.0, power)
+    })
 }
 
 async fn add_matrices(sum: &mut impl SecureSum, mine: PackedTriangle) -> PackedTriangle {

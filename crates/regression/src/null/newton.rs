@@ -6,32 +6,39 @@ use cofit_core::SecureSum;
 
 use super::basis::is_well_conditioned;
 use super::own_columns::OwnRegression;
-use super::separation::NEARLY_CONVERGED_SQUARED_DECREMENT;
-use super::{AnalysedData, NullModel, add};
+use super::{AnalysedData, NullModel, add, powers_of_two_above};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 use crate::logistic::LogisticTerms;
 
-/// A fit that has not converged after this many rounds is reported as separation.
-const MAX_ROUNDS: usize = 200;
 /// The squared Newton decrement at which the fit has converged.
 const CONVERGED_SQUARED_DECREMENT: f64 = 1e-18;
-/// A fit that stays nearly converged for more rounds than this is reported as separation.
-const MAX_NEARLY_CONVERGED_ROUNDS: usize = 4;
+/// Below this, a squared decrement that has stopped falling is taken for rounding error.
+const MAX_STALLED_SQUARED_DECREMENT: f64 = 1e-14;
+/// The most unweighted squared length that the whitened columns may have together, for the fit itself
+/// to prove that it is at a maximum. Derived: rounding then changes a step's log odds by under 1e-3,
+/// even if the covariates are as collinear as they may be.
+pub(super) const MAX_SQUARED_LENGTH: f64 = 1e8;
+/// A limited step may double the size of anybody's log odds, and add this much. Tuned: their weight
+/// then keeps enough digits for the step back.
+const MAX_GROWTH: f64 = 4.0;
 
-/// A fit that has not converged. Its last point is in the null model's coefficients.
-pub(super) struct Diverged {
-    /// The step that would have come next.
-    pub step: Vec<f64>,
-    /// Whether the likelihood is at its supremum, so that only separated samples still move.
-    pub is_at_supremum: bool,
+/// The way in which a fit steps.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Steps {
+    /// It takes whole steps, and gives up at any sign of separation. This suits nearly all scans.
+    Whole,
+    /// It knows that a maximum exists, and limits each step, at the cost of one more round.
+    Limited,
 }
 
-/// Fits `null.coefficients`, and whitens `null.basis` by the information matrix.
+/// Fits `null.coefficients`, and whitens `null.basis` by the information matrix. Returns whether the
+/// steps have ended, which does not prove that there is a maximum.
 pub(super) async fn fit_logistic(
     null: &mut NullModel,
     data: &AnalysedData<'_>,
+    steps: Steps,
     sum: &mut impl SecureSum,
-) -> Result<(), Diverged> {
+) -> bool {
     let rate = null.outcome_scale.centre;
     if !null.site_intercepts {
         null.coefficients[0] = libm::log(rate / (1.0 - rate)) * f64::from(null.samples).sqrt();
@@ -40,8 +47,8 @@ pub(super) async fn fit_logistic(
     let mut step = vec![0.0; null.coefficients.len()];
     // The best predictor so far, and the regression on the own columns under its weights.
     let mut best: Option<(Vec<f64>, OwnRegression)> = None;
-    let mut nearly_converged_rounds = 0;
-    for _ in 0..MAX_ROUNDS {
+    let mut last_decrement = f64::INFINITY;
+    for _ in 0..if steps == Steps::Whole { 30 } else { 400 } {
         // The columns are not kept between rounds, because a gateway fits many models at once.
         let shared = null.basis.columns(data);
         let predictor = match &best {
@@ -49,6 +56,10 @@ pub(super) async fn fit_logistic(
             Some((best, regression)) => {
                 let mut predictor = data.combine(&shared, &step);
                 regression.residualise(&mut predictor);
+                if steps == Steps::Limited {
+                    let share = allowed_share(best, &predictor, sum).await;
+                    step.iter_mut().chain(&mut predictor).for_each(|part| *part *= share);
+                }
                 add_scaled(&mut predictor, 1.0, best);
                 data.fit_own_columns(&mut predictor);
                 predictor
@@ -61,6 +72,9 @@ pub(super) async fn fit_logistic(
         let (loss, score) = (totals[0], &totals[1..]);
         let improved = loss <= null.loss * (1.0 + 1e-11) + 1e-9;
         let Some(factor) = information.cholesky().filter(|_| improved) else {
+            if best.is_none() {
+                return false;
+            }
             step.iter_mut().for_each(|part| *part *= 0.5);
             continue;
         };
@@ -68,27 +82,36 @@ pub(super) async fn fit_logistic(
         add_scaled(&mut null.coefficients, 1.0, &step);
         best = Some((predictor, regression));
         (null.loss, step) = (loss, whitener.squared_times(score));
-        let decrement = dot(&step, score);
-        nearly_converged_rounds = if decrement < NEARLY_CONVERGED_SQUARED_DECREMENT {
-            nearly_converged_rounds + 1
-        } else {
-            0
-        };
-        if nearly_converged_rounds > MAX_NEARLY_CONVERGED_ROUNDS {
-            return Err(Diverged { step, is_at_supremum: true });
+        let from_orthonormal = null.to_orthonormal.compose(&factor).inverse();
+        let squared_length = dot(from_orthonormal.packed(), from_orthonormal.packed());
+        if steps == Steps::Whole && squared_length > MAX_SQUARED_LENGTH {
+            return false;
         }
-        if decrement < CONVERGED_SQUARED_DECREMENT || !is_well_conditioned(&information, &factor) {
+        let decrement = dot(&step, score);
+        let has_stalled = (last_decrement..MAX_STALLED_SQUARED_DECREMENT).contains(&decrement);
+        let has_converged = decrement < CONVERGED_SQUARED_DECREMENT || has_stalled;
+        last_decrement = decrement;
+        if has_converged || !is_well_conditioned(&information, &factor) {
             null.basis.remix(&whitener);
             null.to_orthonormal = null.to_orthonormal.compose(&factor);
             null.coefficients = factor.transposed_times(&null.coefficients);
             step = factor.transposed_times(&step);
-            if decrement < CONVERGED_SQUARED_DECREMENT {
+            if has_converged {
                 add_scaled(&mut null.coefficients, 1.0, &step);
-                return Ok(());
+                return true;
             }
         }
     }
-    Err(Diverged { step, is_at_supremum: false })
+    false
+}
+
+/// Returns the share of a step that keeps every site's log odds within [`MAX_GROWTH`].
+async fn allowed_share(predictor: &[f64], change: &[f64], sum: &mut impl SecureSum) -> f64 {
+    let excess = |(at, change): (&f64, &f64)| {
+        change.abs() / (2.0 * at.abs() + MAX_GROWTH - change.signum() * at)
+    };
+    let excess = predictor.iter().zip(change).map(excess).fold(1.0, f64::max);
+    powers_of_two_above([excess], sum).await[0].max(1.0).recip()
 }
 
 /// Returns the weighted regression on the own columns, and the loss, score and

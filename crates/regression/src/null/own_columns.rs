@@ -17,6 +17,11 @@ const MAX_STEPS: usize = 300;
 /// The first step of a fit changes no log odds by more than this, and the limit then doubles with
 /// each step. Tuned for speed.
 const MAX_FIRST_CHANGE: f64 = 4.0;
+/// A column is *weak* if, under a regression's weights, those before it leave less than this share of
+/// its squared length. Normal equations would lose too many of its digits.
+const MIN_STRONG_SHARE: f64 = 1e-6;
+/// If they leave less than this share, the rest is rounding error. Derived: it leaves three digits.
+const MIN_WEAK_SHARE: f64 = 1e-26;
 
 /// The own columns at the analysed samples. There are none without site intercepts.
 ///
@@ -30,6 +35,9 @@ pub(crate) struct OwnColumns {
     indicators: usize,
     /// The numeric covariates, each made orthonormal to all the columns before it.
     numeric: Vec<Vec<f64>>,
+    /// The largest raw value of each numeric covariate, in the unit of its column. The column's
+    /// rounding error is in proportion to it.
+    raw_sizes: Vec<f64>,
     samples: usize,
 }
 
@@ -37,7 +45,10 @@ pub(crate) struct OwnColumns {
 pub(crate) struct OwnRegression<'a> {
     own: &'a OwnColumns,
     weights: Vec<f64>,
+    /// The normal equations, in which the weak columns are singular.
     gram: Elimination,
+    /// The weak columns, each made orthonormal to all others under the weights, by Gram-Schmidt.
+    weak: Vec<Vec<f64>>,
 }
 
 impl OwnColumns {
@@ -89,6 +100,8 @@ impl OwnColumns {
     }
 
     fn add_numeric(&mut self, mut values: Vec<f64>) {
+        let spread = values.iter().map(|value| (value - values[0]).abs()).fold(0.0, f64::max);
+        let raw_size = largest(&values) / spread;
         let variation = standardise(&mut values);
         self.unweighted().residualise(&mut values);
         let left = dot(&values, &values);
@@ -96,12 +109,20 @@ impl OwnColumns {
             let scale = left.sqrt().recip();
             values.iter_mut().for_each(|value| *value *= scale);
             self.numeric.push(values);
+            self.raw_sizes.push(raw_size * scale);
         }
     }
 
     /// Returns the number of columns, which are linearly independent.
     pub(crate) fn rank(&self) -> usize {
         self.indicators + self.numeric.len()
+    }
+
+    /// Returns the total size of the numeric covariates' terms in `combination`, which is a
+    /// combination of the columns.
+    pub(super) fn largest_terms(&self, combination: &[f64]) -> f64 {
+        let sizes = self.numeric.iter().zip(&self.raw_sizes);
+        sizes.map(|(column, size)| dot(column, combination).abs() * size).sum()
     }
 
     /// Returns the inner product of each column with `values`, under `weights`.
@@ -163,8 +184,25 @@ impl OwnColumns {
 
     /// Prepares regressions with one weight for each sample.
     pub(crate) fn weighted(&self, weights: Vec<f64>) -> OwnRegression<'_> {
-        let gram = Elimination::new(self.gram(&weights), self.rank());
-        OwnRegression { own: self, weights, gram }
+        let products = self.gram(&weights);
+        let squares: Vec<f64> = (0..self.rank()).map(|j| products[(j, j)]).collect();
+        let gram = Elimination::with_min_pivot_share(products, self.rank(), MIN_STRONG_SHARE);
+        let mut regression = OwnRegression { own: self, weights, gram, weak: Vec::new() };
+        for (j, square) in squares.into_iter().enumerate() {
+            if !regression.gram.is_singular(j) {
+                continue;
+            }
+            let unit: Vec<f64> = (0..self.rank()).map(|k| f64::from(k == j)).collect();
+            let mut column = self.times(&unit);
+            regression.residualise(&mut column);
+            let left = regression.product(&column, &column);
+            if left > (MIN_WEAK_SHARE * square).max(1e-200) {
+                let scale = left.sqrt().recip();
+                column.iter_mut().for_each(|value| *value *= scale);
+                regression.weak.push(column);
+            }
+        }
+        regression
     }
 
     /// Prepares ordinary least-squares regressions.
@@ -175,16 +213,10 @@ impl OwnColumns {
     /// Adds the combination of the columns to `predictor` that maximises the logistic likelihood,
     /// by Newton-Raphson with step halving.
     ///
-    /// The fit ends with the first step whose squared Newton decrement is below `tolerance`, and
-    /// returns that step's change of each sample's predictor. It is empty if there is no such step.
-    pub(crate) fn maximise(
-        &self,
-        predictor: &mut [f64],
-        outcome: &[f64],
-        tolerance: f64,
-    ) -> Vec<f64> {
+    /// The fit ends with the first step whose squared Newton decrement is below `tolerance`.
+    pub(crate) fn maximise(&self, predictor: &mut [f64], outcome: &[f64], tolerance: f64) {
         let (mut best_loss, mut change) = (f64::INFINITY, Vec::new());
-        let (mut max_change, ones) = (MAX_FIRST_CHANGE, vec![1.0; self.samples]);
+        let mut max_change = MAX_FIRST_CHANGE;
         for _ in 0..if self.rank() == 0 { 0 } else { MAX_STEPS } {
             let (loss, residuals, weights) = LogisticTerms::of_all(predictor, outcome);
             if loss > best_loss * (1.0 + 1e-12) {
@@ -192,19 +224,16 @@ impl OwnColumns {
                 add_scaled(predictor, -1.0, &change);
                 continue;
             }
-            let gram = self.weighted(weights).gram;
-            let score = gram.split(&self.products(&residuals, &ones)).0;
-            change = self.times(&gram.solve(&score, &[]));
-            if dot(&score, &score) < tolerance {
-                add_scaled(predictor, 1.0, &change);
-                return change;
+            let squared_decrement;
+            (change, squared_decrement) = self.weighted(weights).newton_step(&residuals);
+            if squared_decrement < tolerance {
+                return add_scaled(predictor, 1.0, &change);
             }
             let shrink = max_change / largest(&change).max(max_change);
             change.iter_mut().for_each(|part| *part *= shrink);
             add_scaled(predictor, 1.0, &change);
             (best_loss, max_change) = (loss, (2.0 * max_change).min(1e12));
         }
-        Vec::new()
     }
 }
 
@@ -212,6 +241,25 @@ impl OwnRegression<'_> {
     /// Returns each sample's weight.
     pub(crate) fn weights(&self) -> &[f64] {
         &self.weights
+    }
+
+    /// Returns the weighted inner product of two columns.
+    fn product(&self, left: &[f64], right: &[f64]) -> f64 {
+        dot(&left.iter().zip(&self.weights).map(|(x, w)| x * w).collect::<Vec<_>>(), right)
+    }
+
+    /// Returns each sample's change in the Newton-Raphson step for these `residuals`, and the
+    /// squared Newton decrement.
+    pub(super) fn newton_step(&self, residuals: &[f64]) -> (Vec<f64>, f64) {
+        let mut score =
+            self.gram.split(&self.own.products(residuals, &vec![1.0; residuals.len()])).0;
+        let mut change = self.own.times(&self.gram.solve(&score, &[]));
+        for column in &self.weak {
+            let part = dot(column, residuals);
+            add_scaled(&mut change, part, column);
+            score.push(part);
+        }
+        (change, dot(&score, &score))
     }
 
     /// Replaces `values` by their residuals.
@@ -223,6 +271,9 @@ impl OwnRegression<'_> {
             match coefficients[..] {
                 [intercept] => values.iter_mut().for_each(|value| *value -= intercept),
                 _ => add_scaled(values, -1.0, &self.own.times(&coefficients)),
+            }
+            for column in &self.weak {
+                add_scaled(values, -self.product(column, values), column);
             }
         }
     }
@@ -236,7 +287,8 @@ impl OwnRegression<'_> {
             coefficients.resize(self.own.rank(), 0.0);
             self.own.times(&coefficients)
         };
-        (1..self.own.rank()).filter(|&i| !self.gram.is_singular(i)).map(column).collect()
+        let strong = (1..self.own.rank()).filter(|&i| !self.gram.is_singular(i)).map(column);
+        strong.chain(self.weak.iter().cloned()).collect()
     }
 }
 

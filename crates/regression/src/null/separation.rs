@@ -2,29 +2,27 @@
 //!
 //! If covariates predict some people's case status exactly, the likelihood has no maximum (Albert
 //! and Anderson 1984). Its supremum is the maximum for the other people, so that is the fit which
-//! cofit reports. Newton-Raphson shows who is separated: once everybody else has converged, each
-//! step still moves the nearest separated person's log odds by about 1.
+//! cofit reports. [`search`] proves who is separated.
 
 use std::collections::BTreeMap;
 
+use cofit_core::sum::local_sums;
 use cofit_core::{Columns, Covariate, Family, SecureSum, SiteValues};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::newton::Diverged;
-use super::own_columns::OwnColumns;
+use super::basis::Basis;
+use super::search::{Direction, Finding, moves_along, search};
 use super::sharing::{covariate_of, with_reference_levels};
-use super::{AnalysedData, NullFitError, NullModel, add};
+use super::{AnalysedData, NullFitError, add};
 use crate::logistic::LogisticTerms;
 
-/// From this squared Newton decrement, a fit reaches an existing maximum in two steps. Under
-/// separation the decrement only shrinks by a constant factor per step. See
-/// `journal/fit-numerics.md`.
-pub(super) const NEARLY_CONVERGED_SQUARED_DECREMENT: f64 = 1e-9;
-/// A person counts as separated if a step from a nearly converged fit improves their log odds by
-/// more than this. Derived: it is halfway between the two limits, 0 and 1.
-const MIN_SEPARATED_STEP: f64 = 0.5;
-/// A separated person's residual is also below this. Derived: at a nearly converged fit, the
-/// separated residuals add up to about the squared decrement.
+/// A person is separated if a [`Direction`] moves them towards their outcome by more than this.
+const MIN_SEPARATED_MOVE: f64 = 0.5;
+/// A direction that a site has recomputed is wrong if it moves somebody against their outcome by more
+/// than this.
+const MAX_ADVERSE_MOVE: f64 = 1e-2;
+/// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 
 /// A combination of shared covariates that predicts some people's case status exactly.
@@ -33,10 +31,11 @@ const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 /// after a restart.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Separation {
-    /// The coefficients at a nearly converged fit: the intercept's, and then each covariate's on
-    /// its own scale.
+    /// This is empty, except in records of release 0.2.0. There it holds the coefficients of a nearly
+    /// converged logistic fit, in the same form as `step`.
     coefficients: Vec<f64>,
-    /// The Newton-Raphson step from there, in the same form.
+    /// The separating direction: the intercept's coefficient, and then each covariate's on its own
+    /// scale. Release 0.2.0 took the fit's next Newton-Raphson step.
     step: Vec<f64>,
     /// The covariates or levels that separate.
     pub(super) covariates: Vec<String>,
@@ -46,6 +45,12 @@ impl Separation {
     /// Leaves this site's separated people out of `columns`, which must be those whose null fit
     /// gave this separation.
     pub fn leave_out(&self, columns: &mut Columns) {
+        remove(columns, &self.moves(columns));
+        leave_out_separated(columns);
+    }
+
+    /// Returns how far the direction moves each analysed sample towards their outcome.
+    fn moves(&self, columns: &Columns) -> Vec<f64> {
         let data = AnalysedData::of(columns, None);
         let combine = |coefficients: &[f64]| {
             let (intercept, slopes) = coefficients.split_first().unwrap_or((&0.0, &[]));
@@ -54,13 +59,17 @@ impl Separation {
             data.own.unweighted().residualise(&mut values);
             values
         };
-        let predictor = data.logistic_predictor(combine(&self.coefficients));
         let mut change = combine(&self.step);
-        let (_, _, weights) = LogisticTerms::of_all(&predictor, &data.outcome);
+        if self.coefficients.is_empty() {
+            return moves_along(&data, change);
+        }
+        let predictor = data.logistic_predictor(combine(&self.coefficients));
+        let (_, residuals, weights) = LogisticTerms::of_all(&predictor, &data.outcome);
         data.own.weighted(weights).residualise(&mut change);
-        let is_separated = separated(&predictor, &change, &data.outcome);
-        remove(columns, is_separated);
-        leave_out_separated(columns);
+        let moved = |((change, residual), y): ((&f64, f64), &f64)| {
+            (2.0 * y - 1.0) * change * f64::from(residual.abs() < MAX_SEPARATED_RESIDUAL)
+        };
+        change.iter().zip(residuals).zip(&data.outcome).map(moved).collect()
     }
 
     /// Returns the notice that tells the analyst of an admitted scan who was left out.
@@ -73,36 +82,40 @@ impl Separation {
     }
 }
 
-/// Returns the error for a null fit that has not converged. It checks with the other sites whether
-/// somebody but not everybody is separated, and which levels that empties.
+/// Returns the error for a null model that `direction` separates.
+///
+/// Each site finds its separated people as it will later, from the [`Separation`] alone. The sites
+/// check that this is still a separating direction, whether it leaves anybody, and which levels it
+/// empties.
 pub(super) async fn explain(
-    null: &NullModel,
-    diverged: Diverged,
+    direction: Direction,
     columns: &Columns,
     sum: &mut impl SecureSum,
 ) -> NullFitError {
-    let along = null.basis.covariates_along(&diverged.step).into_iter();
+    let Direction { basis, shared, .. } = direction;
+    let along = basis.covariates_along(&shared).into_iter();
     let along: Vec<String> = along.map(|place| columns.covariates[place].name.clone()).collect();
-    // Offsets change nobody's separation, so a fit with one can only have failed.
-    if !diverged.is_at_supremum || null.offset.is_some() {
-        return NullFitError::Separation { covariates: along };
-    }
-    let [coefficients, step] = [&null.coefficients, &diverged.step]
-        .map(|combination| null.basis.on_raw_scales(combination, columns.covariates.len()));
-    let separation = Separation { coefficients, step, covariates: Vec::new() };
-    let mut rest = columns.clone();
-    separation.leave_out(&mut rest);
+    let step = basis.on_raw_scales(&shared, columns.covariates.len());
+    let separation = Separation { coefficients: Vec::new(), step, covariates: Vec::new() };
+    let (moves, mut rest) = (separation.moves(columns), columns.clone());
+    let is_sound = moves.iter().all(|&moved| moved >= -MAX_ADVERSE_MOVE);
+    remove(&mut rest, &moves);
+    leave_out_separated(&mut rest);
 
     let (before, after) = (with_reference_levels(columns), with_reference_levels(&rest));
     let is_used = |column: &Covariate| f64::from(column.values.iter().any(|&value| value != 0.0));
     let remaining = rest.analysed_count();
-    let mut mine = [remaining < columns.analysed_count(), remaining > 0].map(f64::from).to_vec();
+    let loses_people = remaining < columns.analysed_count();
+    let mut mine = [loses_people, remaining > 0, !is_sound].map(f64::from).to_vec();
     mine.extend(before.iter().zip(&after).flat_map(|(was, is)| [is_used(was), is_used(is)]));
     let totals = add(sum, mine).await;
-    if totals[..2].contains(&0.0) {
+    if totals[0] == 0.0 || totals[2] != 0.0 {
+        return NullFitError::Inaccurate;
+    }
+    if totals[1] == 0.0 {
         return NullFitError::Separation { covariates: along };
     }
-    let levels = before.into_iter().zip(totals[2..].chunks(2));
+    let levels = before.into_iter().zip(totals[3..].chunks(2));
     let emptied = levels.filter(|(_, sites)| sites[0] > 0.0 && sites[1] == 0.0);
     let mut covariates: Vec<String> = emptied.map(|(level, _)| level.name.clone()).collect();
     for name in along.iter().map(|name| covariate_of(name)) {
@@ -122,17 +135,28 @@ pub fn leave_out_separated(columns: &mut Columns) {
     }
     loop {
         let outcome = columns.of_analysed(&columns.outcome);
-        let mut is_separated = in_level_of_one_class(columns, &outcome);
-        if !is_separated.contains(&true) {
-            let (own, mut predictor) = (OwnColumns::of(columns), vec![0.0; outcome.len()]);
-            let change = own.maximise(&mut predictor, &outcome, NEARLY_CONVERGED_SQUARED_DECREMENT);
-            is_separated = separated(&predictor, &change, &outcome);
-        }
-        if !is_separated.contains(&true) {
+        let in_level = in_level_of_one_class(columns, &outcome);
+        let moves = if in_level.contains(&true) {
+            in_level.into_iter().map(f64::from).collect()
+        } else {
+            moves_along_own_columns(columns)
+        };
+        if !moves.iter().any(|&moved| moved > MIN_SEPARATED_MOVE) {
             return;
         }
         columns.has_separated_people = true;
-        remove(columns, is_separated);
+        remove(columns, &moves);
+    }
+}
+
+/// Returns each analysed sample's move along a separating combination of the own columns, or nothing
+/// if none is found. The null fit checks these columns again, so an undecided search goes no further.
+fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
+    let (data, mut alone) = (AnalysedData::of(columns, None), local_sums(1).remove(0));
+    let finding = search(&data, Basis::empty(), 0.5, &mut alone).now_or_never();
+    match finding.expect("a sum over one site does not wait") {
+        Finding::Separated(direction) => direction.moves,
+        Finding::Maximum | Finding::Undecided => Vec::new(),
     }
 }
 
@@ -161,18 +185,31 @@ fn in_level_of_one_class(columns: &Columns, outcome: &[f64]) -> Vec<bool> {
     is_separated
 }
 
-/// Says for each analysed sample whether it is separated, given a nearly converged fit and the
-/// `change` that a Newton-Raphson step makes to its `predictor`.
-fn separated(predictor: &[f64], change: &[f64], outcome: &[f64]) -> Vec<bool> {
-    let is_separated = |((&predictor, change), &y): ((&f64, &f64), &f64)| {
-        (2.0 * y - 1.0) * change > MIN_SEPARATED_STEP
-            && LogisticTerms::at(predictor, y).residual.abs() < MAX_SEPARATED_RESIDUAL
-    };
-    predictor.iter().zip(change).zip(outcome).map(is_separated).collect()
+/// Leaves out the analysed samples whose `moves` show that they are separated.
+fn remove(columns: &mut Columns, moves: &[f64]) {
+    let analysed = columns.analysed.iter_mut().filter(|is| **is);
+    analysed.zip(moves).for_each(|(is, &moved)| *is = moved <= MIN_SEPARATED_MOVE);
+    columns.restore_invariants();
 }
 
-fn remove(columns: &mut Columns, is_separated: Vec<bool>) {
-    let analysed = columns.analysed.iter_mut().filter(|is| **is);
-    analysed.zip(is_separated).for_each(|(is, is_separated)| *is = !is_separated);
-    columns.restore_invariants();
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_separation_that_release_0_2_0_stored_leaves_out_the_same_people() {
+        let in_level = |i: usize| i % 10 == 1;
+        let values = (0..100).map(|i| f64::from(in_level(i))).collect();
+        let mut columns = Columns {
+            family: Family::Logistic,
+            analysed: vec![true; 100],
+            outcome: (0..100).map(|i| f64::from(i % 2 == 0)).collect(),
+            covariates: vec![Covariate { name: "level".into(), values }],
+            ..Columns::default()
+        };
+        // The step moves everybody, but only those whose residuals have vanished count.
+        let (coefficients, step) = (vec![0.2, -25.0], vec![0.6, -1.6]);
+        Separation { coefficients, step, covariates: Vec::new() }.leave_out(&mut columns);
+        assert!((0..100).all(|i| columns.analysed[i] != in_level(i)));
+    }
 }

@@ -9,7 +9,8 @@ use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, Plan, SeparatedFit, Verdict};
 use cofit_regression::{
-    NullFitError, NullModel, fit_null, fit_null_if_shared, mean_if_enough_carriers,
+    NullFitError, NullModel, dosage_if_no_carriers, fit_null, fit_null_if_shared,
+    mean_if_enough_carriers,
 };
 
 use super::columns::SiteData;
@@ -171,6 +172,15 @@ async fn pool_means(
         let mut mean = None;
         if checked.voters.allow(&freeze.eligibility, &freeze.sites, named.variant) {
             mean = mean_if_enough_carriers(data.dosages(named)?, halved, columns, rules, sum).await;
+        }
+        // The variant passed the filter before the separated people were left out.
+        if mean.is_none() && !checked.recipe.separations.is_empty() {
+            mean = dosage_if_no_carriers(data.dosages(named)?, columns, sum).await;
+            if mean.is_none() {
+                let reason = recipe::unusable_for_conditioning(named);
+                let among = "without the people whose case status the covariates predict exactly";
+                return Ok(Err(format!("{among}, {reason}")));
+            }
         }
         let Some(mean) = mean else { return Ok(Err(recipe::unusable_for_conditioning(named))) };
         means.push(mean);

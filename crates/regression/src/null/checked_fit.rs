@@ -1,0 +1,87 @@
+//! Fits the logistic null model, and proves that the result is a maximum before any variant uses it.
+//!
+//! If one more Newton-Raphson step would change nobody's log odds by as much as 1, that step gives
+//! the certificate of a maximum that [`search`] describes. No change exceeds the Newton decrement
+//! times the length of the whitened columns, so nearly every fit proves itself. The others need the
+//! search.
+
+use cofit_core::{Columns, SecureSum};
+
+use super::leverage::LeverageMoments;
+use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
+use super::null_columns::NullColumns;
+use super::search::{Finding, search};
+use super::{AnalysedData, NullFitError, NullModel, add, separation};
+use crate::linalg::{PackedTriangle, dot, total};
+use crate::logistic::LogisticTerms;
+
+/// The largest squared Newton decrement, for the shared columns and for each site's own, at the point
+/// from which the variants' fits start. Derived: with [`MAX_SQUARED_LENGTH`], a step changes no log
+/// odds by more than 0.02.
+const MAX_SQUARED_DECREMENT: f64 = 1e-12;
+
+/// Fits `null`, and returns this site's part of the information on the shared columns.
+pub(super) async fn fit_logistic(
+    null: &mut NullModel,
+    data: &AnalysedData<'_>,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<PackedTriangle, NullFitError> {
+    let unfitted = null.clone();
+    if let Some(share) = fit_and_check(null, data, Steps::Whole, sum).await {
+        return Ok(share);
+    }
+    *null = unfitted;
+    match search(data, null.basis.clone(), null.outcome_scale.centre, sum).await {
+        Finding::Maximum => {
+            fit_and_check(null, data, Steps::Limited, sum).await.ok_or(NullFitError::Inaccurate)
+        }
+        // Offsets change nobody's separation, and the fit without them has found a maximum.
+        Finding::Separated(direction) if null.offset.is_none() => {
+            Err(separation::explain(direction, columns, sum).await)
+        }
+        Finding::Separated(_) | Finding::Undecided => Err(NullFitError::Inaccurate),
+    }
+}
+
+/// Fits `null`, and checks the design that each site computes from it. After [`Steps::Whole`], the
+/// check includes that a maximum exists.
+async fn fit_and_check(
+    null: &mut NullModel,
+    data: &AnalysedData<'_>,
+    steps: Steps,
+    sum: &mut impl SecureSum,
+) -> Option<PackedTriangle> {
+    if !newton::fit_logistic(null, data, steps, sum).await {
+        return None;
+    }
+    let at_null = NullColumns::new(null, data);
+    let residuals = LogisticTerms::of_all(&at_null.predictor, &data.outcome).1;
+    let (own, shared) = at_null.columns.split_at(at_null.own);
+    // The own intercept comes first, and is the only column that is not whitened.
+    let (mut own_decrement, mut own_length) = (0.0, 0.0);
+    for (place, column) in own.iter().enumerate().filter(|_| !residuals.is_empty()) {
+        let weight = if place == 0 { total(&at_null.weights) } else { 1.0 };
+        let score = dot(column, &residuals);
+        own_decrement += score * score / weight;
+        own_length += dot(column, column) / weight;
+    }
+    let is_own_proved = own_length <= MAX_SQUARED_LENGTH && own.len() >= data.own.rank();
+    let is_own_sound =
+        own_decrement <= MAX_SQUARED_DECREMENT && (is_own_proved || steps == Steps::Limited);
+    let mut mine = vec![f64::from(!is_own_sound)];
+    mine.extend(shared.iter().map(|column| dot(column, column)));
+    mine.extend(shared.iter().map(|column| dot(column, &residuals)));
+    let (leverages, share) = (LeverageMoments::contribution(&at_null), at_null.information_share());
+    drop((at_null, residuals));
+
+    let totals = add(sum, mine).await;
+    let (squares, score) = totals[1..].split_at(null.coefficients.len());
+    let is_proved = total(squares) <= MAX_SQUARED_LENGTH || steps == Steps::Limited;
+    if !(totals[0] == 0.0 && dot(score, score) <= MAX_SQUARED_DECREMENT && is_proved) {
+        return None;
+    }
+    null.lengths = squares.iter().map(|square| square.sqrt()).collect();
+    null.leverage = LeverageMoments::pooled(leverages, sum).await;
+    Some(share)
+}

@@ -1,0 +1,156 @@
+"""Scans leave out exactly those whom a linear programme finds separated, and fit the others."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from oracle import Data, Model, compare_model, read_results
+from threadpoolctl import threadpool_limits
+
+from . import separations
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
+from .cohorts import write_phenotypes, write_vcf
+from .test_site_covariates import notices_with, outcome
+
+SITE = np.repeat(range(4), [2400, 1800, 1200, 600])
+TRAITS = 6
+RANDOM = np.random.default_rng(1)
+# The first variant is rare, and some tests condition on it.
+DOSAGES = RANDOM.binomial(2, np.c_[[0.006, 0.4, 0.1, 0.02, 0.005]], (5, len(SITE))) * 1.0
+IS_CARRIER = DOSAGES[0] > 0
+DOSAGES[1:][RANDOM.random(DOSAGES[1:].shape) < 0.02] = np.nan
+# Every kind of covariate alone, and most with the next one. Codes have a test of their own.
+ORDINARY = [kind for kind in separations.KINDS if kind is not separations.code]
+KINDS = [[kind] for kind in ORDINARY] + [list(pair) for pair in zip(ORDINARY[:-2], ORDINARY[1:])]
+DRAWN = [separations.draw(RANDOM, SITE, kinds) for kinds in KINDS]
+
+
+def named_columns():
+    """The columns of the tests that draw no model."""
+    random, people = np.random.default_rng(2), len(SITE)
+    rare = random.random(people) < 0.01
+    series = np.arange(people) % 150 == 0
+    treated = random.random(people) < 0.1
+    year, sex = np.round(random.normal(1952, 8, people)), random.integers(1, 3, people)
+    common = (random.random(people) < 0.1) | treated
+    coded = ~common & (np.arange(people) % 200 == 0)
+    component = np.round(random.normal(0, 0.01, people) - 0.004 * common, 5)
+    # Plain Newton-Raphson steps miss a separation only by chance, so there are several traits.
+    traits = {}
+    for number in range(TRAITS):
+        chance = np.random.default_rng([3, number]).random(people)
+        traits[f"with_series_{number}"] = (chance < 0.005 + 0.001 * number) | series
+        risk = (0.02 + 0.01 * number) * np.exp(0.05 * (1952 - year))
+        traits[f"of_one_sex_{number}"] = (sex == 1) & (chance < risk)
+    return {
+        **traits,
+        "age": np.round(random.normal(55, 8, people), 1),
+        "array": np.where(series, "c", random.choice(["a", "b"], people)),
+        "common": common,
+        "years": treated * np.round(10 ** random.uniform(-1, 2, people), 1),
+        "coded": np.where(coded, 9999999, component),
+        "mildly_coded": np.where(coded, 99, component),
+        "year": year,
+        "sex": sex,
+        "by_sex": year * sex,
+        "penetrant": rare | IS_CARRIER,
+        "protected": rare & ~IS_CARRIER,
+        "small_batch": np.where(~common & (SITE == 1) & (np.arange(people) % 50 == 0), "b", "a"),
+    }
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    folder, columns = tmp_path_factory.mktemp("data"), named_columns()
+    for number, drawn in enumerate(DRAWN):
+        own = {"trait": drawn.trait, **drawn.covar, **drawn.site_covar, **drawn.site_cat_covar}
+        columns.update({f"{name}_{number}": values for name, values in own.items()})
+    table = pd.DataFrame({"IID": [f"p{i}" for i in range(len(SITE))], **columns})
+    table = table.astype({name: int for name in table.select_dtypes(bool)})
+    for number in np.unique(SITE):
+        site, here = folder / "sites" / f"site{number}", SITE == number
+        write_phenotypes(site, table[here])
+        variants = [(1 + at, "A", "C", row[here]) for at, row in enumerate(DOSAGES)]
+        people = list(table["IID"][here])
+        write_vcf(site, people, variants)
+        offsets = np.random.default_rng(number).normal(0, 0.4, (23, len(people)))
+        frame = pd.DataFrame(offsets, range(1, 24), [f"fam_{person}" for person in people])
+        frame.to_csv(site / "step1_1.loco", sep=" ", index_label="FID_IID", float_format="%.5f")
+        lines = [f"with_series_{trait} step1_1.loco\n" for trait in range(TRAITS)]
+        (site / "step1_pred.list").write_text("".join(lines))
+    return Data(folder)
+
+
+@pytest.fixture(scope="module")
+def cluster(data, tmp_path_factory):
+    with Cluster(data.folder, tmp_path_factory.mktemp("run") / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+def check(data, cluster, model, every=1):
+    """Compares a scan's rows, with their N and METHOD, and returns its status."""
+    scan_id = cluster.submit(*model.arguments())
+    cluster.wait(scan_id)
+    with threadpool_limits(1):
+        compare_model(data, model, read_results(cluster.results(scan_id)), every).require()
+    return cluster.scan_status(scan_id)
+
+
+SERIES = {"covar": ["age"], "cat_covar": ["array"], "site_intercepts": True}
+SEPARATED = {
+    "a site covariate with a wide range": Model("common", ["age"], site_covar=["years"]),
+    "a variant that only cases carry": Model("penetrant", ["age"], condition=["v1"]),
+    "a variant that no case carries": Model("protected", ["age"], condition=["v1"]),
+}
+
+
+@pytest.mark.parametrize("name", SEPARATED)
+def test_separated_people_are_left_out(data, cluster, name):
+    status = check(data, cluster, SEPARATED[name])
+    assert status["people"] < len(SITE) and notices_with(status, "follows exactly")
+
+
+@pytest.mark.parametrize(
+    "trait, options",
+    [
+        ("with_series", SERIES),
+        ("with_series", {"offsets": "step1", **SERIES}),
+        ("of_one_sex", {"covar": ["year", "sex"], "site_covar": ["by_sex"]}),
+    ],
+    ids=["a level of cases", "the same, with offsets", "shared and site covariates"],
+)
+def test_separation_is_found_for_every_trait(data, cluster, trait, options):
+    for number in range(TRAITS):
+        model = Model(f"{trait}_{number}", **options)
+        assert check(data, cluster, model, every=5)["people"] < len(SITE)
+
+
+@pytest.mark.parametrize("option", ["covar", "site_covar"])
+def test_an_extreme_value_separates_nobody_and_is_adjusted_for(cluster, option):
+    """The oracle centres its columns, which costs this one its digits. But the fit is the same with
+    a smaller code, since the people who have it have no weight in either."""
+    fits = []
+    for column in ("coded", "mildly_coded"):
+        scan_id = cluster.submit(*Model("common", **{option: [column]}).arguments())
+        cluster.wait(scan_id)
+        assert cluster.scan_status(scan_id)["people"] == len(SITE)
+        rows = read_results(cluster.results(scan_id))
+        fits.append([[float(row[name]) for name in ("BETA", "SE")] for row in rows])
+    assert np.abs(np.subtract(*fits)).max() < 1e-6
+
+
+@pytest.mark.parametrize("number", range(len(DRAWN)))
+def test_a_drawn_model_gives_the_pooled_fit(data, cluster, number):
+    drawn = DRAWN[number]
+    options = ("covar", "site_covar", "site_cat_covar")
+    names = {option: [f"{name}_{number}" for name in getattr(drawn, option)] for option in options}
+    model = Model(f"trait_{number}", site_intercepts=drawn.site_intercepts, **names)
+    assert check(data, cluster, model)["people"] == drawn.kept().sum()
+
+
+def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
+    with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
+        assert outcome(guarded, "--pheno", "common", "--site-intercepts")["state"] == "complete"
+        scan_id = guarded.submit("--pheno", "common", "--site-cat-covar", "small_batch")
+        guarded.wait(scan_id, check=False)
+        status = guarded.scan_status(scan_id)
+    assert status["state"] == "held" and "as in a batch without cases" in status["reason"]
