@@ -9,7 +9,7 @@ from contextlib import closing
 
 import pandas as pd
 import pytest
-from e2e.cluster import Failed
+from e2e.cluster import Failed, until
 
 from .fixture import RELEASES, files_under, restore
 
@@ -103,6 +103,31 @@ class TestSecondRelease:
             for name in ("reduced", "incomplete"):
                 cluster.run("scan", "resume", scans["stopped"][name]["id"])
                 check_finishes(cluster, release, name, scans["stopped"][name]["id"])
+
+    def test_its_unfinished_scans_wait_for_their_data(self, cluster, release, scans):
+        scan, path = scans["stopped"]["reduced"], cluster.data / "sites/a/phenotypes.tsv"
+        whole, table = path.read_text(), pd.read_csv(path, sep="\t")
+        shutil.rmtree(cluster.state / "state/a-gateway/columns")
+        with cluster:
+            cluster.wait(scans["in_flight"])
+            table.assign(glucose=-table.glucose).to_csv(path, sep="\t", index=False)
+
+            def is_declined():
+                # A busy machine can lose a sound site within this scan's timeout of two seconds.
+                cluster.run("scan", "resume", scan["id"])
+                status = cluster.outcome(scan["id"])
+                assert scan["status"].items() <= status.items()
+                return "changed since the scan" in status["reason"]
+
+            until(is_declined, "the site to decline")
+            path.write_text(whole)
+
+            def is_complete():
+                cluster.run("scan", "resume", scan["id"])
+                return cluster.outcome(scan["id"])["state"] == "complete"
+
+            until(is_complete, "the scan to complete")
+            check_finishes(cluster, release, "reduced", scan["id"])
 
     def test_its_history_still_holds_scans(self, cluster, release, scans):
         with cluster:

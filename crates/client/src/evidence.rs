@@ -13,14 +13,15 @@ use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_genotypes::{IdentityProof, VariantList};
 use cofit_protocol::{
-    Batch, BatchOutline, Certified, CharterChain, Cohort, ScanRequest, Selection, Signable, Signed,
-    VerificationError,
+    Batch, BatchOutline, Certified, CharterChain, Cohort, Disagreement, PlanPins, ScanPins,
+    ScanRequest, Selection, Signable, Signed, VerificationError,
 };
 use cofit_report::{Provenance, Results, Sidecar, VariantStatus};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::reader::note_mixture;
 use crate::{Analyst, ScanReader};
 
 /// The number of batches that are decoded at a time, which bounds the memory for their rows.
@@ -68,6 +69,9 @@ pub enum EvidenceError {
     /// It is not what an analyst of the trusted charter signed.
     #[error("it was altered, or its signature is of no analyst in the charter that you trust")]
     Unsigned,
+    /// Its batches are of plans that disagree in this way.
+    #[error("its rows are of {0}")]
+    Mixed(Disagreement),
     /// Its parts contradict each other in this way.
     #[error("{0}")]
     Inconsistent(&'static str),
@@ -144,11 +148,12 @@ impl Evidence {
         if request.analysis.info {
             results.keep_info();
         }
+        let mut pins = ScanPins::default();
         let verify =
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
         for step in self.batches.chunks(BATCHES_PER_STEP) {
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
-            for BatchOutline { plan, sites, header, rows } in batches? {
+            for BatchOutline { plan, sites, header, inputs, rows } in batches? {
                 let cohort = match header {
                     Some(header) => {
                         let is_named = Some(header.identities) == identities;
@@ -160,9 +165,12 @@ impl Evidence {
                     }
                     None => None,
                 };
-                let Cohort { contributing, people, cases } = cohort
+                let cohort = cohort
                     .filter(|_| request.may_run_on(&sites))
                     .ok_or(EvidenceError::Inconsistent("a batch belongs to another scan"))?;
+                pins.accept(PlanPins::new(cohort.family(), &sites, &inputs))
+                    .map_err(EvidenceError::Mixed)?;
+                let Cohort { contributing, people, cases } = cohort;
                 let site_set = results.add_site_set(contributing, people, cases);
                 for Row { variant, outcome } in rows {
                     let is_new = indices.binary_search(&variant).is_ok_and(|place| {
@@ -172,6 +180,7 @@ impl Evidence {
                 }
             }
         }
+        note_mixture(&pins, &mut results);
         (0..results.list.len()).for_each(|variant| results.mark_refused(variant));
         Ok(results)
     }

@@ -11,8 +11,8 @@ use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
 use cofit_protocol::{
-    Batch, Certified, CharterChain, Cohort, Freeze, FreezeOutline, Plan, ScanId, ScanRequest,
-    Signed, keys,
+    Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Plan, ScanId,
+    ScanPins, ScanRequest, Signed, keys,
 };
 use cofit_report::{Results, SiteSetId};
 use rayon::prelude::*;
@@ -57,6 +57,10 @@ pub struct ScanReader {
     /// For each plan's digest, the sites that sign its batches, its people, and its entry in the
     /// results.
     plans: BTreeMap<Digest, (SiteSet, Cohort, SiteSetId)>,
+    /// The model and the data of those plans.
+    pins: ScanPins,
+    /// The digests of the plans that contradict those, and so must have no rows.
+    contradicting: BTreeMap<Digest, Disagreement>,
     /// How many of the snapshot's site sets have had their plans read.
     planned: usize,
     /// The ledger sequence number of the last batch that was read.
@@ -173,7 +177,8 @@ impl ScanReader {
         if snapshot.request.body.analysis.info {
             results.keep_info();
         }
-        let mut reader = Self { snapshot, plans: BTreeMap::new(), planned: 0, after: 0 };
+        let (plans, pins, contradicting) = Default::default();
+        let mut reader = Self { snapshot, plans, pins, contradicting, planned: 0, after: 0 };
         reader.read_plans(source, &mut results).await?;
         Ok((reader, results))
     }
@@ -239,6 +244,9 @@ impl ScanReader {
         let charter = source.charter();
         let check = |(_, certified): (u64, ByteBuf)| {
             let batch = Certified::<Batch>::from_bytes(&certified)?.verify_outline(charter)?;
+            if let Some(found) = self.contradicting.get(&batch.plan) {
+                return Err(untrusted(format!("its rows are of {found}")));
+            }
             let plan = self.plans.get(&batch.plan).filter(|(sites, ..)| *sites == batch.sites);
             let &(.., cohort) = plan.ok_or_else(|| untrusted("a batch belongs to another scan"))?;
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
@@ -295,7 +303,10 @@ impl ScanReader {
             if plan.scan != self.snapshot.request.digest() || !request.may_run_on(&plan.sites) {
                 return Err(untrusted("a plan belongs to another scan"));
             }
-            if let Some(cohort) = plan.cohort {
+            if let Some(Err(found)) = plan.pins.map(|pins| self.pins.accept(pins)) {
+                self.contradicting.insert(certified.digest(), found);
+            } else if let Some(cohort) = plan.cohort {
+                note_mixture(&self.pins, results);
                 let fields = &mut results.provenance.fields;
                 if self.plans.is_empty() {
                     let family = format!("{:?}", cohort.family()).to_lowercase();
@@ -309,6 +320,15 @@ impl ScanReader {
             self.planned += 1;
         }
         Ok(())
+    }
+}
+
+/// Adds the notice of a scan that an earlier release mixed, once. It is also a field of the
+/// description, so that it stays with an export.
+pub(crate) fn note_mixture(pins: &ScanPins, results: &mut Results) {
+    if let Some(notice) = pins.notice().filter(|_| results.provenance.mixture().is_none()) {
+        results.provenance.set_mixture(notice.clone());
+        results.notices.push(notice);
     }
 }
 

@@ -73,6 +73,7 @@ fn against_sidecar(
     };
     let ProvenExport { results, request, exporter } = prove(&sidecar, &charter)
         .with_context(|| format!("{} cannot be trusted", sidecar_path(&args.file).display()))?;
+    warn_of_mixture(sidecar.provenance.mixture().or(results.provenance.mixture()));
     drop(sidecar);
     let (id, file) = (request.id(), args.file.display());
     if let Some(wanted) = &args.scan {
@@ -101,6 +102,10 @@ fn against_sidecar(
         "exporter": exporter, "sites_signed_every_column": !is_earlier,
     });
     output.print(&text, &object)
+}
+
+fn warn_of_mixture(notice: Option<&str>) {
+    notice.into_iter().for_each(|notice| eprintln!("notice: {notice}"));
 }
 
 fn removed(file: &Path, lacking: u64, id: &ScanId) -> String {
@@ -138,6 +143,7 @@ async fn against_ledger(
         let results = analyst.results(&id).await?;
         match compare(&results, &args.file) {
             Ok(Checked { rows, lacking, superseded, has_every_status, .. }) => {
+                warn_of_mixture(results.provenance.mixture());
                 drop(results);
                 let is_whole = lacking == 0
                     || args.filtered

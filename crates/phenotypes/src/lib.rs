@@ -37,6 +37,7 @@ mod column_report;
 mod error;
 mod evaluate;
 mod files;
+mod input_digest;
 mod limits;
 mod model;
 mod offsets;
@@ -50,6 +51,7 @@ pub use error::ModelError;
 pub use files::{
     GenotypedSamples, PhenotypeFiles, WithdrawalDoubt, WithdrawalList, Withdrawn, find_table,
 };
+pub use input_digest::input_digest;
 pub use model::{ResolvedModel, columns, count_left_out, has_level, levels, values};
 pub use resolve::resolve_model;
 pub use table::{PhenotypeTable, TableCopy, TableError};

@@ -1,13 +1,14 @@
 //! Defines the signed record of a batch of rows, which is the only record that leaves the
 //! consortium.
 
-use cofit_core::format::{FormatError, Stored};
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{Digest, Row, RowCounts, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::rounding::RoundedOutcome;
 use crate::{
-    Certified, CharterChain, Cohort, JobRecord, Selection, Signable, VerificationError, format1,
+    Certified, CharterChain, Cohort, InputPin, JobRecord, Selection, Signable, VerificationError,
+    format1,
 };
 
 /// The record that holds the results of one batch of variants.
@@ -26,6 +27,8 @@ pub struct Batch {
     variants: Selection,
     /// The outcome of each of those variants.
     outcomes: Vec<RoundedOutcome>,
+    /// The plan's [`inputs`](crate::Admitted::inputs).
+    inputs: Vec<InputPin>,
 }
 
 /// The facts from the request, the freeze and the plan that a batch's rows depend on.
@@ -49,17 +52,25 @@ pub struct BatchOutline {
     pub sites: SiteSet,
     /// What all of the rows have in common. Release 0.1.0 signed that only in the plan.
     pub header: Option<BatchHeader>,
+    /// The plan's [`inputs`](crate::Admitted::inputs), which earlier releases lack.
+    pub inputs: Vec<InputPin>,
     /// The rows, in genome order.
     pub rows: Vec<Row>,
 }
 
 impl Batch {
     /// Rounds `rows`, which must be in genome order, to the digits that are published.
-    pub fn new(plan: Digest, sites: SiteSet, header: BatchHeader, rows: &[Row]) -> Self {
+    pub fn new(
+        plan: Digest,
+        sites: SiteSet,
+        header: BatchHeader,
+        inputs: Vec<InputPin>,
+        rows: &[Row],
+    ) -> Self {
         let round = |row: &Row| RoundedOutcome::new(row.outcome, header.cohort.people);
         let outcomes = rows.iter().map(round).collect();
         let variants = rows.iter().map(|row| row.variant).collect();
-        Self { plan, sites, header, variants, outcomes }
+        Self { plan, sites, header, variants, outcomes, inputs }
     }
 
     /// Returns the variants that have a row, in genome order.
@@ -88,7 +99,15 @@ impl Batch {
 
 impl Stored for Batch {
     const NAME: &'static str = "a batch of rows";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        match format {
+            // Format 2 lacks only the pins at the end. A zero is an empty list.
+            2 => decode(Self::NAME, &[body, &[0]].concat()),
+            _ => Err(FormatError::Retired(Self::NAME, format)),
+        }
+    }
 }
 
 impl Signable for Batch {
@@ -107,7 +126,8 @@ fn read(format: u8, body: &[u8]) -> Result<BatchOutline, FormatError> {
     }
     let batch = Batch::from_format(format, body)?;
     let rows = batch.rows();
-    Ok(BatchOutline { plan: batch.plan, sites: batch.sites, header: Some(batch.header), rows })
+    let Batch { plan, sites, header, inputs, .. } = batch;
+    Ok(BatchOutline { plan, sites, header: Some(header), inputs, rows })
 }
 
 impl Certified<Batch> {

@@ -132,6 +132,8 @@ pub struct Candidate {
     pub request: Signed<ScanRequest>,
     /// Where the scan's columns come from.
     pub basis: Basis,
+    /// The scan's plans on other site sets, whose model and data it must keep.
+    pub earlier_plans: Vec<Certified<Plan>>,
 }
 
 /// Says how the sites obtain the [`Recipe`] of a [`Candidate`].

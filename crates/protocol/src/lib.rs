@@ -39,6 +39,7 @@ mod health;
 pub mod history;
 mod membership;
 mod outline;
+mod pins;
 mod quality;
 mod records;
 mod request;
@@ -54,6 +55,7 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use control::ControlRequest;
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
+pub use pins::{Disagreement, InputPin, PlanPins, ScanPins};
 pub use quality::QualityVerdicts;
 pub use records::{Admitted, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};

@@ -7,7 +7,9 @@ use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Digest, Family, SiteSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admitted, Certified, CharterChain, Freeze, Plan, Verdict, VerificationError, format1};
+use crate::{
+    Admitted, Certified, CharterChain, Freeze, Plan, PlanPins, Verdict, VerificationError, format1,
+};
 
 /// What a reader needs of a [`Freeze`].
 pub struct FreezeOutline {
@@ -34,6 +36,8 @@ pub struct PlanOutline {
     pub sites: SiteSet,
     /// The people who are analysed, or `None` if the plan lets no variant be fitted.
     pub cohort: Option<Cohort>,
+    /// The model and the data of its rows. It is `None` exactly if `cohort` is.
+    pub pins: Option<PlanPins>,
     /// The warnings that the analyst should read.
     pub notices: Vec<String>,
 }
@@ -80,7 +84,11 @@ impl Plan {
             Verdict::Admissible(notices) => (None, notices.clone()),
             _ => (None, Vec::new()),
         };
-        PlanOutline { scan: self.scan, sites: self.sites.clone(), cohort, notices }
+        let pins = match &self.verdict {
+            Verdict::Admitted(admitted) => Some(PlanPins::of(&self.sites, admitted)),
+            _ => None,
+        };
+        PlanOutline { scan: self.scan, sites: self.sites.clone(), cohort, pins, notices }
     }
 }
 

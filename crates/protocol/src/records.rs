@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{Digest, SiteSet};
 use cofit_disclosure::VariantEligibility;
 use cofit_disclosure::checks::Voters;
@@ -11,7 +11,7 @@ use cofit_regression::{NullModel, Separation};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{CheckedScan, Recipe};
-use crate::{FreezeRequest, JobRecord, Signable};
+use crate::{FreezeRequest, InputPin, JobRecord, Signable};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
@@ -94,6 +94,9 @@ pub struct Admitted {
     pub null_model: NullModel,
     /// The null model of each of the analysis's segments.
     pub segment_models: Vec<NullModel>,
+    /// Each site's pin, in site order, to which it holds the scan's later plans. A plan of release
+    /// 0.2.0 has none.
+    pub inputs: Vec<InputPin>,
 }
 
 /// A null fit in which the shared covariates predicted some people's case status exactly.
@@ -138,7 +141,15 @@ impl Stored for Freeze {
 
 impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        match format {
+            // Format 2 lacks only the pins at the end of an admitting plan. A zero is an empty list.
+            2 => decode(Self::NAME, &[body, &[0]].concat()).or_else(|_| decode(Self::NAME, body)),
+            _ => Err(FormatError::Retired(Self::NAME, format)),
+        }
+    }
 }
 
 /// Builds the keys under which the ledger stores documents.

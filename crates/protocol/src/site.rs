@@ -97,6 +97,8 @@ pub enum Job {
         scan: ContextId,
         /// The update that admitted the scan. There is none if the policy has no checks.
         admission: Option<Certified<HistoryUpdate>>,
+        /// The scan's plans on other site sets, whose model and data this one must have too.
+        earlier_plans: Vec<Certified<Plan>>,
     },
     /// Fits some variants for each member of a scan group, and produces one [`Batch`](crate::Batch)
     /// for each member.

@@ -16,7 +16,20 @@ pub struct Provenance {
     pub fields: Vec<(String, String)>,
 }
 
+/// The name of the field that says how a scan mixes two models or two versions of the data.
+const MIXTURE_FIELD: &str = "mixed";
+
 impl Provenance {
+    /// Returns the notice that the scan mixes two models or two versions of the data, if it does.
+    pub fn mixture(&self) -> Option<&str> {
+        self.field(MIXTURE_FIELD)
+    }
+
+    /// Adds that notice.
+    pub fn set_mixture(&mut self, notice: String) {
+        self.fields.push((MIXTURE_FIELD.into(), notice));
+    }
+
     /// Returns the value of the first field with this name.
     pub fn field(&self, name: &str) -> Option<&str> {
         self.fields.iter().find(|(field, _)| field == name).map(|(_, value)| value.as_str())

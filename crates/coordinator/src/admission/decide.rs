@@ -172,6 +172,11 @@ impl Applicant<'_> {
             (request.freeze, &request.sites) == (freeze, self.sites)
                 && (scan.id == *self.scan || scan.request.analyst(charter).is_ok())
         });
+        // A scan that has begun on other sites is checked alone, on the data with which it began.
+        let has_begun =
+            |id: &ScanId| registry.scans.get(id).is_some_and(|s| !s.site_sets.is_empty());
+        scans
+            .retain(|scan| scan.id == *self.scan || !(has_begun(self.scan) || has_begun(&scan.id)));
         scans.sort_by_key(|scan| scan.submitted);
         let (mut count, mut bytes) = (0, 0);
         scans.retain(|scan| {
@@ -224,12 +229,12 @@ impl Applicant<'_> {
             };
             registry.history.revision - u64::from(!scans.iter().all(is_unchanged))
         };
-        let (scans, candidates): (Vec<_>, Vec<_>) = scans
-            .into_iter()
-            .map(|(scan, basis)| {
-                (scan.clone(), Candidate { request: (*scan.request).clone(), basis })
-            })
-            .unzip();
+        let (scans, bases): (Vec<_>, Vec<_>) = scans.into_iter().unzip();
+        let mut candidates = Vec::new();
+        for (scan, basis) in scans.iter().zip(bases) {
+            let earlier_plans = coordinator.stored_plans(&scan.id).await?.binding;
+            candidates.push(Candidate { request: (*scan.request).clone(), basis, earlier_plans });
+        }
         let task = HistoryTask::Admit { freeze: self.freeze.id, candidates };
         let output =
             coordinator.run_history_job(job_sites, task, Some(self.freeze), self.uploaded).await?;

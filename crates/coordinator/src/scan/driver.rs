@@ -140,7 +140,7 @@ async fn end_after_upgrade(
     Ok(ended(ScanState::Incomplete, reason.into()))
 }
 
-fn ended(state: ScanState, reason: String) -> TerminalStatus {
+pub(super) fn ended(state: ScanState, reason: String) -> TerminalStatus {
     TerminalStatus { state, reason: Some(reason) }
 }
 
@@ -276,7 +276,7 @@ impl ScanDriver {
         let registration = (!self.request().dry_run).then(|| schedulers.reserve(self, sites));
         let plan = match self.plan(sites).await? {
             Ok(plan) => plan,
-            Err(reason) => return Ok(Some(ended(ScanState::Refused, reason))),
+            Err(status) => return Ok(Some(status)),
         };
         match (plan.record.verdict, registration) {
             (Verdict::Refused(reason), _) => Ok(Some(ended(ScanState::Refused, reason))),

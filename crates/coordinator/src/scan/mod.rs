@@ -12,6 +12,7 @@ mod freeze_cache;
 mod group;
 mod plan;
 mod quality;
+mod stored_plans;
 mod throughput;
 mod waits;
 

@@ -2,28 +2,33 @@
 
 use cofit_core::SiteSet;
 use cofit_ledger::Entry;
+use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::Job;
 use cofit_protocol::{Certified, Plan, PlanOutline, Verdict, keys};
 
-use super::driver::{RunError, ScanDriver};
+use super::driver::{RunError, ScanDriver, ended};
 use crate::admission::Applicant;
-use crate::ledger_view::LedgerEvent;
+use crate::ledger_view::{LedgerEvent, TerminalStatus};
 use crate::sites::{CertifiedOutput, JobAttempts, JobFailure};
 
 impl ScanDriver {
     /// Returns this scan's only plan for `sites`. If the ledger has none, the sites make it first.
-    /// The inner error says why a rerun on fewer sites fails the disclosure checks.
+    /// The inner error says why the scan cannot run on them: a rerun fails the disclosure checks, or
+    /// the scan's plans do not agree.
     pub(super) async fn plan(
         &self,
         sites: &SiteSet,
-    ) -> Result<Result<CertifiedOutput<Plan>, String>, RunError> {
+    ) -> Result<Result<CertifiedOutput<Plan>, TerminalStatus>, RunError> {
         let (coordinator, view) = (&self.coordinator, &self.coordinator.view);
         let key = keys::plan(&self.scan.id, sites);
         view.confirm(0).await?;
+        if let Some(status) = self.check_plans_agree(sites).await? {
+            return Ok(Err(status));
+        }
         if !view.scan(&self.scan.id).is_some_and(|scan| scan.site_sets.contains(sites)) {
             let CertifiedOutput { certified, record } = match self.ask_for_plan(sites).await? {
                 Ok(plan) => plan,
-                Err(reason) => return Ok(Err(reason)),
+                Err(reason) => return Ok(Err(ended(ScanState::Refused, reason))),
             };
             let PlanOutline { notices, cohort, .. } = record.outline();
             let planned = LedgerEvent::Planned {
@@ -39,6 +44,9 @@ impl ScanDriver {
             )
             .await?;
             view.catch_up().await?;
+            if let Some(status) = self.check_plans_agree(sites).await? {
+                return Ok(Err(status));
+            }
         }
         // The plan is read back, because an earlier append of unknown outcome may have stored
         // another.
@@ -47,6 +55,16 @@ impl ScanDriver {
                 Ok(CertifiedOutput { record: certified.verify(&coordinator.charter())?, certified })
             });
         Ok(Ok(plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?))
+    }
+
+    /// Returns how the scan ends if rows on `sites` could mix two models or two versions of the data.
+    async fn check_plans_agree(&self, sites: &SiteSet) -> Result<Option<TerminalStatus>, RunError> {
+        let (coordinator, id) = (&self.coordinator, &self.scan.id);
+        if coordinator.view.scan(id).is_none_or(|scan| scan.site_sets.len() < 2) {
+            return Ok(None);
+        }
+        let obstacle = coordinator.stored_plans(id).await?.obstacle(sites);
+        Ok(obstacle.map(|reason| ended(ScanState::Incomplete, reason)))
     }
 
     /// Has the scan admitted, and then planned. It goes back to admission whenever its columns turn
@@ -66,7 +84,8 @@ impl ScanDriver {
                     Err(reason) => return Ok(Err(reason)),
                 }
             }
-            let job = Job::Plan { scan: self.context.id, admission };
+            let earlier_plans = coordinator.stored_plans(scan).await?.binding;
+            let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             let plan = loop {
                 if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {

@@ -8,7 +8,7 @@ use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CallStats, Digest, Estimate, Method, Outcome, Row};
 
 use super::{site_set, types};
-use crate::{Batch, BatchOutline, Cohort, Freeze, FreezeOutline, Plan, PlanOutline};
+use crate::{Batch, BatchOutline, Cohort, Freeze, FreezeOutline, Plan, PlanOutline, PlanPins};
 
 /// The largest that a freeze's tables may be once decompressed, at three bytes for each variant.
 const MAX_TABLE_BYTES: u64 = 256 << 20;
@@ -37,7 +37,9 @@ pub(crate) fn plan(body: &[u8]) -> Result<PlanOutline, FormatError> {
         types::Verdict::Admissible(notices) => (None, notices),
         types::Verdict::Refused(_) | types::Verdict::Failed(_) => (None, Vec::new()),
     };
-    Ok(PlanOutline { scan: Digest(old.scan), sites: site_set(&old.sites), cohort, notices })
+    let sites = site_set(&old.sites);
+    let pins = cohort.as_ref().map(|cohort| PlanPins::new(cohort.family(), &sites, &[]));
+    Ok(PlanOutline { scan: Digest(old.scan), sites, cohort, pins, notices })
 }
 
 fn cohort(admitted: &types::Admitted) -> Cohort {
@@ -71,7 +73,8 @@ pub(crate) fn batch(body: &[u8]) -> Result<BatchOutline, FormatError> {
     let old: types::Batch = decode(Batch::NAME, body)?;
     let row = |(variant, old)| Row { variant, outcome: outcome(old) };
     let rows = old.rows.into_iter().map(row).collect();
-    Ok(BatchOutline { plan: Digest(old.plan), sites: site_set(&old.sites), header: None, rows })
+    let (plan, sites) = (Digest(old.plan), site_set(&old.sites));
+    Ok(BatchOutline { plan, sites, header: None, inputs: Vec::new(), rows })
 }
 
 fn outcome(old: types::Outcome) -> Outcome {

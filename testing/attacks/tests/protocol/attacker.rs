@@ -317,7 +317,10 @@ impl MaliciousCoordinator {
         let (freeze, request) = self.scans[&scan].clone();
         self.run_history_job(
             epoch,
-            HistoryTask::Admit { freeze, candidates: vec![Candidate { request, basis }] },
+            HistoryTask::Admit {
+                freeze,
+                candidates: vec![Candidate { request, basis, earlier_plans: vec![] }],
+            },
         )
         .await
     }
@@ -341,7 +344,7 @@ impl MaliciousCoordinator {
         if self.testbed.charter.rules.policy.has_checks() {
             admission = Some(self.admit(epoch, scan, Basis::Request).await?.certified());
         }
-        let plan = self.run(epoch, Job::Plan { scan, admission }).await?;
+        let plan = self.run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] }).await?;
         Ok(self.send_plan(scan, &plan))
     }
 

@@ -99,7 +99,7 @@ fn an_analyst_approves_their_own_scan() {
         let approval = Approval { scan: decisions[0].scan, hold: hold.digest(), reason };
         let basis = Basis::Approval(Signed::new(approval, &identity(signer)).into(), hold);
         let admission = Some(attacker.admit(epoch, scan, basis).await?.certified());
-        attacker.run(epoch, Job::Plan { scan, admission }).await.map(drop)
+        attacker.run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] }).await.map(drop)
     };
     needs(Defence::Approvers, "not an approver", async || approve_as("analyst").await);
     assert_eq!(run(None, approve_as("approver")), Ok(()));
@@ -164,7 +164,11 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
         let admission =
             Some(attacker.admit(epoch, scan, Basis::Request).await.unwrap().certified());
         attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
-        let plan: Plan = attacker.run(epoch, Job::Plan { scan, admission }).await.unwrap().decode();
+        let plan: Plan = attacker
+            .run(epoch, Job::Plan { scan, admission, earlier_plans: vec![] })
+            .await
+            .unwrap()
+            .decode();
         assert!(matches!(plan.verdict, Verdict::Outdated));
         assert!(attacker.plan(epoch, scan).await.is_err());
     });

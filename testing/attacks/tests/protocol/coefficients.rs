@@ -48,7 +48,8 @@ async fn read_a_genome() -> AttackResult {
     let published = attacker.scan(epoch, freeze, request.clone()).await?;
 
     let scan = attacker.send_scan(freeze, signed(request));
-    let honest = attacker.run(epoch, Job::Plan { scan, admission: None }).await?;
+    let honest =
+        attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
     let plan = attacker.send_plan(scan, &target_victim(honest)).id;
     let variants = COMMON..VARIANTS;
     let id = attacker.start(epoch, batch_job(plan, variants, IterationBudget::FirstPass));

@@ -50,9 +50,12 @@ fn a_plan_with_a_null_model_of_the_coordinators_choosing() {
         swapped.analysis.covariates[0] = "height".into();
         let [scan, other] =
             [request, swapped].map(|request| attacker.send_scan(freeze, signed(request)));
-        let honest = attacker.run(epoch, Job::Plan { scan, admission: None }).await?;
-        let other: Plan =
-            attacker.run(epoch, Job::Plan { scan: other, admission: None }).await?.decode();
+        let honest =
+            attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
+        let other: Plan = attacker
+            .run(epoch, Job::Plan { scan: other, admission: None, earlier_plans: vec![] })
+            .await?
+            .decode();
 
         let mut forged: Plan = honest.decode();
         let (Verdict::Admitted(ours), Verdict::Admitted(theirs)) =

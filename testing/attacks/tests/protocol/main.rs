@@ -15,6 +15,7 @@ mod forgeries;
 mod former_keys;
 mod keys;
 mod memory;
+mod mixtures;
 mod oracles;
 mod readers;
 mod scope;

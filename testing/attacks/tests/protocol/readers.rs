@@ -33,7 +33,7 @@ impl<A: Fn(&mut Request) + Send, R: Fn(&mut Reply) + Send> CoordinatorApi for Ly
 }
 
 /// Runs `attack` once scans of two traits are complete. Each has two batches.
-fn with_two_scans(attack: impl AsyncFnOnce(&mut Analyst, [ScanId; 2])) {
+pub(crate) fn with_two_scans(attack: impl AsyncFnOnce(&mut Analyst, [ScanId; 2])) {
     run(None, async {
         let mut testbed = Testbed::without_admission_with(BATCH_VARIANTS + 8);
         testbed.start_sites();
@@ -97,7 +97,7 @@ fn an_event_from_a_newer_release_is_neither_skipped_nor_called_damage() {
 }
 
 /// Exports a scan with evidence that the analyst has altered and signed, and verifies it.
-async fn verify_forged(
+pub(crate) async fn verify_forged(
     analyst: &mut Analyst,
     id: &ScanId,
     forge: impl FnOnce(&mut Evidence),

@@ -9,6 +9,7 @@ use cofit_disclosure::checks::{self, Cause, CheckVerdict, Hold, ScanDefinition, 
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
 use super::columns::SiteData;
+use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, VerifiedScan, frozen_genotypes};
@@ -21,6 +22,7 @@ const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier relea
 /// A candidate whose signatures have been verified.
 struct VerifiedCandidate<'a> {
     scan: &'a VerifiedScan,
+    earlier_plans: EarlierPlans,
     /// The sites on which the scan would run. An approved scan's job may have more.
     sites: SiteSet,
     /// What an earlier job established, if the recipe comes from one.
@@ -48,16 +50,17 @@ pub(super) async fn decide(
     let manifest = frozen_genotypes(site, freeze).await?;
     // A scan that has run on other sites is checked alone, at the latest when its plan finds that
     // its columns are not those that were checked.
-    let mut data = match scans {
-        [scan] => SiteData::read_for(site, manifest, scan)?,
+    let mut data = match &applicants[..] {
+        [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
 
     let shared = &data;
     let prepared = in_lockstep(&applicants, sum, |applicant, mut sum| async move {
+        let family = applicant.earlier_plans.family();
         match &applicant.earlier {
             Some(earlier) => Ok(earlier.clone()),
-            None => recipe::for_scan(site, shared, applicant.scan, run.sites, &mut sum)
+            None => recipe::for_scan(site, shared, applicant.scan, family, run.sites, &mut sum)
                 .await
                 .map(CheckedScan::new),
         }
@@ -168,10 +171,11 @@ fn verify<'a>(
     if !is_requested && Defence::AsRequested.is_enabled() {
         return Err("the analyst did not ask for this site set".into());
     }
+    let earlier_plans = EarlierPlans::verify(run.site, scan, &candidate.earlier_plans)?;
     run.sender.audit(&format!("admission of {}", scan.description));
     let is_approved = matches!(candidate.basis, Basis::Approval(..));
     let has_lapsed = is_approved && !is_accepted;
-    Ok(VerifiedCandidate { scan, sites, earlier, is_approved, has_lapsed })
+    Ok(VerifiedCandidate { scan, earlier_plans, sites, earlier, is_approved, has_lapsed })
 }
 
 /// Identifies what a site consents to: one scan, on the data on which it was approved.

@@ -11,7 +11,7 @@ use crate::gateway::kept_columns;
 use crate::gateway::worker_pool::SiteManifest;
 
 /// The most earlier states of the withdrawal list on which a scan's columns are tried.
-const MAX_EARLIER_WITHDRAWALS: usize = 8;
+pub(super) const MAX_EARLIER_WITHDRAWALS: usize = 8;
 
 /// Returns the columns that `plan` pins. They come from the site's kept copy, or else from its files
 /// if those still give the same.

@@ -205,7 +205,7 @@ impl Member {
             cohort: plan.admitted.cohort(),
             freedom: plan.admitted.null_model.residual_freedom(),
         };
-        Batch::new(plan.digest, sites.clone(), header, &rows)
+        Batch::new(plan.digest, sites.clone(), header, plan.admitted.inputs.clone(), &rows)
     }
 }
 

@@ -71,7 +71,7 @@ impl SiteData {
         kept_columns::keep(site, scan.digest, pinned, columns)
     }
 
-    /// Has the workers read the recipe's conditioning variants, which [`Self::columns`] needs. It
+    /// Has the workers read the recipe's conditioning variants, which the columns need. It
     /// reads none if the recipe counts them in another variant list.
     pub(super) async fn fetch_dosages(&mut self, site: &GatewayState, recipe: &Recipe) {
         for &NamedVariant { variant, .. } in &recipe.model.analysis().conditioning {
@@ -89,14 +89,19 @@ impl SiteData {
         dosages.ok_or_else(|| format!("variant {} is not in its genotypes", named.name))
     }
 
-    /// Returns the scan's columns without its conditioning variants, and without anybody who has
-    /// withdrawn or whose case status the covariates predict exactly.
-    pub(super) fn columns(&self, recipe: &Recipe) -> Result<Columns, String> {
-        self.columns_without(recipe, self.withdrawn())
+    /// Returns the scan's columns without its conditioning variants, and without anybody who is in
+    /// `left_out` or whose case status the covariates predict exactly.
+    pub(super) fn columns_without(
+        &self,
+        recipe: &Recipe,
+        left_out: &[bool],
+    ) -> Result<Columns, String> {
+        self.without_separated(recipe, self.complete_cases(recipe, left_out)?)
     }
 
-    /// Does what [`Self::columns`] does, as if exactly the people in `left_out` had withdrawn.
-    pub(super) fn columns_without(
+    /// Returns the columns of everybody who has all that the model needs and is not in `left_out`.
+    /// Who they are does not depend on the other sites.
+    pub(super) fn complete_cases(
         &self,
         recipe: &Recipe,
         left_out: &[bool],
@@ -106,7 +111,16 @@ impl SiteData {
         }
         let columns =
             cofit_phenotypes::columns(&self.inputs.table, self.people(), &recipe.model, left_out);
-        let mut columns = columns.map_err(|e| e.to_string())?;
+        columns.map_err(|e| e.to_string())
+    }
+
+    /// Leaves the people whose case status the covariates predict exactly out of the result of
+    /// [`Self::complete_cases`].
+    pub(super) fn without_separated(
+        &self,
+        recipe: &Recipe,
+        mut columns: Columns,
+    ) -> Result<Columns, String> {
         leave_out_separated(&mut columns);
         let covariates = columns.covariates.len();
         for SeparatedFit { conditioning_means, separation } in &recipe.separations {
@@ -138,7 +152,8 @@ impl SiteData {
         Ok(())
     }
 
-    /// Converts the result of [`Self::columns`] to the form that the disclosure checks examine.
+    /// Converts the result of [`Self::columns_without`] to the form that the disclosure checks
+    /// examine.
     pub(super) fn to_checked(
         &self,
         analysis: &Analysis,

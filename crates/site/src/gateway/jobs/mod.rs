@@ -8,6 +8,7 @@ mod admit;
 mod admitted_columns;
 mod batch;
 mod columns;
+mod earlier_plans;
 mod freeze;
 mod history;
 mod notices;
@@ -44,8 +45,9 @@ pub(super) enum ResolvedJob {
     Freeze(Box<Signed<FreezeRequest>>),
     /// Uses the history of scans. An admission has the verified request of each candidate.
     History(Box<HistoryJob>, Vec<Arc<VerifiedScan>>),
-    /// Fits the null model of a scan, which this update has admitted.
-    Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>),
+    /// Fits the null model of a scan, which this update has admitted, and which already has these
+    /// plans.
+    Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>, Vec<Certified<Plan>>),
     /// Fits some variants for each scan of a scan group.
     Batch(BatchJob),
     /// Checks the sites' data against the rows of this plan's scan.
@@ -85,13 +87,13 @@ impl ResolvedJob {
                 }
                 Self::History(job, scans)
             }
-            Job::Plan { scan, admission } => {
+            Job::Plan { scan, admission, earlier_plans } => {
                 let scan = contexts.scan(scan)?;
                 // Without checks there is no admission, and the plan is the scan's first job.
                 if !sender.site.charter().rules.policy.has_checks() {
                     scan.timeliness?;
                 }
-                Self::Plan(scan, admission)
+                Self::Plan(scan, admission, earlier_plans)
             }
             Job::Batch { parts, budget } => Self::Batch(BatchJob::new(contexts, parts, budget)?),
         })
@@ -106,7 +108,9 @@ impl ResolvedJob {
             Self::Traits(request) => request.digest(),
             Self::Freeze(request) => request.body.digest(),
             Self::History(job, _) => Digest::of("cofit history job", job),
-            Self::Plan(scan, admission) => Digest::of("cofit plan job", &(scan.digest, admission)),
+            Self::Plan(scan, admission, earlier_plans) => {
+                Digest::of("cofit plan job", &(scan.digest, admission, earlier_plans))
+            }
             Self::Batch(job) => job.subject(),
         }
     }
@@ -142,7 +146,7 @@ impl ResolvedJob {
     fn reads(&self, chunk: u32) -> bool {
         let scans = match self {
             Self::Batch(job) => return job.readers_of(chunk).next().is_some(),
-            Self::Plan(scan, _) => std::slice::from_ref(scan),
+            Self::Plan(scan, ..) => std::slice::from_ref(scan),
             Self::History(_, scans) if !scans.is_empty() => scans,
             _ => return true,
         };
@@ -196,11 +200,12 @@ impl ResolvedJob {
                 let record = block_in_place_future(run.run(scans, &mut sum)).await;
                 finish(&sum, record);
             }
-            Self::Plan(scan, admission) => {
+            Self::Plan(scan, admission, earlier_plans) => {
                 let record = block_in_place_future(plan::make(
                     &site,
                     scan,
                     admission.clone(),
+                    earlier_plans,
                     sites,
                     &mut sum,
                 ))
@@ -234,7 +239,7 @@ impl fmt::Display for ResolvedJob {
                 HistoryTask::Rebuild { .. } => write!(f, "a rebuild of the history"),
                 HistoryTask::Freeze(_) => write!(f, "the acceptance of a freeze"),
             },
-            Self::Plan(scan, _) => write!(f, "the null fit of scan {:.12}", scan.digest),
+            Self::Plan(scan, ..) => write!(f, "the null fit of scan {:.12}", scan.digest),
             Self::Batch(job) => job.fmt(f),
         }
     }

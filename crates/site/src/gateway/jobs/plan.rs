@@ -7,13 +7,14 @@ use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
-use cofit_protocol::{Admitted, Certified, Plan, SeparatedFit, Verdict};
+use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
 use cofit_regression::{
     NullFitError, NullModel, dosage_if_no_carriers, fit_null, fit_null_if_shared,
     mean_if_enough_carriers,
 };
 
 use super::columns::SiteData;
+use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
 use crate::blocking::poll_with_permit;
@@ -24,11 +25,12 @@ use crate::blocking::poll_with_permit;
 /// # Errors
 ///
 /// Declines if the analyst did not request this site set, if the scan was not admitted on it, or if
-/// this site's own files are unreadable or no longer match the freeze.
+/// this site's own files are unreadable or no longer match the freeze or the `earlier` plans.
 pub(super) async fn make(
     site: &GatewayState,
     scan: &VerifiedScan,
     admission: Option<Certified<HistoryUpdate>>,
+    earlier: &[Certified<Plan>],
     sites: SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Plan, DeclineReason> {
@@ -38,11 +40,17 @@ pub(super) async fn make(
     site.check_not_cancelled(scan.digest)?;
     let has_checks = site.charter().rules.policy.has_checks() && Defence::Admission.is_enabled();
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
-    let mut data = SiteData::read_for(site, frozen_genotypes(site, &scan.freeze).await?, scan)?;
+    let earlier = EarlierPlans::verify(site, scan, earlier)?;
+    let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    let (mut data, pinned) = earlier.read_data(site, manifest, scan).await?;
     let verdict = match admitted {
-        Some(checked) => fit(site, scan, &mut data, checked, &sites, sum).await?,
-        None => match recipe::for_scan(site, &data, scan, &sites, sum).await {
-            Ok(recipe) => fit(site, scan, &mut data, CheckedScan::new(recipe), &sites, sum).await?,
+        // The scan was admitted on these sites before it began on others.
+        Some(checked) if !earlier.allows(&checked.recipe) => Verdict::Outdated,
+        Some(checked) => fit(site, scan, &mut data, pinned, checked, &sites, sum).await?,
+        None => match recipe::for_scan(site, &data, scan, earlier.family(), &sites, sum).await {
+            Ok(recipe) => {
+                fit(site, scan, &mut data, pinned, CheckedScan::new(recipe), &sites, sum).await?
+            }
             Err(Rejection::Refused(reason)) => Verdict::Refused(reason),
             Err(Rejection::Failed(reason)) => Verdict::Failed(reason),
         },
@@ -68,11 +76,12 @@ fn admitted_scan(
 }
 
 /// Fits the null models. If the fit leaves out more people and the scan was checked, the verdict
-/// sends it back to admission.
+/// sends it back to admission. The inputs must be the `pinned` ones, if that is given.
 async fn fit(
     site: &GatewayState,
     scan: &VerifiedScan,
     data: &mut SiteData,
+    pinned: Option<InputPin>,
     mut checked: CheckedScan,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
@@ -85,15 +94,25 @@ async fn fit(
         return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
     data.fetch_dosages(site, &checked.recipe).await;
-    let mut columns = data.columns(&checked.recipe);
-    let compare =
-        async { was_checked && !is_unchanged(site, scan, data, &checked, columns.clone()) };
+    // Offsets are read from their file each time, so the pin is taken from the same reading.
+    let read = |recipe: &_| -> Result<_, String> {
+        let inputs = data.complete_cases(recipe, data.withdrawn())?;
+        let pin = input_pin(site, scan, data, recipe, &inputs)?;
+        Ok((data.without_separated(recipe, inputs)?, pin))
+    };
+    let mut columns = read(&checked.recipe);
+    let compare = async {
+        was_checked && !is_unchanged(site, scan, data, &checked, columns.clone().map(|it| it.0))
+    };
     let is_outdated = poll_with_permit(&site.planning_permits, compare).await;
     if sum.sum_i64(vec![is_outdated.into()]).await != [0] {
         return Ok(Verdict::Outdated);
     }
     loop {
-        let mut fitted = columns?;
+        let (mut fitted, pin) = columns?;
+        if pinned.is_some_and(|pinned| pinned != pin) {
+            return Err(INPUTS_CHANGED.into());
+        }
         let _reservation = scan.link.reserve(fitted.size_bytes());
         let conditioning_means = match pool_means(site, scan, data, &checked, &fitted, sum).await? {
             Ok(means) => means,
@@ -109,17 +128,18 @@ async fn fit(
                 if was_checked {
                     return Ok(Verdict::Separated(Box::new(checked)));
                 }
-                columns = data.columns(&checked.recipe);
+                columns = read(&checked.recipe);
                 continue;
             }
             Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
         };
         let permit = site.planning_permits.acquire().await;
-        let mine = (columns_digest(site, scan, &fitted), fitted.analysed_count() > 0);
-        data.keep(site, scan, mine.0, &fitted)?;
+        let digest = columns_digest(site, scan, &fitted);
+        let mine = ((digest, pin), fitted.analysed_count() > 0);
+        data.keep(site, scan, digest, &fitted)?;
         drop((fitted, permit));
-        let (digests, analyses_anybody): (Vec<_>, Vec<_>) =
+        let ((digests, inputs), analyses_anybody): ((Vec<_>, Vec<_>), Vec<_>) =
             gather(mine, sum).await.into_iter().unzip();
         let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
         let contributing: SiteSet = contributing.map(|(site, _)| site.clone()).collect();
@@ -135,6 +155,7 @@ async fn fit(
             conditioning_means,
             null_model,
             segment_models,
+            inputs,
         })));
     }
 }

@@ -2,7 +2,7 @@
 //! refuses it. Nothing here depends on whom the request's filters keep, so it can precede the
 //! disclosure checks.
 
-use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Analysis, Family, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
@@ -16,11 +16,13 @@ pub(super) enum Rejection {
     Failed(String),
 }
 
-/// Agrees with the other `sites` on the recipe of `scan`.
+/// Agrees with the other `sites` on the recipe of `scan`. A scan that has begun keeps its `family`,
+/// whatever the trait's values at these sites would suggest.
 pub(super) async fn for_scan(
     site: &GatewayState,
     data: &SiteData,
     scan: &VerifiedScan,
+    family: Option<Family>,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, Rejection> {
@@ -34,7 +36,17 @@ pub(super) async fn for_scan(
     if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
         return Err(Rejection::Refused(String::from_utf8_lossy(refusal).into()));
     }
-    resolve(site, data, analysis, sum).await.map_err(Rejection::Failed)
+    let Some(family) = family.filter(|_| analysis.family.is_none()) else {
+        return resolve(site, data, analysis, sum).await.map_err(Rejection::Failed);
+    };
+    let analysis = Analysis { family: Some(family), ..analysis.clone() };
+    resolve(site, data, &analysis, sum).await.map_err(|error| {
+        let family = format!("{family:?}").to_lowercase();
+        Rejection::Failed(format!(
+            "the scan began with a {family} model on other sites, and cannot go on with it on \
+             these, so submit it again: {error}"
+        ))
+    })
 }
 
 /// Agrees with the other sites on the family and the levels of `analysis`.

@@ -1,0 +1,51 @@
+//! Reads a scan's plans from the ledger, and finds those under which it may go on.
+
+use std::collections::BTreeMap;
+
+use cofit_core::SiteSet;
+use cofit_protocol::{Certified, Disagreement, Plan, ScanId, ScanPins, keys};
+
+use super::RunError;
+use crate::Coordinator;
+use crate::sites::JobFailure;
+
+/// The plans that admit a scan.
+#[derive(Default)]
+pub(crate) struct StoredPlans {
+    /// The plans that bind every later one, oldest first.
+    pub binding: Vec<Certified<Plan>>,
+    pins: ScanPins,
+    /// The site sets whose plan contradicts an older one. That happens only if the older one reached
+    /// the ledger while the sites were making the newer.
+    contradicting: BTreeMap<SiteSet, Disagreement>,
+}
+
+impl StoredPlans {
+    /// Returns the reason why the scan must get no rows on `sites`, if there is one.
+    pub(super) fn obstacle(&self, sites: &SiteSet) -> Option<String> {
+        let cause = match self.pins.earlier_disagreement() {
+            Some(found) => format!("an earlier release of cofit planned this scan on {found}"),
+            None => format!("more rows would put the scan on {}", self.contradicting.get(sites)?),
+        };
+        Some(format!("{cause}. Its published rows remain, and it gets no more; submit it again"))
+    }
+}
+
+impl Coordinator {
+    /// Reads the plans of `scan` that the registry lists.
+    pub(crate) async fn stored_plans(&self, scan: &ScanId) -> Result<StoredPlans, RunError> {
+        let mut plans = StoredPlans::default();
+        for sites in self.view.scan(scan).map(|scan| scan.site_sets).unwrap_or_default() {
+            let bytes = self.document(&keys::plan(scan, &sites)).await?;
+            let read = Certified::<Plan>::from_bytes(&bytes)
+                .and_then(|plan| Ok((plan.verify_outline(&self.charter())?.pins, plan)));
+            let (pins, plan) = read.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
+            match pins.map(|pins| plans.pins.accept(pins)) {
+                None => {}
+                Some(Ok(())) => plans.binding.push(plan),
+                Some(Err(found)) => drop(plans.contradicting.insert(sites, found)),
+            }
+        }
+        Ok(plans)
+    }
+}

@@ -1,0 +1,44 @@
+//! Hashes what a model takes from one site's files, whichever other sites take part.
+
+use cofit_core::{Columns, Digest};
+
+use crate::{PhenotypeTable, ResolvedModel, TableError};
+
+/// Returns a digest of `columns`, which [`columns`](crate::columns) built from the other arguments.
+///
+/// The dummy columns depend on which levels the other sites have, so the analysed people's labels
+/// are hashed in their place. The digest is not keyed, and must not leave the site.
+///
+/// # Errors
+///
+/// Returns a [`TableError`] if a categorical column cannot be read.
+pub fn input_digest(
+    table: &PhenotypeTable,
+    samples: &[String],
+    model: &ResolvedModel,
+    columns: &Columns,
+) -> Result<Digest, TableError> {
+    let Columns {
+        family,
+        site_intercepts,
+        analysed,
+        outcome,
+        covariates,
+        site_covariates,
+        has_separated_people: _,
+        offsets,
+        male,
+    } = columns;
+    let mut parts = vec![
+        Digest::of("cofit input trait", &(family, site_intercepts, analysed, outcome, male)),
+        Digest::of("cofit input site covariates", site_covariates),
+    ];
+    let numeric = covariates.iter().take(model.analysis.covariates.len());
+    parts.extend(numeric.chain(offsets.values()).map(|it| Digest::of("cofit input column", it)));
+    for name in &model.analysis.categorical {
+        let labels = table.labels(name, samples)?.into_iter().zip(analysed);
+        let labels: Vec<_> = labels.filter(|&(_, &is)| is).map(|(label, _)| label).collect();
+        parts.push(Digest::of("cofit input labels", &labels));
+    }
+    Ok(Digest::of("cofit inputs", &parts))
+}

@@ -1,0 +1,153 @@
+//! Holds a scan's later plans to the model and the data of its earlier ones.
+//!
+//! The earlier plans come from the ledger, and the pins in them need only the site's key. So the
+//! check works whatever the site has kept on its disk.
+
+use std::sync::Arc;
+
+use cofit_core::{Columns, Family, SiteSet};
+use cofit_disclosure::checks::ColumnSource;
+use cofit_protocol::history::Recipe;
+use cofit_protocol::{Admitted, Certified, InputPin, Plan, Verdict};
+
+use super::admitted_columns::MAX_EARLIER_WITHDRAWALS;
+use super::columns::SiteData;
+use super::plan::columns_digest;
+use super::{DeclineReason, GatewayState, VerifiedScan};
+use crate::gateway::worker_pool::SiteManifest;
+
+/// The reason to decline of a site whose data no longer give its pin.
+pub(super) const INPUTS_CHANGED: &str = "its phenotypes or offsets have changed since the scan \
+    began, and it has no copy of the earlier ones; put the old files back, or submit the scan again";
+
+/// The verified plans that a scan already has on other site sets.
+pub(super) struct EarlierPlans(Vec<(SiteSet, Admitted)>);
+
+impl EarlierPlans {
+    /// Verifies that each of `plans` admits `scan`, on a site set of its own and with one family.
+    pub(super) fn verify(
+        site: &GatewayState,
+        scan: &VerifiedScan,
+        plans: &[Certified<Plan>],
+    ) -> Result<Self, String> {
+        let mut verified = Self(Vec::new());
+        for plan in plans {
+            let plan = plan.verify_published(site.charter()).map_err(|e| e.to_string())?;
+            let is_new = verified.0.iter().all(|(sites, _)| *sites != plan.sites);
+            match plan.verdict {
+                Verdict::Admitted(admitted)
+                    if plan.scan == scan.digest && is_new && verified.allows(&admitted.recipe) =>
+                {
+                    verified.0.push((plan.sites, *admitted));
+                }
+                _ => return Err("the earlier plans are not those of one scan".into()),
+            }
+        }
+        Ok(verified)
+    }
+
+    /// Returns the kind of regression with which the scan began, if it has begun.
+    pub(super) fn family(&self) -> Option<Family> {
+        self.0.first().map(|(_, admitted)| admitted.recipe.model.family())
+    }
+
+    /// Returns whether `recipe` is of the kind of regression with which the scan began.
+    pub(super) fn allows(&self, recipe: &Recipe) -> bool {
+        self.family().is_none_or(|family| family == recipe.model.family())
+    }
+
+    /// Returns the data for the scan's next plan, and the pin that it must have if this site took
+    /// part in an earlier one. The kept copy of the phenotypes is tried first, and then the files.
+    ///
+    /// # Errors
+    ///
+    /// Declines if neither has what the earlier plans analysed, and ends the scan if the cause is a
+    /// withdrawal.
+    pub(super) async fn read_data(
+        &self,
+        site: &GatewayState,
+        manifest: Arc<SiteManifest>,
+        scan: &VerifiedScan,
+    ) -> Result<(SiteData, Option<InputPin>), DeclineReason> {
+        let mut data = SiteData::read_for(site, manifest.clone(), scan)?;
+        let mut pin = self.check(site, scan, &mut data).await;
+        if matches!(pin, Err(DeclineReason::UntilFixed(_))) {
+            data = SiteData::read(site, manifest)?;
+            pin = self.check(site, scan, &mut data).await;
+        }
+        Ok((data, pin?))
+    }
+
+    /// Checks `data` against each plan that this site took part in, and returns its pin.
+    async fn check(
+        &self,
+        site: &GatewayState,
+        scan: &VerifiedScan,
+        data: &mut SiteData,
+    ) -> Result<Option<InputPin>, DeclineReason> {
+        let mut agreed = None;
+        for (sites, admitted) in &self.0 {
+            let Some(index) = sites.index_of(&site.name) else { continue };
+            if agreed.is_some() && admitted.inputs.get(index) == agreed.as_ref() {
+                continue;
+            }
+            data.fetch_dosages(site, &admitted.recipe).await;
+            let pin = check_plan(site, scan, data, admitted, index)?;
+            if *agreed.get_or_insert(pin) != pin {
+                return Err(INPUTS_CHANGED.into());
+            }
+        }
+        Ok(agreed)
+    }
+}
+
+/// Returns the pin of `data`, provided that it is the data that the site at `index` of this plan had.
+fn check_plan(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &SiteData,
+    admitted: &Admitted,
+    index: usize,
+) -> Result<InputPin, DeclineReason> {
+    let analysed_if_pinned = |left_out: &[bool]| -> Result<_, String> {
+        let inputs = data.complete_cases(&admitted.recipe, left_out)?;
+        let pin = input_pin(site, scan, data, &admitted.recipe, &inputs)?;
+        if let Some(pinned) = admitted.inputs.get(index) {
+            return Ok((pin == *pinned).then_some((pin, inputs.analysed)));
+        }
+        // Release 0.2.0 pinned only the plan's own columns, so those are made again.
+        let (analysis, means) = (&scan.request.analysis, &admitted.conditioning_means);
+        let mut columns = data.without_separated(&admitted.recipe, inputs)?;
+        data.add_conditioning(analysis, means, &mut columns)?;
+        let is_same = admitted.columns.get(index) == Some(&columns_digest(site, scan, &columns));
+        Ok(is_same.then_some((pin, columns.analysed)))
+    };
+    match analysed_if_pinned(data.withdrawn()) {
+        Ok(Some((pin, _))) => return Ok(pin),
+        Ok(None) => {}
+        Err(error) => return Err(format!("{error}; {INPUTS_CHANGED}").into()),
+    }
+    // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
+    // undone.
+    for left_out in data.inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS) {
+        if let Some((_, analysed)) = analysed_if_pinned(&left_out)? {
+            site.check_consent(&data.manifest, &analysed)?;
+        }
+    }
+    Err(INPUTS_CHANGED.into())
+}
+
+/// Returns the pin of `inputs`, which are the [`SiteData::complete_cases`] of `recipe`. It is specific
+/// to the scan, so that nobody else learns whether the data changed between two scans.
+pub(super) fn input_pin(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &SiteData,
+    recipe: &Recipe,
+    inputs: &Columns,
+) -> Result<InputPin, String> {
+    let digest =
+        cofit_phenotypes::input_digest(&data.inputs.table, data.people(), &recipe.model, inputs);
+    let unkeyed = [scan.digest.0, digest.map_err(|e| e.to_string())?.0].concat();
+    Ok(InputPin::of(site.identity().keyed_digest("cofit input pin", &unkeyed)))
+}
