@@ -58,4 +58,6 @@ only X25519 between a recording and a future quantum computer.
   such records.
 - A rotation that was never followed by a revocation leaves the old key usable at a site from which every coordinator
   withholds the new key's endorsement.
+- A site on an old disk recovers the editions that it had accepted only if it can still connect, which it cannot after its own
+  key or every coordinator's has changed.
 - If more than half of the sites vanish, or replace lost keys, at once, readers need the new charter file by hand.

@@ -1,16 +1,15 @@
-# One of two simultaneous amendments is lost
+# One of two simultaneous amendments was lost
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** An outside test of the operator's tools.
+**Found by.** An outside test of a consortium's life cycle.
 
-**How it showed.** Both commands succeed, so an analyst whose revocation was confirmed can keep access.
+**How it showed.** Both commands succeeded, and the revoked analyst could still read.
 
-**Cause.** The charter is read before its lock is taken. This comes from reading the code.
+**Cause.** Commands and nodes read the charter before they took the lock for writing it.
 
-**Fix.** None yet. Proposed: hold the lock from the read to the write.
+**Fix.** Every writer holds the lock from its read to its write.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_operator_commands.py::test_no_amendment_is_lost_among_simultaneous_ones`,
-which is expected to fail.
+**Test.** `test_simultaneous_amendments_are_all_kept` in `tests/operating/test_charter_history.py`.

@@ -2,7 +2,6 @@
 
 import shutil
 import socket
-from concurrent.futures import ThreadPoolExecutor
 
 from e2e.cluster import Cluster, cofit
 from e2e.ports import free_port
@@ -21,7 +20,6 @@ from .support import (
     damage,
     finish,
     ledger,
-    new_key,
 )
 
 
@@ -64,23 +62,6 @@ def test_a_copy_of_a_local_cluster_leaves_the_original_alone(start, undo, tmp_pa
     if copy.run("local", "up", copy.data, "--state", copy.state, check=False).returncode == 0:
         finish(copy, *HEIGHT)
     require(ledger(cluster, "check").stdout == before, "the scan is in the original's ledger")
-
-
-@known_issue("a charter is read before its lock is taken", strict=False)
-def test_no_amendment_is_lost_among_simultaneous_ones(start, tmp_path):
-    cluster = start()
-    cluster.down()
-    charter = cluster.state / "charter.toml"
-    keys = {f"ben{k}": new_key(tmp_path / f"{k}.key") for k in range(32)}
-
-    def add(name):
-        return cofit("charter", "add", charter, "--analyst", f"{name},{keys[name]}", check=False)
-
-    with ThreadPoolExecutor(8) as pool:
-        confirmed = [name for name, done in zip(keys, pool.map(add, keys)) if not done.returncode]
-    assert confirmed
-    lost = [name for name in confirmed if keys[name] not in charter.read_text()]
-    require(not lost, f"{len(lost)} of {len(confirmed)} confirmed amendments are lost")
 
 
 @known_issue("local up takes a cluster without nodes.toml for a new one")

@@ -29,7 +29,11 @@ impl CoordinatorApi for Analyst {
 
     async fn update_charter(&mut self) -> Result<(), Error> {
         let shown = crate::ask!(self, Request::Charter, Charter);
-        self.charter = self.charter.following_sites(&shown).into();
+        let trusted = self.charter.following_sites(&shown);
+        if let Some(save) = self.save_charter.as_ref().filter(|_| trusted != *self.charter) {
+            save(&trusted.merged_with(&shown));
+        }
+        self.charter = trusted.into();
         Ok(())
     }
 

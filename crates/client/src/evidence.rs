@@ -166,7 +166,7 @@ impl Evidence {
                     None => None,
                 };
                 let cohort = cohort
-                    .filter(|_| request.may_run_on(&sites))
+                    .filter(|_| request.may_have_run_on(&sites, charter))
                     .ok_or(EvidenceError::Inconsistent("a batch belongs to another scan"))?;
                 pins.accept(PlanPins::new(cohort.family(), &sites, &inputs))
                     .map_err(EvidenceError::Mixed)?;

@@ -51,6 +51,9 @@ const MAX_LIST_PART_BYTES: usize = 16 << 20;
 /// How often a change to a scan is signed again because another came first. This only ends the loop.
 const MAX_CONTROL_ATTEMPTS: usize = 100;
 
+/// Stores a charter for the commands that come later.
+pub type SaveCharterFn = Box<dyn Fn(&CharterChain) + Send + Sync>;
+
 /// A client that acts for one analyst. It connects on first use, to any coordinator in the charter.
 ///
 /// # Cancel safety
@@ -64,6 +67,9 @@ pub struct Analyst {
     pub retry_timeout: Duration,
     /// How long the sites may take up a request after it is signed. By default there is no limit.
     pub request_lifetime: Option<Duration>,
+    /// Is called when the client has learnt more of the charter. The chain that it is given may end
+    /// in editions that are not trusted yet, so read it back with [`CharterChain::following_sites`].
+    pub save_charter: Option<SaveCharterFn>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -139,6 +145,7 @@ impl Analyst {
             charter,
             identity,
             dialer,
+            save_charter: None,
             link: None,
             preferred: 0,
             request_lifetime: None,

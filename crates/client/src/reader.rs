@@ -121,19 +121,53 @@ pub async fn frozen(
     source: &mut impl CoordinatorApi,
     digest: Digest,
 ) -> Result<FrozenVariants, Error> {
-    let FreezeOutline { list: list_digest, parts, model, .. } = freeze(source, digest).await?;
+    let outline = freeze(source, digest).await?;
+    let list = match stored_list(source, &outline).await {
+        Ok(list) => list,
+        Err(error) => list_of_another_freeze(source, digest, outline.list).await.ok_or(error)?,
+    };
+    Ok(FrozenVariants { digest, list: Arc::new(list), model: outline.model })
+}
+
+/// Fetches the parts that a freeze names, and checks that they are its list.
+async fn stored_list(
+    source: &mut impl CoordinatorApi,
+    outline: &FreezeOutline,
+) -> Result<VariantList, Error> {
     let mut bytes = Vec::new();
-    for part in &parts {
+    for part in &outline.parts {
         bytes.extend(document(source, keys::list_part(part)).await?);
         if bytes.len() > MAX_LIST_BYTES {
             return Err(untrusted("the variant list is larger than any real one"));
         }
     }
     let list = VariantList::from_bytes(&bytes).map_err(untrusted)?;
-    if list.digest() != list_digest {
+    if list.digest() != outline.list {
         return Err(untrusted("the variant list is not the freeze's"));
     }
-    Ok(FrozenVariants { digest, list: Arc::new(list), model })
+    Ok(list)
+}
+
+/// Looks for the list with the digest `wanted` among the freezes other than `tried`. Releases up to
+/// 0.2.0 accepted a freeze that named the wrong parts.
+async fn list_of_another_freeze(
+    source: &mut impl CoordinatorApi,
+    tried: Digest,
+    wanted: Digest,
+) -> Option<VariantList> {
+    let Ok(Reply::Freezes(freezes)) = source.ask(Request::Freezes).await else { return None };
+    for other in freezes.into_iter().rev().filter(|other| *other != tried) {
+        match freeze(source, other).await {
+            Ok(outline) if outline.list == wanted => {
+                if let Ok(list) = stored_list(source, &outline).await {
+                    return Some(list);
+                }
+            }
+            Err(Error::Unavailable(_)) => return None,
+            _ => {}
+        }
+    }
+    None
 }
 
 async fn document(source: &mut impl CoordinatorApi, key: String) -> Result<Vec<u8>, Error> {
@@ -300,7 +334,9 @@ impl ScanReader {
             let bytes = document(source, keys::plan(&self.snapshot.request.id(), sites)).await?;
             let certified = Certified::<Plan>::from_bytes(&bytes)?;
             let plan = certified.verify_outline(source.charter())?;
-            if plan.scan != self.snapshot.request.digest() || !request.may_run_on(&plan.sites) {
+            if plan.scan != self.snapshot.request.digest()
+                || !request.may_have_run_on(&plan.sites, source.charter())
+            {
                 return Err(untrusted("a plan belongs to another scan"));
             }
             if let Some(Err(found)) = plan.pins.map(|pins| self.pins.accept(pins)) {

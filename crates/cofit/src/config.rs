@@ -347,8 +347,14 @@ impl AnalystProfile {
             profile.path(&profile.settings.key).display(),
             identity.public()
         );
+        let path = profile.path(&profile.settings.charter);
+        let latest = crate::charter::file::latest(&path);
+        let charter = latest.map_or(charter.clone(), |seen| charter.following_sites(&seen).into());
         let mut analyst =
             Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity)));
+        // A charter in a folder that cannot be written is brought up to date by each command anew.
+        analyst.save_charter =
+            Some(Box::new(move |seen| drop(crate::charter::file::remember(&path, seen))));
         analyst.request_lifetime = Some(REQUEST_LIFETIME);
         Ok(analyst)
     }
@@ -358,13 +364,4 @@ impl AnalystProfile {
 pub(crate) fn read_charter(path: &Path) -> anyhow::Result<CharterChain> {
     let read = || anyhow::Ok(CharterChain::from_toml(&std::fs::read_to_string(path)?)?);
     read().map_err(|error| anyhow::anyhow!("cannot read the charter {}: {error}", path.display()))
-}
-
-/// Replaces the charter at `path` atomically.
-pub(crate) fn write_charter(path: &Path, charter: &CharterChain) -> Result<()> {
-    // Several nodes may share the file, so the writers take turns.
-    let folder = std::fs::File::open(cofit_core::durable::folder_of(path));
-    let _guard = folder.inspect(|folder| drop(folder.lock()));
-    cofit_core::durable::write(path, charter.to_toml().as_bytes())
-        .with_context(|| format!("cannot write the charter {}", path.display()))
 }

@@ -21,6 +21,7 @@ use cofit_transport::{Link, Live, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
+use crate::charter::watch::CharterWatcher;
 use crate::config::{
     CoordinatorConfig, CustodianConfig, GatewayConfig, ImputationConfig, Loaded, WorkerConfig,
 };
@@ -64,7 +65,7 @@ pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
 /// Runs a coordinator, and its web page if one is configured, until the process is killed.
 pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
-    let files = NodeFiles::read(&config, &config.settings.charter, &config.settings.key)?;
+    let files = NodeFiles::of_coordinator(&config)?;
     let (charter, identity) = (files.charter.clone(), files.identity.clone());
     serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
         let exporter =
@@ -79,7 +80,8 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         // An amendment thus applies to the very next connection.
         let members = move |key: &PublicKey| {
             read_charter_file();
-            listed.get().user_of(key).is_some()
+            let charter = listed.get();
+            charter.user_of(key).is_some() || charter.leaving_site(key).is_some()
         };
         if let Some(listener) = crate::web::listener(&config)? {
             tokio::spawn(cofit_web::serve(
@@ -208,8 +210,11 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
     let files = NodeFiles::read(&config, &settings.charter, &settings.key)?;
+    let path = config.path(&settings.charter);
+    let shown = crate::charter::file::latest(&path);
     let custodian = CustodianNode {
         charter: files.charter.clone(),
+        shown_charter: shown.unwrap_or_else(|| (*files.charter.get()).clone()).into(),
         identity: config.identity(&settings.key)?,
         panel: config.path(&settings.panel),
         map: config.path(&settings.map),
@@ -219,8 +224,12 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
         state_dir: config.path(&settings.state_dir),
     };
     serve(args, 2, async {
-        let charter = files.charter.clone();
-        let sites = move |key: &PublicKey| charter.get().site_using(key).is_some();
+        let (own, shown) = (files.charter.clone(), custodian.shown_charter.clone());
+        let dialer = TlsDialer::new(custodian.identity.clone());
+        tokio::spawn(CharterWatcher { own: own.clone(), path, shown: shown.clone(), dialer }.run());
+        let sites = move |key: &PublicKey| {
+            cofit_custodian::site_using(&own.get(), &shown.get(), key).is_some()
+        };
         drop(files.follow());
         let arrivals = listen(&settings.listen, custodian.identity.clone().into(), sites).await?;
         Ok(custodian.run(arrivals).await?)

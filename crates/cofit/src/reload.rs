@@ -1,7 +1,8 @@
 //! Has a running node follow its charter file and its key file, so that neither needs a restart.
 //!
 //! Putting a later edition in the charter file is how an operator accepts it. A file that does not
-//! descend from the edition in use is ignored, so no revocation is undone by accident.
+//! descend from the edition in use is not adopted, so no revocation is undone by accident. A
+//! coordinator still makes the revocations of such a file, and then sets it aside.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,13 +10,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use cofit_core::SiteSet;
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::CharterChain;
+use cofit_protocol::{Charter, CharterChain};
 use cofit_site::gateway::Membership;
 use cofit_transport::{Dial, Link, Live, TlsDialer};
 use futures::future::BoxFuture;
 
-use crate::config::{GatewayConfig, Loaded, WorkerConfig, read_charter, write_charter};
+use crate::charter::file;
+use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig, read_charter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -31,6 +34,9 @@ pub(crate) struct NodeFiles {
     /// The charter file's text when it was last read, and what it held.
     on_disk: (String, CharterChain),
     proposals: Option<Proposals>,
+    is_coordinator: bool,
+    /// The charter that a coordinator last kept beside its file.
+    remembered: Option<Arc<CharterChain>>,
 }
 
 /// What a gateway does with the editions that coordinators show it.
@@ -51,6 +57,12 @@ impl NodeFiles {
     pub(crate) fn read<T>(config: &Loaded<T>, charter: &Path, key: &Path) -> Result<Self> {
         let membership = Membership::new(&*config.charter(charter)?, config.identity(key)?);
         Ok(Self::new(config.path(charter), config.path(key), &membership))
+    }
+
+    /// Reads a coordinator's files.
+    pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
+        let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
+        Ok(Self { is_coordinator: true, ..files })
     }
 
     /// Follows a gateway's files, and handles the amendments that are proposed to it.
@@ -76,6 +88,8 @@ impl NodeFiles {
             installed_identity: Identity::clone(&membership.identity.get()).into(),
             on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
             proposals: None,
+            is_coordinator: false,
+            remembered: None,
         }
     }
 
@@ -91,7 +105,12 @@ impl NodeFiles {
             loop {
                 let results = {
                     let mut files = shared.lock().expect("no holder panicked");
-                    [files.follow_charter(), files.follow_proposal(), files.follow_key()]
+                    [
+                        files.follow_charter(),
+                        files.remember_charter(),
+                        files.follow_proposal(),
+                        files.follow_key(),
+                    ]
                 };
                 let problems: Vec<_> =
                     results.into_iter().filter_map(Result::err).map(|e| format!("{e:#}")).collect();
@@ -118,7 +137,10 @@ impl NodeFiles {
         }
         let file = &self.on_disk.1;
         if known.extends(file) {
-            return write_charter(&self.charter_path, &known);
+            return file::update(&self.charter_path, |now| Ok(now.merged_with(&known)));
+        }
+        if self.is_coordinator && file.diverges_from(&known) {
+            return self.set_aside_branch();
         }
         ensure!(
             file.includes(&known),
@@ -130,13 +152,48 @@ impl NodeFiles {
         Ok(())
     }
 
+    /// Makes the revocations of a file that diverges from the charter in use, and replaces the file.
+    fn set_aside_branch(&self) -> Result<()> {
+        let aside = file::diverged_path(&self.charter_path);
+        file::update(&self.charter_path, |branch| {
+            if !branch.diverges_from(&self.charter.get()) {
+                return Ok(branch.clone());
+            }
+            self.charter.update(|own| own.with_revocations_of(branch));
+            file::write(&aside, branch)?;
+            tracing::error!(
+                "{} was made by amending an old edition, and is now {}. Its revocations are made \
+                 again in the charter in use, but not its other changes; see `cofit doctor`",
+                self.charter_path.display(),
+                aside.display()
+            );
+            Ok(CharterChain::clone(&self.charter.get()))
+        })
+    }
+
+    /// Keeps a coordinator's charter beside its file, for the commands that amend that file.
+    fn remember_charter(&mut self) -> Result<()> {
+        let known = self.charter.get();
+        let is_on_disk = self.on_disk.1.fingerprint() == known.fingerprint();
+        if self.is_coordinator && is_on_disk && self.remembered.as_ref() != Some(&known) {
+            file::remember(&self.charter_path, &known)?;
+            self.remembered = Some(known);
+        }
+        Ok(())
+    }
+
     fn follow_proposal(&mut self) -> Result<()> {
         let Some(proposals) = &mut self.proposals else { return Ok(()) };
         let (proposed, accepted) = (proposals.newest.get(), self.charter.get());
         if proposed != proposals.saved {
-            write_charter(&proposals.path, &proposed.with_endorsements_of(&accepted))?;
+            file::write(&proposals.path, &proposed.with_endorsements_of(&accepted))?;
             proposals.saved = proposed.clone();
         }
+        ensure!(
+            !proposed.diverges_from(&accepted),
+            "a coordinator's charter is on another branch than this site's; read it with \
+             `cofit charter accept --gateway FILE --switch-branch`"
+        );
         if !proposed.extends(&accepted) {
             return Ok(());
         }
@@ -147,10 +204,7 @@ impl NodeFiles {
             proposed.fingerprint()
         );
         // The next poll reads the file, so an edition is on disk before it is endorsed.
-        if approved.extends(&read_charter(&self.charter_path)?) {
-            write_charter(&self.charter_path, &approved)?;
-        }
-        Ok(())
+        file::update(&self.charter_path, |now| Ok(now.merged_with(&approved)))
     }
 
     fn follow_key(&self) -> Result<()> {
@@ -173,7 +227,12 @@ impl NodeFiles {
             holder.is_some() && previous.is_none_or(|previous| holder == Some(previous)),
             "the old key stays in use until the charter lists the new one, {new}"
         );
-        let behind = charter.sites_behind(|edition| edition.holder_of(&new).is_some());
+        // A site that has accepted a later edition than this node has signed only that one.
+        let lists_key = |edition: &Charter| edition.holder_of(&new).is_some();
+        let shown = self.proposals.as_ref().map(|p| charter.merged_with(&p.newest.get()));
+        let behind_there = shown.as_ref().unwrap_or(&charter).sites_behind(lists_key);
+        let behind: SiteSet =
+            charter.sites_behind(lists_key).intersection(&behind_there).cloned().collect();
         ensure!(
             behind.is_empty() || charter.user_of(&old).is_none(),
             "the old key stays in use until these sites have accepted the new one: {behind}"

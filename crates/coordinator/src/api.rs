@@ -115,6 +115,7 @@ impl RequestHandler<'_> {
                 let scan = registry.with_request_key(self.analyst, &key);
                 Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
             }
+            Request::Freezes => Reply::Freezes(view.registry.borrow().freezes.clone()),
             Request::Submit(request) => self.submit(request).await?,
             Request::ControlNumber(id) => {
                 Reply::ControlNumber(self.scan(&id).await?.controls.next_number())
@@ -203,6 +204,7 @@ impl RequestHandler<'_> {
             | Request::WebLogin
             | Request::Charter
             | Request::WithKey(_)
+            | Request::Freezes
             | Request::Variants(..) => Ok(()),
         }
     }
@@ -240,6 +242,7 @@ impl RequestHandler<'_> {
                 format!("a freeze needs every site with its workers; not ready: {not_ready}");
             return Err(RequestError::Unavailable(reason));
         }
+        self.coordinator.excerpts.check_list(self.coordinator, &request.body).await?;
         self.coordinator.accept_freeze(&request).await?;
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());

@@ -1,7 +1,8 @@
 //! Keeps the charter's editions and endorsements in the ledger, and passes them on to the sites.
 //!
 //! A coordinator learns of an edition from its operator, from the ledger, or from the sites, once
-//! half of them have endorsed it. The last is how a restored ledger gets its revocations back.
+//! half of them have endorsed it. The last is how a restored ledger gets its revocations back. If
+//! one of these is on another branch than the ledger, its revocations are made again on the ledger's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use std::time::Duration;
 use cofit_core::SiteName;
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
-use cofit_protocol::site::ToSite;
+use cofit_protocol::site::{FromSite, ToSite};
 use cofit_protocol::{CharterChain, Endorsement};
-use cofit_transport::{Live, Sender};
+use cofit_transport::{Link, Live, Sender};
 
 use crate::ledger_view::{LedgerEvent, LedgerStatus};
 use crate::{Coordinator, lock};
@@ -29,7 +30,8 @@ pub(crate) struct RecordedCharter {
 
 impl RecordedCharter {
     /// Adds the charter's events among `events`, and brings `charter` up to date. Where the two
-    /// have different editions, the ledger's prevail, so that all coordinators agree.
+    /// have different editions, the ledger's prevail, so that all coordinators agree, and a further
+    /// edition repeats the others' revocations.
     ///
     /// # Errors
     ///
@@ -67,18 +69,19 @@ impl RecordedCharter {
                 recorded.root()
             ));
         }
-        charter.update(|own| recorded.merged_with(own));
+        charter.update(|own| recorded.merged_with(own).with_revocations_of(own));
         Ok(())
     }
 
-    /// Returns the entries that would add the rest of `charter`.
+    /// Returns the entries that would add the next part of `charter`. Editions are added one by one,
+    /// so that none comes to follow another coordinator's, whose changes it would undo.
     fn missing(&self, charter: &CharterChain) -> Vec<Entry> {
         let editions = charter.editions().iter().zip(0..).skip(self.editions.len());
         let editions = editions.map(|(edition, index)| {
             LedgerEvent::CharterEdition(index, edition.text())
                 .entry(Some(format!("charter/{index}")))
         });
-        let mut entries: Vec<_> = editions.collect();
+        let mut entries: Vec<_> = editions.take(1).collect();
         // Endorsements wait for their editions, since another coordinator may record different ones.
         if entries.is_empty() {
             let is_new = |e: &Endorsement| !self.endorsements.contains_key(&(e.edition, e.key));
@@ -93,11 +96,16 @@ impl RecordedCharter {
 
 /// Endorses each new edition and records it in the ledger. It never returns.
 pub(crate) async fn run(coordinator: Arc<Coordinator>) {
+    let mut known = coordinator.charter().fingerprint();
     loop {
+        // A site may have endorsed an edition before this coordinator had it.
+        if std::mem::replace(&mut known, coordinator.charter().fingerprint()) != known {
+            coordinator.follow_reports(&lock(&coordinator.site_charters));
+        }
         let (mut charter, identity) = (coordinator.charter(), coordinator.identity.get());
         let newest = charter.editions().len() - 1;
         if newest > 0 && !charter.is_endorsed_by(newest, &identity.public()) {
-            Arc::make_mut(&mut charter).endorse(&identity);
+            Arc::make_mut(&mut charter).endorse_as_node(&identity);
             coordinator.charter.update(|own| own.with_endorsements_of(&charter));
         }
         if *coordinator.view.status.borrow() == LedgerStatus::Verified
@@ -118,33 +126,72 @@ impl Coordinator {
     /// Appends what the ledger lacks of the charter. Call it before recording a request that only
     /// the newest edition may allow.
     pub(crate) async fn record_charter(&self) -> Result<(), LedgerError> {
-        let entries = lock(&self.view.recorded_charter).missing(&self.charter());
-        if entries.is_empty() {
-            return Ok(());
+        for _ in 0..=self.charter().editions().len() {
+            let entries = lock(&self.view.recorded_charter).missing(&self.charter());
+            if entries.is_empty() {
+                break;
+            }
+            self.view.append(None, entries).await?;
+            self.view.catch_up().await?;
         }
-        self.view.append(None, entries).await?;
-        self.view.catch_up().await
+        Ok(())
     }
 
     /// Takes a site's endorsements, and any edition that enough sites have now reported.
-    pub(crate) fn hear_charter(&self, site: &SiteName, mut charter: CharterChain) {
+    pub(crate) fn hear_charter(&self, site: &SiteName, charter: CharterChain) {
         let mut reported = lock(&self.site_charters);
-        if charter.extends(&self.charter()) {
-            reported.values().for_each(|other| charter.add_endorsements(other.endorsements()));
-        }
-        self.charter.update(|own| own.following_sites(&charter));
         reported.insert(site.clone(), charter);
+        self.follow_reports(&reported);
     }
 
-    /// Sends a site the charter whenever it changes, and closes the link once `key` is no longer
-    /// the site's. It never returns.
+    /// Follows each chain that a site has reported, as far as all the reports together vouch for it.
+    fn follow_reports(&self, reported: &BTreeMap<SiteName, CharterChain>) {
+        let endorsements = || reported.values().flat_map(CharterChain::endorsements);
+        let chains: BTreeMap<_, _> = reported
+            .values()
+            .map(|chain| ((chain.editions().len(), chain.fingerprint()), chain))
+            .collect();
+        for &chain in chains.values().rev().filter(|chain| !self.charter().includes(chain)) {
+            let mut chain = chain.clone();
+            chain.add_endorsements(endorsements());
+            self.charter
+                .update(|own| own.following_sites(&chain).with_endorsed_revocations_of(&chain));
+        }
+        self.charter.update(|own| {
+            let mut own = own.clone();
+            own.add_endorsements(endorsements());
+            own
+        });
+    }
+
+    /// Shows a site the edition that removed it, and takes its endorsement. Nothing else passes on
+    /// the link, which ends once that endorsement is no longer needed.
+    pub(crate) async fn hear_leaving_site(&self, mut link: Link, removal: CharterChain) {
+        link.sender.send(&ToSite::Charter(Box::new(removal)));
+        let key = link.peer;
+        let hearing = async {
+            while let Ok(message) = link.receiver.recv().await {
+                if let FromSite::Charter(accepted) = message {
+                    self.charter.update(|own| own.with_endorsements_of(&accepted));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = hearing => {}
+            () = self.charter.wait_for(|charter| charter.leaving_site(&key).is_none()) => {}
+        }
+    }
+
+    /// Sends a site or the custodian the charter whenever it changes, and closes the link once `key`
+    /// is no longer theirs. It never returns.
     pub(crate) async fn send_charters(&self, link: Sender, key: PublicKey) {
         loop {
             let charter = self.charter();
             if charter.editions().len() > 1 {
                 link.send(&ToSite::Charter(Box::new((*charter).clone())));
             }
-            if charter.site_using(&key).is_none() {
+            if !matches!(charter.user_of(&key), Some(("site" | "custodian", _))) {
                 link.close();
             }
             self.charter.wait_for(|newer| *newer != *charter).await;

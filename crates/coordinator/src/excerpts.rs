@@ -1,18 +1,28 @@
-//! Serves a few variants of a freeze, so that a look-up need not download the whole list.
+//! Serves a few variants of a freeze, so that a look-up need not download the whole list. It
+//! also checks the list of each new freeze.
 
 use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_genotypes::{ExcerptSource, OfferedExcerpt, VariantList, VariantQuery};
 use cofit_ledger::LedgerError;
-use cofit_protocol::{Certified, Freeze, keys};
+use cofit_protocol::analyst::RequestError;
+use cofit_protocol::{Certified, Freeze, FreezeRequest, keys};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Mutex;
 
 use crate::Coordinator;
+use crate::api::{rejected, request_error};
 
 /// A larger compressed list is not loaded. It would have over 20 million variants.
 const MAX_LIST_BYTES: usize = 128 << 20;
+
+/// The most parts of one list. The command line's parts of 16 MiB reach a reader's limit with 128.
+const MAX_LIST_PARTS: usize = 128;
+
+/// About how much more memory a list takes while it is parsed than when it is compressed. It was
+/// chosen, from the size of a parsed list of 9 million variants.
+const LIST_EXPANSION: usize = 16;
 
 /// A shorter list loads in a fraction of a second.
 const MIN_PRELOADED_VARIANTS: u32 = 500_000;
@@ -33,6 +43,34 @@ impl ExcerptCache {
     ) -> Result<Option<OfferedExcerpt>, LedgerError> {
         let source = self.source(coordinator, freeze).await?;
         Ok(source.and_then(|source| block_in_place(|| source.answer(query))))
+    }
+
+    /// Rejects a freeze unless its parts are in the ledger, and make up the list that it describes.
+    /// No scan on any other freeze could be exported. One list is checked at a time.
+    pub(crate) async fn check_list(
+        &self,
+        coordinator: &Coordinator,
+        request: &FreezeRequest,
+    ) -> Result<(), RequestError> {
+        let _guard = self.0.lock().await;
+        let limit_bytes = MAX_LIST_BYTES.max(coordinator.peer_memory_bytes() / LIST_EXPANSION);
+        let bytes = list_bytes(coordinator, &request.parts, limit_bytes).await;
+        let bytes = bytes.map_err(request_error)?.ok_or_else(|| {
+            rejected(
+                "the variant list is too large for the memory that the coordinator allows one \
+                 analyst; ask its operator to raise `peer_memory_mb`",
+            )
+        })?;
+        let is_described = |list: VariantList| {
+            (list.digest(), list.identities()) == (request.list, request.identities)
+                && list.layout() == request.layout
+        };
+        match block_in_place(|| VariantList::from_bytes(&bytes).is_ok_and(is_described)) {
+            true => Ok(()),
+            false => Err(rejected(
+                "the freeze's parts are not the variant list that it describes; run `cofit freeze`",
+            )),
+        }
     }
 
     async fn source(
@@ -74,14 +112,30 @@ async fn load(
     let outline = Certified::<Freeze>::from_bytes(&record)
         .and_then(|certified| certified.verify_outline(&coordinator.charter()));
     let Ok(outline) = outline else { return Ok(None) };
+    let bytes = list_bytes(coordinator, &outline.parts, MAX_LIST_BYTES).await?;
+    Ok(block_in_place(|| {
+        let list = VariantList::from_bytes(&bytes?).ok();
+        list.filter(|list| list.digest() == outline.list).map(ExcerptSource::new)
+    }))
+}
+
+/// Joins the parts of a list, or returns `None` if they have more than `limit_bytes`.
+async fn list_bytes(
+    coordinator: &Coordinator,
+    parts: &[Digest],
+    limit_bytes: usize,
+) -> Result<Option<Vec<u8>>, LedgerError> {
+    if parts.len() > MAX_LIST_PARTS {
+        return Ok(None);
+    }
     let mut bytes = Vec::new();
-    for part in &outline.parts {
+    for part in parts {
         bytes.extend(coordinator.document(&keys::list_part(part)).await?);
-        if bytes.len() > MAX_LIST_BYTES {
+        if bytes.len() > limit_bytes {
             return Ok(None);
         }
     }
-    Ok(block_in_place(|| VariantList::from_bytes(&bytes).ok().map(ExcerptSource::new)))
+    Ok(Some(bytes))
 }
 
 /// Runs `work` without holding up the runtime's other tasks. The simulation has only one thread.

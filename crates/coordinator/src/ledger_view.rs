@@ -107,6 +107,8 @@ pub(crate) struct RegisteredScan {
 #[derive(Default)]
 pub(crate) struct ScanRegistry {
     pub freeze: Option<FreezeSummary>,
+    /// The digest of every freeze since release 0.2.0, oldest first.
+    pub freezes: Vec<cofit_core::Digest>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
     pub history: HistoryIndex,
     pub generation: LedgerGeneration,
@@ -409,7 +411,10 @@ impl ScanRegistry {
 
     fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &CharterChain) {
         match event {
-            LedgerEvent::Frozen(freeze) => self.freeze = Some(freeze),
+            LedgerEvent::Frozen(freeze) => {
+                self.freezes.push(freeze.digest);
+                self.freeze = Some(freeze);
+            }
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, charter),

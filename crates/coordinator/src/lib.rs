@@ -211,12 +211,15 @@ impl Coordinator {
     async fn handle_connection(self: Arc<Self>, mut link: Link) {
         let charter = self.charter();
         let (site, holder) = (charter.site_using(&link.peer), charter.user_of(&link.peer));
-        let Some((role @ ("site" | "analyst" | "coordinator"), name)) = holder else { return };
+        let leaving = charter.leaving_site(&link.peer);
+        let former = leaving.as_ref().map(|(name, _)| ("former site", name.as_str()));
+        let Some((role, name)) = holder.or(former) else { return };
         let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
         match handshake(&mut link, Some(charter.root())).await {
             Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
+            Err(HandshakeError::Unpinned) if matches!(role, "custodian" | "former site") => return,
             Err(HandshakeError::Unpinned) => {
                 link.sender.send(&self.health_report(site.as_ref()));
                 if site.is_some() && link.receiver.recv::<ConsentGiven>().await.is_ok() {
@@ -232,6 +235,9 @@ impl Coordinator {
                 return;
             }
         }
+        if let Some((_, removal)) = leaving {
+            return self.hear_leaving_site(link, removal).await;
+        }
         match site {
             Some(site) => {
                 let sending = self.send_charters(link.sender.clone(), link.peer);
@@ -240,6 +246,13 @@ impl Coordinator {
                     biased;
                     () = sending => {}
                     () = self.site_connections.serve(site.clone(), link, &self.witnesses, hear) => {}
+                }
+            }
+            None if role == "custodian" => {
+                tokio::select! {
+                    biased;
+                    () = self.send_charters(link.sender.clone(), link.peer) => {}
+                    _ = link.receiver.recv::<()>() => {}
                 }
             }
             None => {

@@ -118,7 +118,10 @@ impl Supervisor {
     /// Stops the drivers that should not run here, and starts those of `wanted` that should.
     async fn reconcile(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
         self.drivers.retain(|_, (_, driver)| !driver.is_finished());
-        let is_alone = self.coordinator.charter().coordinators.len() == 1;
+        // A coordinator that was removed may still run, and must see that others have the sites.
+        let charter = self.coordinator.charter();
+        let mut ever_listed = charter.editions().iter().flat_map(|e| &e.charter.coordinators);
+        let is_alone = ever_listed.all(|listed| listed.name == self.coordinator.name);
         let leases = if is_alone { Vec::new() } else { self.publish_presence().await? };
         let mut loads = self.best_connected(&leases);
         let is_best_connected = loads.contains_key(&self.coordinator.name);

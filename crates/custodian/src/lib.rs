@@ -43,7 +43,7 @@ use std::path::Path;
 use cofit_imputation::model::Model;
 
 pub use fetch::fetch;
-pub use serve::{CustodianNode, model_path};
+pub use serve::{CustodianNode, model_path, site_using};
 
 /// The reason why the model could not be served or fetched.
 #[derive(Debug, thiserror::Error)]

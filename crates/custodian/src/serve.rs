@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::SiteName;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, ReleaseLog};
-use cofit_masking::Identity;
+use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_transport::{Link, Live, MemoryBudget, handshake};
 use serde_bytes::Bytes;
@@ -29,6 +30,9 @@ const MAX_BYTES_PER_SITE: usize = 1 << 30;
 pub struct CustodianNode {
     /// The consortium's charter, which names the custodian's key and pins the model's digest.
     pub charter: Live<CharterChain>,
+    /// The newest charter that a coordinator has shown, which tells of the sites' later keys. It is
+    /// trusted only as far as the sites have endorsed it.
+    pub shown_charter: Live<CharterChain>,
     /// The custodian's key, with which it signs the model.
     pub identity: Identity,
     /// The file of phased reference haplotypes.
@@ -49,6 +53,17 @@ pub struct CustodianNode {
 /// Returns where a custodian with this state directory keeps its model.
 pub fn model_path(state_dir: &Path) -> PathBuf {
     state_dir.join("model")
+}
+
+/// Returns the site that may fetch the model with `key`.
+///
+/// The custodian's `own` charter says which sites it serves. The later editions of `shown` can
+/// change a site's key or remove the site, but cannot add one.
+pub fn site_using(own: &CharterChain, shown: &CharterChain, key: &PublicKey) -> Option<SiteName> {
+    // Strangers are turned away before any signature is checked.
+    let mut editions = own.editions().iter().chain(shown.editions());
+    editions.find(|edition| edition.charter.site_with_key(key).is_some())?;
+    own.following_sites(shown).site_using(key).filter(|site| own.site(site).is_some())
 }
 
 impl CustodianNode {
@@ -80,11 +95,12 @@ impl CustodianNode {
                 },
                 link = links.recv() => {
                     let Some(link) = link else { return Ok(()) };
-                    if let Some(site) = self.charter.get().site_using(&link.peer) {
+                    if let Some(site) = site_using(&self.charter.get(), &self.shown_charter.get(), &link.peer) {
                         tracing::info!(%site, "serving the model");
                         let new_budget = || MemoryBudget::new(MAX_BYTES_PER_SITE);
                         link.set_budget(budgets.entry(site).or_insert_with(new_budget));
-                        sites.spawn(serve(link, self.charter.get(), model.clone()));
+                        let charters = [self.charter.clone(), self.shown_charter.clone()];
+                        sites.spawn(serve(link, charters, model.clone()));
                     }
                 }
             }
@@ -119,17 +135,25 @@ impl CustodianNode {
     }
 }
 
-/// Sends one site the release, and then each chunk that it requests, until the link fails.
+/// Sends one site the release, and then each chunk that it requests, until the link fails or
+/// its key is no longer the site's.
 async fn serve(
     mut link: Link,
-    charter: Arc<CharterChain>,
+    [own, shown]: [Live<CharterChain>; 2],
     model: Arc<Model>,
 ) -> Result<Infallible, Error> {
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
-    handshake(&mut link, Some(charter.root())).await?;
+    handshake(&mut link, Some(own.get().root())).await?;
+    let mut checked = None;
     link.sender.send(model.release());
     loop {
         let chunk = link.receiver.recv::<u32>().await? as usize;
+        let charters = (own.get(), shown.get());
+        if checked.as_ref() != Some(&charters) {
+            site_using(&charters.0, &charters.1, &link.peer)
+                .ok_or(Error::Peer("its key has been replaced or revoked"))?;
+            checked = Some(charters);
+        }
         if chunk >= model.manifest().chunks.len() {
             return Err(Error::Peer("it asked for a chunk that the model does not have"));
         }

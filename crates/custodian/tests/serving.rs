@@ -77,6 +77,7 @@ impl Fixture {
     fn custodian(&self, min_pool: u32) -> CustodianNode {
         CustodianNode {
             charter: CharterChain::clone(&self.charter).into(),
+            shown_charter: CharterChain::clone(&self.charter).into(),
             identity: identity(CUSTODIAN),
             panel: self.path("panel/haplotypes.vcf.gz"),
             map: self.path("panel/genetic.map"),

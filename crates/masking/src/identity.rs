@@ -15,8 +15,9 @@ use crate::secret::Secret;
 
 const SECRET_PREFIX: &str = "cofit-secret-key:";
 const LONG_TERM_PREFIX: &str = "cofit-lasting-secret:";
+const PREDECESSOR_PREFIX: &str = "cofit-replaces:";
 const PUBLIC_PREFIX: &str = "ed25519:";
-const MAX_KEY_FILE_BYTES: usize = 256;
+const MAX_KEY_FILE_BYTES: usize = 512;
 
 /// The reason why a key could not be read, written or parsed.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +62,7 @@ pub struct Identity {
     signing: SigningKey,
     /// The secret behind every keyed digest. It survives key rotation, and cannot sign anything.
     long_term_secret: Zeroizing<[u8; 32]>,
+    predecessor: Option<(PublicKey, Signature)>,
 }
 
 impl Identity {
@@ -76,14 +78,22 @@ impl Identity {
     /// Derives an identity from a 32-byte secret seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let long_term_secret = Zeroizing::new(blake3::derive_key("cofit lasting secret", &seed));
-        Self { signing: SigningKey::from_bytes(&seed), long_term_secret }
+        Self { signing: SigningKey::from_bytes(&seed), long_term_secret, predecessor: None }
     }
 
     /// Returns an identity with a new signing key and the same long-term secret.
     ///
     /// Keyed digests do not change, so a site's freeze, plans and history remain valid.
     pub fn rotated(&self) -> Self {
-        Self { long_term_secret: self.long_term_secret.clone(), ..Self::generate() }
+        let next = Self { long_term_secret: self.long_term_secret.clone(), ..Self::generate() };
+        let signature = self.sign(&next.public().succession_digest());
+        Self { predecessor: Some((self.public(), signature)), ..next }
+    }
+
+    /// Returns the key from which this one was rotated, and that key's signature on this one's
+    /// [`PublicKey::succession_digest`].
+    pub fn predecessor(&self) -> Option<(PublicKey, Signature)> {
+        self.predecessor
     }
 
     /// Returns whether both identities have the same long-term secret.
@@ -109,11 +119,15 @@ impl Identity {
                 .map(|()| bytes)
                 .ok_or_else(|| KeyError::NotASecretKey { path: path.into() })
         };
-        let mut lines = text.trim_ascii().splitn(2, |&byte| byte == b'\n');
+        let mut lines = text.trim_ascii().splitn(3, |&byte| byte == b'\n');
         let seed = secret(lines.next().unwrap_or_default(), SECRET_PREFIX)?;
         let mut identity = Self::from_seed(*seed);
         if let Some(line) = lines.next() {
             identity.long_term_secret = secret(line, LONG_TERM_PREFIX)?;
+        }
+        if let Some(line) = lines.next() {
+            let damaged = || KeyError::NotASecretKey { path: path.into() };
+            identity.predecessor = Some(parse_predecessor(line).ok_or_else(damaged)?);
         }
         Ok(identity)
     }
@@ -133,6 +147,9 @@ impl Identity {
             // The key gets its name only once it is whole, so a crash leaves no empty key file.
             let mut file = tempfile::NamedTempFile::with_prefix_in(".cofit-key-", directory)?;
             writeln!(file, "{SECRET_PREFIX}{}\n{LONG_TERM_PREFIX}{}", *digits, *long_term_secret)?;
+            if let Some((key, signature)) = self.predecessor {
+                writeln!(file, "{PREDECESSOR_PREFIX}{key} {}", hex::encode(signature.0))?;
+            }
             file.as_file().sync_all()?;
             file.persist_noclobber(path)?;
             File::open(directory)?.sync_all()
@@ -170,6 +187,14 @@ impl Identity {
     }
 }
 
+/// Parses the line of a key file that names the key which it replaces.
+fn parse_predecessor(line: &[u8]) -> Option<(PublicKey, Signature)> {
+    let line = str::from_utf8(line).ok()?.trim().strip_prefix(PREDECESSOR_PREFIX)?;
+    let ((key, digits), mut signature) = (line.split_once(' ')?, [0; 64]);
+    hex::decode_to_slice(digits, &mut signature).ok()?;
+    Some((key.parse().ok()?, Signature(signature)))
+}
+
 impl fmt::Debug for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Identity({:?})", self.public())
@@ -191,6 +216,11 @@ impl PublicKey {
     /// Returns the key's 32-byte encoding.
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
+    }
+
+    /// Returns the digest that another key signs to name this one as its successor.
+    pub fn succession_digest(&self) -> Digest {
+        Digest::of_bytes("cofit successor key", &self.0)
     }
 
     /// Returns whether `signature` is this key's signature on `digest`, by strict verification.

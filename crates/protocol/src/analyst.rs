@@ -62,6 +62,8 @@ pub enum Request {
     WithKey(String),
     /// Asks for the number that a scan's next [`ControlRequest`] must have.
     ControlNumber(ScanId),
+    /// Asks for the digests of the freezes that this release can read in full, oldest first.
+    Freezes,
 }
 
 /// A change to a scan that was already submitted.
@@ -112,6 +114,8 @@ pub enum Reply {
     /// The result of [`Request::ControlNumber`]. It is also the reply to a [`Request::ScanControl`]
     /// that had no effect because another request took its number.
     ControlNumber(u64),
+    /// The result of [`Request::Freezes`].
+    Freezes(Vec<Digest>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.

@@ -140,6 +140,6 @@ impl Certified<Batch> {
         &self,
         charter: &CharterChain,
     ) -> Result<BatchOutline, VerificationError> {
-        self.verify_as(&charter.all(), read, |outline| &outline.sites)
+        self.verify_any_release(charter, read, |outline| &outline.sites)
     }
 }

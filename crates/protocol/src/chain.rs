@@ -25,6 +25,8 @@ pub struct CharterChain {
     editions: Vec<Arc<Edition>>,
     /// The valid signatures, by the edition's index and the signer.
     endorsements: BTreeMap<(u32, PublicKey), Signature>,
+    /// The key that each rotated key has named as its successor, in an endorsement with index 0.
+    successors: BTreeMap<PublicKey, PublicKey>,
 }
 
 /// One version of the charter.
@@ -40,6 +42,9 @@ pub struct Edition {
 }
 
 /// A member's signature on one edition, and so on all earlier ones.
+///
+/// The first edition needs none. A signature with its index is instead a replaced key's signature
+/// on its successor, which can then endorse in its place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
@@ -82,6 +87,11 @@ impl Edition {
     pub fn text(&self) -> String {
         self.written.to_string()
     }
+
+    /// Returns whether this is a charter of release 0.1.0, whose rules named no policy.
+    pub(crate) fn is_from_earlier_release(&self) -> bool {
+        self.written.get("rules").is_some_and(|rules| rules.get("policy").is_none())
+    }
 }
 
 impl From<Charter> for CharterChain {
@@ -103,7 +113,7 @@ impl std::ops::Deref for CharterChain {
 
 impl CharterChain {
     fn empty() -> Self {
-        Self { editions: Vec::new(), endorsements: BTreeMap::new() }
+        Self { editions: Vec::new(), endorsements: BTreeMap::new(), successors: BTreeMap::new() }
     }
 
     fn push(&mut self, written: Table, charter: Charter) {
@@ -210,6 +220,12 @@ impl CharterChain {
         self.includes(other) && self.editions.len() > other.editions.len()
     }
 
+    /// Returns this chain as far as the edition with this index.
+    pub(crate) fn up_to(&self, index: usize) -> Self {
+        let chain = Self { editions: self.editions[..=index].to_vec(), ..Self::empty() };
+        chain.with_endorsements_of(self)
+    }
+
     /// Iterates over the endorsements, all of which are valid.
     pub fn endorsements(&self) -> impl Iterator<Item = Endorsement> {
         let endorsement = |(&(edition, key), &signature)| Endorsement { edition, key, signature };
@@ -218,9 +234,28 @@ impl CharterChain {
 
     /// Signs the newest edition as `identity`. The first edition needs no endorsement.
     pub fn endorse(&mut self, identity: &Identity) {
-        let (edition, key) = (self.editions.len() as u32 - 1, identity.public());
-        let signature = identity.sign(&self.fingerprint());
-        self.add_endorsements([Endorsement { edition, key, signature }]);
+        self.endorse_edition(self.editions.len() - 1, identity);
+    }
+
+    /// Signs the newest edition as a site or a coordinator that uses `identity`.
+    ///
+    /// It also signs the edition that introduced the key, so that members who have accepted no later
+    /// one learn that the key is in use. And it adds the replaced key's signature on this one, so
+    /// that readers who know only the replaced key can follow, even if that never endorsed anything.
+    pub fn endorse_as_node(&mut self, identity: &Identity) {
+        self.endorse(identity);
+        let lists_key =
+            |edition: &Arc<Edition>| edition.charter.holder_of(&identity.public()).is_some();
+        if let Some(index) = self.editions.iter().position(lists_key) {
+            self.endorse_edition(index, identity);
+        }
+        let succession = |(key, signature)| Endorsement { edition: 0, key, signature };
+        self.add_endorsements(identity.predecessor().map(succession));
+    }
+
+    fn endorse_edition(&mut self, index: usize, identity: &Identity) {
+        let (key, signature) = (identity.public(), identity.sign(&self.editions[index].digest));
+        self.add_endorsements([Endorsement { edition: index as u32, key, signature }]);
     }
 
     /// Adds the endorsements that are valid for this chain and were made by one of its members.
@@ -229,15 +264,33 @@ impl CharterChain {
         let members: BTreeSet<_> = holders.map(|(.., key)| key).collect();
         let mut tried = BTreeSet::new();
         for Endorsement { edition, key, signature } in endorsements {
-            let signed = self.editions.get(edition as usize).filter(|_| edition > 0);
-            if members.contains(&key)
-                && !self.endorsements.contains_key(&(edition, key))
-                && tried.insert((edition, key))
-                && signed.is_some_and(|signed| key.verify(&signed.digest, &signature))
+            if !members.contains(&key)
+                || self.endorsements.contains_key(&(edition, key))
+                || !tried.insert((edition, key))
             {
+                continue;
+            }
+            let is_valid = match self.editions.get(edition as usize) {
+                Some(signed) if edition > 0 => key.verify(&signed.digest, &signature),
+                Some(_) => self.add_successor(key, &signature),
+                None => false,
+            };
+            if is_valid {
                 self.endorsements.insert((edition, key), signature);
             }
         }
+    }
+
+    /// Records the later key of the same node that `signature` names, and returns whether there is
+    /// one.
+    fn add_successor(&mut self, key: PublicKey, signature: &Signature) -> bool {
+        let nodes = self.editions.iter().flat_map(|edition| edition.charter.node_keys());
+        let later: BTreeSet<_> =
+            nodes.filter(|(_, former)| former.contains(&key)).map(|(later, _)| later).collect();
+        let named =
+            later.into_iter().find(|later| key.verify(&later.succession_digest(), signature));
+        self.successors.extend(named.map(|successor| (key, successor)));
+        named.is_some()
     }
 
     /// Returns this chain with those of `other`'s endorsements that are valid for it.
@@ -261,35 +314,25 @@ impl CharterChain {
         (edition..self.editions.len()).any(|at| self.endorsements.contains_key(&(at as u32, *key)))
     }
 
-    /// Returns this chain, extended by those of `other`'s editions that the sites have endorsed.
-    ///
-    /// An edition is trusted once half of the sites of the last trusted edition have signed it.
-    /// `other` need not be trusted, and may be older than this chain or unrelated to it.
-    pub fn following_sites(&self, other: &Self) -> Self {
-        self.following(other, |trusted, has_signed| {
-            let signers = trusted.sites.iter().filter(|site| has_signed(&site.key)).count();
-            signers > 0 && 2 * signers >= trusted.sites.len()
-        })
+    /// Returns the index of the newest edition that `key` or one of its successors has endorsed,
+    /// or 0 if there is none.
+    pub(crate) fn last_endorsed_by(&self, key: PublicKey) -> usize {
+        let keys = std::iter::successors(Some(key), |key| self.successors.get(key).copied());
+        let keys: Vec<_> = keys.take(self.editions.len()).collect();
+        let is_signed =
+            |at: &usize| keys.iter().any(|key| self.endorsements.contains_key(&(*at as u32, *key)));
+        (1..self.editions.len()).rfind(is_signed).unwrap_or(0)
     }
 
     /// Returns this chain, extended by those of `other`'s editions that an approver of the last
     /// trusted edition has signed.
     pub fn following_approvers(&self, other: &Self) -> Self {
-        self.following(other, |trusted, has_signed| {
-            trusted.analysts.iter().any(|a| trusted.is_approver(&a.name) && has_signed(&a.key))
-        })
-    }
-
-    fn following(
-        &self,
-        other: &Self,
-        is_enough: impl Fn(&Charter, &dyn Fn(&PublicKey) -> bool) -> bool,
-    ) -> Self {
         let mut chain = self.clone();
         for index in (self.editions.len()..other.editions.len()).filter(|_| other.includes(self)) {
-            let has_signed =
-                |key: &PublicKey| other.endorsements.contains_key(&(index as u32, *key));
-            if is_enough(&chain, &has_signed) && other.editions[index].charter.check().is_ok() {
+            let has_signed = |key| other.endorsements.contains_key(&(index as u32, key));
+            if chain.analysts.iter().any(|a| chain.is_approver(&a.name) && has_signed(a.key))
+                && other.editions[index].charter.check().is_ok()
+            {
                 chain.editions = other.editions[..=index].to_vec();
             }
         }

@@ -265,6 +265,12 @@ impl Charter {
         sites.chain(analysts).chain(coordinators).chain(custodian)
     }
 
+    /// Iterates over the current key and the former keys of each site and coordinator.
+    pub(crate) fn node_keys(&self) -> impl Iterator<Item = (PublicKey, &[PublicKey])> {
+        let sites = self.sites.iter().map(|site| (site.key, &site.former_keys[..]));
+        sites.chain(self.coordinators.iter().map(|c| (c.key, &c.former_keys[..])))
+    }
+
     /// Returns the union of the privacy groups that lie within `sites` and have no lost site.
     pub fn whole_groups(&self, sites: &SiteSet, is_lost: impl Fn(&SiteName) -> bool) -> SiteSet {
         let whole = |group: &&SiteSet| group.is_subset(sites) && !group.iter().any(&is_lost);

@@ -34,6 +34,8 @@ mod chain;
 mod charter;
 mod charter_policy;
 mod control;
+mod following;
+mod forks;
 pub mod format1;
 mod health;
 pub mod history;

@@ -2,7 +2,8 @@
 //!
 //! Members accept an edition one by one, so a node cannot change its key at the moment when the
 //! charter does. Its previous key is therefore *retiring*: it stays usable until the new key has
-//! endorsed an edition, or until it is revoked. An analyst's previous key is never retiring.
+//! endorsed an edition, or until it is revoked. If a rotation is corrected before its key was ever
+//! used, the key before that one is still retiring too. An analyst's previous key is never retiring.
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::PublicKey;
@@ -10,24 +11,51 @@ use cofit_masking::PublicKey;
 use crate::{Charter, CharterChain, Coordinator, Freeze, Member};
 
 impl CharterChain {
-    /// Returns the keys that a site or coordinator may use now: `key`, and then its retiring one.
-    fn keys_in_use(&self, key: PublicKey, former_keys: &[PublicKey]) -> Vec<PublicKey> {
-        let was_current = |old: &&PublicKey| {
-            self.editions().iter().any(|edition| edition.charter.holder_of(old).is_some())
-        };
-        let retiring = former_keys.last().filter(was_current);
-        let retiring = retiring.filter(|_| !self.is_endorsed_by(1, &key));
-        std::iter::once(key).chain(retiring.copied()).collect()
+    /// Returns the keys that a site or coordinator may use under the edition with index `at`:
+    /// `key`, and then its retiring ones.
+    ///
+    /// The editions say which key replaced which, since a revocation takes a key out of
+    /// `former_keys`. No key before a revoked one is retiring, because the revoked one may have
+    /// been in use.
+    pub(crate) fn keys_in_use(
+        &self,
+        at: usize,
+        key: PublicKey,
+        former_keys: &[PublicKey],
+    ) -> Vec<PublicKey> {
+        let (mut keys, mut oldest) = (vec![key], key);
+        if former_keys.is_empty() || self.is_endorsed_by(1, &key) {
+            return keys;
+        }
+        for pair in self.editions()[..=at].windows(2).rev() {
+            let (before, after) = (&pair[0].charter, &pair[1].charter);
+            if before.holder_of(&oldest).is_some() {
+                continue;
+            }
+            let holder = after.holder_of(&oldest);
+            let replaced =
+                before.holders().find(|(role, name, _)| Some((*role, name.as_str())) == holder);
+            let Some((.., replaced)) = replaced.filter(|(.., old)| former_keys.contains(old))
+            else {
+                break;
+            };
+            keys.push(replaced);
+            if self.is_endorsed_by(1, &replaced) {
+                break;
+            }
+            oldest = replaced;
+        }
+        keys
     }
 
     /// Returns the keys that `site` may use now, starting with its current one.
     pub fn site_keys(&self, site: &Member) -> Vec<PublicKey> {
-        self.keys_in_use(site.key, &site.former_keys)
+        self.keys_in_use(self.editions().len() - 1, site.key, &site.former_keys)
     }
 
     /// Returns the keys that `coordinator` may use now, starting with its current one.
     pub fn coordinator_keys(&self, coordinator: &Coordinator) -> Vec<PublicKey> {
-        self.keys_in_use(coordinator.key, &coordinator.former_keys)
+        self.keys_in_use(self.editions().len() - 1, coordinator.key, &coordinator.former_keys)
     }
 
     /// Returns the role and the name of the member who may use `key` now.

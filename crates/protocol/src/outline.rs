@@ -76,6 +76,15 @@ impl Admitted {
     }
 }
 
+impl crate::ScanRequest {
+    /// Returns whether a published record of this scan may be signed by `sites`: they must be the
+    /// requested sites, or whole privacy groups of some edition to which the scan may be reduced.
+    pub fn may_have_run_on(&self, sites: &SiteSet, charter: &CharterChain) -> bool {
+        let are_whole_groups = || charter.all().iter().any(|c| c.check_site_set(sites).is_ok());
+        self.may_run_on(sites) && (*sites == self.sites || are_whole_groups())
+    }
+}
+
 impl Plan {
     /// Returns what a reader needs of this plan.
     pub fn outline(&self) -> PlanOutline {
@@ -125,7 +134,17 @@ impl Certified<Plan> {
     ///
     /// Fails as [`Certified::verify_published`] does.
     pub fn verify_outline(&self, charter: &CharterChain) -> Result<PlanOutline, VerificationError> {
-        self.verify_as(&charter.all(), read_plan, |outline| &outline.sites)
+        self.verify_any_release(charter, read_plan, |outline| &outline.sites)
+    }
+
+    /// Returns the outline of a plan of release 0.1.0, for the history of scans. If some of its
+    /// sites left before the upgrade, the outline names only those that remained. Returns `None` if
+    /// too few of them did to vouch for it.
+    pub fn verify_for_history(&self, charter: &CharterChain) -> Option<PlanOutline> {
+        self.verify_outline(charter).ok().or_else(|| {
+            let (plan, sites) = self.verify_remaining(&charter.editions()[0].charter, read_plan)?;
+            sites.is_subset(&plan.sites).then_some(PlanOutline { sites, ..plan })
+        })
     }
 }
 
@@ -139,6 +158,6 @@ impl Certified<Freeze> {
         &self,
         charter: &CharterChain,
     ) -> Result<FreezeOutline, VerificationError> {
-        self.verify_as(&charter.all(), read_freeze, |outline| &outline.sites)
+        self.verify_any_release(charter, read_freeze, |outline| &outline.sites)
     }
 }

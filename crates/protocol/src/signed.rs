@@ -7,11 +7,16 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use cofit_core::defence::Defence;
 use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Digest, SiteSet};
+use cofit_disclosure::MIN_SITES;
 use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Charter, CharterChain};
+use crate::{Charter, CharterChain, Member};
+
+/// The most signatures of one record that are each tried with every site's key. It is chosen well
+/// above the size of any consortium of release 0.1.0, and only bounds what a peer can cause.
+const MAX_EARLIER_SITES: usize = 256;
 
 /// A value that can be signed.
 pub trait Signable: Stored {
@@ -256,7 +261,7 @@ impl<T: JobRecord> Certified<T> {
 
     /// Returns whether the signatures are valid under `charter`, without decoding the record.
     pub fn is_signed_under(&self, charter: &Charter) -> bool {
-        self.signers(&[charter]).is_ok()
+        self.signers(&[charter]).all(|signers| signers.is_ok())
     }
 
     /// Does what [`Certified::verify`] does, but against the charter of the record's time: one
@@ -279,26 +284,83 @@ impl<T: JobRecord> Certified<T> {
         read: fn(u8, &[u8]) -> Result<R, FormatError>,
         sites: fn(&R) -> &SiteSet,
     ) -> Result<R, VerificationError> {
-        // The signatures are checked first, because decoding can expand a few bytes into very many.
-        let signers =
-            Defence::SignedRecords.is_enabled().then(|| self.signers(editions)).transpose()?;
-        let record = read(self.format, &self.record)?;
-        if signers.is_some_and(|signers| signers != *sites(&record)) {
-            return Err(VerificationError::SiteSet);
+        if !Defence::SignedRecords.is_enabled() {
+            return Ok(read(self.format, &self.record)?);
         }
-        Ok(record)
+        // The signatures are checked first, because decoding can expand a few bytes into very many.
+        let (mut record, mut first_error) = (None, None);
+        for signers in self.signers(editions) {
+            match signers {
+                // Editions may give the same keys other names, so each has its turn.
+                Ok(signers) => match record.map_or_else(|| read(self.format, &self.record), Ok)? {
+                    decoded if signers == *sites(&decoded) => return Ok(decoded),
+                    decoded => record = Some(decoded),
+                },
+                Err(VerificationError::SiteSet) => {}
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.filter(|_| record.is_none()).unwrap_or(VerificationError::SiteSet))
     }
 
-    /// Returns the sites that signed, by the first of `editions` that accounts for every signature.
-    fn signers(&self, editions: &[&Charter]) -> Result<SiteSet, VerificationError> {
+    /// Checks a published record of any release, and decodes it with `read`.
+    ///
+    /// Under release 0.1.0, sites joined by an edit of the charter that left no trace of the former
+    /// privacy groups. So a record of that release may be signed by any of that charter's sites, if
+    /// they are enough to have been a group. The reader of a scan must then ask
+    /// [`ScanRequest::may_have_run_on`](crate::ScanRequest::may_have_run_on).
+    pub(crate) fn verify_any_release<R>(
+        &self,
+        charter: &CharterChain,
+        read: fn(u8, &[u8]) -> Result<R, FormatError>,
+        sites: fn(&R) -> &SiteSet,
+    ) -> Result<R, VerificationError> {
+        self.verify_as(&charter.all(), read, sites).or_else(|error| {
+            let first = &charter.editions()[0];
+            if self.format > 1
+                || !first.is_from_earlier_release()
+                || self.signatures.len() < MIN_SITES
+            {
+                return Err(error);
+            }
+            let alone = |site: &Member| std::iter::once(site.name.as_str().into()).collect();
+            let groups = first.charter.sites.iter().map(alone).collect();
+            self.verify_as(&[&Charter { groups, ..first.charter.clone() }], read, sites)
+                .or(Err(error))
+        })
+    }
+
+    /// Decodes a record of release 0.1.0 of which some signers left before the upgrade, so that no
+    /// edition has their keys. Returns it with those signers that `charter` lists, if they are enough
+    /// to be a privacy group.
+    pub(crate) fn verify_remaining<R>(
+        &self,
+        charter: &Charter,
+        read: fn(u8, &[u8]) -> Result<R, FormatError>,
+    ) -> Option<(R, SiteSet)> {
+        let digest = self.digest();
+        let signatures =
+            || self.signatures.iter().take(MAX_EARLIER_SITES).filter(|_| self.format == 1);
+        let has_signed =
+            |site: &&Member| site.keys().any(|key| signatures().any(|s| key.verify(&digest, s)));
+        let signers: SiteSet =
+            charter.sites.iter().filter(has_signed).map(|site| site.name.as_str().into()).collect();
+        let record = (signers.len() >= MIN_SITES).then(|| read(self.format, &self.record).ok());
+        Some((record??, signers))
+    }
+
+    /// Iterates over the sites that signed, as each of `editions` names them.
+    fn signers(
+        &self,
+        editions: &[&Charter],
+    ) -> impl Iterator<Item = Result<SiteSet, VerificationError>> {
         // Most editions list the same keys, so each key is tried only once on each signature.
         let (digest, mut tried) = (self.digest(), BTreeMap::new());
-        let mut is_by = |site_index: usize, key: &PublicKey| {
+        let mut is_by = move |site_index: usize, key: &PublicKey| {
             let verify = || key.verify(&digest, &self.signatures[site_index]);
             *tried.entry((site_index, *key)).or_insert_with(verify)
         };
-        let mut first_error = None;
-        for charter in editions {
+        editions.iter().map(move |charter| {
             // Signatures are in the order of the sites' names, so one pass finds them all.
             let mut sites: Vec<_> = charter.sites.iter().collect();
             sites.sort_by_key(|site| &site.name);
@@ -308,15 +370,10 @@ impl<T: JobRecord> Certified<T> {
                 site.map(|site| site.name.as_str().into())
                     .ok_or(VerificationError::Unsigned { site_index })
             };
-            match (0..self.signatures.len()).map(signer).collect::<Result<SiteSet, _>>() {
-                Ok(sites) if !sites.is_empty() && charter.check_site_set(&sites).is_ok() => {
-                    return Ok(sites);
-                }
-                Ok(_) => {}
-                Err(error) => first_error = first_error.or(Some(error)),
-            }
-        }
-        Err(first_error.unwrap_or(VerificationError::SiteSet))
+            let sites = (0..self.signatures.len()).map(signer).collect::<Result<SiteSet, _>>()?;
+            let is_whole = !sites.is_empty() && charter.check_site_set(&sites).is_ok();
+            is_whole.then_some(sites).ok_or(VerificationError::SiteSet)
+        })
     }
 }
 

@@ -152,3 +152,92 @@ fn a_record_of_a_newer_format_is_reported_as_that() {
     let error = Certified::<Record>::from_bytes(&bytes).err().unwrap().to_string();
     assert!(error.contains("newer"), "{error}");
 }
+
+fn rotate_first_site(to: &Identity) -> impl FnOnce(&mut Charter) {
+    move |charter| {
+        let site = &mut charter.sites[0];
+        site.former_keys.push(std::mem::replace(&mut site.key, to.public()));
+    }
+}
+
+fn renamed(name: &'static str) -> impl FnOnce(&mut Charter) {
+    move |charter| charter.name = name.into()
+}
+
+#[test]
+fn a_key_retires_for_good_but_outlasts_a_successor_that_was_never_used() {
+    let usable = |signers, is_revoked: bool| {
+        let second = amended(&first(), signers, rotate_first_site(&key('A')));
+        let third = amended(&second, "", rotate_first_site(&key('B')));
+        let last =
+            amended(&third, "", |c| c.sites[0].former_keys.truncate(2 - usize::from(is_revoked)));
+        String::from_iter("aAB".chars().filter(|&k| last.site_using(&key(k).public()).is_some()))
+    };
+    assert_eq!([usable("A", false), usable("", false)], ["AB", "aAB"]);
+    assert_eq!([usable("A", true), usable("", true)], ["B", "B"]);
+}
+
+#[test]
+fn signatures_on_different_editions_add_up() {
+    let second = amended(&first(), "a", renamed("second"));
+    let third = amended(&second, "b", renamed("third"));
+    assert_eq!(first().following_sites(&third), first());
+    let fourth = amended(&third, "c", renamed("fourth"));
+    assert_eq!(first().following_sites(&fourth).fingerprint(), second.fingerprint());
+}
+
+#[test]
+fn an_edition_that_was_undone_neither_blocks_a_reader_nor_leads_it() {
+    let second = amended(&first(), "", only_sites("pqr"));
+    let third = amended(&second, "abc", only_sites("abcdef"));
+    let fourth = amended(&third, "pqr", renamed("fourth"));
+    assert_eq!(first().following_sites(&fourth).fingerprint(), third.fingerprint());
+}
+
+#[test]
+fn a_new_key_endorses_in_place_of_the_old_only_if_that_named_it() {
+    for (new, follows) in
+        [(key('a').rotated(), true), (key('z').rotated(), false), (key('A'), false)]
+    {
+        let mut second = amended(&first(), "bc", rotate_first_site(&new));
+        second.endorse_as_node(&new);
+        let second = CharterChain::from_toml(&second.to_toml()).unwrap();
+        assert_eq!(first().following_sites(&second).extends(&first()), follows);
+    }
+}
+
+#[test]
+fn a_site_recovers_an_edition_only_if_it_and_half_of_the_sites_besides_have_signed() {
+    let recovers = |signers| {
+        let shown = amended(&first(), signers, renamed("second"));
+        first().following_own_endorsement(&shown, key('a').public()).extends(&first())
+    };
+    assert!(recovers("abcd") && !recovers("abc") && !recovers("bcdef"));
+}
+
+#[test]
+fn a_site_that_leaves_is_heard_only_while_readers_need_it() {
+    let is_heard = |signers| {
+        amended(&first(), signers, only_sites("pqr")).leaving_site(&key('a').public()).is_some()
+    };
+    assert!(is_heard("bc") && !is_heard("ab") && !is_heard("bcd"));
+}
+
+#[test]
+fn another_branchs_revocations_are_made_once_and_its_additions_are_not() {
+    let kept = amended(&first(), "", renamed("kept"));
+    let branch = |signers| {
+        let rotated = amended(&first(), "", rotate_first_site(&key('A')));
+        amended(&rotated, signers, |charter| {
+            charter.sites[0].former_keys.clear();
+            (charter.analysts, charter.approvers) = (members("xz"), Vec::new());
+        })
+    };
+    let merged = kept.with_revocations_of(&branch(""));
+    assert!(merged.extends(&kept) && merged.name == "kept" && merged.approvers.is_empty());
+    assert_eq!(merged.analysts, members("x"));
+    assert_eq!(merged.sites[0], Member::new("a", key('A').public()));
+    assert_eq!(merged.with_revocations_of(&branch("")), merged);
+    assert_eq!(kept.with_endorsed_revocations_of(&branch("bc")), kept);
+    assert_eq!(kept.with_endorsed_revocations_of(&branch("bcd")), merged);
+}

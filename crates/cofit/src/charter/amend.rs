@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{Identity, PublicKey};
-use cofit_protocol::{Charter, Coordinator, Member};
+use cofit_protocol::{Charter, CharterChain, Coordinator, Member};
 
 use super::groups::change_sites;
 use super::policy::RuleArgs;
 use super::review::{self, Review};
-use super::{fields, public_key};
-use crate::config::{read_charter, write_charter};
+use super::{fields, file, public_key};
+use crate::config::read_charter;
 use crate::output::Printer;
 
 /// The options of `cofit charter add`.
@@ -130,10 +130,45 @@ impl AmendOptions {
         output: &Printer,
         change: impl FnOnce(&mut Charter) -> Result<()>,
     ) -> Result<()> {
-        let old = read_charter(&self.file)?;
-        let mut charter = Charter::clone(&old);
+        let mut chains = None;
+        file::update(&self.file, |on_disk| {
+            let old = self.with_latest_endorsements(on_disk)?;
+            let new = self.amended(&old, change)?;
+            let kept = if new == old || self.dry_run { on_disk.clone() } else { new.clone() };
+            chains = Some((old, new));
+            Ok(kept)
+        })?;
+        let (old, new) = chains.expect("the update has succeeded");
+        let review = Review::new(&old, &new, &site_set(reimputing), self.dry_run);
+        review::show(&new, Some(review), output)
+    }
+
+    /// Adds the endorsements that a coordinator has kept beside the file, so that whoever is sent
+    /// the new edition knows which keys have retired. Fails if the file has fallen behind.
+    fn with_latest_endorsements(&self, on_disk: &CharterChain) -> Result<CharterChain> {
+        let Some(latest) = file::latest(&self.file) else { return Ok(on_disk.clone()) };
+        ensure!(
+            !latest.extends(on_disk),
+            "{} is an old copy, at edition {}, and {} has edition {}; start the coordinator, which \
+             brings its charter file up to date, and amend that. If no member has the later \
+             editions any more, delete the second file",
+            self.file.display(),
+            on_disk.editions().len(),
+            file::latest_path(&self.file).display(),
+            latest.editions().len()
+        );
+        Ok(on_disk.with_endorsements_of(&latest))
+    }
+
+    /// Returns `old` with the edition that `change` makes, and with the approver's signature.
+    fn amended(
+        &self,
+        old: &CharterChain,
+        change: impl FnOnce(&mut Charter) -> Result<()>,
+    ) -> Result<CharterChain> {
+        let mut charter = Charter::clone(old);
         change(&mut charter)?;
-        let mut new = if charter == *old { old.clone() } else { old.amended(charter)? };
+        let mut new = if charter == **old { old.clone() } else { old.amended(charter)? };
         if let Some(path) = &self.sign {
             let identity = Identity::load(path)?;
             // Signing an edition that was made earlier needs an approver of the one before it.
@@ -146,11 +181,7 @@ impl AmendOptions {
             );
             new.endorse(&identity);
         }
-        if new != old && !self.dry_run {
-            write_charter(&self.file, &new)?;
-        }
-        let review = Review::new(&old, &new, &site_set(reimputing), self.dry_run);
-        review::show(&new, Some(review), output)
+        Ok(new)
     }
 }
 

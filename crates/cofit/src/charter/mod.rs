@@ -1,9 +1,11 @@
 //! `cofit key` and `cofit charter`, which create and change keys and the consortium's charter.
 
 mod amend;
+pub(crate) mod file;
 pub(crate) mod groups;
 pub(crate) mod policy;
 mod review;
+pub(crate) mod watch;
 
 use std::path::PathBuf;
 

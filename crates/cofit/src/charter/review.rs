@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::amend::{KeyHolder, holders};
-use crate::config::{GatewayConfig, Loaded, read_charter, write_charter};
+use super::file;
+use crate::config::{GatewayConfig, Loaded, read_charter};
 use crate::output::Printer;
 
 /// The options of `cofit charter accept`.
@@ -25,6 +26,10 @@ pub(crate) struct AcceptArgs {
     /// Accept it, provided that it has this fingerprint. Without this, the changes are only shown
     #[arg(long)]
     fingerprint: Option<String>,
+    /// Give up the editions that this site has accepted and the amended charter lacks. Restart the
+    /// gateway afterwards
+    #[arg(long)]
+    switch_branch: bool,
 }
 
 /// What it takes to get from one charter to another.
@@ -36,6 +41,8 @@ pub(crate) struct Review {
     needs_approver: bool,
     /// The sites that must consent to that freeze.
     needs_consent_of: SiteSet,
+    /// The sites that leave, if readers cannot follow the change without their endorsements.
+    needs_acceptance_of_leaving: SiteSet,
     is_dry_run: bool,
 }
 
@@ -48,14 +55,18 @@ impl Review {
         is_dry_run: bool,
     ) -> Self {
         // Every edition in between is listed, because readers will trust its keys too.
-        let start = if new.includes(old) { old.editions().len() } else { new.editions().len() - 1 };
+        let is_later = new.includes(old) || new.diverges_from(old);
+        let start = if is_later { new.common_editions(old) } else { new.editions().len() - 1 };
         let later = new.editions()[start..].iter().map(|edition| &edition.charter);
         let steps: Vec<&Charter> = [&**old].into_iter().chain(later).collect();
         let (before, after) = (old.site_set(), new.site_set());
         let changed: SiteSet = after.difference(&before).chain(&**reimputing).cloned().collect();
         let (changes_data, has_checks) =
             (before != after || !changed.is_empty(), new.rules.policy.has_checks());
+        let leaving: SiteSet = before.difference(&after).cloned().collect();
+        let most_leave = 2 * leaving.len() > before.len();
         Self {
+            needs_acceptance_of_leaving: if most_leave { leaving } else { SiteSet::default() },
             changes: steps.windows(2).flat_map(|pair| changes(pair[0], pair[1])).collect(),
             needs_freeze: changes_data || needs_freeze(old, new),
             needs_approver: changes_data && has_checks,
@@ -74,6 +85,13 @@ impl Review {
                  `cofit charter accept`. No node needs a restart."
                     .into(),
             );
+        }
+        if !self.needs_acceptance_of_leaving.is_empty() {
+            lines.push(format!(
+                "More than half of the sites leave, so {} must accept it too, while their gateways \
+                 run. Otherwise every analyst and reader must be sent the new charter.",
+                self.needs_acceptance_of_leaving
+            ));
         }
         if !self.needs_consent_of.is_empty() {
             lines.push(format!(
@@ -120,19 +138,40 @@ pub(crate) fn accept(args: &AcceptArgs, output: &Printer) -> Result<()> {
     let source = args.from.clone().unwrap_or_else(|| crate::reload::proposal_path(&config));
     let proposed = read_charter(&source)
         .context("no amended charter has arrived; start the gateway, or pass --from FILE")?;
-    ensure!(
-        proposed.includes(&accepted),
-        "{} does not descend from this site's charter; ask the organiser for the newest",
-        source.display()
-    );
+    let check_descent = |accepted: &CharterChain| {
+        let is_other_branch = proposed.diverges_from(accepted);
+        ensure!(
+            !is_other_branch || args.switch_branch,
+            "{} does not descend from this site's charter: they differ after edition {}, because \
+             an old copy was amended. If it is the coordinators' charter, add --switch-branch",
+            source.display(),
+            proposed.common_editions(accepted)
+        );
+        ensure!(
+            is_other_branch || proposed.includes(accepted),
+            "{} does not descend from this site's charter; ask the organiser for the newest",
+            source.display()
+        );
+        Ok(())
+    };
+    check_descent(&accepted)?;
     let found = proposed.fingerprint().to_string();
     if let Some(wanted) = &args.fingerprint {
         ensure!(*wanted == found, "the amended charter's fingerprint is {found}; read it again");
-        write_charter(&path, &accepted.merged_with(&proposed))?;
+        file::update(&path, |accepted| {
+            // A site that delegates may have accepted a later edition meanwhile.
+            if accepted.extends(&proposed) {
+                return Ok(accepted.clone());
+            }
+            check_descent(accepted).map(|()| proposed.with_endorsements_of(accepted))
+        })?;
+        if proposed.diverges_from(&accepted) {
+            eprintln!("Restart the gateway, which keeps to its former branch until then.");
+        }
     }
     let review = Review::new(&accepted, &proposed, &SiteSet::default(), args.fingerprint.is_none());
     show(&proposed, Some(review), output)?;
-    if args.fingerprint.is_none() && proposed.extends(&accepted) {
+    if args.fingerprint.is_none() && !accepted.includes(&proposed) {
         eprintln!(
             "Compare the fingerprint with other members. To accept, add --fingerprint {found}"
         );

@@ -123,9 +123,17 @@ async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Opt
     let GatewayConfig { charter, key, listen, .. } = &config.settings;
     let member = membership("site", &config.path(charter), &config.path(key), findings);
     let proposed = crate::config::read_charter(&crate::reload::proposal_path(config));
-    if member.as_ref().is_some_and(|site| proposed.is_ok_and(|new| new.extends(&site.charter))) {
-        let remedy = "read it with `cofit charter accept --gateway FILE`";
-        findings.warn("charter", "an amendment awaits this site's decision", remedy);
+    match member.as_ref().zip(proposed.ok()) {
+        Some((site, proposed)) if proposed.extends(&site.charter) => {
+            let remedy = "read it with `cofit charter accept --gateway FILE`";
+            findings.warn("charter", "an amendment awaits this site's decision", remedy);
+        }
+        Some((site, proposed)) if proposed.diverges_from(&site.charter) => findings.fail(
+            "charter",
+            "the coordinators' charter is on another branch, so no amendment reaches this site",
+            "read it with `cofit charter accept --gateway FILE --switch-branch`",
+        ),
+        _ => {}
     }
     let variants = site::gateway(config, findings);
     links::address("listen", listen, findings).await;
@@ -147,6 +155,15 @@ async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Opt
 async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings) -> Option<()> {
     let CoordinatorConfig { charter, key, listen, .. } = &config.settings;
     let member = membership("coordinator", &config.path(charter), &config.path(key), findings);
+    let aside = crate::charter::file::diverged_path(&config.path(charter));
+    if aside.exists() {
+        findings.fail(
+            "charter",
+            format!("{} was made by amending an old edition, and is not in use", aside.display()),
+            "its revocations were made again; list what else it changed with `cofit charter check` \
+             on it and --against the charter, make those changes again, and delete it",
+        );
+    }
     files::ledger(&config.ledger_url(), findings).await;
     links::address("listen", listen, findings).await;
     links::coordinators(&member?, findings).await;

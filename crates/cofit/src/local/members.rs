@@ -8,8 +8,9 @@ use rayon::prelude::*;
 use super::init::{find_sites, site_folders};
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, UpArgs};
+use crate::charter::file;
 use crate::charter::groups::change_sites;
-use crate::config::{self, read_charter, write_charter};
+use crate::config::{self, GatewayConfig, Loaded, read_charter};
 
 impl LocalCluster {
     /// Amends the charter to match the folders in the data, and sets up or stops those sites' nodes.
@@ -31,7 +32,7 @@ impl LocalCluster {
     }
 
     fn change_sites(&mut self, present: &SiteSet, known: &SiteSet, args: &UpArgs) -> Result<()> {
-        let (data, chain) = (self.node_list.data.clone(), read_charter(&self.charter_path())?);
+        let data = self.node_list.data.clone();
         let sites = find_sites(&data)?;
         let model = self.panel_model()?;
         let leaving: SiteSet = known.difference(present).cloned().collect();
@@ -53,15 +54,29 @@ impl LocalCluster {
         for (site, people) in new.into_iter().zip(people) {
             joining.push((self.add_site(site, &mut ports, args.workers, threads)?, people));
         }
-        // An attempt that was killed may have amended the charter already.
-        joining.retain(|(site, _)| !chain.sites.iter().any(|listed| listed.name == site.name));
-        let mut charter = Charter::clone(&chain);
-        change_sites(&mut charter, joining, &leaving);
-        if charter != *chain {
-            let amended = chain.amended(charter).context("the sites cannot change in this way")?;
-            write_charter(&self.charter_path(), &amended)?;
+        file::update(&self.charter_path(), |chain| {
+            // An attempt that was killed may have amended the charter already.
+            joining.retain(|(site, _)| !chain.sites.iter().any(|listed| listed.name == site.name));
+            let mut charter = Charter::clone(chain);
+            change_sites(&mut charter, joining, &leaving);
+            if charter == **chain {
+                return Ok(chain.clone());
+            }
+            let mut amended =
+                chain.amended(charter).context("the sites cannot change in this way")?;
+            // The sites that leave are about to be stopped, and readers may need their endorsements.
+            for site in leaving.iter() {
+                let config =
+                    Loaded::<GatewayConfig>::read(&self.config_path(&format!("{site}-gateway")));
+                if let Ok(identity) =
+                    config.and_then(|config| config.identity(&config.settings.key))
+                {
+                    amended.endorse_as_node(&identity);
+                }
+            }
             eprintln!("the charter now has the sites {}", amended.site_set());
-        }
+            Ok(amended)
+        })?;
         self.retain_sites(present)?;
         config::write(&self.directory.join("nodes.toml"), &self.node_list)
     }

@@ -18,7 +18,8 @@ use crate::backoff::Backoff;
 /// The charter and the key of a running gateway, which its caller may replace at any time.
 #[derive(Clone)]
 pub struct Membership {
-    /// The editions that the site has accepted. The gateway endorses the newest, and never adds one.
+    /// The editions that the site has accepted. The gateway endorses the newest, and adds only
+    /// those that it finds it has endorsed before.
     pub charter: Live<CharterChain>,
     /// The site's key. A replacement must be a rotation, with the same long-term secret.
     pub identity: Live<Identity>,
@@ -33,10 +34,17 @@ impl Membership {
         Self { charter, identity: identity.into(), proposed }
     }
 
-    /// Takes the endorsements from a coordinator's charter, and keeps the rest as a proposal.
+    /// Takes the endorsements from a coordinator's charter, and keeps the rest as a proposal. That
+    /// may be another branch than the one that this site has accepted.
     pub(super) fn consider(&self, shown: CharterChain) {
-        self.charter.update(|accepted| accepted.with_endorsements_of(&shown));
-        if shown.includes(&self.charter.get()) && !self.proposed.get().extends(&shown) {
+        let key = self.identity.get().public();
+        self.charter.update(|accepted| {
+            accepted.with_endorsements_of(&shown).following_own_endorsement(&shown, key)
+        });
+        let accepted = self.charter.get();
+        if (shown.includes(&accepted) || shown.diverges_from(&accepted))
+            && !self.proposed.get().extends(&shown)
+        {
             self.proposed.set(shown);
         }
     }
@@ -44,7 +52,8 @@ impl Membership {
     /// Returns the reply to a message that failed a check. While an amendment awaits this site's
     /// decision, that is the likely cause, so the scan is asked to wait.
     pub(super) fn rejection(&self, error: String) -> Reply {
-        if !self.proposed.get().extends(&self.charter.get()) {
+        let (proposed, accepted) = (self.proposed.get(), self.charter.get());
+        if !proposed.extends(&accepted) && !proposed.diverges_from(&accepted) {
             return Reply::CheckFailed(error);
         }
         let remedy = "it has not accepted the newest charter; its operator decides on that with \
@@ -66,7 +75,7 @@ impl Credentials {
     pub(super) fn of(membership: &Membership) -> Self {
         let identity = membership.identity.get();
         let mut charter = membership.charter.get();
-        Arc::make_mut(&mut charter).endorse(&identity);
+        Arc::make_mut(&mut charter).endorse_as_node(&identity);
         membership.charter.update(|accepted| accepted.with_endorsements_of(&charter));
         Self { charter, identity, next: OnceLock::new() }
     }

@@ -11,6 +11,7 @@ mod cancels;
 mod changes;
 mod coefficients;
 mod exhaustion;
+mod false_freezes;
 mod forgeries;
 mod former_keys;
 mod keys;

@@ -127,9 +127,18 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
         let _coordinator = testbed.honest_coordinator();
         let words = postcard::to_stdvec(&(0u8, vec![0u8; 2 * MIB])).unwrap();
         let _sites = stalling_sites(&testbed, Some(postcard::from_bytes(&words).unwrap())).await;
-        let mut links = Vec::new();
+        let (mut links, list) = (Vec::new(), &testbed.list);
+        let mut uploading = dial(&testbed, "analyst").await;
+        uploading.sender.send(&Request::PutListPart(list.to_bytes().into()));
+        uploading.receiver.recv::<cofit_protocol::analyst::Response>().await.unwrap().unwrap();
         for number in 0..50 {
-            let request = FreezeRequest { nonce: [number; 16], ..FreezeRequest::default() };
+            let request = FreezeRequest {
+                nonce: [number; 16],
+                list: list.digest(),
+                identities: list.identities(),
+                layout: list.layout(),
+                parts: vec![keys::list_part_digest(&list.to_bytes())],
+            };
             let link = dial(&testbed, "analyst").await;
             link.sender.send(&Request::Freeze(Signed::new(request, &identity("analyst"))));
             links.push(link);

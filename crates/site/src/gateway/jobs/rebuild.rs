@@ -87,7 +87,15 @@ async fn carry_over(
 ) -> Result<Vec<ScanDefinition>, DeclineReason> {
     let mut admitted = Vec::new();
     for (request, plan) in earlier {
-        let plan = plan.verify_outline(run.site.charter()).map_err(|e| e.to_string())?;
+        let Some(plan) = plan.verify_for_history(run.site.charter()) else {
+            let line = format!(
+                "scan {} is not carried over: fewer than three of its sites are in the charter",
+                request.id()
+            );
+            tracing::warn!("{line}");
+            run.audit(&line)?;
+            continue;
+        };
         if !request.is_from_earlier_release() || plan.scan != request.digest() {
             return Err("a scan to carry over is not one of an earlier release".into());
         }

@@ -1,0 +1,71 @@
+//! Changes a charter file, and keeps the two files that may lie beside it.
+//!
+//! `FILE.latest` has the newest editions and endorsements that a command or a node has seen. They
+//! are kept apart from the charter, which only changes when there is a new edition to accept.
+//! `FILE.diverged` is a charter that a coordinator has set aside, because it was made by amending an
+//! old edition.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use cofit_core::durable;
+use cofit_protocol::CharterChain;
+
+use crate::config::read_charter;
+
+/// Waits until no other process is changing a file in the folder of `path`. Several nodes and
+/// commands may share a charter, and none may overwrite a change that it has not read.
+fn lock(path: &Path) -> Option<File> {
+    File::open(durable::folder_of(path)).inspect(|folder| drop(folder.lock())).ok()
+}
+
+/// Replaces the file at `path` atomically. Use [`update`] for a file that others may change.
+pub(crate) fn write(path: &Path, charter: &CharterChain) -> Result<()> {
+    durable::write(path, charter.to_toml().as_bytes())
+        .with_context(|| format!("cannot write the charter {}", path.display()))
+}
+
+/// Replaces the charter at `path` with what `change` makes of it, if that is different. No other
+/// process changes the file in between.
+pub(crate) fn update(
+    path: &Path,
+    change: impl FnOnce(&CharterChain) -> Result<CharterChain>,
+) -> Result<()> {
+    let _guard = lock(path);
+    let old = read_charter(path)?;
+    let new = change(&old)?;
+    if new == old { Ok(()) } else { write(path, &new) }
+}
+
+fn beside(path: &Path, ending: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(ending);
+    name.into()
+}
+
+/// Returns where the newest editions are kept that a user of the charter at `path` has seen.
+pub(crate) fn latest_path(path: &Path) -> PathBuf {
+    beside(path, ".latest")
+}
+
+/// Returns where a coordinator sets the charter at `path` aside, if it diverges from the ledger's.
+pub(crate) fn diverged_path(path: &Path) -> PathBuf {
+    beside(path, ".diverged")
+}
+
+/// Reads what [`remember`] has kept, if anything. It may have editions that are not trusted.
+pub(crate) fn latest(path: &Path) -> Option<CharterChain> {
+    read_charter(&latest_path(path)).ok()
+}
+
+/// Keeps `seen` beside the charter at `path`, together with what was kept before.
+pub(crate) fn remember(path: &Path, seen: &CharterChain) -> Result<()> {
+    if seen.editions().len() == 1 {
+        return Ok(());
+    }
+    let _guard = lock(path);
+    let kept = latest(path);
+    let both = kept.as_ref().map_or_else(|| seen.clone(), |kept| seen.merged_with(kept));
+    if kept.as_ref() == Some(&both) { Ok(()) } else { write(&latest_path(path), &both) }
+}
