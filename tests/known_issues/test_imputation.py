@@ -3,14 +3,13 @@
 import gzip
 import re
 import shutil
-import time
 
 from e2e.cluster import Failed, cofit, flags, until
 from e2e.cohorts import read_phenotypes
 from e2e.test_array_sites import synth_arrays
 
 from .marker import known_issue, require
-from .support import HEIGHT, completes_soon, disk, estimates, kill
+from .support import HEIGHT, estimates
 
 ARRAY, PANEL = "sites/site01/array.vcf.gz", "panel/haplotypes.vcf.gz"
 
@@ -130,19 +129,6 @@ def test_no_log_names_the_person_of_an_unphased_call(start, tmp_path):
     people = set(read_phenotypes(cluster.data / "sites/site01").IID)
     named = people & set(re.findall(r"\w+", cluster.log("site01-gateway")))
     require(not named, f"the log names {named}")
-
-
-@known_issue("a gateway fixes its array's size once, and retries for ever", strict=False)
-def test_an_array_that_is_replaced_during_imputation_is_imputed_again(start, tmp_path):
-    cluster = start(arrays(tmp_path))
-    kill(cluster, "site01-gateway", "site01-worker-1")
-    shutil.rmtree(disk(cluster, "site01-gateway") / "store")
-    cluster.start("site01-gateway")
-    until(lambda: cluster.log("site01-gateway").count("imputing on the workers") > 1, "a new start")
-    time.sleep(2)  # The gateway fetches the model first. If it takes longer, the bug does not show.
-    edit_records(cluster.data / ARRAY, lambda record: [record])
-    cluster.start("site01-worker-1")
-    require(completes_soon(cluster, cluster.submit(*HEIGHT)), "the site never becomes ready")
 
 
 @known_issue("a small region has too few markers to be recognised under other names")

@@ -162,12 +162,31 @@ def test_unfinished_scans_stop_with_their_rows_and_say_to_submit_again(cluster, 
         check_stopped_scans(cluster, release, scans)
 
 
-def test_new_scans_run_on_the_stores_without_an_import(cluster, release, scans):
+def test_the_stores_are_imported_once_more_and_give_the_same_rows(cluster, release, scans):
     before = store_files(cluster)
     with cluster:
         cluster.rebuild()
         check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))
-    assert before.items() <= store_files(cluster).items()
+    after = store_files(cluster)
+    with cluster:
+        cluster.run("scan", "list")
+    assert not before.items() <= after.items() and after == store_files(cluster)
+
+
+def test_new_scans_run_on_a_store_whose_files_are_gone(cluster, release, scans):
+    for path in cluster.data.glob("sites/a/genotypes.*"):
+        path.unlink()
+    try:
+        for node in cluster.status()["nodes"]:
+            cluster.start(node["name"])
+        cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+        (cluster.run if release.name == "0.1.0" else cluster.as_approver)("history", "rebuild")
+        scan_id = cluster.submit(*scans["new"])
+        check_finishes(cluster, release, "new", scan_id)
+        notices = " ".join(cluster.scan_status(scan_id)["notices"])
+    finally:
+        cluster.close()
+    assert ("site a: release 0.1.0 imported" in notices) == (release.name == "0.1.0")
 
 
 @FIRST_RELEASE_ONLY

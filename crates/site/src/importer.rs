@@ -4,13 +4,17 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use cofit_core::{Digest, SiteWarning, durable};
+use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Exclusions, IMPORTER_VERSION, Import, ImportReport, Inventory, Shard, Store, VariantList,
     other_model_warning, with_sidecar_files,
 };
 
 use crate::imputation::ImputationScheduler;
+use crate::store_source::{self, StoreSource};
+
+/// How often an import starts when its files keep changing. The value is a choice.
+const MAX_IMPORT_ATTEMPTS: usize = 3;
 
 /// Keeps a store consistent with the files that it was imported from.
 ///
@@ -91,7 +95,7 @@ impl StoreImporter {
         }
     }
 
-    /// Imports the input files, unless the store [is current](Self::is_current).
+    /// Imports the input files, if the store [needs that](Self::needs_import).
     ///
     /// Returns the import's report, or `None` if the store was current or has been imputed.
     ///
@@ -105,16 +109,23 @@ impl StoreImporter {
     /// on a blocking thread of a Tokio runtime.
     pub fn import_if_stale(&self) -> Result<Option<ImportReport>, ImporterError> {
         let _guard = self.import_lock.lock().expect("no import panicked");
-        if !self.is_current() {
+        let inodes = store_source::inodes(self.inputs());
+        if self.needs_import() {
             return self.import_now();
         } else if let Some(path) = self.missing_input() {
             tracing::warn!("{} does not exist, so the store keeps the last import", path.display());
+        } else if let Some(source) =
+            self.inventory().and_then(|held| StoreSource::read(&self.store, &held))
+            && source.inodes != inodes
+        {
+            // This only saves reading the files again next time.
+            StoreSource { inodes, ..source }.write(&self.store).ok();
         }
         Ok(None)
     }
 
     /// Imports at an operator's request. Unlike [`Self::import_if_stale`], it fails if an input is
-    /// missing, and it replaces a store that an earlier importer wrote from the same files.
+    /// missing.
     ///
     /// # Errors
     ///
@@ -129,11 +140,7 @@ impl StoreImporter {
             let problem = "does not exist, so nothing was imported; check its path in the settings";
             return Err(ImporterError(format!("{}: {problem}", path.display())));
         }
-        let is_outdated = |store: Store| store.inventory().importer_version < IMPORTER_VERSION;
-        if self.is_current() && !Store::open(&self.store).is_ok_and(is_outdated) {
-            return Ok(None);
-        }
-        self.import_now()
+        if self.needs_import() { self.import_now() } else { Ok(None) }
     }
 
     /// Compares the store with a new reading of its files: see [`Import::differing_chromosomes`].
@@ -155,21 +162,52 @@ impl StoreImporter {
         files.chain([self.variant_list.clone()]).chain(self.exclude.clone())
     }
 
-    /// Imports or imputes the store. The caller holds `import_lock`.
+    /// Imports or imputes the store, and again if the inputs changed meanwhile. The caller holds
+    /// `import_lock`.
     fn import_now(&self) -> Result<Option<ImportReport>, ImporterError> {
-        let fingerprint = self.input_fingerprint().map(|digest| digest.to_string());
+        let mut attempts = 1..MAX_IMPORT_ATTEMPTS;
+        loop {
+            let inodes = store_source::inodes(self.inputs());
+            let outcome = self.import_once(inodes);
+            if inodes == store_source::inodes(self.inputs()) {
+                let (report, source) = outcome?;
+                return source.write(&self.store).map(|()| report).map_err(failed);
+            }
+            let problem = "the genotype files changed while they were read";
+            attempts
+                .next()
+                .ok_or_else(|| failed(format!("{problem}; import them once they are whole")))?;
+            tracing::warn!("{problem}, so the import starts again");
+        }
+    }
+
+    fn import_once(
+        &self,
+        inodes: Digest,
+    ) -> Result<(Option<ImportReport>, StoreSource), ImporterError> {
         tracing::info!(store = %self.store.display(), "importing genotypes");
-        let (list, source) = (self.list()?, Digest::of("cofit stamp", &fingerprint));
-        let report = match &self.imputing {
-            Some(scheduler) => scheduler
-                .fill(&self.files[0], &list, &self.store, source)
-                .map(|()| None)
-                .map_err(failed)?,
-            None => Some(self.import(&list, &self.exclusions()?).run().map_err(failed)?),
+        let (fingerprint, list) = (self.input_fingerprint().unwrap_or_default(), self.list()?);
+        let (report, contents) = match &self.imputing {
+            Some(scheduler) => {
+                let contents = self.contents()?;
+                let source = Digest::of("cofit stamp", &(fingerprint, contents));
+                scheduler.fill(&self.files[0], &list, &self.store, source).map_err(failed)?;
+                (None, contents)
+            }
+            None => (
+                Some(self.import(&list, &self.exclusions()?).run().map_err(failed)?),
+                self.contents()?,
+            ),
         };
-        durable::write(&self.fingerprint_path(), fingerprint.unwrap_or_default().as_bytes())
-            .map_err(failed)?;
-        Ok(report)
+        let store = Store::open(&self.store).map_err(failed)?;
+        Ok((report, StoreSource::new(store.inventory(), fingerprint, inodes, contents)))
+    }
+
+    /// Reads the genotype files and the exclusions, and returns a digest of their contents.
+    fn contents(&self) -> Result<Digest, ImporterError> {
+        let files = Vec::from_iter(self.inputs().filter(|path| *path != self.variant_list));
+        let contents = store_source::contents(&files).map_err(failed)?;
+        Ok(Digest::of("cofit store inputs", &(contents, self.exclude_palindromic)))
     }
 
     /// Returns whether the store opens and was imported from the input files as they are now.
@@ -177,13 +215,36 @@ impl StoreImporter {
     /// A site may remove its genotype files once they are imported, so the store also counts as
     /// current if an input is missing. That does not hold for an imputed store: without the input
     /// fingerprint, nothing shows which panel model it came from.
+    ///
+    /// The files are read only if their sizes and dates are as before, but not their inodes.
     pub fn is_current(&self) -> bool {
-        let matches = |fingerprint: Digest| {
-            std::fs::read_to_string(self.fingerprint_path())
-                .is_ok_and(|s| s == fingerprint.to_string())
+        let Ok(store) = Store::open(&self.store) else { return false };
+        let Some(fingerprint) = self.input_fingerprint() else { return self.imputing.is_none() };
+        let Some(source) = StoreSource::read(&self.store, store.inventory()) else {
+            return store_source::has_earlier_fingerprint(&self.store, fingerprint);
         };
-        Store::open(&self.store).is_ok()
-            && self.input_fingerprint().map_or(self.imputing.is_none(), matches)
+        source.fingerprint == fingerprint
+            && (source.inodes == store_source::inodes(self.inputs())
+                || self.list().is_ok_and(|list| list.digest() == store.inventory().list)
+                    && self.contents().is_ok_and(|contents| contents == source.contents))
+    }
+
+    /// Returns whether the store is not current, or an earlier release wrote it and its inputs are
+    /// still there. Those releases could misread files, or keep a store of other files.
+    pub fn needs_import(&self) -> bool {
+        let is_outdated = |held: Inventory| {
+            held.importer_version < IMPORTER_VERSION
+                || StoreSource::read(&self.store, &held).is_none()
+        };
+        (self.missing_input().is_none() && self.inventory().is_some_and(is_outdated))
+            || !self.is_current()
+    }
+
+    /// Returns whether the store opens, and may be from other contents than the files have now. This
+    /// reads the files, and ignores the variant list and the panel model.
+    pub fn has_other_contents(&self) -> bool {
+        let Some((held, now)) = self.inventory().zip(self.contents().ok()) else { return false };
+        StoreSource::read(&self.store, &held).is_none_or(|source| source.contents != now)
     }
 
     /// Returns the warnings that the store keeps, and one if it was imputed from another panel
@@ -207,10 +268,6 @@ impl StoreImporter {
     /// Returns what the store holds, or `None` if it cannot be opened.
     pub(crate) fn inventory(&self) -> Option<Inventory> {
         Some(Store::open(&self.store).ok()?.inventory().clone())
-    }
-
-    fn fingerprint_path(&self) -> PathBuf {
-        self.store.join("imported-from")
     }
 
     /// Imports `chunk` again if it fails its check, after bringing a stale store up to date.
@@ -262,9 +319,6 @@ impl StoreImporter {
 
     /// Returns a digest of the inputs' sizes and modification times, the shard and the panel model,
     /// or `None` if an input is missing.
-    ///
-    /// It does not hash the contents, because reading terabytes would take as long as importing
-    /// them.
     fn input_fingerprint(&self) -> Option<Digest> {
         let describe = |path: PathBuf| {
             let metadata = path.metadata().ok()?;

@@ -36,6 +36,7 @@ mod consent;
 pub mod gateway;
 mod importer;
 pub mod imputation;
+mod store_source;
 pub mod worker;
 mod worker_link;
 

@@ -95,7 +95,12 @@ pub(crate) async fn gateway(
     // A store that does not open has been reported already.
     if let Ok(store) = Store::open(store) {
         let inventory = store.inventory().clone();
-        link.sender.send(&WorkerHello { name: "doctor".into(), threads: 0, inventory });
+        link.sender.send(&WorkerHello {
+            name: "doctor".into(),
+            threads: 0,
+            inventory,
+            source: None,
+        });
         if let Ok(ToWorker::StoreChecked { is_foreign, slow_workers }) =
             link.receiver.recv::<ToWorker>().await
         {

@@ -2,14 +2,17 @@
 //! that it never goes on scanning earlier ones in silence.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use cofit_core::Digest;
-use cofit_genotypes::{Store, VariantList, find_genotype_files};
+use cofit_genotypes::{Shard, Store, VariantList};
 use cofit_imputation::model::Model;
+use cofit_site::StoreImporter;
 use rayon::prelude::*;
 
-use super::init::{SiteInputs, find_sites, variant_list};
+use super::init::{SiteInputs, find_site_genotypes, find_sites, variant_list};
+use super::panel::find_haplotypes;
 use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, GatewayConfig, Loaded};
 
@@ -19,15 +22,28 @@ impl LocalCluster {
     }
 
     /// Returns a digest of the dosages in each gateway's store, for the stores that open.
-    pub(super) fn store_digests(&self) -> BTreeMap<String, Digest> {
+    pub(super) fn store_digests(&self) -> BTreeMap<String, String> {
         let digest = |node: &LocalNode| {
-            let store = Store::open(&self.state_dir(node).join("store")).ok()?;
+            let config = Loaded::<GatewayConfig>::read(&self.config_path(&node.name)).ok()?;
+            let store = Store::open(&config.store()).ok()?;
             let held = store.inventory();
             let digest =
                 Digest::of("cofit local store", &(held.list, &held.sample_ids, &held.chunks));
-            Some((node.name.clone(), digest))
+            Some((node.name.clone(), digest.to_string()))
         };
         self.gateways().filter_map(digest).collect()
+    }
+
+    /// Returns the file that has [`Self::store_digests`] as of this command's last freeze.
+    pub(super) fn frozen_stores_path(&self) -> PathBuf {
+        self.directory.join("frozen-stores.toml")
+    }
+
+    /// Returns whether some store is not known to be the one that was last frozen.
+    pub(super) fn has_unfrozen_store(&self) -> bool {
+        let frozen = Loaded::<BTreeMap<String, String>>::read(&self.frozen_stores_path());
+        let frozen = frozen.map(|frozen| frozen.settings).unwrap_or_default();
+        self.store_digests().iter().any(|(name, digest)| frozen.get(name) != Some(digest))
     }
 
     /// Stops the cluster and imports again if a site's genotype files or the given variant list have
@@ -36,6 +52,14 @@ impl LocalCluster {
         let mut is_stale = false;
         for gateway in self.gateways() {
             is_stale |= self.follow_files(gateway)?;
+        }
+        // Workers that are running may still have the store open that another command replaced.
+        let is_running = |node: &LocalNode| self.pid_file(node).pid().is_some();
+        if self.has_unfrozen_store()
+            && self.frozen_stores_path().exists()
+            && self.gateways().all(is_running)
+        {
+            self.stop()?;
         }
         let (data, digest) =
             (&self.node_list.data, |path| VariantList::read_tsv(path).map(|list| list.digest()));
@@ -56,19 +80,40 @@ impl LocalCluster {
         let folder = self.node_list.data.join("sites").join(gateway.site.as_deref().unwrap_or(""));
         let path = self.config_path(&gateway.name);
         let mut config = Loaded::<GatewayConfig>::read(&path)?;
+        let (found, array) = (find_site_genotypes(&folder)?, find_haplotypes(&folder, "array"));
+        let switched = |from, to| {
+            anyhow!(
+                "{} now has {to} instead of {from}; change {} and its workers' settings to match, or choose another --state",
+                folder.display(),
+                path.display()
+            )
+        };
+        let store = config.store();
+        if let Some(imputation) = &config.settings.imputation {
+            // Settings that somebody has pointed elsewhere are theirs to maintain.
+            if imputation.file.starts_with(&folder) {
+                ensure!(found.is_none(), switched("only an array", "genotypes"));
+                let is_same = array.is_none_or(|array| array == imputation.file);
+                ensure!(is_same, switched("the earlier one", "an array of another name"));
+            }
+            let array = vec![config.path(&imputation.file)];
+            return Ok(StoreImporter::new(array, self.variants_path(), store, Shard::WHOLE)
+                .has_other_contents());
+        }
         let Some(genotypes) = &mut config.settings.genotypes else { return Ok(false) };
-        // Settings that somebody has pointed elsewhere are theirs to maintain.
-        if !genotypes.files.iter().all(|file| file.starts_with(&folder)) {
-            return Ok(false);
+        if genotypes.files.iter().all(|file| file.starts_with(&folder)) {
+            ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
+            let Some(files) = found else { return Ok(false) };
+            let usual = folder.join("exclude.txt");
+            let own = genotypes.exclude.clone().filter(|path| *path != usual);
+            let exclude = own.or(Some(usual).filter(|path| path.exists()));
+            if genotypes.files != files || genotypes.exclude != exclude {
+                (genotypes.files, genotypes.exclude) = (files, exclude);
+                config::write(&path, &config.settings)?;
+            }
         }
-        let Ok(files) = find_genotype_files(&folder) else { return Ok(false) };
-        let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
-        if genotypes.files != files || genotypes.exclude != exclude {
-            (genotypes.files, genotypes.exclude) = (files, exclude);
-            config::write(&path, &config.settings)?;
-        }
-        let has_store = Store::open(&config.store()).is_ok();
-        Ok(has_store && config.store_importer()?.is_some_and(|importer| !importer.is_current()))
+        let has_store = Store::open(&store).is_ok();
+        Ok(has_store && config.store_importer()?.is_some_and(|importer| importer.needs_import()))
     }
 
     /// Opens the custodian's model, if the cluster has a custodian.

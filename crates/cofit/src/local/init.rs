@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cofit_core::{DisclosureThresholds, Policy, SiteName};
-use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files};
+use cofit_genotypes::{Shard, Store, VariantList, find_genotype_files, has_genotype_files};
 use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
 use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList, find_table};
@@ -21,7 +22,7 @@ use super::{LocalCluster, LocalNode, NodeList, NodeRole, UpArgs};
 use crate::charter::policy::small_group_warning;
 use crate::config::{
     self, AnalystConfig, CoordinatorConfig, GatewayConfig, GenotypesConfig, ImputationConfig,
-    WorkerConfig,
+    Loaded, WorkerConfig,
 };
 
 /// The input files of one site.
@@ -115,6 +116,11 @@ pub(super) fn site_folders(data: &Path) -> Result<BTreeSet<PathBuf>> {
     Ok(folders)
 }
 
+/// Returns the genotype files in a site's folder, or `None` if it has none.
+pub(super) fn find_site_genotypes(folder: &Path) -> Result<Option<Vec<PathBuf>>> {
+    Ok(has_genotype_files(folder).then(|| find_genotype_files(folder)).transpose()?)
+}
+
 /// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
 pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
     let site = |folder: PathBuf| {
@@ -122,9 +128,9 @@ pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
         let phenotypes = find_table(&folder, "phenotypes").unwrap_or(folder.join("phenotypes.tsv"));
         PhenotypeFiles::parse(&phenotypes, &[])?;
         let (genotypes, array) =
-            match (find_genotype_files(&folder), find_haplotypes(&folder, "array")) {
-                (Err(_), Some(array)) => (Vec::new(), Some(array)),
-                (genotypes, _) => (genotypes?, None),
+            match (find_site_genotypes(&folder)?, find_haplotypes(&folder, "array")) {
+                (None, Some(array)) => (Vec::new(), Some(array)),
+                _ => (find_genotype_files(&folder)?, None),
             };
         let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
         Ok(SiteInputs { name, genotypes, array, exclude, phenotypes })
@@ -189,10 +195,19 @@ impl LocalCluster {
         if let Some(array) = &site.array {
             return self.check_array(&site.name, array, model);
         }
-        let list = self.variants_path();
-        let importer =
-            StoreImporter::new(site.genotypes.clone(), list, self.store(site), Shard::WHOLE)
-                .excluding(site.exclude.clone(), false);
+        // A site that is already a member imports with its own settings, as its gateway will.
+        let (files, list, mut store) =
+            (site.genotypes.clone(), self.variants_path(), self.store(site));
+        let mut importer = Arc::new(
+            StoreImporter::new(files, list, store.clone(), Shard::WHOLE)
+                .excluding(site.exclude.clone(), false),
+        );
+        if self.node_list.nodes.iter().any(|node| node.name == site.gateway().name) {
+            let config = Loaded::<GatewayConfig>::read(&self.config_path(&site.gateway().name))?;
+            if let Some(own) = config.store_importer()? {
+                (importer, store) = (own, config.store());
+            }
+        }
         if let Some(report) =
             importer.import_if_stale().with_context(|| format!("site {}", site.name))?
         {
@@ -202,7 +217,7 @@ impl LocalCluster {
         for warning in importer.warnings(pinned.as_deref())? {
             eprintln!("warning: site {}: {warning}", site.name);
         }
-        let store = Store::open(&self.store(site))?;
+        let store = Store::open(&store)?;
         let (samples, families) = (&store.inventory().sample_ids, &store.inventory().family_ids);
         self.check_people(
             site,

@@ -19,7 +19,6 @@ mod ports;
 mod process;
 mod upgrade;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,7 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use cofit_client::Analyst;
-use cofit_core::{Digest, Policy};
+use cofit_core::Policy;
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::Overview;
 use serde::{Deserialize, Serialize};
@@ -185,7 +184,6 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let directory = std::path::absolute(&args.state.state)?;
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
-    let mut earlier_stores = BTreeMap::new();
     let cluster = if directory.join("nodes.toml").exists() {
         let mut cluster = LocalCluster::open(&directory)?;
         let (state, other) = (directory.display(), cluster.node_list.data.display());
@@ -196,14 +194,13 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.upgrade_files()?;
         cluster.warn_of_unused_rules(args)?;
-        earlier_stores = cluster.store_digests();
         cluster.update_sites(args)?;
         cluster.follow_genotypes()?;
         cluster
     } else {
         init::init(directory, data, args)?
     };
-    let started = cluster.start_and_freeze(&earlier_stores).await;
+    let started = cluster.start_and_freeze().await;
     if started.is_err() {
         cluster.stop()?;
     }
@@ -252,8 +249,8 @@ impl LocalCluster {
     }
 
     /// Starts the nodes, and waits until every site is ready. It makes a freeze if there is none, or
-    /// if a store differs from its entry in `earlier_stores`.
-    async fn start_and_freeze(&self, earlier_stores: &BTreeMap<String, Digest>) -> Result<()> {
+    /// if a store is not the one that this command last froze.
+    async fn start_and_freeze(&self) -> Result<()> {
         self.start_all()?;
         let mut analyst = self.analyst()?;
         analyst.retry_timeout = Duration::ZERO;
@@ -274,12 +271,12 @@ impl LocalCluster {
             self.check_all_alive()?;
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
-        let has_changed =
-            |(name, now): (String, _)| earlier_stores.get(&name).is_some_and(|then| *then != now);
-        if overview.freeze.is_none() || self.store_digests().into_iter().any(has_changed) {
+        if overview.freeze.is_none() || self.has_unfrozen_store() {
+            let stores = self.store_digests();
             let list = VariantList::read_tsv(&self.variants_path())?;
             let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
             let freeze = approver.analyst()?.freeze(&list).await?;
+            crate::config::write(&self.frozen_stores_path(), &stores)?;
             eprintln!(
                 "freeze {:.12}: {} variants at {} sites",
                 freeze.digest,

@@ -15,7 +15,9 @@ mod vcf;
 use std::path::{Path, PathBuf};
 
 pub use origin::{ArrayWarning, ImputationOrigin, other_model_warning};
-pub use paths::{GenotypeFormat, expand_pattern, find_genotype_files, with_sidecar_files};
+pub use paths::{
+    GenotypeFormat, expand_pattern, find_genotype_files, has_genotype_files, with_sidecar_files,
+};
 use sample_ids::SampleIds;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 

@@ -101,6 +101,13 @@ pub fn expand_pattern(path: &Path) -> Vec<PathBuf> {
     if found.is_empty() { vec![path.into()] } else { found }
 }
 
+/// Returns whether a folder has any file that [`find_genotype_files`] would consider.
+pub fn has_genotype_files(dir: &Path) -> bool {
+    let is_genotypes =
+        |path: PathBuf| split_name(&path).is_some_and(|(stem, _)| stem.starts_with(FILE_STEM));
+    std::fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| is_genotypes(entry.path()))
+}
+
 /// Finds the genotype files in `dir` whose names start with `genotypes`.
 ///
 /// That is one file, such as `genotypes.pgen`, or several, such as `genotypes.chr1.pgen` and

@@ -1,6 +1,7 @@
 //! Opens all of a site's genotype files, and works out which records supply each variant.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cofit_core::{Digest, SiteWarning};
@@ -157,11 +158,12 @@ fn infer_ploidy(
     Ok(())
 }
 
-/// Returns a digest of the exclusions, and of the files' paths, sizes and modification times.
+/// Returns a digest of the exclusions, and of the files' paths, sizes, times and inodes.
 pub(super) fn fingerprint(import: &Import, files: &[GenotypeFile]) -> Result<Digest, InputError> {
     let fingerprint_of = |path: &PathBuf| {
         let metadata = path.metadata().map_err(|error| InputError::unreadable(path, error))?;
-        Ok(format!("{path:?} {} {:?}", metadata.len(), metadata.modified().ok()))
+        let inode = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        Ok(format!("{path:?} {} {:?} {inode:?}", metadata.len(), metadata.modified().ok()))
     };
     let fingerprints = files.iter().flat_map(|file| &file.paths).map(fingerprint_of);
     let fingerprints = fingerprints.collect::<Result<Vec<_>, InputError>>()?;

@@ -31,7 +31,8 @@ struct ImputationInputs {
     model: Digest,
     list: Digest,
     samples: Digest,
-    array_bytes: u64,
+    /// A digest of the array's contents.
+    array: Digest,
 }
 
 /// A worker's answer to a run: its chunks in order, or the reason why it failed.
@@ -45,8 +46,12 @@ impl ImputationInputs {
         array: &Path,
     ) -> Result<Self, BoxError> {
         let samples = Digest::of("cofit array people", samples);
-        Ok(Self { model, list, samples, array_bytes: array.metadata()?.len() })
+        Ok(Self { model, list, samples, array: array_digest(array)? })
     }
+}
+
+fn array_digest(array: &Path) -> Result<Digest, BoxError> {
+    Ok(crate::store_source::contents(&[array.into()])?)
 }
 
 /// Returns where a site keeps its copy of the panel's model.

@@ -232,6 +232,10 @@ impl ImputationScheduler {
         while outcome.is_ok() && wanted.assigner().remaining() > 0 {
             let Some(RunOutcome::Chunks(mut chunks, accepted)) = inbox.blocking_recv() else {
                 self.fetch_model(store);
+                if super::array_digest(array).is_ok_and(|now| now != wanted.inputs.array) {
+                    outcome =
+                        Err(format!("{} changed while it was imputed", array.display()).into());
+                }
                 continue;
             };
             chunks.retain(|(chunk, _)| wanted.assigner().is_missing(*chunk));

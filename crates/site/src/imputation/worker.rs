@@ -11,7 +11,7 @@ use cofit_imputation::with_threads;
 use cofit_masking::PublicKey;
 use cofit_transport::{Dial, handshake};
 
-use super::{ImputationInputs, ImputedRun, model_path};
+use super::{ImputationInputs, ImputedRun, array_digest, model_path};
 use crate::BoxError;
 use crate::backoff::Backoff;
 use crate::blocking::run_blocking;
@@ -93,13 +93,16 @@ impl ImputingWorker {
         let (model, list) =
             (Model::open(&model_path(&self.store))?, VariantList::read_tsv(&self.variant_list)?);
         std::fs::create_dir_all(&self.scratch)?;
+        // The array is hashed before and after it is read, in case it is replaced meanwhile.
+        let was_same = array_digest(&self.array)? == inputs.array;
         let array = ArrayGenotypes::read(&self.array, &model, &self.scratch)?;
-        if ImputationInputs::new(
-            model.manifest().digest(),
-            list.digest(),
-            array.people(),
-            &self.array,
-        )? != *inputs
+        if !was_same
+            || ImputationInputs::new(
+                model.manifest().digest(),
+                list.digest(),
+                array.people(),
+                &self.array,
+            )? != *inputs
         {
             return Err(
                 "its array, variant list or store is not the gateway's; give both the same files"

@@ -137,6 +137,8 @@ pub struct WorkerHello {
     pub threads: u32,
     /// The samples and chunks in the worker's store.
     pub inventory: Inventory,
+    /// A digest of the contents of the files that the store was imported from, if that is known.
+    pub source: Option<Digest>,
 }
 
 /// A worker's answer to one request.

@@ -24,6 +24,7 @@ use self::designs::Designs;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
+use crate::store_source::StoreSource;
 use crate::worker_link::MAX_FRAME_BYTES;
 use crate::{BoxError, StoreImporter};
 
@@ -70,6 +71,7 @@ impl Worker {
             name: self.name.clone(),
             threads: self.threads,
             inventory: context.store.inventory().clone(),
+            source: StoreSource::read(&self.store, context.store.inventory()).map(|s| s.contents),
         });
 
         let mut designs = Designs::default();

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
 use crate::ConsentRequest;
-use crate::gateway::worker_pool::SiteManifest;
+use crate::gateway::worker_pool::{SiteManifest, WORKERS_DISAGREE};
 
 /// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
 /// that needs an approver and the consent of the sites that changed or joined.
@@ -171,6 +171,9 @@ async fn requested_genotypes(
         return Err("a freeze takes every site of the charter".into());
     }
     let manifest = site.pool.manifest().await;
+    if site.pool.has_disagreement() {
+        return Err(WORKERS_DISAGREE.into());
+    }
     if manifest.list != request.body.list {
         return Err("its store was imported against another variant list; \
                     give it the consortium's list, and run `cofit import` there"

@@ -32,17 +32,39 @@ pub(crate) struct WorkerInventory {
     pub inventory: Inventory,
     /// A digest of the variant list and the samples. Shards can be combined only if it is equal.
     cohort: Digest,
+    /// A digest of the files that the store was imported from, if that is known.
+    source: Option<Digest>,
 }
 
 impl WorkerInventory {
     /// Wraps the inventory that a worker sent when it joined.
-    pub(crate) fn new(mut inventory: Inventory) -> Self {
+    pub(crate) fn new(mut inventory: Inventory, source: Option<Digest>) -> Self {
         inventory.chunks.sort_unstable();
         let cohort = Digest::of(
             "cofit cohort",
             &(inventory.list, inventory.variants, &inventory.sample_ids),
         );
-        Self { inventory, cohort }
+        Self { inventory, cohort, source }
+    }
+
+    /// Returns whether nothing shows that the two stores hold different versions of the genotypes.
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+        let theirs = &other.inventory.chunks;
+        let agrees = |(number, digest): &(u32, Digest)| {
+            let found = theirs.binary_search_by_key(number, |chunk| chunk.0);
+            found.ok().is_none_or(|at| theirs[at].1 == *digest)
+        };
+        self.cohort == other.cohort
+            && match self.source.zip(other.source) {
+                Some((ours, theirs)) if ours == theirs => true,
+                // Different files, as in two formats, can give the same whole store.
+                Some(_) => self.inventory.chunks == *theirs && self.is_whole(),
+                None => self.inventory.chunks.iter().all(agrees),
+            }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.inventory.chunks.len() == self.inventory.variants.div_ceil(CHUNK_VARIANTS) as usize
     }
 }
 
@@ -50,12 +72,19 @@ impl SiteManifest {
     /// Combines the inventories of `workers`, given in the order in which they joined. Returns
     /// `None` if no compatible set of them covers every chunk.
     ///
-    /// Where they disagree, the later worker wins, because a new import restarts its workers. A
-    /// wrong choice costs only time, since a scan runs only on the genotypes that its freeze pins.
+    /// Only stores that agree are combined. The later worker's version wins, because a new import
+    /// restarts its workers. A wrong choice costs only time, since a scan runs only on the genotypes
+    /// that its freeze pins, and no freeze is taken while workers disagree.
     pub(crate) fn assemble(workers: &[&WorkerInventory]) -> Option<Self> {
         workers.iter().rev().find_map(|reference| {
             let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
-            let compatible = workers.iter().filter(|worker| worker.cohort == reference.cohort);
+            let mut chosen = vec![*reference];
+            for &worker in workers.iter().rev() {
+                if chosen.iter().all(|other| worker.agrees_with(other)) && !std::ptr::eq(worker, *reference) {
+                    chosen.push(worker);
+                }
+            }
+            let compatible = chosen.iter().rev();
             let wanted = variants.div_ceil(CHUNK_VARIANTS) as usize;
             if compatible.clone().map(|worker| worker.inventory.chunks.len()).sum::<usize>()
                 < wanted
@@ -72,6 +101,11 @@ impl SiteManifest {
             let mut warnings = Vec::new();
             let models = compatible.clone().flat_map(|worker| &worker.inventory.panel_models);
             let panel_models = models.cloned().collect::<BTreeSet<_>>().into_iter().collect();
+            if compatible.clone().any(|worker| worker.inventory.importer_version == 1) {
+                let verdict = "release 0.1.0 imported its genotypes, and may have misread them; its \
+                               operator should put the files back and run `cofit import`";
+                warnings.push(SiteWarning::new("earlier import", verdict, ""));
+            }
             let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
             kept.for_each(|warning| warning.clone().add_to(&mut warnings));
             Some(Self {

@@ -37,6 +37,10 @@ use crate::worker::messages::{
     ChunkQuery, DesignId, FitTask, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
 
+/// What a site says while its workers' stores are not all from the same files.
+pub(super) const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
+    genotypes; give every machine the same files, and restart its workers, or stop those that have old ones";
+
 /// A handle on all of a site's workers.
 ///
 /// Its methods never fail: a task waits until some worker has done it, however many leave or fail
@@ -47,6 +51,7 @@ pub(super) struct WorkerPool {
     events: mpsc::UnboundedSender<PoolEvent>,
     manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
+    has_disagreement: watch::Receiver<bool>,
     /// Describes each worker that is much slower than the others.
     slow_workers: watch::Receiver<Vec<String>>,
     unreadable: broadcast::Sender<u32>,
@@ -116,6 +121,11 @@ impl WorkerPool {
         let mut manifest = self.manifest.clone();
         let known = manifest.wait_for(Option::is_some).await.ok().and_then(|c| c.clone());
         or_pending(known).await
+    }
+
+    /// Returns whether two connected workers hold different versions of the genotypes.
+    pub(super) fn has_disagreement(&self) -> bool {
+        *self.has_disagreement.borrow()
     }
 
     /// Returns the site's latest manifest, if there has been one.

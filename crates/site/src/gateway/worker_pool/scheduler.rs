@@ -14,6 +14,7 @@ use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::WORKERS_DISAGREE;
 use super::loans::{Loans, MIN_LOAN_VARIANTS};
 use super::manifest::SiteManifest;
 use super::model_registry::ModelRegistry;
@@ -69,6 +70,8 @@ pub(super) struct Scheduler {
     cache: Arc<Mutex<PartialSumCache>>,
     manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
+    /// Whether two connected workers hold different versions of the genotypes.
+    has_disagreement: watch::Sender<bool>,
     slow_workers: watch::Sender<Vec<String>>,
     /// Announces the number of a chunk each time that it fails beyond repair.
     unreadable: broadcast::Sender<u32>,
@@ -92,6 +95,7 @@ impl Scheduler {
             cache: Arc::default(),
             manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
+            has_disagreement: watch::Sender::new(false),
             unreadable: broadcast::Sender::new(64),
             importer,
             repair: JoinSet::new(),
@@ -104,6 +108,7 @@ impl Scheduler {
             events,
             manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
+            has_disagreement: self.has_disagreement.subscribe(),
             slow_workers: self.slow_workers.subscribe(),
             unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
@@ -141,7 +146,7 @@ impl Scheduler {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
             PoolEvent::Joined(worker, sender, hello) => {
-                let WorkerHello { name, threads, inventory } = &hello;
+                let WorkerHello { name, threads, inventory, .. } = &hello;
                 inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
@@ -186,6 +191,12 @@ impl Scheduler {
     /// another. The capacity is zero while they can read no complete one.
     fn refresh_manifest(&mut self) {
         let inventories: Vec<_> = self.workers.values().map(|state| &state.store).collect();
+        let differs =
+            |at: usize| inventories[..at].iter().any(|other| !inventories[at].agrees_with(other));
+        let has_disagreement = (0..inventories.len()).any(differs);
+        if !self.has_disagreement.send_replace(has_disagreement) && has_disagreement {
+            tracing::warn!("{WORKERS_DISAGREE}");
+        }
         let mut is_readable =
             self.manifest.borrow().as_ref().is_some_and(|m| m.is_readable_from(&inventories));
         if !is_readable && let Some(manifest) = SiteManifest::assemble(&inventories) {

@@ -58,7 +58,7 @@ impl WorkerState {
             name: hello.name,
             sender,
             threads: hello.threads.clamp(1, 4096),
-            store: WorkerInventory::new(hello.inventory),
+            store: WorkerInventory::new(hello.inventory, hello.source),
             designs: BTreeSet::new(),
             requests: BTreeMap::new(),
             mean_latency: None,
