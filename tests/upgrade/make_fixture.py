@@ -68,6 +68,7 @@ def run_scans(cluster, expected):
     cluster.kill(f"{second_group[-1]}-gateway")
     model += " --chr 2"
     run("reduced", "incomplete", f"--pheno glucose {model} --site-timeout 2s --on-site-loss reduce")
+    run("binary", "incomplete", f"--pheno disease {model} --site-timeout 2s --on-site-loss reduce")
     run("incomplete", "incomplete", f"--pheno urate {model} --site-timeout 2s")
     run("cancelled", "cancelled", f"--pheno iron {model}")
     # This scan leaves age out, so that only the stored history can forbid FORBIDDEN_SCAN.

@@ -71,6 +71,18 @@ def check_finishes(cluster, release, name, scan_id):
     cluster.run("verify", export)
 
 
+def resume_until(cluster, scan_id, is_done):
+    """The fixture's scans give a site two seconds, which a busy machine can take."""
+
+    def attempt():
+        cluster.run("scan", "resume", scan_id)
+        status = cluster.outcome(scan_id)
+        assert is_done(status) or "for over 2s" in status["reason"], status
+        return is_done(status) and status
+
+    return until(attempt, f"scan {scan_id}")
+
+
 def store_files(cluster):
     """Identifies each file of each store. An import replaces or rewrites the files."""
     paths = [path for store in cluster.state.glob("state/*/store") for path in files_under(store)]
@@ -101,8 +113,18 @@ class TestSecondRelease:
         with cluster:
             check_finishes(cluster, release, "in_flight", scans["in_flight"])
             for name in ("reduced", "incomplete"):
-                cluster.run("scan", "resume", scans["stopped"][name]["id"])
-                check_finishes(cluster, release, name, scans["stopped"][name]["id"])
+                scan_id = scans["stopped"][name]["id"]
+                resume_until(cluster, scan_id, lambda status: status["state"] == "complete")
+                check_finishes(cluster, release, name, scan_id)
+
+    def test_its_logistic_plans_give_no_more_rows(self, cluster, scans):
+        scan = scans["stopped"]["binary"]
+        with cluster:
+            cluster.wait(scans["in_flight"])
+            # Without this site the scan falls back on the plan that it has.
+            cluster.kill("f-gateway")
+            status = resume_until(cluster, scan["id"], lambda now: "separation" in now["reason"])
+        assert scan["status"].items() <= status.items()
 
     def test_its_unfinished_scans_wait_for_their_data(self, cluster, release, scans):
         scan, path = scans["stopped"]["reduced"], cluster.data / "sites/a/phenotypes.tsv"

@@ -44,6 +44,15 @@ pub struct Plan {
     pub verdict: Verdict,
 }
 
+impl Plan {
+    /// Returns whether release 0.2.0 made this plan for a logistic model. That release did not check
+    /// that the null fit has a maximum, so further rows from the plan could be wrong.
+    pub fn has_unchecked_null_fit(&self) -> bool {
+        let Verdict::Admitted(admitted) = &self.verdict else { return false };
+        admitted.inputs.is_empty() && admitted.recipe.model.family() == cofit_core::Family::Logistic
+    }
+}
+
 /// The possible decisions on a scan request.
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {

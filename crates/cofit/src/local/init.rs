@@ -231,12 +231,12 @@ impl LocalCluster {
         let state_dir = self.state_dir(&site.gateway());
         let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
         let withdrawn = match list.inspect(cohort) {
-            Ok(withdrawn) => withdrawn,
             // The remedies need a running gateway, which waits until they are applied.
-            Err(error) => {
+            Err(error) if error.is_doubtful_withdrawal() => {
                 eprintln!("warning: scans will wait for site {}: {error}", site.name);
                 return Ok(PhenotypeFiles::parse(&site.phenotypes, cohort.families).map(drop)?);
             }
+            withdrawn => withdrawn?,
         };
         let table = PhenotypeFiles::parse(&site.phenotypes, cohort.families)?;
         let mut warnings = table.warnings(cohort.samples, &withdrawn.flags);

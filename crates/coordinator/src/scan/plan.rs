@@ -54,7 +54,17 @@ impl ScanDriver {
             Certified::from_bytes(&coordinator.document(&key).await?).and_then(|certified| {
                 Ok(CertifiedOutput { record: certified.verify(&coordinator.charter())?, certified })
             });
-        Ok(Ok(plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?))
+        let plan: CertifiedOutput<Plan> =
+            plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
+        if plan.record.has_unchecked_null_fit()
+            && view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published
+                < self.request().variants.count()
+        {
+            let reason = "release 0.2.0 planned this logistic scan, and could miss separation. Its \
+                          published rows remain, and it gets no more; submit it again";
+            return Ok(Err(ended(ScanState::Incomplete, reason.into())));
+        }
+        Ok(Ok(plan))
     }
 
     /// Returns how the scan ends if rows on `sites` could mix two models or two versions of the data.

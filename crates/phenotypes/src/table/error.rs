@@ -13,6 +13,13 @@ pub struct TableError {
     pub(super) kind: TableErrorKind,
 }
 
+impl TableError {
+    /// Returns whether a withdrawal list is readable, and only waits for its operator's decision.
+    pub fn is_doubtful_withdrawal(&self) -> bool {
+        matches!(self.kind, TableErrorKind::DoubtfulWithdrawal(_))
+    }
+}
+
 /// What is wrong with the file. Each message continues a sentence that starts with the file's name.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum TableErrorKind {

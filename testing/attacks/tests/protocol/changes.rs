@@ -129,8 +129,11 @@ fn a_running_scan_goes_on_with_somebody_who_has_withdrawn() {
     needs(Defence::Withdrawals, "somebody has withdrawn", async || {
         let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
         attacker.run(epoch, plan.batch(COMMON)).await.unwrap();
-        // This participant is not in the scan, so their withdrawal is no reason to stop it.
+        // This participant was never genotyped. Once the site's operator has confirmed that, their
+        // withdrawal is no reason to stop the scan.
         attacker.testbed.withdraw("c", &[SAMPLES_PER_SITE]);
+        assert!(attacker.run(epoch, plan.batch(COMMON + 1)).await.is_err());
+        attacker.testbed.confirm_withdrawal("c", SAMPLES_PER_SITE);
         attacker.run(epoch, plan.batch(COMMON + 1)).await.unwrap();
         attacker.testbed.withdraw("c", &[SAMPLES_PER_SITE, 17]);
         let outcome = attacker.run(epoch, plan.batch(COMMON + 2)).await?.row().outcome;

@@ -203,6 +203,14 @@ impl Testbed {
         fs::write(self.path(site, "withdrawn"), ids.join("\n")).unwrap();
     }
 
+    /// Confirms an entry of the site's withdrawal list, as its operator would.
+    pub(crate) fn confirm_withdrawal(&self, site: &str, sample: usize) {
+        let [list, table, history, state] =
+            ["withdrawn", "phenotypes.tsv", "history", "state"].map(|name| self.path(site, name));
+        let list = cofit_phenotypes::WithdrawalList::new(Some(&list), &table, &history, &state);
+        list.confirm(&sample_id(site, sample)).unwrap();
+    }
+
     pub(crate) fn start_sites(&mut self) {
         for site in SITES {
             self.write_phenotypes(site, |text| text);
