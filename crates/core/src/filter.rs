@@ -31,6 +31,11 @@ pub enum Condition {
     AtLeast(f64),
 }
 
+/// Removes the double quotes around a label, as is done for the cells of a phenotype file.
+pub fn unquoted(label: &str) -> &str {
+    label.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')).unwrap_or(label)
+}
+
 impl FromStr for Filter {
     type Err = &'static str;
 
@@ -40,7 +45,7 @@ impl FromStr for Filter {
         let is_operator = |c| "=!<>".contains(c);
         let (column, rest) = text.split_at(text.find(is_operator).ok_or(USAGE)?);
         let (operator, value) = rest.split_at(rest.find(|c| !is_operator(c)).ok_or(USAGE)?);
-        let (column, value) = (column.trim(), value.trim());
+        let (column, value) = (column.trim(), unquoted(value.trim()));
         if column.is_empty() || value.is_empty() || value.contains(is_operator) {
             return Err(USAGE);
         }
@@ -83,6 +88,7 @@ mod tests {
             assert_eq!(text.parse::<Filter>().unwrap().to_string(), text);
         }
         assert_eq!(" sex == 2".parse::<Filter>().unwrap().to_string(), "sex=2");
+        assert_eq!("x!=\"yes\"".parse::<Filter>().unwrap().to_string(), "x!=yes");
         for text in ["age", "<5", "age<", "age<old", "age=>5", "sex=2,age<50", "x<nan"] {
             assert!(text.parse::<Filter>().is_err(), "{text}");
         }

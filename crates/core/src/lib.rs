@@ -43,7 +43,7 @@ pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment, 
 pub use columns::{Columns, Covariate, SiteCovariate, SiteValues};
 pub use digest::Digest;
 pub use expression::Expression;
-pub use filter::{Condition, Filter};
+pub use filter::{Condition, Filter, unquoted};
 pub use ids::{AnyId, ContextId, EpochId, JobId};
 pub use layout::ChromosomeLayout;
 pub use ledger_position::LedgerPosition;

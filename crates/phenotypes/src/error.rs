@@ -63,7 +63,7 @@ pub enum ModelError {
          --covar if it is a quantity"
     )]
     ManyLevels(String),
-    /// Some samples have the label that marks males, but too few.
+    /// Too few samples have the label that marks males.
     #[error("fewer than {MIN_SAMPLES} people have the label given to --males: check that label")]
     FewMales,
     /// The analysis is too large or has an invalid option. The text says what to change.

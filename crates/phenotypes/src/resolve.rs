@@ -139,7 +139,9 @@ async fn check_rare_labels(
     }
     let totals = sum.sum_i64(mine).await;
     let (males, flags) = totals.split_first().ok_or(ModelError::UndecodableMessage)?;
-    if (1..MIN_SAMPLES as i64).contains(males) && Defence::MinSampleCount.is_enabled() {
+    let is_few =
+        *males == 0 || (*males < MIN_SAMPLES as i64 && Defence::MinSampleCount.is_enabled());
+    if analysis.males.is_some() && is_few {
         return Err(ModelError::FewMales);
     }
     for ((name, levels), flags) in analysis.categorical.iter().zip(levels).zip(flags.chunks(2)) {

@@ -37,6 +37,22 @@ fn analysed(file: &str, model: &ResolvedModel) -> Vec<bool> {
 }
 
 #[test]
+fn a_label_for_males_that_nobody_has_is_an_error() {
+    let males = Some(cofit_core::ColumnValue { column: "sex".into(), label: "M".into() });
+    let analysis = Analysis { males, ..analysis(&[]) };
+    let (coded, named) = ("IID y sex;p 1 1;q 0 2", "IID y sex;p 1 M;q 0 M;r 1 M");
+    assert_eq!(resolved(&[coded, coded], &analysis), Err(ModelError::FewMales));
+    let model = resolved(&[coded, named, named], &analysis).unwrap();
+    assert!(model.notices().iter().any(|notice| notice.starts_with("site s0 has nobody with")));
+}
+
+#[test]
+fn one_person_with_two_spellings_of_no_family_is_a_duplicate() {
+    let error = resolved(&["FID IID y;0 p 1;p p 0;0 q 0"], &analysis(&[])).unwrap_err();
+    assert!(error.to_string().contains("duplicate IID"), "{error}");
+}
+
+#[test]
 fn the_values_at_all_sites_decide_the_family() {
     let family = |other: &str, family| {
         let analysis = Analysis { family, ..analysis(&[]) };

@@ -123,7 +123,7 @@ fn parse_column_value(text: &str) -> Result<ColumnValue, String> {
     let parts =
         text.split_once('=').filter(|(column, label)| !column.is_empty() && !label.is_empty());
     let (column, label) = parts.ok_or("write a column and a value, such as sex=2")?;
-    Ok(ColumnValue { column: column.into(), label: label.into() })
+    Ok(ColumnValue { column: column.into(), label: cofit_core::unquoted(label).into() })
 }
 
 fn parse_firth(text: &str) -> Result<Firth, String> {

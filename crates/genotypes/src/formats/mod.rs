@@ -246,7 +246,7 @@ impl VariantList {
             GenotypeFile::open(path)?.list(&mut |variant, _| builder.push_record(variant))?;
             lists.push(builder.finish());
         }
-        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::union(&lists) })
+        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::union_of_files(&lists) })
     }
 }
 

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use super::chromosome::{ChromosomeKey, chromosome_key, is_pseudoautosomal};
+use super::chromosome::{ChromosomeKey, HAPLOID_X, chromosome_key, is_pseudoautosomal};
 use super::comparison::{allele_orders, on_another_build};
 use super::{Variant, VariantList, VariantListBuilder};
 use crate::{AlleleKind, AlleleOrder};
@@ -32,8 +32,14 @@ impl<'a> MergeCursor<'a> {
     fn pseudoautosomal_regions(&self) -> Vec<(&'a str, RangeInclusive<u32>)> {
         let runs = self.list.chromosomes.iter();
         runs.filter(|(name, run)| is_pseudoautosomal(name) && self.rest.contains(&run.start))
-            .map(|(name, run)| {
-                (&name[..], self.list.position(run.start)..=self.list.position(run.end - 1))
+            .flat_map(|(name, run)| {
+                // A file of XY alone has both regions in one run, with nothing in between.
+                let second = self.list.partition_point(run, |at| at < HAPLOID_X.end() / 2);
+                [run.start..second, second..run.end].map(|part| (&name[..], part))
+            })
+            .filter(|(_, part)| !part.is_empty())
+            .map(|(name, part)| {
+                (name, self.list.position(part.start)..=self.list.position(part.end - 1))
             })
             .collect()
     }
@@ -55,6 +61,20 @@ impl VariantList {
     /// and D where the others have bases, is left out. The imports of those sites then stop or warn,
     /// where they would otherwise match their own mistakes.
     pub fn union(lists: &[VariantList]) -> VariantList {
+        Self::merge(lists, on_another_build)
+    }
+
+    /// Merges the lists of one site's files. Those may split a chromosome's variants in any way, so
+    /// a file that shares no position with the others is not taken to be on another build.
+    pub(crate) fn union_of_files(lists: &[VariantList]) -> VariantList {
+        Self::merge(lists, |parts| vec![false; parts.len()])
+    }
+
+    /// Merges `lists`, without the parts of each chromosome that `is_left_out` flags.
+    fn merge(
+        lists: &[VariantList],
+        is_left_out: impl Fn(&[(&VariantList, Range<u32>)]) -> Vec<bool>,
+    ) -> VariantList {
         let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
         let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
         let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(String, MergeCursor)>> = BTreeMap::new();
@@ -68,7 +88,7 @@ impl VariantList {
         let mut locus = Vec::new();
         for mut sites in chromosomes.into_values() {
             let parts: Vec<_> = sites.iter().map(|(_, c)| (c.list, c.rest.clone())).collect();
-            let mut is_apart = on_another_build(&parts).into_iter();
+            let mut is_apart = is_left_out(&parts).into_iter();
             sites.retain(|_| is_apart.next() == Some(false));
             let names = sites.iter().map(|(name, _)| &name[..]);
             let whole = most_common(names.clone().filter(|name| !is_pseudoautosomal(name)));
@@ -145,7 +165,11 @@ fn merge_locus<'a>(locus: &[UnionCandidate<'a>]) -> Vec<Variant<'a>> {
         let [ours, theirs] = [&forward, &reverse]
             .map(|entries| (entries.iter().filter(|e| e.is_oriented).count(), entries.len()));
         let is_mirrored = first.kind() == AlleleKind::Indel && ours.0 > 0 && theirs.0 > 0;
-        if is_mirrored || pair.windows(2).any(|two| two[0].site == two[1].site) {
+        // A substitution in both orders, as from two probes, is still one variant.
+        let is_substitution =
+            first.reference.len() == first.alternate.len() && first.kind() != AlleleKind::Other;
+        let has_both = pair.windows(2).any(|two| two[0].site == two[1].site);
+        if is_mirrored || (has_both && !is_substitution) {
             merged.extend([with_majority_id(&forward), with_majority_id(&reverse)]);
         } else {
             let alleles = if theirs > ours { reverse[0].variant } else { first };

@@ -40,6 +40,38 @@ fn lists_are_in_genome_order_whatever_the_spelling() {
 }
 
 #[test]
+fn a_snp_that_one_list_has_in_both_orders_is_one_variant() {
+    let union = VariantList::union(&[
+        list_of(&["1 1 rs1 A G", "1 1 probe G A"]),
+        list_of(&["1 1 rs1 A G"]),
+        list_of(&["1 1 rs1 G A"]),
+    ]);
+    assert_eq!(lines(&union), ["1 1 rs1 A G"]);
+}
+
+#[test]
+fn a_list_of_both_pseudoautosomal_regions_does_not_rename_the_rest_of_x() {
+    let ends = list_of(&["XY 100000 a A C", "XY 155800000 c A C"]);
+    let union = VariantList::union(&[ends, list_of(&["X 5000000 b A C"])]);
+    assert_eq!(lines(&union), ["XY 100000 a A C", "X 5000000 b A C", "XY 155800000 c A C"]);
+}
+
+#[test]
+fn a_sites_file_that_shares_no_position_with_its_others_is_listed() {
+    let folder = Folder::new();
+    let file = |name: &str, first: u32| {
+        let header = "##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT";
+        let records = (first..first + 50).map(|at| format!("X {at} . A G . . . GT 0/1\n"));
+        let text = format!("{header} {name}\n{}", records.collect::<String>());
+        let path = folder.path(&format!("{name}.vcf"));
+        std::fs::write(&path, text.replace(' ', "\t")).unwrap();
+        path
+    };
+    let files = [file("par", 100_000), file("females", 5_000_000), file("males", 5_000_000)];
+    assert_eq!(VariantList::of_files(&files).unwrap().len(), 100);
+}
+
+#[test]
 fn a_union_goes_by_the_majority_and_then_by_the_first() {
     let union = VariantList::union(&[
         list_of(&["chr1 1 . C A", "chr1 2 first G T", "chr1 3 deletion AT A"]),

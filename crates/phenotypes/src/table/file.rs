@@ -88,6 +88,8 @@ impl TableFile {
     pub(super) fn check_ids(&self) -> Result<(), TableError> {
         let mut seen = HashMap::with_capacity(self.lines.len());
         for (id, &Line { number: line, .. }) in self.ids().into_iter().zip(&self.lines) {
+            // PLINK writes 0, or the IID again, for somebody who is in no family.
+            let id = if id.0 == "0" || id.0 == id.1 { ("", id.1) } else { id };
             if id.1.is_empty() {
                 return Err(self.error(TableErrorKind::EmptyId { line }));
             } else if let Some(first) = seen.insert(id, line) {
@@ -112,8 +114,7 @@ impl TableFile {
 }
 
 fn unquoted(cell: &str) -> &str {
-    let cell = cell.trim_ascii();
-    cell.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')).unwrap_or(cell)
+    cofit_core::unquoted(cell.trim_ascii())
 }
 
 /// Returns the lines that are neither blank nor `##` comments.

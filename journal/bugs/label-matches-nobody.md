@@ -1,0 +1,18 @@
+# A label that nobody has changed the model unnoticed
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the clients, during this release.
+
+**How it showed.** `--males sex=M` at sites that write 1 and 2 gave rows coded 0/2, which the provenance called 0/1. `--keep-if
+'x!="yes"'` excluded nobody.
+
+**Cause.** The check of the males passed a count of zero. Cells lost their quotes, and options did not.
+
+**Fix.** No males at all is an error, and a site that has none gives a notice. Quotes around a label are removed in filters,
+strata and `--males`.
+
+**Cost.** The notice shows that a site has no males.
+
+**Test.** `a_label_for_males_that_nobody_has_is_an_error` in `crates/phenotypes/tests/resolve.rs`, and the test in
+`crates/core/src/filter.rs`.

@@ -1,0 +1,17 @@
+# The variant list dropped a whole file's variants
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the clients, during this release.
+
+**How it showed.** With X in three files, for the pseudoautosomal regions, females and males, the list lacked all 60 variants of
+the first, and nothing said so.
+
+**Cause.** One site's files were merged like several sites' lists, where one that shares no position with the majority is taken to
+be on another build.
+
+**Fix.** That vote is not taken among one site's files.
+
+**Cost.** A site's file that really is on another build now adds its variants to that site's list.
+
+**Test.** `a_sites_file_that_shares_no_position_with_its_others_is_listed` in `crates/genotypes/tests/genotypes/lists.rs`.
