@@ -12,7 +12,7 @@ usage: ledger.sh COMMAND [--dir DIR] [--port PORT] [--hosts A,B,C] [--secrets DI
   stop N        stop a member cleanly          kill N     crash it
   down          stop every member that runs here, keeping the data
   url           print the URL                  primary    print the primary's number
-  status        list the members
+  status        list the members, and say what is not ready
   install       install PostgreSQL, etcd and Patroni (Debian, as root)
   secrets       make the passwords and the certificate that members on --hosts must share
   pack FOLDER   copy the programs into FOLDER; with FOLDER/bin on PATH nothing is installed
@@ -55,7 +55,9 @@ find_programs() {
   # Patroni 3.0 lost acknowledged rows when a primary came back on an old disk.
   for candidate in "$(command -v patroni)" "$installed/bin/patroni"; do
     if [[ $(cd / && "${as_owner[@]}" "$candidate" --version 2>/dev/null) == "patroni 4."* ]]; then
-      patroni=$candidate
+      patroni=$candidate python=$candidate-python
+      [[ -e $python ]] || python=$(dirname "$(readlink -f "$candidate")")/python3
+      [[ -e $python ]] || python=$(command -v python3)
       return
     fi
   done
@@ -76,7 +78,7 @@ install_programs() {
 } >&2
 
 pack() {
-  local folder=$1 python site name
+  local folder=$1 site name
   install_programs
   python=$(readlink -f "$installed/bin/python3")
   site=$(echo "$installed"/lib/python3*/site-packages)
@@ -89,13 +91,18 @@ pack() {
     awk '$3 ~ /^\// && $1 !~ /^lib(c|m|dl|rt|pthread|resolv)\.so/ { print $3 }' | sort -u |
     xargs cp -t "$folder/lib"
   ln -sf "..$postgres_bin/initdb" "$folder/bin/initdb"
-  for name in patroni patronictl; do
-    cp "$installed/bin/$name" "$folder/scripts/$name"
-    cat >"$folder/bin/$name" <<WRAPPER
+  cp "$installed"/bin/{patroni,patronictl} "$folder/scripts"
+  cat >"$folder/bin/patroni-python" <<WRAPPER
 #!/bin/sh
 root=\$(dirname "\$(readlink -f "\$0")")/..
 export LD_LIBRARY_PATH="\$root/lib" PYTHONHOME="\$root/usr" PYTHONPATH="\$root$site"
-exec "\$root$python" "\$root/scripts/$name" "\$@"
+exec "\$root$python" "\$@"
+WRAPPER
+  for name in patroni patronictl; do
+    cat >"$folder/bin/$name" <<WRAPPER
+#!/bin/sh
+bin=\$(dirname "\$(readlink -f "\$0")")
+exec "\$bin/patroni-python" "\$bin/../scripts/$name" "\$@"
 WRAPPER
   done
   chmod -R a+rX "$folder" && chmod a+x "$folder"/bin/patroni*
@@ -104,9 +111,13 @@ WRAPPER
 ## Addresses and secrets
 
 postgres_at() { echo "${host[$1]}:$((port + $1))"; }
+api_at() { echo "${host[$1]}:$((port + 3 + $1))"; }
 etcd_at() { echo "https://${host[$1]}:$((port + 6 + $1))"; }
 peer_at() { echo "https://${host[$1]}:$((port + 9 + $1))"; }
 others() { echo $((($1 + 1) % 3)) $((($1 + 2) % 3)); }
+
+# A replica is tied to its primary by address, so on one machine each member has one of its own.
+own_address() { if [[ $hosts == "$loopback" ]]; then echo "127.0.0.$((2 + $1))"; else echo "${host[$1]}"; fi; }
 
 # The password authenticates the server too (channel binding), so clients need no certificate.
 url() {
@@ -128,9 +139,16 @@ make_secrets() (
 
 ## Processes
 
-# launch NAME COMMAND...: the start time tells the process from a later one with its pid.
+# launch NAME COMMAND...: the start time tells the process from a later one with its pid. The command
+# runs only once it is on record, so that none is left that `stop` does not know of.
 launch() {
-  (cd / && exec setsid "${@:2}") >>"$dir/logs/$1.log" 2>&1 </dev/null &
+  local tries
+  (
+    for ((tries = 0; tries < 500; tries++)); do
+      read -r pid _ <"$dir/run/$1.pid" && [[ $pid == "$BASHPID" ]] && cd / && exec setsid "${@:2}" 2>&1
+      sleep 0.02
+    done 2>/dev/null
+  ) >>"$dir/logs/$1.log" 2>&1 </dev/null 9>&- &
   echo "$! $(started_at $!)" >"$dir/run/$1.pid"
 }
 
@@ -154,7 +172,7 @@ gone() { ! pid_of "$1" >/dev/null; }
 halt() {
   local pid
   pid=$(pid_of "$2") || return 0
-  kill "-$1" -- "-$pid" 2>/dev/null || true
+  kill "-$1" -- "-$pid" 2>/dev/null || kill "-$1" "$pid" 2>/dev/null || true
   retry 20 gone "$2" || halt KILL "$2"
 }
 
@@ -167,6 +185,7 @@ no_postgres() {
 # stop_member SIGNAL N
 stop_member() {
   halt KILL "mender$2"
+  halt KILL "guard$2"
   halt "$1" "patroni$2"
   retry 20 no_postgres "$2"
   halt KILL "etcd$2"
@@ -178,9 +197,8 @@ stop_member() {
 ask() {
   local endpoints="" n
   for n in $1; do endpoints+=,$(etcd_at "$n"); done
-  # etcdctl's own timeout does not cover a transaction, which can then wait for ever.
   ETCDCTL_API=3 timeout --foreground 10 \
-    etcdctl --endpoints "${endpoints#,}" --dial-timeout 1s --command-timeout 2s \
+    etcdctl --endpoints "${endpoints#,}" --dial-timeout 2s --command-timeout 4s \
     --cacert "$certificate" --cert "$certificate" --key "$key" "${@:2}" 2>/dev/null
 }
 
@@ -190,7 +208,6 @@ quorum_without() {
 }
 
 look_up() { ask "0 1 2" get "/cofit/ledger/$1" --print-value-only; }
-leader() { look_up leader; }
 
 rejoin() {
   local members id
@@ -200,17 +217,13 @@ rejoin() {
   ask "$(others "$1")" member add "member$1" --peer-urls "$(peer_at "$1")" >/dev/null
 }
 
-# An old disk looks like a current one, and Raft must not vote from it. So whenever the other two
-# can do without this member, it joins afresh and copies their few kilobytes.
+# etcd holds nothing that a commit depends on, but it may crash if a member returns on an old disk.
+# So whenever the other two can do without this member, it joins afresh and copies their few kilobytes.
 start_etcd() {
   local n=$1 state=new data=$dir/member$1/etcd
-  gone "etcd$n" || return 0
-  if ! $founding && [[ ! -d $data/member ]]; then
-    retry 120 quorum_without "$n" || die "member $n has an empty disk; start the other two first"
-  fi
-  if ! $founding_all && quorum_without "$n"; then
+  if quorum_without "$n"; then
+    rejoin "$n" || return
     rm -rf "$data"
-    retry 120 rejoin "$n" || die "the other members' etcd will not let member $n join"
     state=existing
   fi
   launch "etcd$n" "${as_owner[@]}" env ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true \
@@ -226,25 +239,41 @@ start_etcd() {
 
 ## Patroni
 
-# write_patroni_config N ON-PROBATION
-write_patroni_config() {
-  local n=$1 admin
+# The guard decides who has every commit, so Patroni must rule nobody out by lag or by timeline.
+shared_settings='{"ttl": 20, "loop_wait": 1, "retry_timeout": 9, "primary_start_timeout": 0,
+    "maximum_lag_on_failover": 1099511627776, "postgresql": {"parameters":
+    {"max_connections": 200, "wal_keep_size": "256MB", "max_slot_wal_keep_size": "8GB"}}}'
+
+# replace_file PATH: writes standard input to PATH, which a running member may be reading.
+replace_file() {
+  cat >"$1.$$" && chmod 700 "$1.$$" && { ((EUID != 0)) || chown "$owner" "$1.$$"; } && mv "$1.$$" "$1"
+}
+
+write_settings() {
+  local n=$1 admin file m guard=$dir/run/guard$1 addresses=$listen
   admin=$(<"$dir/secrets/admin")
-  cat >"$dir/run/create.sh" <<SCRIPT
+  [[ $hosts != "$loopback" ]] || addresses+=,$(own_address "$n")
+  # PostgreSQL's user may be unable to read this script's folder.
+  mkdir -p "$dir/run/ledger_guard" && chmod 755 "$dir/run/ledger_guard"
+  for file in "${script%/*}"/ledger_guard/*.py; do replace_file "$dir/run/ledger_guard/${file##*/}" <"$file"; done
+  replace_file "$guard" <<SCRIPT
+#!/bin/sh
+cd / && HOME="$dir/run" exec "$python" -B "$dir/run/ledger_guard" "$dir/run/patroni$n.yml" "\$@"
+SCRIPT
+  replace_file "$dir/run/create.sh" <<SCRIPT
 #!/bin/sh
 "$postgres_bin/psql" -v ON_ERROR_STOP=1 "\$1" <<SQL
 CREATE ROLE cofit LOGIN PASSWORD '$(<"$dir/secrets/cofit")';
 CREATE DATABASE cofit OWNER cofit;
 SQL
 SCRIPT
-  chmod 700 "$dir/run/create.sh"
-  cat >"$dir/run/patroni$n.yml" <<YAML
+  replace_file "$dir/run/patroni$n.yml" <<YAML
 namespace: /cofit
 scope: ledger
 name: member$n
 restapi:
   listen: $listen:$((port + 3 + n))
-  connect_address: ${host[n]}:$((port + 3 + n))
+  connect_address: $(api_at "$n")
   verify_client: required
   cafile: $certificate
   certfile: $certificate
@@ -257,32 +286,28 @@ etcd3:
   cert: $certificate
   key: $key
 watchdog: {mode: "off"}
-tags: {nofailover: $2}
+cofit:
+  members:
+$(for m in 0 1 2; do
+    echo "    member$m: {host: $(own_address "$m"), port: $((port + m)), api: 'https://$(api_at "$m")'}"
+  done)
 bootstrap:
   initdb: [data-checksums, encoding: UTF8, locale: C]
   post_bootstrap: $dir/run/create.sh
-  dcs:
-    ttl: 20
-    loop_wait: 1
-    retry_timeout: 9
-    synchronous_mode: quorum
-    synchronous_mode_strict: true
-    check_timeline: true
-    primary_start_timeout: 0
-    # The quorum decides who has every commit; a limit on lag could only rule that member out.
-    maximum_lag_on_failover: 1099511627776
-    postgresql:
-      use_pg_rewind: true
-      remove_data_directory_on_rewind_failure: true
-      remove_data_directory_on_diverged_timelines: true
-      parameters: {max_connections: 200, wal_keep_size: 256MB, max_slot_wal_keep_size: 8GB}
+  dcs: $shared_settings
 postgresql:
-  listen: $listen:$((port + n))
+  listen: $addresses:$((port + n))
   connect_address: $(postgres_at "$n")
   data_dir: $dir/member$n/postgres
   bin_dir: $postgres_bin
   pgpass: $dir/run/pgpass$n
-  basebackup: [checkpoint: fast]
+  bin_name: {initdb: $guard, postgres: $guard, pg_ctl: $guard}
+  pre_promote: $guard elect
+  create_replica_methods: [guard]
+  guard: {command: $guard copy, no_params: true}
+  use_pg_rewind: false
+  remove_data_directory_on_rewind_failure: false
+  remove_data_directory_on_diverged_timelines: false
   authentication:
     superuser: {username: postgres, password: "$admin", sslmode: require, channel_binding: require}
     replication: {username: replica, password: "$admin", sslmode: require, channel_binding: require}
@@ -299,163 +324,74 @@ postgresql:
     wal_sender_timeout: 10s
     wal_retrieve_retry_interval: 1s
 YAML
-  ((EUID != 0)) || chown "$owner" "$dir/run/create.sh" "$dir/run/patroni$n.yml"
 }
 
 any_config() { find "$dir/run" -name 'patroni?.yml' -print -quit; }
-
-## Elections
-#
-# A disk cannot say that it is old. So a member starts on probation, in which Patroni lets it neither
-# vote nor stand, until it has been compared with the others.
-
-on_probation() { grep -qs 'nofailover: true' "$dir/run/patroni$1.yml"; }
-
-# Gives up the lead that the member held before it died. Patroni would otherwise resume it,
-# from whatever the disk now holds.
-forget_lead() {
-  printf 'value("/cofit/ledger/leader") = "member%s"\n\ndel /cofit/ledger/leader\n\n\n' "$1" |
-    ask "$1" txn >/dev/null
-}
-
-# Patroni's own recovery of a crashed primary adds to its log, so that an old disk looks the newest.
-# Recovering as a replica adds nothing.
-replay_log() {
-  local data=$dir/member$1/postgres control=("${as_owner[@]}" "$postgres_bin/pg_ctl" -s -w -t 3600)
-  [[ -e $data/global/pg_control && ! -e $data/backup_label ]] || return 0
-  LC_ALL=C "$postgres_bin/pg_controldata" "$data" |
-    grep -qE 'cluster state: +(in production|in crash recovery|shutting down)$' || return 0
-  rm -f "$data/postmaster.pid"
-  "${as_owner[@]}" touch "$data/standby.signal" &&
-    (cd / && "${control[@]}" -D "$data" start && "${control[@]}" -D "$data" stop)
-} >>"$dir/logs/patroni$1.log" 2>&1 </dev/null
-
-# log_end N primary|replica: its timeline and the end of its log, as one word that sorts. Fails
-# unless the member has that role, and has replayed all that it holds.
-log_end() {
-  local address answer role timeline high low
-  address=$(postgres_at "$1")
-  answer=$(PGPASSWORD=$(<"$dir/secrets/admin") timeout 5 "$postgres_bin/psql" -XAtq \
-    "postgres://postgres@$address/postgres?replication=database&sslmode=require&channel_binding=require" \
-    -c "SELECT CASE WHEN NOT pg_is_in_recovery() THEN 'primary' WHEN EXISTS (SELECT FROM pg_stat_activity
-        WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')) THEN 'replica' END" \
-    -c IDENTIFY_SYSTEM 2>/dev/null) || return
-  IFS='|/' read -r role _ timeline high low _ <<<"${answer/$'\n'/|}"
-  [[ $role == "$2" ]] && printf 'at%08x%08x%08x\n' "$timeline" "0x$high" "0x$low"
-}
-
-is_empty() { [[ $(look_up "members/member$1") == *'"role":"uninitialized"'* ]]; }
-
-has_caught_up() {
-  local name goal end
-  name=$(leader) && [[ -n $name ]] && goal=$(log_end "${name#member}" primary) || return
-  for _ in 1 2 3 4 5; do
-    end=$(log_end "$1" replica) && [[ ! $end < $goal ]] && return
-    sleep 0.2
-  done
-  return 1
-}
-
-# With nobody to catch up with, as after a power cut: prints who has every commit. Each commit is on
-# two of the members that Patroni names in `sync`, so that is the furthest, even if one disk is old.
-furthest() {
-  local sync former n end best="" best_end=""
-  [[ -z $(leader) ]] && sync=$(look_up sync) && [[ $sync =~ \"leader\":\"member(.) ]] || return
-  former=${BASH_REMATCH[1]}
-  for n in "$former" $(others "$former"); do
-    if end=$(log_end "$n" replica); then
-      [[ ! $end > $best_end ]] || best=$n best_end=$end
-    elif ! is_empty "$n" && [[ $sync == *member$n* || $sync != *member*member* ]]; then
-      return 1
-    fi
-  done
-  [[ -n $best ]] || return
-  # Patroni lets the former primary stand alone, and a replica only if it is the only one named.
-  [[ $best == "$former" ]] || ask "0 1 2" txn <<TRANSACTION | grep -q SUCCESS || return
-value("/cofit/ledger/sync") = "${sync//\"/\\\"}"
-create("/cofit/ledger/leader") = "0"
-
-put /cofit/ledger/sync "{\"leader\":\"member$former\",\"quorum\":0,\"sync_standby\":\"member$best\"}"
-
-
-TRANSACTION
-  echo "$best"
-}
-
-review_probation() {
-  has_caught_up "$1" || [[ $(furthest) == "$1" ]] || return 0
-  say "member $1 has every commit, and may vote and lead"
-  write_patroni_config "$1" false
-  kill -HUP "$(pid_of "patroni$1")"
-}
+ask_guard() { "$(find "$dir/run" -name 'guard?' -print -quit)" "$@"; }
 
 ## Starting
 
-has_leader() { [[ -n $(leader) ]]; }
-
-has_room() { (($(df --output=avail -m "$dir/member$1" | tail -1) > 200)); }
-
-# Runs beside Patroni. It ends the probation, and sees to three things that would otherwise stay broken:
-# etcd exits when its disk fills, Patroni exits if etcd loses its quorum just as it starts, and a
-# replica waits for ever if the log that it needs is gone.
-mend() {
-  local log=$dir/logs/patroni$1.log size seen
-  seen=$(stat -c %s "$log")
-  while sleep 1 && pid_of "mender$1" >/dev/null; do
-    if gone "etcd$1" && has_room "$1"; then (start_etcd "$1") || true; fi
-    if gone "patroni$1"; then
-      if has_room "$1" && ask "$1" get health >/dev/null; then (start_patroni "$1") || true; fi
-    elif on_probation "$1"; then
-      review_probation "$1" || true
-    fi
-    size=$(stat -c %s "$log") || continue
-    if ((size > seen)) && grep -q 'could not receive data from WAL stream.*already been removed' \
-      <(tail -c $((size - seen)) "$log"); then
-      "${patroni}ctl" -c "$(any_config)" reinit --force --wait ledger "member$1" || true
-      size=$(stat -c %s "$log")
-    fi
-    seen=$size
-  done
-}
-
 start_patroni() {
-  local n=$1 probation=true sync
-  gone "patroni$n" || return 0
+  local n=$1
   retry 20 no_postgres "$n"
-  retry 600 forget_lead "$n" || die "etcd has no quorum; start another member, then this one again"
-  replay_log "$n" || retry 120 has_leader ||
-    die "member $n cannot replay its log (see $dir/logs); empty $dir/member$n, and start it again"
-  # A ledger that is still being founded has acknowledged nothing.
-  if sync=$(look_up sync) && [[ -z $sync ]]; then probation=false; fi
-  write_patroni_config "$n" "$probation"
-  launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" "$patroni" "$dir/run/patroni$n.yml"
-  touch "$dir/logs/patroni$n.log"
+  # Earlier releases let Patroni choose the replicas that a commit waits for.
+  [[ $(look_up config) != *synchronous_mode* ]] ||
+    ask "0 1 2" put /cofit/ledger/config "$shared_settings" >/dev/null || return
+  launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" \
+    "$dir/run/guard$n" run "$patroni" "$dir/run/patroni$n.yml"
 }
 
-start_members() {
-  local n
+# Starts the member's programs, and keeps them running. Nothing else starts them. etcd exits when its
+# disk fills, and Patroni exits if etcd loses its quorum just as it starts.
+mend() {
+  local n=$1 etcd_seen=$SECONDS patroni_seen=$SECONDS entry
+  set +e
+  while [[ $(pid_of "mender$n") == "$$" ]]; do
+    if gone "guard$n"; then launch "guard$n" "${as_owner[@]}" "$dir/run/guard$n" watch; fi
+    if gone "etcd$n"; then start_etcd "$n"; fi
+    if entry=$(ask "$n" get "/cofit/ledger/members/member$n"); then
+      etcd_seen=$SECONDS
+      if [[ -n $entry ]]; then
+        patroni_seen=$SECONDS
+      elif ((SECONDS - patroni_seen > 30)); then
+        say "Patroni has not reported to etcd for 30 s, and is restarted"
+        halt KILL "patroni$n"
+      fi
+      if gone "patroni$n"; then start_patroni "$n"; patroni_seen=$SECONDS; fi
+    else
+      patroni_seen=$SECONDS
+      # Old or empty disks can leave etcd's members unable to agree. They then all come to this.
+      if ((SECONDS - etcd_seen > 40)); then
+        say "etcd has had no quorum for 40 s, and starts afresh; are the other members up, and is there room on the disk?"
+        halt KILL "etcd$n"
+        rm -rf "$dir/member$n/etcd"
+        etcd_seen=$SECONDS
+      fi
+    fi
+    sleep 1
+  done
+}
+
+# Leaves a member that already runs alone.
+start_member() (
+  local n=$1
   mkdir -p "$dir"/{run,logs} && chmod 700 "$dir"/{run,logs}
-  for n in "$@"; do
-    halt KILL "mender$n"
-    mkdir -p "$dir/member$n"
-    ((EUID != 0)) || chown -Rf "$owner" "$dir"/{run,secrets,"member$n"} || true
-    [[ ! -d $dir/member$n/postgres ]] || chmod 700 "$dir/member$n/postgres"
-  done
+  exec 9>>"$dir/run/start$n.lock"
+  flock 9
+  gone "mender$n" || [[ ! -e $dir/run/guard$n ]] || return 0
+  gone "mender$n" || die "member $n still runs under an earlier release; run 'down' on all three, then start them"
+  mkdir -p "$dir/member$n"
+  ((EUID != 0)) || chown -Rf "$owner" "$dir"/{run,secrets,"member$n"} || true
+  [[ ! -d $dir/member$n/postgres ]] || chmod 700 "$dir/member$n/postgres"
   "${as_owner[@]}" test -w "$dir/run" || die "${owner-you} cannot reach $dir; choose another --dir"
-  for n in "$@"; do start_etcd "$n"; done
-  for n in "$@"; do
-    start_patroni "$n"
-    launch "mender$n" bash "$script" mend "$n" --dir "$dir"
-  done
-}
+  write_settings "$n"
+  launch "mender$n" bash "$script" mend "$n" --dir "$dir"
+)
 
-replicated() { [[ $(look_up sync) == *member?,member?* ]]; }
-streaming() {
-  (($(ask "0 1 2" get /cofit/ledger/members/ --prefix | grep -v nofailover | grep -c '"streaming"') == 2))
-}
+is_ready() { ask_guard status >/dev/null; }
 
 up() {
-  local members=(0 1 2)
+  local n members=(0 1 2)
   if [[ -n $argument ]]; then
     members=("$argument")
     [[ -e $secrets/certificate.pem ]] ||
@@ -466,13 +402,9 @@ up() {
   mkdir -p "$dir"
   [[ $secrets -ef $dir/secrets ]] || cp -rT "$secrets" "$dir/secrets"
   chmod -R go= "$dir/secrets"
-  if [[ ! -e $dir/settings ]]; then
-    founding=true
-    [[ -n $argument ]] || founding_all=true
-  fi
-  echo "$port $hosts" >"$dir/settings"
-  start_members "${members[@]}"
-  retry 600 replicated && retry 600 streaming || die "the members did not come up; see $dir/logs"
+  [[ -e $dir/settings ]] || echo "$port $hosts" >"$dir/settings"
+  for n in "${members[@]}"; do start_member "$n"; done
+  retry 600 is_ready || die "the members did not come up; see $dir/logs. $(ask_guard status)"
   url
 }
 
@@ -480,7 +412,6 @@ up() {
 
 script=$(readlink -f "$0")
 command=${1-} argument="" dir=/var/lib/cofit-ledger port="" hosts="" secrets=""
-founding=false founding_all=false
 shift || usage
 while (($#)); do
   case $1 in
@@ -497,6 +428,8 @@ loopback=127.0.0.1,127.0.0.1,127.0.0.1
 port=${port:-5440} hosts=${hosts:-$loopback}
 IFS=, read -ra host <<<"$hosts"
 ((${#host[@]} == 3)) || die "--hosts takes three addresses"
+[[ $hosts == "$loopback" || $(printf '%s\n' "${host[@]}" | sort -u | wc -l) == 3 ]] ||
+  die "--hosts takes three different addresses"
 if [[ $hosts == "$loopback" ]]; then listen=127.0.0.1; else listen=0.0.0.0; fi
 
 case $command in
@@ -509,17 +442,17 @@ case $command in
 esac
 case $command in
   up) up ;;
-  start) install_programs; start_members "$argument" ;;
+  start) install_programs; start_member "$argument" ;;
   stop) stop_member TERM "$argument" ;;
   kill) stop_member KILL "$argument" ;;
   down)
-    for n in 0 1 2; do { halt KILL "mender$n"; halt TERM "patroni$n"; } & done
+    for n in 0 1 2; do { halt KILL "mender$n"; halt KILL "guard$n"; halt TERM "patroni$n"; } & done
     wait
     for n in 0 1 2; do stop_member KILL "$n"; done
     ;;
   url) url ;;
-  primary) name=$(leader) && [[ -n $name ]] || die "there is no primary now"; echo "${name#member}" ;;
-  status) install_programs; timeout 20 "${patroni}ctl" -c "$(any_config)" list ;;
+  primary) name=$(ask_guard primary); echo "${name#member}" ;;
+  status) install_programs; timeout 20 "${patroni}ctl" -c "$(any_config)" list || true; ask_guard status ;;
   install) install_programs ;;
   secrets) make_secrets ;;
   pack) pack "$argument" ;;
