@@ -1,0 +1,225 @@
+"""No member leads the replicated ledger without every commit (docs/ledger-elections.md)."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from e2e.cluster import until
+
+from .postgres import MEMBERS, Postgres, send
+
+COMMIT = "INSERT INTO acknowledged VALUES (1)"
+COUNT = "SELECT count(*) FROM acknowledged"
+
+
+@pytest.fixture(scope="class")
+def shared():
+    with Postgres() as ledger:
+        yield ledger
+
+
+@pytest.fixture
+def ledger(shared):
+    shared.run("up")
+    table = "DROP TABLE IF EXISTS acknowledged; CREATE TABLE acknowledged (n int)"
+    assert shared.sql(shared.primary(), f"SET client_min_messages = error; {table}") == ""
+    until(lambda: all(shared.sql(it, COUNT) == "0" for it in MEMBERS), "the table to replicate")
+    yield shared
+    shared.print_logs()
+
+
+def roles(ledger):
+    """The primary, and the two replicas."""
+    primary = ledger.primary()
+    return primary, (primary + 1) % 3, (primary + 2) % 3
+
+
+def let_patroni_notice():
+    """Leaves time for a mistake, such as doing without a member. No test needs it to be enough."""
+    time.sleep(4)
+
+
+def free_the_key(ledger, member):
+    """Ends the leader's lease now, as 20 s without it would."""
+    secrets = ledger.folder / "secrets"
+    tls = [f"--{it}={secrets}/certificate.pem" for it in ("cacert", "cert")]
+    command = ["etcdctl", *tls, f"--key={secrets}/key.pem", "del", "/cofit/ledger/leader"]
+    command.append(f"--endpoints=https://127.0.0.1:{ledger.port + 6 + member}")
+    options = {"env": {**os.environ, "ETCDCTL_API": "3"}, "capture_output": True}
+    until(lambda: subprocess.run(command, **options).returncode == 0, "etcd")
+
+
+def start_and_let_them_try(ledger, starting, running=()):
+    """Returns once these members have a primary, or a candidate that waits for the third."""
+    members = [*starting, *running]
+
+    def waits():
+        return sum(ledger.log(it).count("an election needs all three") for it in members)
+
+    before = waits()
+    ledger.run_on(starting, "start")
+    free_the_key(ledger, members[0])
+    until(lambda: waits() > before or any(map(ledger.is_primary, members)), "an election")
+
+
+def count_once_all_are_back(ledger):
+    ledger.run_on(MEMBERS, "start")
+    ledger.wait_until_redundant()
+    return int(ledger.sql(ledger.primary(), COUNT))
+
+
+class TestWithEveryDiskKept:
+    def test_a_lagging_replica_does_not_lead_after_the_others_crash_in_turn(self, ledger):
+        primary, replica, laggard = roles(ledger)
+        sender = f"SELECT pid FROM pg_stat_replication WHERE application_name = 'member{laggard}'"
+        send([int(ledger.sql(primary, sender))], signal.SIGSTOP)
+        assert ledger.sql(primary, COMMIT) == ""
+        ledger.crash(replica)
+        let_patroni_notice()
+        ledger.crash(primary)
+
+        start_and_let_them_try(ledger, [replica], running=[laggard])
+        assert not ledger.is_primary(laggard)
+        assert count_once_all_are_back(ledger) == 1
+
+    def test_a_primary_that_outlives_its_lease_commits_nothing(self, ledger):
+        """One replica is slow to leave it, and nothing on its own machine stops it."""
+        former, successor, slow = roles(ledger)
+        (receiver,) = ledger.pids(slow, "postgres", title="walreceiver")
+        paused = ledger.pids(former, "mender", "guard", "patroni")
+        paused += ledger.pids(slow, "postgres", title="startup")
+        send([*paused, receiver], signal.SIGSTOP)
+        assert ledger.sql(former, COMMIT) == ""
+        proposals = ledger.log(successor).count("promoted self")
+        free_the_key(ledger, successor)
+        until(lambda: ledger.log(successor).count("promoted self") > proposals, "a candidate")
+        send([receiver], signal.SIGCONT)
+        until(lambda: ledger.is_primary(successor), "the successor")
+
+        assert ledger.is_primary(former)
+        answer = ledger.sql(former, COMMIT, timeout=5)
+        send(paused, signal.SIGCONT)
+        assert answer is None, "the former primary acknowledged a commit"
+        assert count_once_all_are_back(ledger) == 1
+
+    def test_the_latest_log_wins_although_a_diverged_one_is_longer(self, ledger):
+        former, *replicas = roles(ledger)
+        send(ledger.pids(former, "postgres", title="walsender"), signal.SIGSTOP)
+        unreplicated = "INSERT INTO acknowledged SELECT generate_series(1, 100000); CHECKPOINT"
+        assert ledger.sql(former, f"SET synchronous_commit = local; {unreplicated}") == ""
+        ledger.crash(former)
+        free_the_key(ledger, replicas[0])
+        until(lambda: any(map(ledger.is_primary, replicas)), "a successor")
+        assert ledger.sql(ledger.primary(), COMMIT) == ""
+        ledger.crash(*replicas)
+
+        assert count_once_all_are_back(ledger) == 1
+
+
+class TestWithOldDisks:
+    def test_two_old_disks_wait_for_the_member_that_remembers(self, ledger):
+        primary, replica, mindful = roles(ledger)
+        ledger.crash(mindful)
+        let_patroni_notice()
+        old = {member: ledger.copy_disk(member) for member in (primary, replica)}
+        assert count_once_all_are_back(ledger) == 0
+        assert ledger.sql(ledger.primary(), COMMIT) == ""
+        until(lambda: ledger.sql(mindful, COUNT) == "1", "the commit to replicate")
+        ledger.crash(*MEMBERS)
+        for member, disk in old.items():
+            ledger.swap_disk(member, disk)
+
+        start_and_let_them_try(ledger, [primary, replica])
+        assert not any(map(ledger.is_primary, old))
+        assert count_once_all_are_back(ledger) == 1
+
+    def test_a_restarted_member_acknowledges_nothing_until_it_has_heard_both_others(self, ledger):
+        """The member that is away may have elected another primary with it, before its restart."""
+        primary, restarted, away = roles(ledger)
+        ledger.crash(restarted)
+        send(ledger.pids(away, "mender", "patroni"), signal.SIGKILL)
+        send(ledger.pids(away, "postgres"), signal.SIGKILL)
+        ledger.run("start", restarted)
+        until(lambda: ledger.sql(restarted, COUNT), "the member to start")
+
+        assert ledger.sql(primary, COMMIT, timeout=10) is None
+        count_once_all_are_back(ledger)
+        assert ledger.sql(ledger.primary(), COMMIT) == ""
+
+
+class TestWithEmptyDisks:
+    def test_two_empty_disks_found_no_new_ledger_and_copy_the_third(self, ledger):
+        primary, replica, mindful = roles(ledger)
+        assert ledger.sql(primary, COMMIT) == ""
+        until(lambda: ledger.sql(mindful, COUNT) == "1", "the commit to replicate")
+        ledger.crash(*MEMBERS)
+        for member in (primary, replica):
+            ledger.swap_disk(member)
+
+        ledger.run_on([primary, replica], "start")
+        until(lambda: ledger.run("status", check=False).count("is empty") == 2, "their Patroni")
+        assert count_once_all_are_back(ledger) == 1
+
+
+class TestRecovery:
+    def test_an_old_disk_may_boot_first_and_be_started_twice(self, ledger):
+        """Its etcd has an identity that the others have since removed."""
+        _, old, _ = roles(ledger)
+        ledger.crash(old)
+        disk = ledger.copy_disk(old)
+        count_once_all_are_back(ledger)
+        assert ledger.sql(ledger.primary(), COMMIT) == ""
+        ledger.crash(*MEMBERS)
+        ledger.swap_disk(old, disk)
+
+        ledger.run_on([old, old], "start")
+        until(lambda: ledger.pids(old, "etcd"), "its etcd")
+        assert count_once_all_are_back(ledger) == 1
+        guards = subprocess.run(["pgrep", "-f", f"{ledger.folder}/.* watch"], capture_output=True)
+        assert len(guards.stdout.split()) == 3
+
+    def test_a_replica_that_does_not_stream_is_repaired_whatever_the_cause(self, ledger):
+        """A full disk can leave it with a former primary's address, and Patroni does not notice."""
+        primary, stuck, _ = roles(ledger)
+        send(ledger.pids(stuck, "postgres", title="startup"), signal.SIGSTOP)
+        send(ledger.pids(stuck, "postgres", title="walreceiver"), signal.SIGTERM)
+        until(lambda: not ledger.pids(stuck, "postgres", title="walreceiver"), "it to stop")
+        assert ledger.sql(primary, COMMIT) == ""
+
+        until(lambda: ledger.sql(stuck, COUNT) == "1", "the replica to catch up")
+
+    def test_a_member_counts_again_although_its_loops_die_as_it_catches_up(self, ledger):
+        primary, member, _ = roles(ledger)
+        ledger.crash(member)
+        ledger.run("start", member)
+        until(lambda: ledger.sql(member, "SELECT count(*) FROM pg_stat_wal_receiver") == "1", "it")
+        send(ledger.pids(member, "mender", "guard"), signal.SIGKILL)
+        until(lambda: not ledger.pids(member, "mender", "guard"), "the loops to end")
+        ledger.run("up")
+
+        ledger.crash(primary)
+        free_the_key(ledger, member)
+        until(lambda: any(map(ledger.is_primary, MEMBERS)), "an election without the primary")
+
+
+class TestCatchingUp:
+    def test_an_old_disk_catches_up_with_a_primary_that_was_copied_since(self, ledger):
+        """A copy lacks the history files of earlier timelines, and a replica asks for them all."""
+        ledger.crash(*MEMBERS)
+        disks = [ledger.copy_disk(member) for member in MEMBERS]
+        count_once_all_are_back(ledger)
+        rebuilt = set()
+        while (primary := ledger.primary()) not in rebuilt:
+            rebuilt.add(primary)
+            ledger.crash(primary)
+            ledger.swap_disk(primary)
+            count_once_all_are_back(ledger)
+        assert ledger.sql(primary, COMMIT) == ""
+
+        old = (primary + 1) % 3
+        ledger.crash(old)
+        ledger.swap_disk(old, disks[old])
+        ledger.run("start", old)
+        until(lambda: ledger.sql(old, COUNT) == "1", "the old disk to catch up")
