@@ -71,3 +71,7 @@ Not tried here: separate machines, partitions and real power cuts.
 A random schedule on separate machines left the ledger without a primary for 47 s with no fault in force. etcd had lost its quorum in the half second after one member's
 Patroni was launched, Patroni exited, and the loop that mends a member ended with it. Another member was on probation and needed it. The loop now outlives Patroni and
 starts it again, on probation like any other start.
+
+## Replaced by a rule
+
+Probation and Patroni's quorum, as described above, [lost commits](bugs/ledger-elects-lagging-replica.md). [Who may lead](../docs/ledger-elections.md) has what replaced them.

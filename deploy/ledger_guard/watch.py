@@ -68,6 +68,7 @@ class Watcher:
         if own and member.has(f"leads.{own.run}"):
             if self.is_stuck(own):
                 say(f"{member.name} restarts, since its promotion makes no progress")
+                self.patience *= 2
                 member.stop_postgres()
             return False
         if not primary:
@@ -135,7 +136,8 @@ class Watcher:
     def is_stuck(self, own):
         if own and (own.log, own.replayed) != self.progress:
             self.progress, self.stuck_since = (own.log, own.replayed), time.monotonic()
-        if time.monotonic() - self.stuck_since < self.patience:
+        # A PostgreSQL that does not answer may be replaying a long log.
+        if time.monotonic() - self.stuck_since < self.patience * (1 if own else 4):
             return False
         self.stuck_since = time.monotonic()
         return True

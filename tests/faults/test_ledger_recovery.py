@@ -262,6 +262,18 @@ class TestPostgres:
             copied = cofit("ledger", "backup", tmp_path / "backup", "--ledger", both, "--json")
         assert json.loads(copied.stdout)["hash"] == expected["hash"]
 
+    def test_doctor_fails_on_a_patroni_without_the_guard(self, data, server, tmp_path):
+        with Cluster(data, tmp_path / "state", policy="none", ledger=server.url()) as cluster:
+            cluster.scan(*HEIGHT)
+            cluster.down()
+        settings = cluster.config("coordinator-1")
+        assert "durability" not in doctor(settings)
+        session = ["psql", f"{server.url()}?application_name=Patroni%20heartbeat"]
+        with subprocess.Popen(session, stdin=subprocess.PIPE):
+            sessions = "SELECT application_name FROM pg_stat_activity"
+            until(lambda: "Patroni" in server.sql(sessions), "the session")
+            assert "without the ledger's guard" in doctor(settings)["durability"]
+
     def test_commits_are_synchronous_through_a_transaction_pooler(self, data, server, tmp_path):
         server.configure(synchronous_commit="off")
         with server.pooler() as url:

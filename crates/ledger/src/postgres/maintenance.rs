@@ -111,7 +111,9 @@ impl CopyReader for PostgresCopy {
         let sql =
             "SELECT current_setting('fsync') = 'on', current_setting('full_page_writes') = 'on',
                    current_setting('synchronous_standby_names') <> '',
-                   EXISTS (SELECT FROM pg_stat_replication)";
+                   EXISTS (SELECT FROM pg_stat_replication),
+                   current_setting('cofit.guard', true) IS NOT NULL OR NOT EXISTS (
+                       SELECT FROM pg_stat_activity WHERE application_name LIKE 'Patroni%')";
         let row = self.connection.row(sql, &[], 0).await?;
         let has_replicas = self.host_count > 1 || column(&row, 3)?;
         let settings = [
@@ -124,6 +126,11 @@ impl CopyReader for PostgresCopy {
                 column(&row, 2)? || !has_replicas || !self.is_primary,
                 "the primary waits for no replica, so a failover can lose commits; set \
                  `synchronous_standby_names`",
+            ),
+            (
+                column(&row, 4)?,
+                "Patroni runs this server without the ledger's guard, so a failover can lose \
+                 commits; use the settings in docs/ledger.md",
             ),
             (self.is_primary, "no host is the primary, so nothing can be written; promote one"),
         ];
