@@ -58,7 +58,14 @@ def download(member, primary, folder):
         report = next(filter(None, reports), None)
         return report and report.started == primary.started
 
-    command = [member.bin / "pg_basebackup", "-w", "--checkpoint=fast", "--no-manifest", "-D", folder]
+    command = [
+        member.bin / "pg_basebackup",
+        "-w",
+        "--checkpoint=fast",
+        "--no-manifest",
+        "-D",
+        folder,
+    ]
     process = subprocess.Popen(command, env=member.login(primary.name, "replication"))
     try:
         while process.poll() is None and is_unchanged(3):

@@ -38,6 +38,7 @@ class Watcher:
         """Takes the next step, and returns whether all is well."""
         member = self.member
         if member.is_empty():
+            self.note_health()
             return False
         # The others are asked afterwards, so that their answers are newer than this run of Patroni.
         own = ask_postgres(member, member.name)

@@ -94,7 +94,11 @@ class Postgres:
         """The command that opens a session on this member, whatever its role."""
         password = (self.home(member) / "secrets/admin").read_text().strip()
         address = f"{self.host(member)}:{self.port + member}"
-        return ["psql", "-XAtq", f"postgres://postgres:{password}@{address}/cofit?connect_timeout=5"]
+        return [
+            "psql",
+            "-XAtq",
+            f"postgres://postgres:{password}@{address}/cofit?connect_timeout=5",
+        ]
 
     def sql(self, member, statement, timeout=HANG_TIMEOUT_S):
         """The member's answer, or None after an error, a warning or the timeout."""

@@ -1,6 +1,7 @@
 """No member leads the replicated ledger without every commit (docs/ledger-elections.md)."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -36,7 +37,7 @@ def roles(ledger):
     return primary, (primary + 1) % 3, (primary + 2) % 3
 
 
-def let_patroni_notice():
+def leave_time():
     """Leaves time for a mistake, such as doing without a member. No test needs it to be enough."""
     time.sleep(4)
 
@@ -77,7 +78,7 @@ class TestWithEveryDiskKept:
         send([int(ledger.sql(primary, sender))], signal.SIGSTOP)
         assert ledger.sql(primary, COMMIT) == ""
         ledger.crash(replica)
-        let_patroni_notice()
+        leave_time()
         ledger.crash(primary)
 
         start_and_let_them_try(ledger, [replica], running=[laggard])
@@ -122,7 +123,7 @@ class TestWithOldDisks:
     def test_two_old_disks_wait_for_the_member_that_remembers(self, ledger):
         primary, replica, mindful = roles(ledger)
         ledger.crash(mindful)
-        let_patroni_notice()
+        leave_time()
         old = {member: ledger.copy_disk(member) for member in (primary, replica)}
         assert count_once_all_are_back(ledger) == 0
         assert ledger.sql(ledger.primary(), COMMIT) == ""
@@ -150,16 +151,38 @@ class TestWithOldDisks:
 
 
 class TestWithEmptyDisks:
-    def test_two_empty_disks_found_no_new_ledger_and_copy_the_third(self, ledger):
+    def lose_two_disks(self, ledger):
         primary, replica, mindful = roles(ledger)
         assert ledger.sql(primary, COMMIT) == ""
         until(lambda: ledger.sql(mindful, COUNT) == "1", "the commit to replicate")
         ledger.crash(*MEMBERS)
         for member in (primary, replica):
             ledger.swap_disk(member)
+        return [primary, replica], mindful
 
-        ledger.run_on([primary, replica], "start")
-        until(lambda: ledger.run("status", check=False).count("is empty") == 2, "their Patroni")
+    def test_the_third_member_brings_the_ledger_back(self, ledger):
+        """Its etcd refuses the others as known members, and has no quorum to admit them anew."""
+        _, mindful = self.lose_two_disks(ledger)
+        ledger.run("start", mindful)
+        until(lambda: ledger.pids(mindful, "etcd"), "its etcd")
+        leave_time()
+        assert count_once_all_are_back(ledger) == 1
+
+    def test_no_new_ledger_is_founded_while_the_third_member_is_silent(self, ledger):
+        empty, mindful = self.lose_two_disks(ledger)
+        shutil.rmtree(ledger.disk(mindful) / "etcd")
+        ledger.run("start", mindful)
+        until(lambda: (ledger.disk(mindful) / "etcd/member").exists(), "its etcd")
+        send(loop := ledger.pids(mindful, "mender"), signal.SIGSTOP)
+
+        def waits():
+            return sum(ledger.log(it).count("a new ledger is founded once") for it in empty)
+
+        before = waits()
+        ledger.run_on(empty, "start")
+        until(lambda: waits() > before or any(map(ledger.is_primary, empty)), "a founder")
+        send(loop, signal.SIGCONT)
+        assert not any(map(ledger.is_primary, empty))
         assert count_once_all_are_back(ledger) == 1
 
 
