@@ -16,5 +16,6 @@ primary for 15 s is restarted, whatever the cause, and is copied afresh if that 
 
 **Cost.** A replica whose PostgreSQL gives no answer for a minute is copied, even if it would have recovered.
 
-**Test.** `TestCatchingUp` and `test_a_replica_that_does_not_stream_is_repaired_whatever_the_cause` in
+**Test.** `test_an_old_disk_catches_up_with_members_that_were_copied_since`
+and `test_a_replica_that_does_not_stream_is_repaired_whatever_the_cause` in
 `tests/faults/test_election_rule.py`.

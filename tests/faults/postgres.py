@@ -94,11 +94,7 @@ class Postgres:
         """The command that opens a session on this member, whatever its role."""
         password = (self.home(member) / "secrets/admin").read_text().strip()
         address = f"{self.host(member)}:{self.port + member}"
-        return [
-            "psql",
-            "-XAtq",
-            f"postgres://postgres:{password}@{address}/cofit?connect_timeout=5",
-        ]
+        return ["psql", "-XAtq", f"postgres://postgres:{password}@{address}/cofit"]
 
     def sql(self, member, statement, timeout=HANG_TIMEOUT_S):
         """The member's answer, or None after an error, a warning or the timeout."""
@@ -108,7 +104,7 @@ class Postgres:
             return None if done.returncode or done.stderr else done.stdout.strip()
 
     def is_primary(self, member):
-        return self.sql(member, "SELECT pg_is_in_recovery()", 10) == "f"
+        return self.sql(member, "SELECT pg_is_in_recovery()") == "f"
 
     def pids(self, member, *programs, title=""):
         """A member's processes, with process groups as negative numbers.
@@ -144,9 +140,9 @@ class Postgres:
         self.run_on(members, "kill")
 
     def copy_disk(self, member):
+        """Copies the disk of a stopped member."""
         copy = Path(tempfile.mkdtemp(prefix="old-", dir=self.folder))
-        # Files may come and go meanwhile, as they would under a backup.
-        subprocess.run(["cp", "-aT", self.disk(member), copy], stderr=subprocess.DEVNULL)
+        subprocess.run(["cp", "-aT", self.disk(member), copy], check=True)
         return copy
 
     def swap_disk(self, member, old=None):

@@ -124,6 +124,7 @@ class TestWithOldDisks:
         primary, replica, mindful = roles(ledger)
         ledger.crash(mindful)
         leave_time()
+        ledger.crash(primary, replica)
         old = {member: ledger.copy_disk(member) for member in (primary, replica)}
         assert count_once_all_are_back(ledger) == 0
         assert ledger.sql(ledger.primary(), COMMIT) == ""
@@ -200,8 +201,8 @@ class TestRecovery:
         ledger.run_on([old, old], "start")
         until(lambda: ledger.pids(old, "etcd"), "its etcd")
         assert count_once_all_are_back(ledger) == 1
-        guards = subprocess.run(["pgrep", "-f", f"{ledger.folder}/.* watch"], capture_output=True)
-        assert len(guards.stdout.split()) == 3
+        loops = ["pgrep", "-cf", f"mend {old} --dir {ledger.folder}"]
+        until(lambda: subprocess.check_output(loops) == b"1\n", "one loop for the member")
 
     def test_a_replica_that_does_not_stream_is_repaired_whatever_the_cause(self, ledger):
         """A full disk can leave it with a former primary's address, and Patroni does not notice."""
@@ -226,23 +227,21 @@ class TestRecovery:
         free_the_key(ledger, member)
         until(lambda: any(map(ledger.is_primary, MEMBERS)), "an election without the primary")
 
-
-class TestCatchingUp:
-    def test_an_old_disk_catches_up_with_a_primary_that_was_copied_since(self, ledger):
-        """A copy lacks the history files of earlier timelines, and a replica asks for them all."""
+    def test_an_old_disk_catches_up_with_members_that_were_copied_since(self, ledger):
+        """A copy has only the newest timeline's history file, and a replica asks for them all."""
         ledger.crash(*MEMBERS)
-        disks = [ledger.copy_disk(member) for member in MEMBERS]
-        count_once_all_are_back(ledger)
-        rebuilt = set()
-        while (primary := ledger.primary()) not in rebuilt:
-            rebuilt.add(primary)
-            ledger.crash(primary)
-            ledger.swap_disk(primary)
+        disk = ledger.copy_disk(0)
+        for _ in range(2):
             count_once_all_are_back(ledger)
-        assert ledger.sql(primary, COMMIT) == ""
+            assert ledger.sql(ledger.primary(), COMMIT) == ""
+            assert ledger.sql(ledger.primary(), "CHECKPOINT") == ""
+            until(lambda: len({ledger.sql(it, COUNT) for it in MEMBERS}) == 1, "the commit")
+            assert [ledger.sql(it, "CHECKPOINT") for it in MEMBERS] == [""] * 3
+            ledger.crash(*MEMBERS)
+        for member in (1, 2):
+            for file in sorted(ledger.disk(member).glob("postgres/pg_wal/*.history"))[:-1]:
+                file.unlink()
+        ledger.swap_disk(0, disk)
 
-        old = (primary + 1) % 3
-        ledger.crash(old)
-        ledger.swap_disk(old, disks[old])
-        ledger.run("start", old)
-        until(lambda: ledger.sql(old, COUNT) == "1", "the old disk to catch up")
+        assert count_once_all_are_back(ledger) == 2
+        until(lambda: ledger.sql(0, COUNT) == "2", "the old disk to catch up")
