@@ -1,5 +1,7 @@
 # When a site is lost
 
+The first sections describe two rules that failed. [The last](#lost-time) has the one in force.
+
 ## The problem
 
 "Away beyond the timeout" has to catch a dead site, a paused one, one without workers and one that
@@ -79,3 +81,31 @@ seconds to reconnect, however long it had been away.
 A new connection must replace the old one, because a gateway that lost power leaves its link open. Two live gateways
 therefore displaced each other for ever. Each process now sends a random number. A number that returns after it was
 replaced proves that there are two, and the coordinator then keeps whichever is ready.
+
+## Lost time
+
+The second rule failed in both directions ([the bugs](bugs/site-timeout-counts-other-work.md)), because it read counters that belonged to the
+site and not to the scan. A reply to `cofit traits` was progress for every scan, and a round that another scan awaited was a debt to all.
+Three clocks had three rules for starting again.
+
+A site now has one account with each scan. Its **lost time** is the time that it has kept that scan waiting since the scan last advanced,
+and only what reaches the ledger is an advance: an admission, a plan or rows. An upload is not, since a restart discards it.
+
+| the site | is charged | why |
+|---|---|---|
+| is not ready, or has just declined | all of that time | No job can run. |
+| owes the scan a reply | until it sends that reply or one that is ahead of it, which cancels the charge | A slow site answers, and a hung one does not. Only work that began earlier is ahead, so other requests cannot hide a hang for ever. Another site's disconnection or decline cancels the charge too, since it discards the work. A job that is merely abandoned does not: the simulation showed that each scan that gave up then restarted the clocks of the others. |
+| disconnects or declines again | the time since it last did, up to a quarter of the timeout, or its own silence if that is more | The work in between is discarded. But the scan may have been waiting for somebody else, so a few restarts must not suffice. |
+
+The coordinator lists every awaited reply with the scans that it is for. A scan that has no job of its own is owed what the head of its
+queue is owed, and that queue's commits count as advances, except against a site that declines this scan. A site that waits for its history
+behind a job that waits for other sites says so, and owes nothing meanwhile.
+
+A site is lost when its account is over the timeout and it is still at fault. It keeps the account when it rejoins, so a site that fails
+again costs no second timeout: it is lost at its next absence, or after five minutes of silence. A site that was lost while it looked ready
+rejoins only after it has been away, since looking ready proves nothing about it. We considered a trial batch on all sites beside the rerun.
+It would let such a site rejoin by itself, but a scan would then need two site sets at once.
+
+**What remains.** If one site hangs while another restarts five times or more, always within a timeout, a hang cannot be told from a slow
+round. The site that restarts is then lost, and the reason names the silent one too. A scan that waits while another coordinator runs
+its admission sees only absences there, and not silences. A scan that waits for a slot has no driver, and so no clock.

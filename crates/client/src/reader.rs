@@ -207,6 +207,7 @@ impl ScanReader {
         let model = model.map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);
         results.has_had_refusals = snapshot.has_had_refusals;
+        results.unplanned_sites = Some(snapshot.request.body.sites.clone());
         results.has_earlier_exports = snapshot.request.is_from_earlier_release();
         if snapshot.request.body.analysis.info {
             results.keep_info();
@@ -349,6 +350,15 @@ impl ScanReader {
                     fields.push(("model".into(), family));
                 }
                 results.notices.extend(plan.notices);
+                results.notices.extend(request.reduction_notice(&plan.sites));
+                if plan.sites == request.sites {
+                    results.unplanned_sites = None;
+                } else {
+                    fields.push((
+                        "reduced_to".into(),
+                        format!("{} of {}", plan.sites, request.sites),
+                    ));
+                }
                 let id =
                     results.add_site_set(cohort.contributing.clone(), cohort.people, cohort.cases);
                 self.plans.insert(certified.digest(), (plan.sites, cohort, id));

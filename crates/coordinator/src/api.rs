@@ -406,11 +406,12 @@ impl RequestHandler<'_> {
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
         let why_waiting = || {
-            let causes: Vec<_> = waits.iter().map(SiteWait::to_string).collect();
+            let causes = waits.iter().map(SiteWait::to_string);
+            let causes: Vec<_> = self.lack_of_witnesses().into_iter().chain(causes).collect();
             view.write_error().or((!causes.is_empty()).then(|| causes.join("; ")))
         };
-        let reason =
-            scan.terminal_status.map_or_else(why_waiting, |terminal_status| terminal_status.reason);
+        let ended = scan.terminal_status.filter(|_| state.has_ended());
+        let reason = ended.map_or_else(why_waiting, |terminal_status| terminal_status.reason);
         let waiting_for =
             waits.first().map(|wait| wait.site.clone()).or(self.slowest_site(&request.sites));
         let duplicated = request.sites.iter().filter(|site| {
@@ -465,6 +466,16 @@ impl RequestHandler<'_> {
             }
         }
         waits
+    }
+
+    /// Says which sites are away, if too few are left to witness new rows.
+    fn lack_of_witnesses(&self) -> Option<String> {
+        let all = self.coordinator.charter().site_set();
+        let is_away = |site: &&SiteName| !self.coordinator.site_connections.health(site).reachable;
+        let away: SiteSet = all.iter().filter(is_away).cloned().collect();
+        (2 * away.len() > all.len()).then(|| {
+            format!("publishing a row takes half of the sites as witnesses, and {away} are away")
+        })
     }
 
     /// Returns a site that is not ready, or else the one with the most pending rounds.

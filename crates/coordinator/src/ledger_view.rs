@@ -439,6 +439,10 @@ impl ScanRegistry {
                 self.scans.entry(scan.id.clone()).or_insert(scan);
             }
             LedgerEvent::Planned { scan, sites, notices, cohort } => self.update(&scan, |scan| {
+                // A plan without a cohort is a refusal, unless release 0.1.0 recorded it.
+                if cohort.is_some() || scan.request.is_from_earlier_release() {
+                    scan.add_notices(Vec::from_iter(scan.request.body.reduction_notice(&sites)));
+                }
                 if sites == scan.request.body.sites || scan.cohort.is_none() {
                     scan.cohort = cohort;
                 }

@@ -151,6 +151,17 @@ impl ScanRequest {
             OnSiteLoss::Reduce => sites.is_subset(&self.sites),
         }
     }
+
+    /// Returns the notice of a scan that has a plan on `sites`, if those are fewer than it asked for.
+    pub fn reduction_notice(&self, sites: &SiteSet) -> Option<String> {
+        let lost: SiteSet = self.sites.difference(sites).cloned().collect();
+        (!lost.is_empty()).then(|| {
+            format!(
+                "the scan was reduced to fewer sites after its site timeout, and went on without \
+                 {lost}; the SITES column says which rows lack them"
+            )
+        })
+    }
 }
 
 /// What a scan does when one of its sites stops responding.

@@ -196,6 +196,9 @@ pub enum Reply {
     /// The site will not finish a batch job with the members at these indices. It may do so without
     /// them.
     DeclinedMembers(Vec<(usize, DeclineReason)>),
+    /// Whether the job now waits for the site's history, while the job that holds it waits for other
+    /// sites. That time does not count towards the site's timeout.
+    AwaitsOthers(bool),
 }
 
 /// A site's signature on one of a job's records.

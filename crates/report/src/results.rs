@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cofit_core::{CallStats, Estimate, Method, Outcome, Row, RowCounts, SiteSet, VariantIndex};
+use cofit_core::{
+    CallStats, Estimate, Method, Outcome, Row, RowCounts, SiteName, SiteSet, VariantIndex,
+};
 use cofit_genotypes::VariantList;
 
 use crate::provenance::{PROGRAM, Provenance};
@@ -25,6 +27,9 @@ pub struct Results {
     pub has_had_refusals: bool,
     /// Whether release 0.1.0 ran the scan, so that files in that release's layouts may exist.
     pub has_earlier_exports: bool,
+    /// The sites that the scan asked for, while it has no plan on all of them. A scan that lost a
+    /// site before it began has only reduced site sets.
+    pub unplanned_sites: Option<SiteSet>,
     site_sets: Vec<SiteSetInfo>,
     rows: Vec<StoredRow>,
     /// Each variant's imputation quality, or NaN if it has none. `None` unless the scan asked for
@@ -107,6 +112,7 @@ impl Results {
             notices: Vec::new(),
             has_had_refusals: false,
             has_earlier_exports: false,
+            unplanned_sites: None,
             site_sets: Vec::new(),
             rows,
             infos: None,
@@ -261,10 +267,26 @@ impl Results {
         &self.site_sets
     }
 
-    /// Returns the site set with the most sites. Rows on a smaller one are reported as run on fewer
-    /// sites.
+    /// Returns the site set with the most sites.
     pub fn full_site_set(&self) -> Option<&SiteSetInfo> {
         self.site_sets.iter().max_by_key(|site_set| site_set.sites.len())
+    }
+
+    /// Returns the sites that the rows of `site_set` lack because the scan was reduced.
+    pub fn lost_sites<'a>(
+        &'a self,
+        site_set: &'a SiteSetInfo,
+    ) -> impl Iterator<Item = &'a SiteName> {
+        self.unreduced_sites().unwrap_or(&site_set.sites).difference(&site_set.sites)
+    }
+
+    /// Returns whether the rows of `site_set` were run on fewer sites than the scan asked for.
+    pub fn is_reduced(&self, site_set: &SiteSetInfo) -> bool {
+        self.unreduced_sites().is_some_and(|all| site_set.sites.len() < all.len())
+    }
+
+    fn unreduced_sites(&self) -> Option<&SiteSet> {
+        self.unplanned_sites.as_ref().or_else(|| Some(&self.full_site_set()?.sites))
     }
 
     /// Returns the number of published rows.

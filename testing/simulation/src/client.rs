@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::dataset::{JOINING_SITE, NEW_ANALYST, UNSCANNED_VARIANT, scanned_variants};
-use crate::faults::FLAPPING_SITE_TIMEOUT;
+use crate::faults::{FLAPPING_SITE_TIMEOUT, LOST_SITE_TIMEOUT};
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
 use crate::{InjectedBug, Scenario, lock};
 
@@ -44,6 +44,9 @@ async fn submit(cluster: &Cluster, name: &str, rng: &mut Rng) -> ScanId {
         if cluster.bug == Some(InjectedBug::SilentReduction) {
             request.on_site_loss = OnSiteLoss::Reduce;
         }
+        if cluster.bug == Some(InjectedBug::TimeoutIgnored) {
+            request.site_timeout *= 100;
+        }
         match cluster.analyst(name).submit(request).await {
             Ok(id) => {
                 lock(&cluster.trace).scans.insert(id.clone(), ObservedScan::new(intended));
@@ -53,6 +56,26 @@ async fn submit(cluster: &Cluster, name: &str, rng: &mut Rng) -> ScanId {
             Err(_) => (intended.freeze, intended.sites) = freeze(cluster).await,
         }
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Lists the traits, and submits and cancels other scans, until it is dropped.
+pub(crate) async fn make_other_requests(cluster: &Cluster, mut rng: Rng) {
+    let (frozen, mut scans_left) = (freeze(cluster).await, rng.u8(..4));
+    loop {
+        let (mut analyst, patience) = (cluster.analyst("analyst"), Duration::from_secs(3));
+        if scans_left > 0 && rng.u8(..4) == 0 {
+            scans_left -= 1;
+            let request = draw_request(cluster, "analyst", frozen.clone(), &mut rng);
+            if let Ok(id) = analyst.submit(request).await {
+                sleep(Duration::from_millis(rng.u64(..6000))).await;
+                lock(&cluster.trace).count("scans cancelled");
+                analyst.control(&id, ScanControl::Cancel).await.ok();
+            }
+        } else if let Ok(Ok(_)) = timeout(patience, analyst.traits()).await {
+            lock(&cluster.trace).count("traits listed during a fault");
+        }
+        sleep(Duration::from_millis(rng.u64(..8000))).await;
     }
 }
 
@@ -91,6 +114,7 @@ fn draw_request(
     let on_site_loss = if rng.bool() { OnSiteLoss::Reduce } else { OnSiteLoss::Refuse };
     let (on_site_loss, site_timeout) = match cluster.scenario {
         Scenario::Flapping => (OnSiteLoss::Reduce, FLAPPING_SITE_TIMEOUT),
+        Scenario::LostSite => (on_site_loss, LOST_SITE_TIMEOUT),
         // A new analyst's scan rightly waits until every site's operator has accepted the analyst.
         _ if name == NEW_ANALYST => (on_site_loss, Duration::from_secs(3600)),
         _ => (on_site_loss, Duration::from_secs([2, 2, 6, 3600][rng.usize(..4)])),

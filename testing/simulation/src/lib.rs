@@ -61,6 +61,8 @@ enum Scenario {
     Upgrade,
     /// One site keeps restarting, while a site of the other privacy group is slow.
     Flapping,
+    /// One site has one fault, which is either well within the timeout or far beyond it.
+    LostSite,
 }
 
 impl Scenario {
@@ -70,6 +72,9 @@ impl Scenario {
             (Some(InjectedBug::ScanStoppedByAmendment), _) | (None, 0) => Self::Amendments,
             (Some(InjectedBug::SlowSiteDropped), _) | (None, 1) => Self::Flapping,
             (Some(InjectedBug::EmptiedByUpgrade), _) | (None, 2..4) => Self::Upgrade,
+            (Some(InjectedBug::SoundSiteLost | InjectedBug::TimeoutIgnored), _) | (None, 8..10) => {
+                Self::LostSite
+            }
             (None, 4..8) => Self::AmendmentsWithFaults,
             _ => Self::Faults,
         }
@@ -107,6 +112,10 @@ pub enum InjectedBug {
     SlowSiteDropped,
     /// The upgraded consortium starts with an empty ledger and no witnessed positions.
     EmptiedByUpgrade,
+    /// Another site is cut off than the one that is recorded as at fault.
+    SoundSiteLost,
+    /// Scans have a much longer site timeout than the analyst chose.
+    TimeoutIgnored,
 }
 
 /// The result of running one schedule.

@@ -49,6 +49,8 @@ pub(crate) struct Conditions {
     /// Nodes whose frames are dropped, repeated and reordered.
     pub garbled: BTreeSet<String>,
     pub slowed: BTreeSet<String>,
+    /// Nodes whose messages are held back while their heartbeats pass.
+    pub hung: BTreeSet<String>,
     /// A counter for each node. Incrementing it resets the node's connections.
     pub resets: BTreeMap<String, u32>,
 }
@@ -167,6 +169,7 @@ impl OneWayChannel {
         };
         let accept = async move {
             let (mut is_handshake, mut overtaken) = (true, None);
+            let mut unsent = Vec::new();
             while let Ok(length) = input.read_u32_le().await {
                 let mut frame = length.to_le_bytes().to_vec();
                 let is_message = length != HEARTBEAT && !std::mem::take(&mut is_handshake);
@@ -177,8 +180,13 @@ impl OneWayChannel {
                 if is_message {
                     self.tap(&frame[4..]);
                 }
-                let frames =
+                let mut frames =
                     if is_message { self.garble(frame, &mut overtaken) } else { vec![frame] };
+                if !self.network.conditions.borrow().hung.contains(&self.from) {
+                    frames.splice(..0, unsent.drain(..));
+                } else if is_message {
+                    unsent.append(&mut frames);
+                }
                 let due = Instant::now() + self.latency();
                 frames.into_iter().for_each(|frame| drop(in_flight.send((due, frame))));
             }

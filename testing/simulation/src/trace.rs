@@ -14,6 +14,7 @@ use cofit_protocol::{ScanId, ScanRequest, Selection};
 use tokio::time::Instant;
 
 use crate::dataset::SITES;
+use crate::faults::SiteOutage;
 use crate::witnesses::SavedPositions;
 
 /// Identifies one run of a coordinator's process, from its start until it is killed.
@@ -30,6 +31,8 @@ pub(crate) struct Trace {
     pub first_fault: BTreeMap<SiteName, Instant>,
     /// The site that is slow but never away, beside one that keeps restarting.
     pub slow_site: Option<SiteName>,
+    /// The only fault that may cost a scan a site, if the scenario has just one.
+    pub outage: Option<SiteOutage>,
     /// The privacy groups of the first charter, and of each amendment that changed them.
     pub groupings: Vec<Vec<SiteSet>>,
     /// The periods in which a site's withdrawal list could not be read.
@@ -85,6 +88,7 @@ pub(crate) struct ObservedRound {
 pub(crate) struct ObservedScan {
     /// The request that the analyst intended, before any injected bug changed it.
     pub request: ScanRequest,
+    pub submitted: Instant,
     pub observations: Vec<ClientObservation>,
     /// The errors that retrying cannot fix.
     pub rejections: Vec<String>,
@@ -93,7 +97,13 @@ pub(crate) struct ObservedScan {
 
 impl ObservedScan {
     pub(crate) fn new(request: ScanRequest) -> Self {
-        Self { request, observations: Vec::new(), rejections: Vec::new(), finished: false }
+        Self {
+            request,
+            submitted: Instant::now(),
+            observations: Vec::new(),
+            rejections: Vec::new(),
+            finished: false,
+        }
     }
 }
 

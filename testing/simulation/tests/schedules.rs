@@ -53,6 +53,8 @@ fn each_checker_catches_an_injected_bug() {
         (InjectedBug::ScanStoppedByAmendment, Promise::Declared),
         (InjectedBug::SlowSiteDropped, Promise::Declared),
         (InjectedBug::EmptiedByUpgrade, Promise::Lasting),
+        (InjectedBug::SoundSiteLost, Promise::Patient),
+        (InjectedBug::TimeoutIgnored, Promise::TimesOut),
     ];
     std::thread::scope(|scope| {
         for (bug, promise) in bugs {

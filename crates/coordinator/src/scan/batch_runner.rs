@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cofit_core::SiteSet;
+use cofit_core::{SiteSet, VariantIndex};
 use cofit_ledger::LedgerError;
 use cofit_protocol::site::JobContext;
 use cofit_protocol::{Admitted, BATCH_VARIANTS, Certified, Plan, Selection};
@@ -59,15 +59,37 @@ impl ScanDriver {
         Ok(PublishedVariants(self.coordinator.view.ledger.published(&self.scan.id.0).await?))
     }
 
-    /// Lists the batches that have unpublished variants, for a message to the analyst.
-    pub(super) async fn describe_unpublished(&self) -> Result<String, LedgerError> {
+    async fn unpublished(&self) -> Result<impl Iterator<Item = VariantIndex>, LedgerError> {
         let published = self.published().await?;
-        let unpublished =
-            self.request().variants.iter().filter(|&variant| !published.contains(variant));
-        let batches: BTreeSet<u32> = unpublished.map(|variant| variant / BATCH_VARIANTS).collect();
+        Ok(self.request().variants.iter().filter(move |&variant| !published.contains(variant)))
+    }
+
+    /// Counts the unpublished variants and lists their batches, for a message to the analyst.
+    pub(super) async fn describe_unpublished(&self) -> Result<String, LedgerError> {
+        let (mut count, mut batches) = (0, BTreeSet::new());
+        for variant in self.unpublished().await? {
+            count += 1;
+            batches.insert(variant / BATCH_VARIANTS);
+        }
         Ok(format!(
-            "batches {} (of {BATCH_VARIANTS} variants each)",
+            "{count} variants, in batches {} (of {BATCH_VARIANTS} variants each)",
             batches.into_iter().collect::<Selection>()
         ))
+    }
+
+    /// Names the disclosure rules that kept variants from `sites`, which have fitted all they may.
+    pub(super) async fn describe_rules(&self, sites: &SiteSet) -> Result<String, LedgerError> {
+        let (census, mut counts) = (&self.freeze.record.eligibility, [0; 2]);
+        for variant in self.unpublished().await? {
+            counts[usize::from(!census.needs_every_group(variant))] += 1;
+        }
+        let rules = [
+            "by the rule for privacy groups, since a group carries them at only one or two sites",
+            "by the carrier filter, since those sites alone have too few carriers",
+        ];
+        let applied = counts.iter().zip(rules).filter(|&(&count, _)| count > 0);
+        let applied: Vec<_> =
+            applied.map(|(count, rule)| format!("{count} variants {rule}")).collect();
+        Ok(format!("The rerun on {sites} had to leave out {}", applied.join(", and ")))
     }
 }

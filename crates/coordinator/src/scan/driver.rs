@@ -3,7 +3,9 @@
 //! When a site is lost or returns, the driver starts again on the new site set. It keeps no state
 //! that the ledger cannot restore, so another coordinator can take over at any time.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::{Digest, SiteSet};
@@ -14,6 +16,7 @@ use cofit_protocol::{CharterChain, Member, OnSiteLoss, ScanId, ScanRequest, Verd
 
 use super::failure_detector::{FailureDetector, TICK};
 use super::freeze_cache::CachedFreeze;
+use super::observation::Advances;
 use super::throughput::ProgressStats;
 use super::waits::WaitRecorder;
 use crate::Coordinator;
@@ -34,6 +37,9 @@ pub(super) struct ScanDriver {
     pub freeze: Arc<CachedFreeze>,
     pub context: Arc<SharedJobContext>,
     pub uploaded: UploadedBytes,
+    /// Whether the scan has its plan, and so waits for batches and not for admission.
+    pub is_planned: AtomicBool,
+    pub advances: Mutex<Advances>,
 }
 
 /// The reason that a scan stopped running on one site set.
@@ -108,6 +114,8 @@ async fn drive_from_ledger(
                     freeze,
                     context,
                     uploaded,
+                    is_planned: AtomicBool::default(),
+                    advances: Mutex::default(),
                 })
                 .run_while_allowed()
                 .await?
@@ -193,13 +201,16 @@ impl ScanDriver {
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
         let (waits, timeout) = (&self.scan.waits, self.request().site_timeout);
-        let mut detector = FailureDetector::new(&self.request().sites, timeout, waits);
+        let published = self.count_published().await?;
+        let mut detector = FailureDetector::new(&self.request().sites, timeout, waits, published);
         let mut recorder = WaitRecorder::new(waits.clone(), timeout);
         let (mut retry_pause, mut charter) = (None, self.coordinator.charter());
         loop {
             let Some(sites) = self.site_set(&detector) else {
-                return self.conclude(detector.describe()).await;
+                return self.conclude(self.describe_losses(&detector)).await;
             };
+            self.is_planned.store(false, Relaxed);
+            let mut advances = self.advances();
             let attempt = async {
                 let was_declined = retry_pause.is_some();
                 if let Some(pause) = retry_pause.take() {
@@ -212,12 +223,13 @@ impl ScanDriver {
                 while self.site_set(&detector).as_ref() == Some(&sites) {
                     tokio::time::sleep(TICK).await;
                     let newest = self.coordinator.charter();
-                    detector.tick(&sites, |site| self.coordinator.site_connections.activity(site));
+                    detector.note_advances(&sites, &mut advances, self.advances());
+                    detector.tick(&sites, self.observe(&sites));
                     if std::mem::replace(&mut charter, newest) != charter {
                         detector.excuse_disconnections();
                     }
                     // The next tick tries again, and the scan's own writes report a ledger error.
-                    self.record_waits(&mut detector, &mut recorder).await.ok();
+                    self.record_waits(&detector, &mut recorder).await.ok();
                 }
             };
             let outcome = tokio::select! {
@@ -225,8 +237,14 @@ impl ScanDriver {
                 outcome = attempt => outcome,
                 () = site_set_changes => continue,
             };
+            detector.note_advances(&sites, &mut advances, self.advances());
             match outcome {
-                Ok(None) => return self.conclude(detector.describe()).await,
+                // A site has just returned, and may be able to do what the others could not.
+                Ok(_) if self.site_set(&detector).is_some_and(|now| !now.is_subset(&sites)) => {}
+                Ok(None) => {
+                    let (lost, rules) = (detector.describe(), self.describe_rules(&sites).await?);
+                    return self.conclude(format!("{lost}. {rules}")).await;
+                }
                 Ok(Some(terminal_status)) if sites == self.request().sites => {
                     return Ok(terminal_status);
                 }
@@ -240,7 +258,7 @@ impl ScanDriver {
                     let published = self.count_published().await?;
                     tracing::warn!(scan = %self.scan.id, %site, "declined: {reason}");
                     retry_pause = detector.decline(&site, reason, published);
-                    self.record_waits(&mut detector, &mut recorder).await?;
+                    self.record_waits(&detector, &mut recorder).await?;
                 }
                 Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {
                     self.wait_for_commit().await;
@@ -255,11 +273,43 @@ impl ScanDriver {
     /// Returns the sites to run on now, or `None` if the scan cannot continue without the lost
     /// ones.
     fn site_set(&self, detector: &FailureDetector) -> Option<SiteSet> {
+        let left = self.whole_groups(detector);
+        (left == self.request().sites
+            || (self.may_reduce_to(&left) && self.can_be_witnessed(&left)))
+        .then_some(left)
+    }
+
+    /// Returns the scan's privacy groups that have lost no site.
+    fn whole_groups(&self, detector: &FailureDetector) -> SiteSet {
+        self.coordinator
+            .charter()
+            .whole_groups(&self.request().sites, |site| detector.is_lost(site))
+    }
+
+    fn may_reduce_to(&self, left: &SiteSet) -> bool {
         let request = self.request();
-        let left =
-            self.coordinator.charter().whole_groups(&request.sites, |site| detector.is_lost(site));
-        let may_reduce = request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run;
-        (left == request.sites || (may_reduce && !left.is_empty())).then_some(left)
+        request.on_site_loss == OnSiteLoss::Reduce && !request.dry_run && !left.is_empty()
+    }
+
+    /// Returns whether rows that `left` compute could be published, which takes half of all sites as
+    /// witnesses. Otherwise they would stay unseen until the lost sites return, and then lack them.
+    fn can_be_witnessed(&self, left: &SiteSet) -> bool {
+        let (all, connections) =
+            (self.coordinator.charter().site_set(), &self.coordinator.site_connections);
+        let witnesses =
+            all.iter().filter(|site| left.contains(site) || connections.health(site).reachable);
+        2 * witnesses.count() >= all.len()
+    }
+
+    /// Explains why the scan has no site set to run on.
+    fn describe_losses(&self, detector: &FailureDetector) -> String {
+        let lost = detector.describe();
+        match self.may_reduce_to(&self.whole_groups(detector)) {
+            true => format!(
+                "{lost}, and the others cannot go on alone: publishing a row takes half of the sites as witnesses"
+            ),
+            false => lost,
+        }
     }
 
     /// Publishes every row that these sites may compute, and returns `None`. If their plan's
@@ -289,6 +339,7 @@ impl ScanDriver {
             }
             (Verdict::Admitted(admitted), Some(registration)) => {
                 let plan = (plan.certified, *admitted);
+                self.is_planned.store(true, Relaxed);
                 self.run_batches(sites, plan, registration, was_declined).await.map(|()| None)
             }
         }
@@ -302,12 +353,9 @@ impl ScanDriver {
     /// tick.
     async fn record_waits(
         &self,
-        detector: &mut FailureDetector,
+        detector: &FailureDetector,
         recorder: &mut WaitRecorder,
     ) -> Result<(), LedgerError> {
-        if detector.waits().iter().any(|wait| wait.cause.is_decline()) {
-            detector.note_published(self.count_published().await?);
-        }
         let (view, waits) = (&self.coordinator.view, detector.waits());
         if !recorder.is_due(&waits, TICK) {
             return Ok(());

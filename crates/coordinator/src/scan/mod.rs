@@ -1,15 +1,16 @@
 //! Runs one scan, from its request in the ledger to its published rows.
 //!
-//! [`driver`] chooses the site set, with the help of [`failure_detector`]. [`plan`] has those sites
-//! admit the scan and fit its null model. [`batch_runner`] then hands its batches to [`group`], which
-//! runs and publishes them together with those of other scans. Last, [`quality`] has the sites check
-//! their data against the rows.
+//! [`driver`] chooses the site set, with the help of [`observation`] and [`failure_detector`].
+//! [`plan`] has those sites admit the scan and fit its null model. [`batch_runner`] then hands its
+//! batches to [`group`], which runs and publishes them together with those of other scans. Last,
+//! [`quality`] has the sites check their data against the rows.
 
 mod batch_runner;
 mod driver;
 mod failure_detector;
 mod freeze_cache;
 mod group;
+mod observation;
 mod plan;
 mod quality;
 mod stored_plans;

@@ -14,6 +14,7 @@ use cofit_transport::{Frame, Link, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use super::debts::{DebtId, Debts, Receipt};
 use crate::lock;
 use crate::witness::WitnessTracker;
 
@@ -31,6 +32,7 @@ pub(crate) struct SiteConnections {
     connections: watch::Sender<BTreeMap<SiteName, Arc<SiteConnection>>>,
     reply_channels: Mutex<BTreeMap<AnyId, mpsc::UnboundedSender<RoutedReply>>>,
     id_counter: AtomicU64,
+    debt_counter: AtomicU64,
 }
 
 /// One link to one site. A site that reconnects gets a new one.
@@ -39,8 +41,8 @@ pub(crate) struct SiteConnection {
     pub site: SiteName,
     pub sender: Sender,
     pub counters: Arc<SiteCounters>,
-    /// How many exchanges are waiting for a reply on this connection.
-    pub pending_rounds: AtomicU32,
+    /// The replies that exchanges are waiting for on this connection.
+    pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
     is_open: AtomicBool,
 }
@@ -48,11 +50,8 @@ pub(crate) struct SiteConnection {
 /// The statistics of a site that are kept across its connections.
 #[derive(Default)]
 pub(crate) struct SiteCounters {
-    /// Counts replies that took a job further than any earlier attempt had. The failure detector
-    /// treats them as progress.
+    /// Counts replies that took a job further than any earlier attempt had.
     pub useful_uploads: AtomicU64,
-    /// Counts all replies that a job was waiting for, including those to repeated rounds.
-    pub replies: AtomicU64,
     disconnections: AtomicU64,
     bytes_up: AtomicU64,
     last_disk_error: Mutex<Option<Instant>>,
@@ -61,12 +60,12 @@ pub(crate) struct SiteCounters {
     last_duplicate: Mutex<Option<Instant>>,
 }
 
-/// One observation of a site, for the failure detector.
+/// One observation of a site, for one scan's failure detector.
 #[derive(Clone)]
 pub(crate) struct SiteActivity {
     pub health: SiteHealth,
-    /// How many awaited replies the site has sent since the coordinator started.
-    pub replies: u64,
+    /// The replies that the scan is waiting for from this site.
+    pub debts: Vec<Receipt>,
     /// How many of its connections have closed since the coordinator started.
     pub disconnections: u64,
 }
@@ -96,12 +95,17 @@ impl SiteConnections {
             connections: watch::Sender::default(),
             reply_channels: Mutex::default(),
             id_counter: AtomicU64::new(1),
+            debt_counter: AtomicU64::default(),
         }
     }
 
     /// Returns an id that is higher than all earlier ones.
     pub(crate) fn next_id(&self) -> AnyId {
         AnyId(self.id_counter.fetch_add(1, Relaxed))
+    }
+
+    pub(super) fn next_debt_id(&self) -> DebtId {
+        DebtId(self.debt_counter.fetch_add(1, Relaxed))
     }
 
     /// Makes `link` the site's current connection, and routes its messages until it closes.
@@ -122,7 +126,7 @@ impl SiteConnections {
             counters: lock(&self.counters).entry(site.clone()).or_default().clone(),
             site,
             sender,
-            pending_rounds: AtomicU32::new(0),
+            debts: Mutex::default(),
             worker_threads: AtomicU32::new(0),
             is_open: AtomicBool::new(true),
         });
@@ -259,11 +263,17 @@ impl SiteConnections {
         self.connections.borrow().len()
     }
 
-    pub(crate) fn activity(&self, site: &SiteName) -> SiteActivity {
+    /// Observes a site. `select` chooses the debts that concern the observer.
+    pub(crate) fn activity(
+        &self,
+        site: &SiteName,
+        select: impl Fn(&Debts) -> Vec<Receipt>,
+    ) -> SiteActivity {
+        let connection = self.connections.borrow().get(site).cloned();
         let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
         SiteActivity {
             health: self.health(site),
-            replies: counters.replies.load(Relaxed),
+            debts: connection.map_or_else(Vec::new, |connection| select(&lock(&connection.debts))),
             disconnections: counters.disconnections.load(Relaxed),
         }
     }
@@ -287,7 +297,7 @@ impl SiteConnections {
                 .map_or(0, |connection| connection.worker_threads.load(Relaxed)),
             pending_rounds: connection
                 .as_ref()
-                .map_or(0, |connection| connection.pending_rounds.load(Relaxed)),
+                .map_or(0, |connection| lock(&connection.debts).count()),
             useful_uploads: counters.useful_uploads.load(Relaxed),
             bytes_up: counters.bytes_up.load(Relaxed),
         }

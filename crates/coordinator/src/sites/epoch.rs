@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
+use cofit_protocol::history::HistoryTask;
 use cofit_protocol::site::{
     DeclineReason, EpochId, Job, JobId, Reply, SignedRecord, ToSite, record_sender,
 };
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
 
+use super::debts::{Purpose, Queue};
 use super::exchange::{Exchange, ExchangeError, sanitise};
 use super::{SharedJobContext, SiteConnections};
 use crate::lock;
@@ -55,6 +57,7 @@ pub(crate) type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 pub(crate) struct JobAttempts<'a> {
     sites: &'a SiteSet,
     job: Job,
+    purpose: Arc<Purpose>,
     contexts: Vec<&'a SharedJobContext>,
     uploaded: &'a UploadedBytes,
     pub history: AttemptHistory,
@@ -117,8 +120,20 @@ impl<'a> JobAttempts<'a> {
         contexts: impl IntoIterator<Item = &'a SharedJobContext>,
         uploaded: &'a UploadedBytes,
     ) -> Self {
-        let contexts = contexts.into_iter().collect();
-        Self { sites, job, contexts, uploaded, history: AttemptHistory::default() }
+        let contexts: Vec<_> = contexts.into_iter().collect();
+        let mut scans: Vec<_> = contexts.iter().filter_map(|context| context.scan).collect();
+        let queue = match &job {
+            Job::Batch { .. } => Some(Queue::Batches(sites.clone())),
+            Job::History(job) => {
+                if let HistoryTask::Admit { candidates, .. } = &job.task {
+                    scans.extend(candidates.iter().map(|candidate| candidate.request.digest()));
+                }
+                Some(Queue::History)
+            }
+            _ => None,
+        };
+        let purpose = Arc::new(Purpose::Job { scans, queue });
+        Self { sites, job, purpose, contexts, uploaded, history: AttemptHistory::default() }
     }
 }
 
@@ -197,7 +212,8 @@ impl EpochManager {
     /// the earlier sites made for it.
     async fn agree_keys(&self, sites: &SiteSet) -> Result<ActiveEpoch, ExchangeError> {
         let connections = self.site_connections.ready_connections(sites).await;
-        let mut key_exchange = Exchange::open(&self.site_connections, connections.into());
+        let purpose = Arc::new(Purpose::Keys(sites.clone()));
+        let mut key_exchange = Exchange::open(&self.site_connections, connections.into(), purpose);
         let id = EpochId::from(key_exchange.id);
 
         key_exchange.broadcast(&ToSite::Propose(id, sites.clone()));
@@ -292,7 +308,8 @@ impl EpochManager {
             connections.iter().for_each(|connection| context.send_once(connection));
         }
         let _in_order = lock(&epoch.starting);
-        let exchange = Exchange::open(&self.site_connections, connections.clone());
+        let exchange =
+            Exchange::open(&self.site_connections, connections.clone(), attempts.purpose.clone());
         let (id, job) = (JobId::from(exchange.id), attempts.job.clone());
         exchange.broadcast(&ToSite::Start { id, epoch: epoch.key_exchange.id.into(), job });
         exchange
@@ -338,7 +355,6 @@ impl RoundReplies {
             }
             let connection = &connections[site_index];
             *lock(attempts.uploaded).entry(connection.site.clone()).or_default() += bytes as u64;
-            connection.counters.replies.fetch_add(1, Relaxed);
             if attempts.history.rounds_completed[site_index] <= number {
                 attempts.history.rounds_completed[site_index] = number + 1;
                 connection.counters.useful_uploads.fetch_add(1, Relaxed);

@@ -1,7 +1,6 @@
 //! Sends messages to a fixed set of site connections, and collects one reply from each.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use cofit_core::SiteName;
 use cofit_protocol::site::{AnyId, DeclineReason, Reply, ToSite};
@@ -9,6 +8,8 @@ use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
 
 use super::connections::{RoutedReply, SiteConnection, SiteConnections};
+use super::debts::{DebtId, Purpose, Receipt};
+use crate::lock;
 
 /// The messages and replies of one job or key exchange. Dropping it tells the sites that its id has
 /// ended.
@@ -19,6 +20,10 @@ pub(crate) struct Exchange {
     replies: mpsc::UnboundedReceiver<RoutedReply>,
     /// Whether each site's reply is outstanding, in site order.
     awaited: Vec<bool>,
+    /// Each site's debt to this exchange. A site whose reply is outstanding has none while it waits
+    /// for other sites itself.
+    debts: Vec<Option<DebtId>>,
+    purpose: Arc<Purpose>,
 }
 
 /// The reason that an exchange cannot finish.
@@ -37,11 +42,13 @@ impl Exchange {
     pub(crate) fn open(
         site_connections: &Arc<SiteConnections>,
         connections: Arc<[Arc<SiteConnection>]>,
+        purpose: Arc<Purpose>,
     ) -> Self {
         let id = site_connections.next_id();
         let (replies, awaited) =
             (site_connections.register_replies(id), vec![false; connections.len()]);
-        Self { id, connections, site_connections: site_connections.clone(), replies, awaited }
+        let (site_connections, debts) = (site_connections.clone(), vec![None; connections.len()]);
+        Self { id, connections, site_connections, replies, awaited, debts, purpose }
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {
@@ -90,6 +97,9 @@ impl Exchange {
                         sanitise(reason)
                     )));
                 }
+                Reply::AwaitsOthers(awaits_others) => {
+                    self.set_owed(site_index, self.awaited[site_index] && !awaits_others);
+                }
                 reply => {
                     if self.awaited[site_index] && accept(site_index, reply, bytes)? {
                         self.set_awaited(site_index, false);
@@ -116,19 +126,29 @@ impl Exchange {
         }
     }
 
+    /// Awaits a new reply from a site, or notes that the awaited one has come.
     fn set_awaited(&mut self, site_index: usize, awaited: bool) {
-        let pending = &self.connections[site_index].pending_rounds;
-        match (std::mem::replace(&mut self.awaited[site_index], awaited), awaited) {
-            (false, true) => drop(pending.fetch_add(1, Relaxed)),
-            (true, false) => drop(pending.fetch_sub(1, Relaxed)),
-            _ => {}
+        self.awaited[site_index] = awaited;
+        self.set_owed(site_index, awaited);
+    }
+
+    fn set_owed(&mut self, site_index: usize, is_owed: bool) {
+        let mut debts = lock(&self.connections[site_index].debts);
+        let debt = &mut self.debts[site_index];
+        if let Some(id) = debt.take_if(|_| !is_owed) {
+            debts.remove(id).inspect(Receipt::mark_answered);
+        } else if is_owed && debt.is_none() {
+            let id = *debt.insert(self.site_connections.next_debt_id());
+            debts.insert(id, self.id, self.purpose.clone());
         }
     }
 }
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        (0..self.connections.len()).for_each(|site_index| self.set_awaited(site_index, false));
+        for (connection, debt) in self.connections.iter().zip(&self.debts) {
+            debt.and_then(|id| lock(&connection.debts).remove(id));
+        }
         self.stop_listening();
         self.broadcast(&ToSite::End(self.id));
     }

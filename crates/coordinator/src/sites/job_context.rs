@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use cofit_core::Digest;
 use cofit_protocol::site::{ContextId, JobContext, ToSite};
 use cofit_transport::Frame;
 
@@ -12,6 +13,8 @@ use crate::lock;
 /// tells the sites to forget it.
 pub(crate) struct SharedJobContext {
     pub id: ContextId,
+    /// The digest of the scan that the context belongs to, unless it is a freeze.
+    pub(super) scan: Option<Digest>,
     frame: Frame,
     parent: Option<Arc<SharedJobContext>>,
     sent_to: Mutex<Vec<Arc<SiteConnection>>>,
@@ -25,8 +28,12 @@ impl SharedJobContext {
         parent: Option<Arc<Self>>,
     ) -> Arc<Self> {
         let id = site_connections.next_id().into();
+        let scan = match &context {
+            JobContext::Scan { request, .. } => Some(request.digest()),
+            _ => parent.as_ref().and_then(|parent| parent.scan),
+        };
         let frame = Frame::of(&ToSite::JobContext(id, Box::new(context)));
-        Arc::new(Self { id, frame, parent, sent_to: Mutex::default() })
+        Arc::new(Self { id, scan, frame, parent, sent_to: Mutex::default() })
     }
 
     /// Sends the context, after its parent, unless this connection has already received it.

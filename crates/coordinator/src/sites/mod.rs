@@ -1,14 +1,17 @@
 //! Communicates with the sites.
 //!
 //! [`connections`] holds each site's link, [`exchange`] collects the replies to one request, and
-//! [`epoch`] uses both to run a job's rounds of secure aggregation.
+//! [`epoch`] uses both to run a job's rounds of secure aggregation. [`debts`] lists the replies that
+//! are still awaited.
 
 mod connections;
+mod debts;
 mod epoch;
 mod exchange;
 mod job_context;
 
 pub(crate) use connections::{SiteActivity, SiteConnections};
+pub(crate) use debts::{Queue, Receipt};
 pub(crate) use epoch::{
     AttemptHistory, CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes,
 };

@@ -120,8 +120,10 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         (sample["case_count"], sample["control_count"]) = (json!(cases), json!(controls));
     }
     let notes = results.site_sets().iter().filter(|site_set| site_set.rows > 0);
-    let notes = notes.map(|SiteSetInfo { rows, people, label, .. }| {
-        format!(" {rows} variants were scanned in {people} people at sites {label}.")
+    let notes = notes.map(|site_set @ SiteSetInfo { rows, people, label, .. }| {
+        let reduced =
+            if results.is_reduced(site_set) { ", after other sites were lost" } else { "" };
+        format!(" {rows} variants were scanned in {people} people at sites {label}{reduced}.")
     });
     let notes = notes.chain([" n counts the people who have a dosage.".into()]);
     // The format has no key for the rest of the model, or for a scan that lacks rows.

@@ -41,8 +41,7 @@ impl Report<'_> {
 
     pub(super) fn warnings(&self) -> String {
         let (results, status_counts) = (self.results, &self.status_counts);
-        let full = results.full_site_set().map_or(0, |site_set| site_set.sites.len());
-        let reduced = results.site_sets().iter().filter(|site_set| site_set.sites.len() < full);
+        let reduced = results.site_sets().iter().filter(|site_set| results.is_reduced(site_set));
         let counted = [
             (status_counts.pending, "have no result yet, so this report is partial"),
             (
@@ -177,9 +176,7 @@ impl Report<'_> {
         let results = self.results;
         let rows =
             results.site_sets().iter().filter(|site_set| site_set.rows > 0).map(|site_set| {
-                let full = results.full_site_set().unwrap_or(site_set);
-                let without: Vec<_> =
-                    full.sites.difference(&site_set.sites).map(|s| s.as_str()).collect();
+                let without: Vec<_> = results.lost_sites(site_set).map(|s| s.as_str()).collect();
                 let sites = match without.as_slice() {
                     [] => site_set.label.replace(',', ", "),
                     without => format!("All but {}", without.join(", ")),

@@ -94,9 +94,9 @@ pub fn caveat(results: &Results, variant: VariantIndex) -> Option<Caveat> {
         VariantStatus::Unasked => None,
         VariantStatus::Pending => Some(Caveat::Pending),
         VariantStatus::Refused => Some(Caveat::Refused),
-        VariantStatus::Published(site_set, _) => (site_set.sites.len()
-            < results.full_site_set()?.sites.len())
-        .then_some(Caveat::FewerSites),
+        VariantStatus::Published(site_set, _) => {
+            results.is_reduced(site_set).then_some(Caveat::FewerSites)
+        }
     }
 }
 

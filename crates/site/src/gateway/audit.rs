@@ -78,7 +78,7 @@ fn update_metrics(message: &FromSite) {
             counter!("cofit_jobs_total", "outcome" => "declined").increment(1)
         }
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
-        Reply::KeyShares(_) => {}
+        Reply::KeyShares(_) | Reply::AwaitsOthers(_) => {}
     }
 }
 
@@ -116,6 +116,8 @@ fn describe(message: &FromSite) -> String {
             };
             format!("a refusal: {}", declines.iter().map(describe).collect::<Vec<_>>().join("; "))
         }
+        Reply::AwaitsOthers(true) => "that it waits behind a job that waits for others".into(),
+        Reply::AwaitsOthers(false) => "that it no longer waits for others".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),
         Reply::CheckFailed(reason) => format!("an error: {reason}"),
     };

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
-use cofit_core::{ChromosomeLayout, Digest, Row};
+use cofit_core::{ChromosomeLayout, Digest, Row, SiteSet};
 use cofit_qc::{QualityFindings, ScanDigest, ScanObserver};
 
 use super::GatewayState;
@@ -14,12 +14,16 @@ use super::worker_pool::SiteManifest;
 /// The most scans that are observed at once. Each takes one bit for every variant.
 const MAX_OBSERVED_SCANS: usize = 128;
 
+/// A scan's digest and a site set. The checks assume that the rows include the checked site's own
+/// people, so rows of different site sets are never mixed.
+type ObserverKey = (Digest, SiteSet);
+
 /// The gateway's state for quality control. A restart loses the observed rows, which another site
 /// then supplies.
 #[derive(Default)]
 pub(super) struct QualityState {
-    /// The observer of each scan, by its digest, with the oldest first.
-    observers: Mutex<VecDeque<(Digest, ScanObserver)>>,
+    /// The observers, with the oldest first.
+    observers: Mutex<VecDeque<(ObserverKey, ScanObserver)>>,
     /// Held while the findings are read, changed and written.
     findings_lock: tokio::sync::Mutex<()>,
 }
@@ -39,34 +43,40 @@ impl VerifiedScan {
 }
 
 impl QualityState {
-    /// Takes note of some of a scan's final rows.
-    pub(super) fn observe(&self, scan: &VerifiedScan, rows: &[Row]) {
+    /// Takes note of some of a scan's final rows on `sites`.
+    pub(super) fn observe(&self, scan: &VerifiedScan, sites: &SiteSet, rows: &[Row]) {
         if !scan.is_genome_wide() {
             return;
         }
         let mut observers = self.observers();
-        let position = observers.iter().position(|(digest, _)| *digest == scan.digest);
+        let key = (scan.digest, sites.clone());
+        let position = observers.iter().position(|(known, _)| *known == key);
         let position = position.unwrap_or_else(|| {
             if observers.len() == MAX_OBSERVED_SCANS {
                 observers.pop_front();
             }
-            observers.push_back((scan.digest, ScanObserver::new(scan.layout())));
+            observers.push_back((key, ScanObserver::new(scan.layout())));
             observers.len() - 1
         });
         rows.iter().for_each(|row| observers[position].1.observe(row));
     }
 
-    /// Returns the digest of a scan's rows, if this gateway has seen all of them.
-    pub(super) fn digest(&self, scan: Digest) -> Option<ScanDigest> {
-        self.observers().iter().find(|(digest, _)| *digest == scan)?.1.digest()
+    /// Returns the digest of a scan's rows, if this gateway has seen all of them on `sites`.
+    pub(super) fn digest(&self, scan: Digest, sites: &SiteSet) -> Option<ScanDigest> {
+        self.observers().iter().find(|((digest, on), _)| (*digest, on) == (scan, sites))?.1.digest()
+    }
+
+    /// Returns whether this gateway has seen rows of a scan on another site set than `sites`.
+    pub(super) fn has_other_site_set(&self, scan: Digest, sites: &SiteSet) -> bool {
+        self.observers().iter().any(|((digest, on), _)| *digest == scan && on != sites)
     }
 
     /// Forgets a scan that has ended.
     pub(super) fn forget(&self, scan: Digest) {
-        self.observers().retain(|(digest, _)| *digest != scan);
+        self.observers().retain(|((digest, _), _)| *digest != scan);
     }
 
-    fn observers(&self) -> MutexGuard<'_, VecDeque<(Digest, ScanObserver)>> {
+    fn observers(&self) -> MutexGuard<'_, VecDeque<(ObserverKey, ScanObserver)>> {
         self.observers.lock().expect("no holder panicked")
     }
 }

@@ -52,6 +52,11 @@ impl PendingTotal {
         total
     }
 
+    /// Returns whether the job has made its upload, and is waiting for the total.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.0.lock().expect("no holder panicked").is_some()
+    }
+
     /// Passes `total` to the job if it is waiting for `round`, and drops it otherwise.
     pub(super) fn deliver(&self, round: u32, total: Masked) {
         let mut slot = self.0.lock().expect("no holder panicked");
@@ -61,7 +66,19 @@ impl PendingTotal {
     }
 }
 
+/// Lets a job report on its waits while its [`RemoteSum`] is borrowed.
+pub(super) struct JobHandle {
+    pub sender: AuditedSender,
+    pub id: JobId,
+    pub pending_total: PendingTotal,
+}
+
 impl RemoteSum {
+    pub(super) fn handle(&self) -> JobHandle {
+        let (sender, pending_total) = (self.sender.clone(), self.pending_total.clone());
+        JobHandle { sender, id: self.id, pending_total }
+    }
+
     /// Tells the coordinator why this site does not finish the job.
     pub(super) fn decline(&self, reason: DeclineReason) {
         tracing::warn!("declined a job: {reason}");

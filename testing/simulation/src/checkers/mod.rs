@@ -1,6 +1,7 @@
 //! One checker for each promise. Each returns the first violation that it finds in a trace.
 
 mod results;
+mod timeouts;
 mod wire;
 
 use crate::dataset::Dataset;
@@ -28,6 +29,10 @@ pub enum Promise {
     /// When a site is lost, variants are either refused or fitted on a reduced site set that the
     /// results declare.
     Declared,
+    /// No scan gives up on a site unless that site has been at fault for the scan's timeout.
+    Patient,
+    /// No scan waits much longer than its timeout for a site that stays at fault.
+    TimesOut,
     /// Once the faults end, every scan finishes.
     Live,
 }
@@ -53,6 +58,8 @@ pub(crate) fn check(dataset: &Dataset, trace: &Trace) -> Vec<Violation> {
         (Promise::Private, wire::private(trace)),
         (Promise::Unmixed, wire::unmixed(trace)),
         (Promise::Declared, results::declared(trace)),
+        (Promise::Patient, timeouts::only_lost_sites_time_out(trace)),
+        (Promise::TimesOut, timeouts::lost_sites_time_out(trace)),
         (Promise::Live, results::live(trace)),
     ];
     results_by_promise

@@ -1,6 +1,6 @@
 //! Checks the promises about the results that clients receive.
 
-use cofit_core::Outcome;
+use cofit_core::{Outcome, SiteSet};
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::analyst::ScanState;
 
@@ -78,7 +78,10 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                 (Outcome::Fitted(_, fit), Some((beta, se))) => {
                     (fit.beta - beta).abs().max((fit.se - se).abs()) <= 1e-6
                 }
-                (Outcome::Withheld, _) => !has_enough_carriers(dataset, row, variant),
+                // An outage must not withhold a variant that all the scan's sites would fit.
+                (Outcome::Withheld, _) => {
+                    !has_enough_carriers(dataset, &scan.request.sites, variant)
+                }
                 _ => false,
             };
             require!(is_right, "variant {variant} is {row:?}, and pooled {pooled:?}");
@@ -89,11 +92,11 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
 
 /// Applies the minimum-carrier filter. Only the rare variants come near its threshold, and their
 /// major homozygote is 0.
-fn has_enough_carriers(dataset: &Dataset, row: &crate::trace::ObservedRow, variant: u32) -> bool {
+fn has_enough_carriers(dataset: &Dataset, sites: &SiteSet, variant: u32) -> bool {
     let carriers = |site| {
         dataset.samples[site].iter().filter(|sample| sample.dosages[&variant] >= 0.5).count()
     };
-    row.sites.iter().map(|site| carriers(site).min(2)).sum::<usize>() >= 6
+    sites.iter().map(|site| carriers(site).min(2)).sum::<usize>() >= 6
 }
 
 pub(super) fn declared(trace: &Trace) -> CheckResult {

@@ -1,6 +1,7 @@
 //! Draws and injects a schedule of overlapping faults, each with its own node, start and duration.
 
 mod files;
+mod lost_site;
 mod rollback;
 
 use std::fs;
@@ -12,6 +13,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::lost_site::{LOST_SITE_TIMEOUT, SiteOutage};
 pub(crate) use self::rollback::{roll_back, take_backup};
 use crate::cluster::Cluster;
 use crate::dataset::{FIRST_SITES, SITES, scanned_variants};
@@ -67,6 +69,7 @@ pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
     match cluster.scenario {
         Scenario::Amendments => return,
         Scenario::Flapping => return flap_beside_a_slow_site(cluster, rng).await,
+        Scenario::LostSite => return lost_site::inject(cluster, rng).await,
         Scenario::Faults | Scenario::AmendmentsWithFaults | Scenario::Upgrade => {}
     }
     let mut faults: Vec<_> =

@@ -63,8 +63,12 @@ impl JobPart {
     ) -> Result<FittedPart, JobFailure> {
         let done: Vec<_> = record.variants().collect();
         let mut unmatched = done.iter().peekable();
-        let deferred: Vec<_> =
+        let mut deferred: Vec<_> =
             self.variants.iter().filter(|v| unmatched.next_if_eq(&v).is_none()).collect();
+        // A rerun gives no row to a variant that it would withhold. That waits for all the sites.
+        if self.member.is_reduced && budget == IterationBudget::UntilConverged {
+            deferred.clear();
+        }
         if unmatched.peek().is_some()
             || (budget == IterationBudget::UntilConverged && !deferred.is_empty())
             || record.header.scan != self.member.driver.digest

@@ -14,7 +14,7 @@ pub(in crate::scan) struct GroupMember {
     pub(super) driver: Arc<ScanDriver>,
     pub(super) plan: Arc<SharedJobContext>,
     /// Whether the site set is smaller than the one that the scan asked for.
-    is_reduced: bool,
+    pub(super) is_reduced: bool,
     /// The variants that were already published when the scan joined.
     published: PublishedVariants,
     is_present: AtomicBool,

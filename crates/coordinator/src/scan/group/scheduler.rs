@@ -350,6 +350,15 @@ impl Scheduler {
 
     fn end_commit(&mut self, (jobs, failures): Committed) {
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
+        for (&id, scan) in &self.scans {
+            let mut parts = jobs.iter().flat_map(|(_, parts)| parts);
+            let advances = &mut lock(&scan.member.driver.advances);
+            if parts.any(|part| part.id == id && part.counts.total() > 0) {
+                advances.own += 1;
+            } else if !self.jobs.values().any(|job| job.parts.iter().any(|part| part.id == id)) {
+                advances.in_queue += 1;
+            }
+        }
         for (serial, parts) in jobs {
             let Some(job) = self.remove_job(serial) else { continue };
             self.window.count_finished();

@@ -87,7 +87,7 @@ impl BatchJob {
     }
 
     /// Fits every member's variants, and returns one record for each member. A variant that the
-    /// disclosure rules do not allow gets a withheld row.
+    /// disclosure rules do not allow gets a withheld row or, in a rerun on fewer sites, none.
     ///
     /// # Errors
     ///
@@ -198,7 +198,15 @@ impl Member {
     fn record(&self, site: &GatewayState, sites: &SiteSet, mut rows: Vec<Row>) -> Batch {
         let plan = &self.plan;
         rows.sort_by_key(|row| row.variant);
-        site.quality.observe(&plan.scan, &rows);
+        // A withheld row is final, and the lost sites' carriers may be enough. So a rerun signs one
+        // only for a variant that the freeze withholds on any site set.
+        if *sites != plan.scan.request.sites {
+            let census = &plan.scan.freeze.record.eligibility;
+            rows.retain(|row| {
+                row.outcome != Outcome::Withheld || !census.carried_widely(row.variant)
+            });
+        }
+        site.quality.observe(&plan.scan, sites, &rows);
         let header = BatchHeader {
             scan: plan.scan.digest,
             identities: plan.scan.freeze.record.request.identities,

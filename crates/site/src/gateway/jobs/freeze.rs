@@ -7,13 +7,13 @@ use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
-use cofit_transport::Sender;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
 use crate::ConsentRequest;
+use crate::gateway::rounds::JobHandle;
 use crate::gateway::worker_pool::{SiteManifest, WORKERS_DISAGREE};
 
 /// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
@@ -82,7 +82,7 @@ pub(super) async fn take(
     site: &GatewayState,
     request: Signed<FreezeRequest>,
     sites: SiteSet,
-    link: &Sender,
+    job: &JobHandle,
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, DeclineReason> {
     let manifest = requested_genotypes(site, &request, &sites).await?;
@@ -90,7 +90,7 @@ pub(super) async fn take(
     let genotypes = gather(genotype_fingerprint(site, &manifest), sum).await;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
-        let mut history = site.history.lock(&consortium, sum).await;
+        let mut history = site.history.lock(&consortium, job, sum).await;
         let verdict = accept_freeze(&consortium, &mut history, manifest.digest, false, false, sum);
         if !matches!(verdict.await.map_err(unusable)?, FreezeVerdict::Accepted(_)) {
             return Err(
@@ -100,7 +100,8 @@ pub(super) async fn take(
         }
     }
     check_balance(&site.charter().groups, site, manifest.samples.len(), sum).await?;
-    let _reservation = link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
+    let _reservation =
+        job.sender.link.reserve(manifest.variants as usize * size_of::<VariantCounts>());
     let summaries = site.pool.summaries(&manifest, site.charter().rules.min_carriers).await;
     if summaries.len() != manifest.variants as usize {
         return Err("its workers described too few or too many variants".into());

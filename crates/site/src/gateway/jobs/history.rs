@@ -11,6 +11,7 @@ use tokio::sync::MutexGuard;
 
 use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
 use crate::gateway::audit::AuditedSender;
+use crate::gateway::rounds::JobHandle;
 
 /// The most lost records that a site asks for at once, so that all requests fit one gather.
 const MAX_LACKING: usize = 4096;
@@ -36,6 +37,7 @@ impl<T: Into<DeclineReason>> From<T> for Interruption {
 pub(super) struct HistoryRun<'a> {
     pub site: &'a GatewayState,
     pub sender: &'a AuditedSender,
+    pub handle: &'a JobHandle,
     pub sites: &'a SiteSet,
     pub job: &'a HistoryJob,
 }
@@ -81,7 +83,8 @@ impl<'a> HistoryRun<'a> {
         &self,
         sum: &mut impl SecureSum,
     ) -> Result<MutexGuard<'a, History>, Interruption> {
-        let mut history = self.site.history.lock(&self.site.consortium(self.sites), sum).await;
+        let consortium = self.site.consortium(self.sites);
+        let mut history = self.site.history.lock(&consortium, self.handle, sum).await;
         for update in &self.job.restored {
             let update = update.verify_published(self.site.charter()).map_err(|e| e.to_string())?;
             update.record.map(|record| history.insert(record)).transpose().map_err(unusable)?;

@@ -183,20 +183,21 @@ impl ResolvedJob {
                 finish(&sum, record);
             }
             Self::Freeze(request) => {
-                let link = sum.sender.link.clone();
+                let handle = sum.handle();
                 let record = block_in_place_future(freeze::take(
                     &site,
                     (**request).clone(),
                     sites,
-                    &link,
+                    &handle,
                     &mut sum,
                 ))
                 .await;
                 finish(&sum, record);
             }
             Self::History(job, scans) => {
-                let sender = sum.sender.clone();
-                let run = HistoryRun { site: &site, sender: &sender, sites: &sites, job };
+                let handle = &sum.handle();
+                let sender = &handle.sender;
+                let run = HistoryRun { site: &site, sender, handle, sites: &sites, job };
                 let record = block_in_place_future(run.run(scans, &mut sum)).await;
                 finish(&sum, record);
             }

@@ -38,7 +38,7 @@ pub(super) async fn check(
     let has_scale_error = !warnings.is_empty();
     warnings.extend(check_sex(site, scan, &manifest, &survey, sum).await);
     let (mut frequencies, mut effect) = (None, None);
-    let digest = agree_on_digest(site, scan, sum).await;
+    let digest = agree_on_digest(site, scan, &sites, sum).await;
     if let Some(digest) = &digest {
         let analysed = columns.analysed_count();
         let pairs = cofit_qc::frequency_pairs(&survey, digest, analysed);
@@ -60,7 +60,14 @@ pub(super) async fn check(
     warnings.extend(findings.await.genotype_warnings());
     let mut notices = notices::share(site, scan, &warnings, sum).await;
     if digest.is_none() && scan.is_genome_wide() {
-        let cause = "because every gateway restarted during the scan";
+        let is_mixed = site.quality.has_other_site_set(scan.digest, &sites);
+        let cause = match super::gather(is_mixed, sum).await.contains(&true) {
+            true => {
+                "because the scan's rows are on more than one site set; submit the scan again to \
+                 have that done"
+            }
+            false => "because every gateway restarted during the scan",
+        };
         notices.push(format!("{} in full, {cause}", QualityVerdicts::NOT_MADE));
     }
     Ok(QualityVerdicts { plan: plan.digest, sites, notices })
@@ -71,9 +78,10 @@ pub(super) async fn check(
 async fn agree_on_digest(
     site: &GatewayState,
     scan: &VerifiedScan,
+    sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Option<ScanDigest> {
-    let own = site.quality.digest(scan.digest);
+    let own = site.quality.digest(scan.digest, sites);
     let has_digest = super::gather(own.is_some(), sum).await;
     if !has_digest.contains(&false) {
         return own;

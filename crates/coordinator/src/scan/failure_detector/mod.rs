@@ -1,0 +1,325 @@
+//! Decides when a scan treats a site as lost, and when the site may rejoin.
+//!
+//! A site's **lost time** is the time that it has kept the scan waiting since the scan last advanced
+//! with it. The scan advances when an admission, a plan or some rows reach the ledger. A site keeps
+//! it waiting:
+//!
+//! - while it is not ready, or during the pause after it has declined;
+//! - while it is silent: it owes the scan a reply, and sends neither that nor one that is ahead of
+//!   it. A reply cancels the silence, and so does another site's setback. A slow site therefore
+//!   gathers no lost time;
+//! - for the time between two of its own setbacks, which are disconnections and declines, since each
+//!   discards the unfinished work.
+//!
+//! A site is lost when its lost time is over the scan's site timeout and it is still at fault. Work
+//! for other requests neither adds to that time nor clears it. `journal/site-timeout.md` has the
+//! reasons.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cofit_core::{SiteName, SiteSet};
+
+use super::observation::{Advances, Observation};
+use super::waits::{SiteWait, WaitCause};
+use crate::sites::{Receipt, SiteActivity};
+
+/// The interval between observations. Time is counted in ticks instead of read from a clock, so
+/// that a coordinator that was itself paused does not count the pause against the sites.
+pub(super) const TICK: Duration = Duration::from_millis(100);
+/// How long a site must stay ready to rejoin after its first loss. Each further loss multiplies the
+/// delay by four, up to the seventh. This is also the shortest pause after a site declines.
+const MIN_REJOIN_DELAY: Duration = Duration::from_millis(500);
+/// The longest pause before a site that declined is asked again. The pause grows to this because
+/// each retry makes every site build its model again.
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(30);
+/// How long a ready site may be silent before the scan's status says so.
+const MAX_UNREPORTED_SILENCE: Duration = Duration::from_secs(10);
+/// How long a ready site may be silent, or half of the timeout if that is less, however much lost
+/// time it has from before. A site that has just returned needs this time to answer.
+const MAX_EXCUSED_SILENCE: Duration = Duration::from_secs(300);
+/// The work that one setback discards counts for at most the timeout divided by this. The scan may
+/// have spent that time on another site, so a few restarts must not be enough.
+const MIN_SETBACKS_PER_TIMEOUT: u32 = 4;
+/// How much of its timeout a site has left after the scan's driver has restarted, however long it
+/// had been away. It may have returned in the meantime, and needs this time to connect.
+const RECONNECT_GRACE: Duration = Duration::from_secs(3);
+
+/// Tracks which of one scan's sites are lost.
+pub(super) struct FailureDetector {
+    timeout: Duration,
+    sites: BTreeMap<SiteName, SiteLiveness>,
+}
+
+/// What the detector has observed of one site.
+#[derive(Default)]
+struct SiteLiveness {
+    /// The previous observation.
+    last: Option<SiteActivity>,
+    account: Account,
+    loss: Option<Loss>,
+    losses: u32,
+}
+
+/// What a site has cost the scan since the scan last advanced.
+#[derive(Default)]
+struct Account {
+    /// The lost time, apart from `silence`.
+    lost_time: Duration,
+    silence: Duration,
+    /// The sum of the long silences that other sites' setbacks have cut short.
+    interrupted_silence: Duration,
+    /// How long the scan has been able to work since the site's last setback, if it has had one.
+    since_setback: Option<Duration>,
+    /// Whether the site has disconnected after an earlier setback.
+    is_flapping: bool,
+    /// The site's last decline.
+    declined: Option<WaitCause>,
+    /// What is left of the pause after that decline.
+    pause: Duration,
+}
+
+/// Describes a site that has timed out and not yet rejoined.
+struct Loss {
+    cause: WaitCause,
+    /// How long the site has been continuously ready since it was last away. A site that was lost
+    /// while it looked ready has none, since looking ready then proves nothing.
+    ready_for: Option<Duration>,
+}
+
+/// Whether the sites that a scan is running on could work during one tick.
+#[derive(Clone, Copy, PartialEq)]
+enum ScanActivity {
+    Working,
+    /// They could, but the scan waits behind other scans.
+    Queued,
+    /// One of them is not ready.
+    Blocked,
+    /// One of them has just disconnected, so the jobs will start again.
+    Interrupted,
+}
+
+impl FailureDetector {
+    /// Creates a detector that continues the waits which an earlier driver recorded, for a scan
+    /// that has now published this many variants.
+    pub(super) fn new(
+        sites: &SiteSet,
+        timeout: Duration,
+        recorded: &[SiteWait],
+        published: u64,
+    ) -> Self {
+        let mut sites: BTreeMap<_, _> =
+            sites.iter().map(|site| (site.clone(), SiteLiveness::default())).collect();
+        let most = timeout - RECONNECT_GRACE.min(timeout / 2);
+        for wait in recorded.iter().filter(|wait| !wait.cause.is_outdated(published)) {
+            let Some(SiteLiveness { account, .. }) = sites.get_mut(&wait.site) else { continue };
+            account.lost_time = account.lost_time.max(wait.waited.min(most));
+            account.since_setback = Some(Duration::ZERO);
+            account.is_flapping |= wait.cause == WaitCause::Reconnecting;
+            if wait.cause.is_decline() {
+                account.declined = Some(wait.cause.clone());
+            }
+        }
+        Self { timeout, sites }
+    }
+
+    /// Clears the lost time of the sites with which the scan has advanced since `before`, and
+    /// updates `before`.
+    pub(super) fn note_advances(
+        &mut self,
+        running: &SiteSet,
+        before: &mut Advances,
+        now: Advances,
+    ) {
+        let before = std::mem::replace(before, now);
+        for (name, site) in self.sites.iter_mut().filter(|(_, site)| site.loss.is_none()) {
+            let is_ready = site.last.as_ref().is_some_and(|last| last.health.is_ready());
+            // Other scans' rows show that the site works, but not that it accepts this scan.
+            let has_advanced = now.own != before.own
+                || (now.in_queue != before.in_queue && site.account.declined.is_none());
+            if has_advanced && (is_ready || running.contains(name)) {
+                site.account = Account::default();
+            }
+        }
+    }
+
+    /// Takes an observation, one [`TICK`] after the last. The scan is running on `running`.
+    pub(super) fn tick(
+        &mut self,
+        running: &SiteSet,
+        Observation { sites, is_queued }: Observation,
+    ) {
+        let in_use = || sites.iter().filter(|(name, _)| running.contains(*name));
+        let activity = if in_use().any(|(name, now)| self.sites[name].has_disconnected(now)) {
+            ScanActivity::Interrupted
+        } else if in_use().any(|(_, now)| !now.health.is_ready()) {
+            ScanActivity::Blocked
+        } else if is_queued {
+            ScanActivity::Queued
+        } else {
+            ScanActivity::Working
+        };
+        for ((name, site), now) in self.sites.iter_mut().zip(sites.into_values()) {
+            let activity = if running.contains(name) { activity } else { ScanActivity::Blocked };
+            site.tick(now, activity, self.timeout);
+        }
+    }
+
+    /// Keeps the disconnections so far from being paired with later ones. Call it when the charter
+    /// gains an edition or an endorsement, since a gateway reconnects for each edition and new key.
+    pub(super) fn excuse_disconnections(&mut self) {
+        self.sites.values_mut().for_each(|site| site.account.since_setback = None);
+    }
+
+    /// Records that a site declined. Returns the pause before asking again, or `None` if it is now
+    /// lost.
+    pub(super) fn decline(
+        &mut self,
+        site: &SiteName,
+        reason: String,
+        published: u64,
+    ) -> Option<Duration> {
+        // The decline has discarded the work that the other sites were doing.
+        let others = self.sites.iter_mut().filter(|(name, _)| *name != site);
+        others.for_each(|(_, other)| other.account.silence = Duration::ZERO);
+        let Some(site) = self.sites.get_mut(site) else { return Some(MIN_REJOIN_DELAY) };
+        let (account, cause) = (&mut site.account, WaitCause::Declined { reason, published });
+        account.charge_setback(self.timeout);
+        account.declined = Some(cause.clone());
+        let left = self.timeout.saturating_sub(account.lost_time);
+        if left.is_zero() {
+            site.lose(cause);
+            return None;
+        }
+        let pause = (account.lost_time / 4).clamp(MIN_REJOIN_DELAY, MAX_RETRY_PAUSE);
+        account.pause = pause.min(left.saturating_add(TICK));
+        Some(account.pause)
+    }
+
+    pub(super) fn is_lost(&self, site: &SiteName) -> bool {
+        self.sites.get(site).is_some_and(|site| site.loss.is_some())
+    }
+
+    /// Returns the sites that keep the scan waiting, and those that are lost.
+    pub(super) fn waits(&self) -> Vec<SiteWait> {
+        let mut waits = Vec::new();
+        for (name, site @ SiteLiveness { account, .. }) in &self.sites {
+            let is_silent = account.silence > unreported_silence(self.timeout);
+            let (cause, waited) = match (&site.loss, site.absence_cause()) {
+                (Some(loss), _) => (Some(loss.cause.clone()), self.timeout),
+                (None, None) if is_silent => {
+                    (Some(WaitCause::NoReply), account.lost_time + account.silence)
+                }
+                (None, cause) => (cause, account.lost_time),
+            };
+            let declined = account.declined.clone().filter(|last| Some(last) != cause.as_ref());
+            let wait = |cause| SiteWait { site: name.clone(), cause, waited };
+            waits.extend(cause.into_iter().chain(declined).map(wait));
+        }
+        waits
+    }
+
+    /// Explains to the analyst why each lost site is lost, and names any site that may be hung too.
+    pub(super) fn describe(&self) -> String {
+        let lost = self.waits().into_iter().filter(|wait| self.is_lost(&wait.site));
+        let describe = |wait: SiteWait| match wait.cause.is_decline() {
+            true => wait.to_string(),
+            false => {
+                format!("site {} did not respond for over {:?} ({wait})", wait.site, self.timeout)
+            }
+        };
+        let suspects = self.sites.iter().filter_map(|(name, site)| {
+            let (waited, cause) = (site.account.interrupted_silence, WaitCause::NoReply);
+            (site.loss.is_none() && waited > self.timeout)
+                .then(|| SiteWait { site: name.clone(), cause, waited }.to_string())
+        });
+        lost.map(describe).chain(suspects).collect::<Vec<_>>().join("; ")
+    }
+}
+
+fn unreported_silence(timeout: Duration) -> Duration {
+    MAX_UNREPORTED_SILENCE.min(timeout / 2)
+}
+
+impl Account {
+    /// Charges the site for the work that it has just discarded. A first setback costs nothing, so
+    /// that the lost time is never more than the time since the fault began.
+    fn charge_setback(&mut self, timeout: Duration) {
+        let silence = std::mem::take(&mut self.silence);
+        if let Some(discarded) = self.since_setback.replace(Duration::ZERO) {
+            self.lost_time += discarded.min(silence.max(timeout / MIN_SETBACKS_PER_TIMEOUT));
+        }
+    }
+}
+
+impl SiteLiveness {
+    fn has_disconnected(&self, now: &SiteActivity) -> bool {
+        self.last.as_ref().is_some_and(|last| last.disconnections != now.disconnections)
+    }
+
+    fn absence_cause(&self) -> Option<WaitCause> {
+        let unready = self.last.as_ref().and_then(|last| WaitCause::of_unready(&last.health));
+        let is_reconnecting = self.account.is_flapping
+            && self.account.silence <= MAX_UNREPORTED_SILENCE
+            && matches!(unready, None | Some(WaitCause::Unreachable | WaitCause::NoWorkers));
+        if is_reconnecting { Some(WaitCause::Reconnecting) } else { unready }
+    }
+
+    fn lose(&mut self, cause: WaitCause) {
+        let looks_ready = cause.is_decline() || cause == WaitCause::NoReply;
+        self.account.lost_time += std::mem::take(&mut self.account.silence);
+        self.loss = Some(Loss { cause, ready_for: (!looks_ready).then_some(Duration::ZERO) });
+        self.losses += 1;
+    }
+
+    fn tick(&mut self, now: SiteActivity, activity: ScanActivity, timeout: Duration) {
+        let (has_disconnected, is_ready) = (self.has_disconnected(&now), now.health.is_ready());
+        let is_away = has_disconnected || !is_ready;
+        let owed = self.last.replace(now).map(|last| last.debts).unwrap_or_default();
+        let has_answered = owed.iter().any(Receipt::is_answered);
+        if let Some(Loss { ready_for, .. }) = &mut self.loss {
+            *ready_for = if is_away { Some(Duration::ZERO) } else { ready_for.map(|t| t + TICK) };
+            // The delay grows exponentially, so that a site which keeps failing leaves the others
+            // time to work. The site keeps its lost time until the scan has advanced with it.
+            if *ready_for >= Some(MIN_REJOIN_DELAY * 4_u32.pow(self.losses.min(7) - 1)) {
+                self.loss = None;
+                self.account = Account { lost_time: self.account.lost_time, ..Account::default() };
+            }
+            return;
+        }
+
+        let account = &mut self.account;
+        if has_disconnected {
+            account.is_flapping = account.since_setback.is_some();
+            account.charge_setback(timeout);
+        }
+        if activity == ScanActivity::Interrupted || has_answered {
+            let silence = std::mem::take(&mut account.silence);
+            if activity == ScanActivity::Interrupted && silence > unreported_silence(timeout) {
+                account.interrupted_silence += silence;
+            }
+        }
+        if !is_ready || !account.pause.is_zero() {
+            account.lost_time += TICK;
+            account.pause = account.pause.saturating_sub(TICK);
+        } else if matches!(activity, ScanActivity::Working | ScanActivity::Queued) {
+            if !owed.is_empty() && !has_answered {
+                account.silence += TICK;
+            }
+            // A queued scan is not asking the site whether it still declines.
+            if activity == ScanActivity::Working || account.declined.is_none() {
+                account.since_setback = account.since_setback.map(|time| time + TICK);
+            }
+        }
+
+        let Account { lost_time, silence, .. } = *account;
+        if is_away && lost_time > timeout {
+            self.lose(self.absence_cause().unwrap_or(WaitCause::Unreachable));
+        } else if silence > MAX_EXCUSED_SILENCE.min(timeout / 2) && lost_time + silence > timeout {
+            self.lose(WaitCause::NoReply);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

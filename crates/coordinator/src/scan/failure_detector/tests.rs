@@ -1,0 +1,234 @@
+use cofit_protocol::analyst::SiteHealth;
+
+use super::*;
+
+/// This is 50 ticks.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A detector of the sites `a` and `b`, which start ready and owe nothing.
+struct Fixture {
+    detector: FailureDetector,
+    a: SiteActivity,
+    b: SiteActivity,
+    is_queued: bool,
+}
+
+impl Fixture {
+    fn new(recorded: &[SiteWait]) -> Self {
+        let ready = |name: &str| SiteActivity {
+            health: SiteHealth {
+                name: name.into(),
+                reachable: true,
+                has_disk_error: false,
+                has_duplicate_gateway: false,
+                worker_threads: 1,
+                pending_rounds: 0,
+                useful_uploads: 0,
+                bytes_up: 0,
+            },
+            debts: Vec::new(),
+            disconnections: 0,
+        };
+        let detector = FailureDetector::new(&Self::sites(), TIMEOUT, recorded, 0);
+        let mut fixture = Self { detector, a: ready("a"), b: ready("b"), is_queued: false };
+        fixture.wait(1);
+        fixture
+    }
+
+    fn sites() -> SiteSet {
+        ["a", "b"].into_iter().map(SiteName::from).collect()
+    }
+
+    fn wait(&mut self, ticks: u32) {
+        let sites = [("a".into(), self.a.clone()), ("b".into(), self.b.clone())].into();
+        let observation = Observation { sites, is_queued: self.is_queued };
+        (0..ticks).for_each(|_| self.detector.tick(&Self::sites(), observation.clone()));
+    }
+
+    /// Has `a` owe a new reply, in place of any earlier one, which is abandoned.
+    fn ask_a(&mut self) {
+        self.a.debts = vec![Receipt::default()];
+    }
+
+    /// Disconnects `b` for this many ticks, which also ends the jobs.
+    fn interrupt_b(&mut self, ticks: u32) {
+        self.b.disconnections += 1;
+        self.b.health.reachable = false;
+        self.wait(ticks);
+        self.b.health.reachable = true;
+    }
+
+    fn advance(&mut self, own: usize, in_queue: usize) {
+        let now = Advances { own, in_queue };
+        self.detector.note_advances(&Self::sites(), &mut Advances::default(), now);
+    }
+
+    /// Has `a` decline, and waits for the pause. Returns whether it is asked again.
+    fn decline_a(&mut self) -> bool {
+        let pause = self.detector.decline(&"a".into(), "its file changed".into(), 0);
+        pause.inspect(|pause| self.wait(pause.div_duration_f64(TICK).ceil() as u32)).is_some()
+    }
+
+    fn losses(&self) -> Vec<u32> {
+        self.detector.sites.values().map(|site| site.losses).collect()
+    }
+}
+
+#[test]
+fn the_site_that_keeps_restarting_is_lost_and_the_slow_one_is_not() {
+    // With no ticks away, the gateway is back before the detector looks again.
+    for ticks_away in [0, 1, 10] {
+        let mut fixture = Fixture::new(&[]);
+        while fixture.losses() == [0, 0] {
+            fixture.ask_a();
+            fixture.wait(14);
+            fixture.interrupt_b(ticks_away);
+            fixture.wait(1);
+        }
+        assert_eq!(fixture.losses(), [0, 1]);
+        assert!(fixture.detector.describe().contains("site b keeps reconnecting"));
+        assert!(!fixture.detector.describe().contains("site a"));
+    }
+}
+
+#[test]
+fn one_short_absence_during_a_slow_round_loses_nobody() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.ask_a();
+    fixture.wait(45);
+    fixture.interrupt_b(45);
+    fixture.ask_a();
+    fixture.wait(45);
+    assert_eq!(fixture.losses(), [0, 0]);
+    fixture.wait(10);
+    assert_eq!(fixture.losses(), [1, 0]);
+}
+
+#[test]
+fn restarts_between_advances_lose_nobody() {
+    for (own, in_queue) in [(1, 0), (0, 1)] {
+        let mut fixture = Fixture::new(&[]);
+        for _ in 0..20 {
+            fixture.ask_a();
+            fixture.wait(40);
+            fixture.advance(own, in_queue);
+            fixture.interrupt_b(20);
+        }
+        assert_eq!(fixture.losses(), [0, 0]);
+    }
+}
+
+#[test]
+fn a_hung_site_is_lost_or_named_although_another_restarts() {
+    for (restarts, losses) in [(3, [1, 0]), (5, [0, 1])] {
+        let mut fixture = Fixture::new(&[]);
+        for _ in 0..restarts {
+            fixture.ask_a();
+            fixture.wait(30);
+            fixture.interrupt_b(1);
+        }
+        if restarts == 3 {
+            fixture.ask_a();
+            fixture.wait(52);
+        }
+        assert_eq!(fixture.losses(), losses);
+        assert!(fixture.detector.describe().contains("site a is connected, but has not answered"));
+    }
+}
+
+#[test]
+fn only_a_reply_ends_a_silence() {
+    for (answers, losses) in [(false, [1, 0]), (true, [0, 0])] {
+        let mut fixture = Fixture::new(&[]);
+        for _ in 0..7 {
+            fixture.a.debts.iter().filter(|_| answers).for_each(Receipt::mark_answered);
+            fixture.ask_a();
+            fixture.wait(8);
+        }
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
+fn a_hung_site_rejoins_only_after_a_restart_and_gets_no_new_timeout() {
+    let (mut fixture, a) = (Fixture::new(&[]), SiteName::from("a"));
+    fixture.ask_a();
+    fixture.wait(5000);
+    assert!(fixture.detector.is_lost(&a) && fixture.losses() == [1, 0]);
+    fixture.a.disconnections += 1;
+    fixture.wait(6);
+    assert!(!fixture.detector.is_lost(&a));
+    fixture.wait(26);
+    assert_eq!(fixture.losses(), [2, 0]);
+}
+
+#[test]
+fn reconnecting_for_an_edition_and_then_for_a_new_key_costs_no_work() {
+    for (is_excused, losses) in [(true, [0, 0]), (false, [0, 1])] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.interrupt_b(20);
+        if is_excused {
+            fixture.detector.excuse_disconnections();
+        }
+        fixture.wait(60);
+        fixture.interrupt_b(20);
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
+fn a_new_driver_continues_the_timeout() {
+    let mut first = Fixture::new(&[]);
+    first.interrupt_b(20);
+    let mut second = Fixture::new(&first.detector.waits());
+    second.interrupt_b(28);
+    assert_eq!(second.losses(), [0, 0]);
+    second.interrupt_b(3);
+    assert_eq!(second.losses(), [0, 1]);
+}
+
+#[test]
+fn a_crash_loop_times_out_although_the_driver_keeps_restarting() {
+    let mut fixture = Fixture::new(&[]);
+    let is_lost = (0..4).any(|_| {
+        fixture = Fixture::new(&fixture.detector.waits());
+        for _ in 0..3 {
+            fixture.wait(10);
+            fixture.interrupt_b(1);
+        }
+        fixture.losses() == [0, 1]
+    });
+    assert!(is_lost);
+}
+
+#[test]
+fn a_declining_site_is_lost_after_the_timeout_whatever_other_scans_do() {
+    let (mut fixture, mut declines) = (Fixture::new(&[]), 0);
+    while fixture.decline_a() {
+        fixture.advance(0, 1);
+        declines += 1;
+        assert!(declines < 12);
+    }
+    assert!(declines > 6);
+    fixture.wait(5000);
+    assert!(fixture.detector.is_lost(&"a".into()));
+}
+
+#[test]
+fn short_declines_far_apart_lose_nobody() {
+    for (is_queued, own_advances, declines) in [(true, 0, 6), (false, 0, 3), (false, 1, 50)] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.is_queued = is_queued;
+        for _ in 0..declines {
+            assert!(fixture.decline_a());
+            fixture.wait(500);
+            fixture.advance(own_advances, 0);
+        }
+    }
+}
+
+#[test]
+fn the_longest_timeout_overflows_nothing() {
+    let mut detector = FailureDetector::new(&Fixture::sites(), Duration::MAX, &[], 0);
+    assert_eq!(detector.decline(&"a".into(), String::new(), 0), Some(MIN_REJOIN_DELAY));
+}

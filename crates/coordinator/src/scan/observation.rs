@@ -1,0 +1,59 @@
+//! Observes what each site owes one scan and how far the scan has come, for its failure detector.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cofit_core::{SiteName, SiteSet};
+
+use super::driver::ScanDriver;
+use crate::lock;
+use crate::sites::{Queue, SiteActivity};
+
+/// Counts the steps that a scan has taken. No fault undoes them, since they are in the ledger.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Advances {
+    /// The scan's admissions, plans and commits.
+    pub own: usize,
+    /// The commits of other scans, while this one waited behind them without a job.
+    pub in_queue: usize,
+}
+
+/// The state of a scan's sites at one moment.
+#[derive(Clone)]
+pub(super) struct Observation {
+    pub sites: BTreeMap<SiteName, SiteActivity>,
+    /// Whether the scan has its plan, and waits for other scans' batches.
+    pub is_queued: bool,
+}
+
+impl ScanDriver {
+    pub(super) fn advances(&self) -> Advances {
+        let Advances { own, in_queue } = *lock(&self.advances);
+        let registry = self.coordinator.view.registry.borrow();
+        let scan = registry.scans.get(&self.scan.id);
+        let steps = scan.map_or(0, |scan| scan.admission.admitted.len() + scan.site_sets.len());
+        Advances { own: own + steps, in_queue }
+    }
+
+    /// Observes all of the scan's sites while it runs on `running`. A site owes the scan its replies
+    /// in the scan's own jobs or, if no site owes any, in the jobs that the scan waits behind.
+    pub(super) fn observe(&self, running: &SiteSet) -> Observation {
+        let observe_all = |queue: Option<&Queue>| -> BTreeMap<_, _> {
+            let observe = |site: &SiteName| {
+                self.coordinator.site_connections.activity(site, |debts| match queue {
+                    _ if !running.contains(site) => Vec::new(),
+                    None => debts.to_scan(self.digest, running),
+                    Some(queue) => debts.to_queue(queue),
+                })
+            };
+            self.request().sites.iter().map(|site| (site.clone(), observe(site))).collect()
+        };
+        let sites = observe_all(None);
+        if sites.values().any(|site| !site.debts.is_empty()) {
+            return Observation { sites, is_queued: false };
+        }
+        let is_queued = self.is_planned.load(Relaxed);
+        let queue = if is_queued { Queue::Batches(running.clone()) } else { Queue::History };
+        Observation { sites: observe_all(Some(&queue)), is_queued }
+    }
+}

@@ -1,0 +1,116 @@
+//! Records the replies that each site owes, and finds those that one scan is waiting for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cofit_core::{Digest, SiteSet};
+use cofit_protocol::site::AnyId;
+
+/// What an exchange is for, and so which scans wait for its replies.
+pub(crate) enum Purpose {
+    /// The key exchange of an epoch, which every scan on these sites needs.
+    Keys(SiteSet),
+    /// A job for the scans with these digests. Other scans may wait behind it in `queue`.
+    Job { scans: Vec<Digest>, queue: Option<Queue> },
+}
+
+/// A queue in which a scan can wait for other scans' jobs, without having a job of its own.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Queue {
+    /// The jobs that use the history of scans, which each site runs one at a time.
+    History,
+    /// The batch jobs of this site set.
+    Batches(SiteSet),
+}
+
+/// Identifies one awaited reply on one connection. Later requests have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DebtId(pub u64);
+
+/// Tells an observer whether an awaited reply has come. It never does if its job was abandoned.
+#[derive(Clone, Default)]
+pub(crate) struct Receipt(Arc<AtomicBool>);
+
+/// One awaited reply.
+struct Debt {
+    exchange: AnyId,
+    purpose: Arc<Purpose>,
+    receipt: Receipt,
+}
+
+/// The replies that are awaited on one connection.
+#[derive(Default)]
+pub(crate) struct Debts(BTreeMap<DebtId, Debt>);
+
+impl Receipt {
+    pub(crate) fn mark_answered(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_answered(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Debts {
+    pub(super) fn insert(&mut self, id: DebtId, exchange: AnyId, purpose: Arc<Purpose>) {
+        self.0.insert(id, Debt { exchange, purpose, receipt: Receipt::default() });
+    }
+
+    pub(super) fn remove(&mut self, id: DebtId) -> Option<Receipt> {
+        self.0.remove(&id).map(|debt| debt.receipt)
+    }
+
+    pub(super) fn count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    /// Returns the replies that are owed to `scan` on `sites`, and those that are ahead of them.
+    pub(crate) fn to_scan(&self, scan: Digest, sites: &SiteSet) -> Vec<Receipt> {
+        self.up_to(self.0.iter().rev().find(|(_, debt)| match &*debt.purpose {
+            Purpose::Keys(of) => of == sites,
+            Purpose::Job { scans, .. } => scans.contains(&scan),
+        }))
+    }
+
+    /// Returns the oldest reply that is owed to a job in `queue`, and those that are ahead of it.
+    pub(crate) fn to_queue(&self, wanted: &Queue) -> Vec<Receipt> {
+        self.up_to(self.0.iter().find(|(_, debt)| {
+            matches!(&*debt.purpose, Purpose::Job { queue: Some(queue), .. } if queue == wanted)
+        }))
+    }
+
+    /// Returns `last` and the replies that a sound site may send before it. A link carries
+    /// replies in the order of their requests, and workers serve the oldest job first. Nothing that
+    /// starts later is included, so other requests cannot make a stuck site look busy for ever.
+    fn up_to(&self, last: Option<(&DebtId, &Debt)>) -> Vec<Receipt> {
+        let Some((last_id, last)) = last else { return Vec::new() };
+        let ahead =
+            self.0.iter().filter(|&(id, debt)| id <= last_id || debt.exchange <= last.exchange);
+        ahead.map(|(_, debt)| debt.receipt.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scan_waits_for_its_own_replies_and_earlier_work_but_not_for_later_work() {
+        let (mut debts, sites) = (Debts::default(), SiteSet::default());
+        let (scan, queue) = (Digest::of("a scan", &()), Queue::Batches(sites.clone()));
+        let job = |scans, queue| Arc::new(Purpose::Job { scans, queue });
+        debts.insert(DebtId(11), AnyId(2), job(Vec::new(), Some(queue.clone())));
+        assert!(debts.to_scan(scan, &sites).is_empty());
+        debts.insert(DebtId(12), AnyId(3), job(vec![scan], Some(queue.clone())));
+        debts.insert(DebtId(13), AnyId(4), job(Vec::new(), None));
+        debts.insert(DebtId(14), AnyId(1), job(Vec::new(), None));
+        assert!(debts.to_queue(&Queue::History).is_empty());
+        let (of_scan, of_queue) = (debts.to_scan(scan, &sites), debts.to_queue(&queue));
+        assert_eq!((of_scan.len(), of_queue.len()), (3, 2));
+        debts.remove(DebtId(13)).unwrap().mark_answered();
+        assert!(!of_scan.iter().chain(&of_queue).any(Receipt::is_answered));
+    }
+}
