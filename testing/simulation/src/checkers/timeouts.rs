@@ -68,8 +68,14 @@ pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
         let commits = trace.commits.iter().filter(|commit| {
             commit.at < outage.period.end && commit.scan == *id && is_with_site(commit.variant)
         });
+        // A hung site can still answer a batch from sums that it had before, and has then paid the
+        // scan something that it owed.
+        let batches = trace.jobs.values().filter(|job| job.batch.iter().any(|(of, _)| of == id));
+        let answers = batches.filter_map(|job| job.first_uploads.get(&outage.site).copied());
+        let answers = answers.filter(|&at| outage.is_hung && at < outage.period.end);
         let starts = [outage.period.start, scan.submitted].into_iter().chain(outage.last_restart);
-        let since = starts.chain(commits.map(|commit| commit.at)).max().expect("it has two");
+        let since =
+            starts.chain(answers).chain(commits.map(|commit| commit.at)).max().expect("it has two");
         let deadline = since + request.site_timeout + MAX_TIME_TO_END;
         let mut until_ended = observations.iter().take_while(|seen| !seen.status.state.has_ended());
         let late = until_ended.find(|seen| (deadline..outage.period.end).contains(&seen.at));

@@ -40,6 +40,8 @@ enum Outage {
 pub(crate) struct SiteOutage {
     pub site: SiteName,
     pub period: Range<Instant>,
+    /// Whether the site stays connected, so that a reply from it is not discarded.
+    pub is_hung: bool,
     /// When another node last restarted, which may start the wait for a reply again.
     pub last_restart: Option<Instant>,
 }
@@ -62,7 +64,12 @@ pub(super) async fn inject(cluster: &Cluster, mut rng: Rng) {
         let mut trace = lock(&cluster.trace);
         trace.count(&format!("fault: one site: {outage:?}"));
         trace.first_fault.insert(site.clone(), now);
-        trace.outage = Some(SiteOutage { site, period: now..now + length, last_restart: None });
+        trace.outage = Some(SiteOutage {
+            site,
+            is_hung: outage == Outage::HungReads,
+            period: now..now + length,
+            last_restart: None,
+        });
     }
     let (mut fault_rng, restarts) = (rng.fork(), restart_others(cluster, sites[1], rng.fork()));
     let fault = async {
