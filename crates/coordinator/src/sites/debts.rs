@@ -35,6 +35,7 @@ pub(crate) struct Receipt(Arc<AtomicBool>);
 
 /// One awaited reply.
 struct Debt {
+    id: DebtId,
     exchange: AnyId,
     purpose: Arc<Purpose>,
     receipt: Receipt,
@@ -56,7 +57,7 @@ impl Receipt {
 
 impl Debts {
     pub(super) fn insert(&mut self, id: DebtId, exchange: AnyId, purpose: Arc<Purpose>) {
-        self.0.insert(id, Debt { exchange, purpose, receipt: Receipt::default() });
+        self.0.insert(id, Debt { id, exchange, purpose, receipt: Receipt::default() });
     }
 
     pub(super) fn remove(&mut self, id: DebtId) -> Option<Receipt> {
@@ -67,29 +68,35 @@ impl Debts {
         self.0.len() as u32
     }
 
-    /// Returns the replies that are owed to `scan` on `sites`, and those that are ahead of them.
+    /// Returns the replies that are owed to `scan` on `sites`, and those ahead of the oldest of them.
     pub(crate) fn to_scan(&self, scan: Digest, sites: &SiteSet) -> Vec<Receipt> {
-        self.up_to(self.0.iter().rev().find(|(_, debt)| match &*debt.purpose {
+        let is_own = |debt: &Debt| match &*debt.purpose {
             Purpose::Keys(of) => of == sites,
             Purpose::Job { scans, .. } => scans.contains(&scan),
-        }))
+        };
+        let Some(oldest) = self.0.values().find(|debt| is_own(debt)) else { return Vec::new() };
+        self.receipts(|debt| debt.is_ahead_of(oldest) || is_own(debt))
     }
 
-    /// Returns the oldest reply that is owed to a job in `queue`, and those that are ahead of it.
+    /// Returns the oldest reply that is owed to a job in `wanted`, and those that are ahead of it.
     pub(crate) fn to_queue(&self, wanted: &Queue) -> Vec<Receipt> {
-        self.up_to(self.0.iter().find(|(_, debt)| {
+        let oldest = self.0.values().find(|debt| {
             matches!(&*debt.purpose, Purpose::Job { queue: Some(queue), .. } if queue == wanted)
-        }))
+        });
+        oldest.map_or_else(Vec::new, |oldest| self.receipts(|debt| debt.is_ahead_of(oldest)))
     }
 
-    /// Returns `last` and the replies that a sound site may send before it. A link carries
-    /// replies in the order of their requests, and workers serve the oldest job first. Nothing that
-    /// starts later is included, so other requests cannot make a stuck site look busy for ever.
-    fn up_to(&self, last: Option<(&DebtId, &Debt)>) -> Vec<Receipt> {
-        let Some((last_id, last)) = last else { return Vec::new() };
-        let ahead =
-            self.0.iter().filter(|&(id, debt)| id <= last_id || debt.exchange <= last.exchange);
-        ahead.map(|(_, debt)| debt.receipt.clone()).collect()
+    fn receipts(&self, is_wanted: impl Fn(&Debt) -> bool) -> Vec<Receipt> {
+        self.0.values().filter(|debt| is_wanted(debt)).map(|debt| debt.receipt.clone()).collect()
+    }
+}
+
+impl Debt {
+    /// Returns whether this is `other`, or a sound site may send it first. A link carries replies in
+    /// the order of their requests, and workers serve the oldest job first. Nothing that starts later
+    /// is ahead, so other requests cannot make a stuck site look busy for ever.
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        self.id <= other.id || self.exchange <= other.exchange
     }
 }
 
@@ -107,9 +114,10 @@ mod tests {
         debts.insert(DebtId(12), AnyId(3), job(vec![scan], Some(queue.clone())));
         debts.insert(DebtId(13), AnyId(4), job(Vec::new(), None));
         debts.insert(DebtId(14), AnyId(1), job(Vec::new(), None));
+        debts.insert(DebtId(15), AnyId(5), job(vec![scan], Some(queue.clone())));
         assert!(debts.to_queue(&Queue::History).is_empty());
         let (of_scan, of_queue) = (debts.to_scan(scan, &sites), debts.to_queue(&queue));
-        assert_eq!((of_scan.len(), of_queue.len()), (3, 2));
+        assert_eq!((of_scan.len(), of_queue.len()), (4, 2));
         debts.remove(DebtId(13)).unwrap().mark_answered();
         assert!(!of_scan.iter().chain(&of_queue).any(Receipt::is_answered));
     }
