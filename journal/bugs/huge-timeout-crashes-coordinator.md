@@ -1,17 +1,15 @@
 # The largest `--site-timeout` crashes the coordinator
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of hostile requests.
 
 **How it showed.** It dies at every start while any site declines the scan.
 
-**Cause.** Adding to the duration overflows. This comes from reading the code.
+**Cause.** The pause after a decline added a tick to what was left of the timeout, which overflowed.
 
-**Fix.** None yet. Proposed: saturate, and limit the timeout.
+**Fix.** The addition saturates.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_stuck_scans.py::test_the_largest_site_timeout_does_not_crash_the_coordinator`, which
-is expected to fail.
+**Test.** `test_the_largest_site_timeout_does_not_crash_the_coordinator` in `tests/faults/test_lost_time.py`.

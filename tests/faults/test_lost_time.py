@@ -7,7 +7,7 @@ import time
 from contextlib import contextmanager
 
 import pytest
-from e2e.cluster import until
+from e2e.cluster import Cluster, synth, until
 
 from .cohorts import draw_cohorts
 from .rig import Rig, repeating
@@ -139,3 +139,17 @@ def test_a_scan_is_not_reduced_to_sites_that_cannot_publish(tmp_path):
         assert rig.client.resume(scan) and rig.client.wait(scan)
         assert export(rig, scan).site_sets == {",".join(sorted(rig.sites))}
         rig.check()
+
+
+def test_the_largest_site_timeout_does_not_crash_the_coordinator(tmp_path):
+    def is_over():
+        if cluster.node(name="coordinator-1")["pid"] is None:
+            return True
+        return "site02 declined" in cluster.run("scan", "status", scan, check=False).stdout
+
+    data = synth(tmp_path / "data", sites=3, people=600, variants=200)
+    with Cluster(data, tmp_path / "state") as cluster:
+        (data / "sites/site02/phenotypes.tsv").unlink()
+        scan = cluster.submit("--pheno", "height", "--site-timeout", f"{2**64 - 1}s 999ms")
+        until(is_over, "the decline")
+        assert cluster.node(name="coordinator-1")["pid"]
