@@ -102,7 +102,10 @@ def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy,
         for name in EDITED:
             status = resumed[name]
             assert status["state"] == "incomplete", (name, status)
-            assert status["published"] == begun[name]["published"], name
+            # The other group alone may fit a variant for which this one had too few carriers.
+            rows = read_results(cluster.results(scans[name]))
+            with_site = sum(present[0] in str(row["SITES"]) for row in rows)
+            assert with_site == begun[name]["published"], name
             assert present[0] in status["reason"] and "since the scan began" in status["reason"]
         assert resumed["unedited"]["state"] == resumed["linear"]["state"] == "complete", resumed
         rows = read_results(cluster.results(scans["linear"]))
