@@ -61,7 +61,7 @@ A lone scan does the same, so the shared pass is not the cause. We suspect the s
 
 A null model that ends above its alternative is now fitted again without the series, which gives 0.592 for this row;
 `test_a_penalised_null_model_with_two_maxima` keeps it. That catches only the maxima that show themselves in this way. Never using the series for
-the penalised null model would catch all of them, at a cost for rare traits that we have not measured.
+the penalised null model would catch all of them, at a cost for rare traits that we have not measured. [That is now done](bugs/penalised-null-uses-series.md).
 
 After `0f6c6fb`, the first visit's dithers and its choice of site covariates were changed too, which the review does not cover. A run of 100,992 fresh rows
 (`--seed 15997917 --share 0.4`) with all three changes found none wrong. Its worst errors were 2.1e-7 in BETA or SE, and 1.8e-5 in LOG10P.

@@ -35,6 +35,7 @@ was affected, the difference in Σ *w*′ *h*² *z* depended on that site's geno
 With one leader there are now only two choices of site covariates, and they differ at every site that analyses somebody. This argument has
 had no second reader. `every_site_leaves_out_its_site_covariates_if_members_disagree_on_one_at_one_site` tests the rule. Dividing
 subgroups by their contributing sites would win back the speed for traits that some sites lack; it is not built.
+A second reader later found that the argument overlooks the intercept, and [subgroups are now divided so](bugs/leader-singles-out-site.md).
 
 ## Left open, and now documented
 

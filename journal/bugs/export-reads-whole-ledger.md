@@ -1,15 +1,21 @@
 # An export reads the whole ledger
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** A review of the documents against the promises.
+**Found by.** A run of a whole week's scans, in the [unreleased
+work](../../experiments/unreleased-work/README.md) that followed 0.2.0.
 
-**How it showed.** Exports get slower as the ledger grows.
+**How it showed.** Exports got slower as the embedded ledger grew. After a power loss had emptied the
+coordinator's cache, the export of one look-up held the only reader for three minutes, and `scan status` failed
+meanwhile.
 
-**Cause.** The cause has not been confirmed.
+**Cause.** SQLite's planner chose the index of kinds for a scan's batches, and so visited every other scan's
+batches too.
 
-**Fix.** None yet. Proposed: read only the scan's entries.
+**Fix.** The query names its index. The query for a scan's progress already took the right one, and now has a
+test.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** None. Only time shows it, and it has no test yet.
+**Test.** `reading_one_scan_does_not_visit_the_batches_of_others` counts SQLite's steps beside 1,000 batches of
+another scan. It took 5,031 without the fix.

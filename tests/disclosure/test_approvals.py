@@ -113,6 +113,8 @@ def test_a_rebuild_accepts_only_the_files_to_which_an_operator_has_consented(clu
     correct(cluster, "f", "y5")
     assert cluster.rebuild()["without_consent"] == ["f"]
     assert cluster.outcome(scan_id)["state"] == "held"
+    listed = cluster.run("history", "consent", "--config", cluster.config("f-gateway")).stdout
+    assert "add `changes`" in listed and "Nothing waits" not in listed
     consent(cluster, "f", "changes")
     assert cluster.rebuild()["accepted"] == ["f"]
     cluster.wait(scan_id)

@@ -248,6 +248,15 @@ class TestPostgres:
         original, loaded = (cofit("ledger", "check", "--ledger", u) for u in (server.url(), empty))
         assert loaded.stdout == original.stdout
 
+    def test_the_doctor_fails_if_it_cannot_read_the_settings(self, data, server, tmp_path):
+        server.sql("CREATE ROLE limited LOGIN; CREATE DATABASE own OWNER limited")
+        url = server.url("own").replace("cofit@", "limited@")
+        with Cluster(data, tmp_path / "state", policy="none", ledger=url) as cluster:
+            assert "durability" not in doctor(cluster.config("coordinator-1"))
+            server.sql("REVOKE SELECT ON pg_stat_replication FROM PUBLIC", "own")
+            server.configure(fsync="off")
+            assert doctor(cluster.config("coordinator-1")).get("durability", "").startswith("fail")
+
     def test_the_last_replica_can_be_backed_up(self, data, server, tmp_path):
         with Cluster(data, tmp_path / "state", policy="none", ledger=server.url()) as cluster:
             cluster.scan(*HEIGHT)

@@ -7,7 +7,7 @@ import numpy as np
 from e2e.cluster import SMALL_GROUPS
 
 from .marker import known_issue, require
-from .study import Study, snps, variant_id
+from .study import FIELDS, Study, snps, variant_id, write_records
 from .support import estimates
 
 MODEL = ("--pheno", "y", "--site-intercepts")
@@ -160,6 +160,19 @@ def test_all_sites_less_two_groups_are_not_one_site(start, tmp_path):
 
 
 # What follows from exact results, where no fix is known
+
+
+@known_issue("sums of dosages are exact, and the other sites' sums are whole numbers")
+def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_path):
+    study = Study(tmp_path)
+    data, here = study.write(own_genotypes="a"), study.at("a")
+    own = {v: d[here] * 0.75 + 1 / 64 for v, d in study.dosages.items()}
+    cells = {variant: [f"{dosage:.6f}" for dosage in dosages] for variant, dosages in own.items()}
+    write_records(study.file("genotypes.vcf.gz"), study.ids(), cells, {"DS": FIELDS["DS"]})
+    counts = allele_counts(start(data, STANDARD), *MODEL)
+    rests = [counts[variant_id(v)] - d.sum() for v, d in own.items() if variant_id(v) in counts]
+    shown = sum(abs(rest - round(rest)) < 0.01 for rest in rests)
+    require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
 @known_issue("exact rows on all sites and on fewer differ by the absent group's sum")

@@ -103,6 +103,13 @@ def test_doctor_fails_for_a_gateway_whose_port_is_taken(start):
         require(doctor_fails(cluster, "site01-gateway"), "doctor passes")
 
 
+@known_issue("doctor cannot ask a node which settings it has read")
+def test_doctor_says_that_edited_settings_need_a_restart(start):
+    config = start().config("site01-gateway")
+    amend(config, allowed_columns=["height"])
+    require("restart" in cofit("doctor", config, check=False).stdout, "doctor asks for no restart")
+
+
 @known_issue("doctor compares only the number of variants with the freeze", strict=False)
 def test_doctor_fails_for_a_gateway_whose_genotypes_are_not_the_frozen_ones(start, tmp_path):
     study = Study(tmp_path, sites=3)

@@ -177,3 +177,8 @@ def test_a_consortium_that_imputes(tmp_path):
 def test_a_worker_with_another_sites_store(cluster, examine):
     foreign = settings_of(cluster.config("site02-worker-1"))["store"]
     assert says(examine(WORKER, store=foreign)["gateway"], "fail", "other samples")
+
+
+def test_a_pid_file_can_be_used_in_a_path(cluster):
+    script = 'test -d "/proc/$(cat "$0")"'
+    subprocess.run(["sh", "-c", script, cluster.state / "run" / f"{GATEWAY}.pid"], check=True)

@@ -78,7 +78,8 @@ fn list_requests(gateway: &Gateway, output: &Printer) -> Result<()> {
     let mut text: String =
         pending.iter().map(|r| format!("{}: {}\n", r.name, r.description)).collect();
     if pending.is_empty() {
-        text += "Nothing waits for this site's consent.";
+        text += "No scan or freeze has asked for this site's consent. If its files have changed, add \
+                 `changes` to this command, so that the next rebuild accepts them.";
     }
     let names = pending.iter().map(|r| json!({ "name": r.name, "description": r.description }));
     output.print(&text, &json!({ "requests": Vec::from_iter(names) }))

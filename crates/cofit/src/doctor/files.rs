@@ -89,7 +89,9 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     if let Some(head) = findings.require("ledger", checked.await, "see docs/ledger.md") {
         findings.ok("ledger", format!("it holds {} entries, and all are sound", head.sequence));
     }
-    for setting in copy.unsafe_settings().await.unwrap_or_default() {
+    let remedy = "let the ledger's role read PostgreSQL's settings and `pg_stat_replication`";
+    let settings = findings.require("durability", copy.unsafe_settings().await, remedy);
+    for setting in settings.into_iter().flatten() {
         findings.fail("durability", setting, "see the PostgreSQL settings in docs/ledger.md");
     }
 }

@@ -28,8 +28,9 @@ impl PidFile {
         let mut file = File::options().create(true).write(true).truncate(false).open(&self.0)?;
         let is_ours = poll_until(LOCK_RELEASE_TIMEOUT, || file.try_lock().is_ok());
         ensure!(is_ours, "another process holds {}; stop it first", self.0.display());
-        // Overwrite in place at a fixed width, so that a node can restart on a full disk.
-        file.write_all(format!("{:10}\n", std::process::id()).as_bytes())?;
+        // Overwrite in place at a fixed width, so that a node can restart on a full disk. The
+        // padding is line feeds, which a shell's `$(cat FILE)` drops.
+        file.write_all(format!("{:\n<11}", std::process::id()).as_bytes())?;
         Ok(file)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use cofit_core::{Digest, SiteName, SiteSet, VariantIndex};
+use cofit_core::{Digest, Expression, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::column::Role;
@@ -212,6 +212,9 @@ impl fmt::Display for Hold {
                     let level = if role.is_local() { " or a very rare level" } else { "" };
                     format!("{} has an extreme value{level}", describe(column, *role))
                 };
+                let is_ranked = |(column, _): &(String, Role)| {
+                    Expression::parse(column).is_ok_and(|expression| expression.has_rint())
+                };
                 write!(
                     f,
                     "held by the outlier check: {}, so the results could expose the genotypes of \
@@ -219,6 +222,9 @@ impl fmt::Display for Hold {
                     Vec::from_iter(columns.iter().map(fault)).join(" and "),
                     if columns.iter().all(|(_, role)| *role == Role::SiteCategorical) {
                         "Ask the sites to merge levels of under five people"
+                    } else if columns.iter().all(is_ranked) {
+                        "Ranks fail this check where people are few or most values are tied. Analyse \
+                         more people, leave the column out"
                     } else {
                         "Use log() or rint() of it, ask the sites to look for mistyped values"
                     },
@@ -242,5 +248,20 @@ fn describe(column: &str, role: Role) -> String {
         Role::Outcome => format!("the trait {column}"),
         Role::Covariate => format!("the covariate {column}"),
         Role::SiteCovariate | Role::SiteCategorical => format!("the site covariate {column}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hold_for_outliers_suggests_ranks_only_for_a_column_that_is_not_ranked() {
+        let advice = |name: &str| {
+            let cause = Cause::Outlier { columns: vec![(name.into(), Role::SiteCovariate)] };
+            Hold { cause, approval_lapsed: false }.to_string()
+        };
+        assert!(advice("PC1").contains("rint()"));
+        assert!(!advice("rint(PC1)").contains("rint()"), "{}", advice("rint(PC1)"));
     }
 }

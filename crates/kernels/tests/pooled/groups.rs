@@ -1,10 +1,10 @@
 //! Checks the stages that a scan group shares, against the pooled fit of each member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum};
+use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum, SiteName};
 use cofit_genotypes::Store;
 use cofit_kernels::{Engine, PreparedDesign, PreparedGroup, Scratch};
 use cofit_regression::{
@@ -28,6 +28,8 @@ const LARGE: CohortShape =
 
 /// Changes a shared task's reply at one site.
 type Tamper = fn(&mut SharedPartials);
+/// Says whether the member with that index asks for a variant.
+pub(crate) type IsAsked = fn(usize, u32) -> bool;
 
 struct GroupWorker {
     store: Store,
@@ -36,8 +38,9 @@ struct GroupWorker {
     tamper: Tamper,
     /// The members and variants that needed a task of their own.
     revisited: BTreeSet<(usize, u32)>,
-    /// The members and variants whose series was asked for.
-    in_series: BTreeSet<(usize, u32)>,
+    /// The members and variants whose series was asked for. Each has all that defines its residualised
+    /// genotype: the coefficients, and then the dosage that replaces a missing one.
+    in_series: BTreeMap<(usize, u32), Vec<f64>>,
     /// The coefficients of every residualised genotype that was asked for.
     directions: Vec<f64>,
 }
@@ -57,8 +60,13 @@ impl GroupWorkers for GroupWorker {
         let answer = |(members, task): &(Arc<[usize]>, SharedTask)| {
             if let SharedWork::Series(request) = &task.work {
                 let all = task.variants.iter().flat_map(|&v| members.iter().map(move |&m| (m, v)));
-                let wanted = all.zip(&request.means).filter(|(_, mean)| !mean.is_nan());
-                self.in_series.extend(wanted.map(|(pair, _)| pair));
+                let columns = request.coefficients.len() / task.variants.len();
+                for (at, (pair, &mean)) in all.zip(&request.means).enumerate() {
+                    let coefficients = &request.coefficients[at / members.len() * columns..];
+                    if !mean.is_nan() {
+                        self.in_series.insert(pair, [&coefficients[..columns], &[mean]].concat());
+                    }
+                }
                 self.directions.extend(&request.coefficients);
             }
             let designs: Vec<&Design> = members.iter().map(|&m| &self.designs[m]).collect();
@@ -94,10 +102,17 @@ impl SecureSum for RecordedSum {
     }
 }
 
-struct SiteResult {
+pub(crate) struct SiteResult {
     rows: Result<Vec<Vec<Row>>, GroupError>,
     uploaded: Vec<i64>,
     worker: GroupWorker,
+}
+
+impl SiteResult {
+    /// Returns the numbers that define a member's residualised genotype at this site.
+    pub(crate) fn direction(&self, member: usize, variant: u32) -> &[f64] {
+        &self.worker.in_series[&(member, variant)]
+    }
 }
 
 fn thresholds() -> DisclosureThresholds {
@@ -112,7 +127,7 @@ fn variants_of(members: &[PooledCohort], member: usize) -> Vec<u32> {
 
 async fn fit_at(
     members: &[PooledCohort],
-    is_asked: fn(u32) -> bool,
+    is_asked: IsAsked,
     key: u8,
     tamper: Tamper,
     mut sum: LocalSum,
@@ -123,7 +138,11 @@ async fn fit_at(
         let columns = columns_of(cohort, &samples);
         let null = fit_null_if_shared(&columns, &thresholds(), &mut sum).await.unwrap();
         let key = Digest::of("a test's key", &(key, sum.site_index()));
-        models.push(SiteModel::new(&null, &columns).with_dither_key(key));
+        let analysed = cohort.site.iter().zip(&cohort.analysed).filter(|(_, is)| **is);
+        let sites = analysed.map(|(site, _)| site).collect::<BTreeSet<_>>().into_iter();
+        let sites = sites.map(|site| SiteName::from(&*format!("site{site}"))).collect();
+        let model = SiteModel::new(&null, &columns).with_dither_key(key);
+        models.push(model.with_contributing_sites(sites));
     }
     let designs: Vec<Design> = models.iter().map(|model| model.design().clone()).collect();
     models.iter_mut().for_each(SiteModel::drop_design_values);
@@ -132,7 +151,8 @@ async fn fit_at(
     let (revisited, in_series, directions) = Default::default();
     let mut worker =
         GroupWorker { store, designs, prepared, tamper, revisited, in_series, directions };
-    let asked = |member| variants_of(members, member).into_iter().filter(|&v| is_asked(v));
+    let asked =
+        |member| variants_of(members, member).into_iter().filter(move |&v| is_asked(member, v));
     let variants = (0..members.len()).map(|member| asked(member).collect()).collect();
     let mut sum = RecordedSum(sum, Vec::new());
     let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
@@ -162,24 +182,24 @@ async fn fit_in_two_passes(
 
 /// Fits the group at every site, and returns the first site's result.
 fn fit(members: &[PooledCohort], key: u8, tamper: Tamper) -> SiteResult {
-    fit_some(members, |_| true, key, tamper)
+    fit_some(members, |_, _| true, key, tamper).swap_remove(0)
 }
 
-/// Does what [`fit`] does, for only some of the variants.
-fn fit_some(
+/// Fits only some of the variants, and returns every site's result.
+pub(crate) fn fit_some(
     members: &[PooledCohort],
-    is_asked: fn(u32) -> bool,
+    is_asked: IsAsked,
     key: u8,
     tamper: Tamper,
-) -> SiteResult {
-    let mut results: Vec<SiteResult> = std::thread::scope(|threads| {
+) -> Vec<SiteResult> {
+    let results: Vec<SiteResult> = std::thread::scope(|threads| {
         let spawn =
             |sum| threads.spawn(move || block_on(fit_at(members, is_asked, key, tamper, sum)));
         let sites: Vec<_> = local_sums(members[0].sites).into_iter().map(spawn).collect();
         sites.into_iter().map(|site| site.join().unwrap()).collect()
     });
     assert!(results.iter().all(|site| site.rows == results[0].rows), "the sites disagree");
-    results.swap_remove(0)
+    results
 }
 
 /// Returns the worst error of any row, and the share of each member's fitted rows that the first
@@ -193,7 +213,7 @@ fn compare(members: &[PooledCohort], result: &SiteResult) -> (f64, Vec<f64>) {
         let worst = errors.reduce(|| 0.0, f64::max);
         let fitted = rows.iter().filter(|row| row.outcome != Outcome::Withheld);
         let fitted: BTreeSet<(usize, u32)> = fitted.map(|row| (member, row.variant)).collect();
-        let in_series = result.worker.in_series.iter().filter(|pair| pair.0 == member);
+        let in_series = result.worker.in_series.keys().filter(|pair| pair.0 == member);
         assert!(
             in_series.into_iter().all(|pair| fitted.contains(pair)),
             "a withheld row was summed"
@@ -210,7 +230,7 @@ fn compare(members: &[PooledCohort], result: &SiteResult) -> (f64, Vec<f64>) {
     (errors.into_iter().fold(0.0, f64::max), shares)
 }
 
-fn check(members: &[PooledCohort]) -> Vec<f64> {
+pub(crate) fn check(members: &[PooledCohort]) -> Vec<f64> {
     let (worst, shares) = compare(members, &fit(members, 0, |_| ()));
     assert!(worst < TOLERANCE);
     shares
@@ -251,7 +271,11 @@ fn with_trait(cohort: &PooledCohort, kind: Result<f64, f64>, rng: &mut Rng) -> P
 
 /// Returns scans of a balanced, a common and a rare trait, and of traits in small and large units.
 /// The second lacks a covariate.
-fn week(site_intercepts: bool, site_covariates: usize, variants: usize) -> Vec<PooledCohort> {
+pub(crate) fn week(
+    site_intercepts: bool,
+    site_covariates: usize,
+    variants: usize,
+) -> Vec<PooledCohort> {
     let rng = &mut rng();
     let mut cohort = PooledCohort::new(CohortShape { site_intercepts, ..LARGE }, rng);
     let column = |_| cohort.site.iter().map(|_| normal(rng)).collect();
@@ -315,7 +339,8 @@ fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
     let withheld = |rows: &Vec<Row>| rows.iter().any(|row| row.outcome == Outcome::Withheld);
     assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
     assert!(
-        result.worker.in_series.contains(&(3, 0)) && !result.worker.in_series.contains(&(3, 1))
+        result.worker.in_series.contains_key(&(3, 0))
+            && !result.worker.in_series.contains_key(&(3, 1))
     );
 }
 
@@ -331,7 +356,8 @@ fn a_batch_that_is_repeated_uploads_the_same_words_under_the_same_key() {
 fn a_row_has_the_same_bits_whatever_else_is_in_its_batch() {
     let members = &week(true, 0, 8);
     let whole = fit(members, 0, |_| ()).rows.unwrap();
-    let part = fit_some(members, |variant| variant != 1 && variant < 8, 0, |_| ()).rows.unwrap();
+    let part = fit_some(members, |_, variant| variant != 1 && variant < 8, 0, |_| ());
+    let part = part.into_iter().next().unwrap().rows.unwrap();
     for (whole, part) in whole.iter().zip(part) {
         let changed = part.iter().filter(|row| !whole.contains(row));
         assert_eq!(Vec::from_iter(changed.map(|row| row.variant)), [0; 0]);

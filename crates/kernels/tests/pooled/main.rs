@@ -4,6 +4,7 @@
 mod cohort;
 mod fused;
 mod groups;
+mod leaders;
 mod oracle;
 mod site_covariates;
 mod sites;

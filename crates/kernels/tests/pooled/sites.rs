@@ -210,6 +210,11 @@ impl Workers for LocalWorker {
         let answer = |task: &Task| {
             if let Work::Evaluate(points) = task.work() {
                 // The penalised null model, whose β is zero, is fitted after the estimate.
+                for point in points.iter().filter(|at| at.coefficients.last() == Some(&0.0)) {
+                    let is_start = point.coefficients.iter().all(|&change| change == 0.0);
+                    // The series could lead that fit to another maximum, which no check would notice.
+                    assert!(is_start || point.series_radius == 0.0, "a null model used the series");
+                }
                 let points = task.variants().iter().copied().zip(points.clone());
                 self.points.extend(points.filter(|(_, at)| at.coefficients.last() != Some(&0.0)));
             }

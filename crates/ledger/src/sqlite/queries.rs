@@ -72,22 +72,32 @@ pub(super) fn records(
     max_bytes: usize,
 ) -> Result<Vec<LedgerRecord>> {
     let (kind, name) = selection.filter();
-    let mut select = db.prepare_cached(&format!(
-        "SELECT sequence, hash, previous, kind, name, variants, note, body FROM entries
-         WHERE {} AND {} AND sequence > ?3 AND sequence <= ?4 ORDER BY sequence",
-        if kind.is_some() { "kind = ?1" } else { "?1 IS NULL" },
-        if name.is_some() { "name = ?2" } else { "?2 IS NULL" },
-    ))?;
+    let mut select = db.prepare_cached(&records_query(selection))?;
     let rows =
         select.query_map((kind, name, to_sql_integer(after), to_sql_integer(upto)), record)?;
     take_within_bytes(rows.map(|row| Ok(row?)), max_bytes)
 }
 
+/// Returns the query for records, whose parameters are a kind, a name and a range of sequence numbers.
+fn records_query(selection: &RecordFilter) -> String {
+    let condition = match selection.filter() {
+        // Left to itself, SQLite takes the index of kinds, and so reads the batches of every scan.
+        (Some(_), Some(_)) => "INDEXED BY entries_by_name WHERE kind = ?1 AND name = ?2 AND",
+        (Some(_), None) => "WHERE kind = ?1 AND",
+        (None, _) => "WHERE",
+    };
+    format!(
+        "SELECT sequence, hash, previous, kind, name, variants, note, body FROM entries
+         {condition} sequence > ?3 AND sequence <= ?4 ORDER BY sequence"
+    )
+}
+
+const NEWEST_BATCH_QUERY: &str =
+    "SELECT sequence, hash, previous, kind, name, variants, note, body, published FROM entries
+     WHERE kind = ?1 AND name = ?2 AND sequence <= ?3 ORDER BY sequence DESC LIMIT 1";
+
 pub(super) fn progress(db: &Connection, scan: &str, upto: u64) -> Result<PublishedCount> {
-    let mut select = db.prepare_cached(
-        "SELECT sequence, hash, previous, kind, name, variants, note, body, published FROM entries
-         WHERE kind = ?1 AND name = ?2 AND sequence <= ?3 ORDER BY sequence DESC LIMIT 1",
-    )?;
+    let mut select = db.prepare_cached(NEWEST_BATCH_QUERY)?;
     let newest =
         select.query_row((BATCH, scan, to_sql_integer(upto)), |r| Ok((record(r)?, r.get(8)?)));
     let Some((record, published)) = newest.optional()? else {
@@ -162,4 +172,45 @@ pub(super) fn record(row: &Row) -> rusqlite::Result<LedgerRecord> {
     };
     let position = LedgerPosition { sequence: row.get(0)?, hash: digest(1) };
     Ok(LedgerRecord { position, previous: digest(2), content })
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::StatementStatus;
+
+    use super::*;
+
+    const OTHER_BATCHES: i32 = 1000;
+
+    /// Returns a ledger in which the only batch of the scan `wanted` lies among another scan's.
+    fn crowded_ledger() -> Connection {
+        let db = Connection::open_in_memory().unwrap();
+        db.execute_batch(include_str!("schema.sql")).unwrap();
+        let insert = "INSERT INTO entries
+                      VALUES (?1, zeroblob(32), zeroblob(32), 'batch', ?2, 0, '[]', x'', x'')";
+        for sequence in 1..=OTHER_BATCHES + 1 {
+            let scan = if sequence == OTHER_BATCHES / 2 { "wanted" } else { "other" };
+            db.execute(insert, (sequence, scan)).unwrap();
+        }
+        db
+    }
+
+    fn assert_took_few_steps(db: &Connection, query: &str) {
+        let steps = db.prepare_cached(query).unwrap().get_status(StatementStatus::VmStep);
+        assert!((1..OTHER_BATCHES / 4).contains(&steps), "it took {steps} steps");
+    }
+
+    #[test]
+    fn reading_one_scan_does_not_visit_the_batches_of_others() {
+        let (db, selection) = (crowded_ledger(), RecordFilter::Batches("wanted".into()));
+        assert_eq!(records(&db, &selection, 0, u64::MAX, usize::MAX).unwrap().len(), 1);
+        assert_took_few_steps(&db, &records_query(&selection));
+    }
+
+    #[test]
+    fn a_scans_progress_does_not_visit_the_batches_of_others() {
+        let db = crowded_ledger();
+        progress(&db, "wanted", u64::MAX).unwrap();
+        assert_took_few_steps(&db, NEWEST_BATCH_QUERY);
+    }
 }

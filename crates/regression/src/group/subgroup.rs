@@ -40,7 +40,8 @@ impl<'a> Subgroup<'a> {
         let mut lists: Vec<Vec<usize>> = Vec::new();
         for i in order {
             let suits = |list: &&mut Vec<usize>| {
-                are_alike(&list.iter().chain([&i]).map(design).collect::<Vec<_>>())
+                may_lead(members[list[0]].model, members[i].model)
+                    && are_alike(&list.iter().chain([&i]).map(design).collect::<Vec<_>>())
             };
             match lists.iter_mut().find(suits) {
                 Some(list) => list.push(i),
@@ -91,6 +92,16 @@ fn is_worth_sharing<'a>(models: impl Iterator<Item = &'a SiteModel>) -> bool {
         1 + usize::from(null.family == Family::Logistic && is_common)
     };
     models.map(passes_saved).sum::<usize>() >= MIN_PASSES_SAVED
+}
+
+/// Returns whether it is safe for `member` to take its residualised genotype from `leader`.
+///
+/// With site intercepts, each site fits a part of that genotype to the leader's people. Two leaders
+/// differ at three sites or more, but a member with other sites might have only one of those. Its
+/// totals under the two would then differ by that site's sums.
+fn may_lead(leader: &SiteModel, member: &SiteModel) -> bool {
+    !leader.null.site_intercepts
+        || (leader.contributing.is_some() && leader.contributing == member.contributing)
 }
 
 /// Returns whether one residualised genotype suits all of these designs.

@@ -1,6 +1,6 @@
 //! Applies the pooled null model to one site's samples, which gives that site's design.
 
-use cofit_core::{Columns, Digest, Family};
+use cofit_core::{Columns, Digest, Family, SiteSet};
 
 use super::leverage::{longest, squared_lengths};
 use super::null_columns::NullColumns;
@@ -36,6 +36,8 @@ pub struct SiteModel {
     pub(crate) null_score: Vec<f64>,
     /// What the bound of the first visit needs to know about this site's rows of the design.
     pub(crate) norms: SiteNorms,
+    /// The sites at which the scan analyses somebody, if they are known.
+    pub(crate) contributing: Option<SiteSet>,
 }
 
 impl SiteModel {
@@ -94,12 +96,20 @@ impl SiteModel {
             ones_products,
             null_score,
             norms,
+            contributing: None,
         }
     }
 
     /// Sets [`Design::dither_key`], which a gateway must do before it fits a batch.
     pub fn with_dither_key(mut self, key: Digest) -> Self {
         self.design.dither_key = key;
+        self
+    }
+
+    /// Names the sites at which the scan analyses somebody. Without them, a scan with site intercepts
+    /// shares no sums with others.
+    pub fn with_contributing_sites(mut self, sites: SiteSet) -> Self {
+        self.contributing = Some(sites);
         self
     }
 

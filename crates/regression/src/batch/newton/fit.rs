@@ -13,9 +13,9 @@ use super::lbfgs::Lbfgs;
 use super::likelihood_ratio::Maximum;
 use super::limits::{
     APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_FIRTH_ROUNDS,
-    MAX_ML_BETA_OR_SE, MAX_ML_ROUNDS, MAX_NULL_EXCESS, MAX_ROUNDS_WITHOUT_PROGRESS,
-    MAX_SCORING_ROUNDS, MAX_SE_GROWTH, MIN_32_BIT_DECREMENT, MIN_COVARIATE_STEP_SHARE,
-    MIN_DECREMENT, MIN_SCORING_STEP_SE, ML_TOLERANCE, PENALISED_NULL_DECREMENT, PERTURBATION_SHARE,
+    MAX_ML_BETA_OR_SE, MAX_ML_ROUNDS, MAX_ROUNDS_WITHOUT_PROGRESS, MAX_SCORING_ROUNDS,
+    MAX_SE_GROWTH, MIN_32_BIT_DECREMENT, MIN_COVARIATE_STEP_SHARE, MIN_DECREMENT,
+    MIN_SCORING_STEP_SE, ML_TOLERANCE, PENALISED_NULL_DECREMENT, PERTURBATION_SHARE,
     STALLED_TOLERANCE,
 };
 use super::remainder::{EvaluationRequest, RemainderCorrections};
@@ -190,19 +190,10 @@ impl NewtonFit {
             (self.round_count >= MAX_FIRTH_ROUNDS).then_some(Outcome::NoConvergence(calls));
         let Some(maximum) = maximum else { return exhausted };
         let estimate = match self.alternative {
-            // A null model cannot fit better than its alternative, so the series has led this fit to
-            // another maximum. It is repeated without the series.
-            Some(alternative)
-                if self.policy.is_bounded()
-                    && maximum.objective > alternative.objective + MAX_NULL_EXCESS =>
-            {
-                self.policy.stage = ApproximationStage::Exact;
-                self.restart_penalised();
-                self.alternative = Some(alternative);
-                return None;
-            }
             Some(alternative) => alternative.against(maximum.objective),
             None if maximum.needs_penalised_null(null) => {
+                // That model can have several maxima, and the series can lead a fit to another one.
+                self.policy.stage = ApproximationStage::Exact;
                 self.restart_penalised();
                 self.alternative = Some(maximum);
                 return None;

@@ -17,9 +17,6 @@ pub(super) const BOUNDED_STAGE_TOLERANCE: f64 = 2e-8;
 /// The fit of the penalised null model ends at a Newton decrement this small. Derived: only its
 /// objective is used, whose error is half the decrement's square.
 pub(super) const PENALISED_NULL_DECREMENT: f64 = 2e-5;
-/// The penalised null model is fitted again if its objective exceeds its alternative's by this much.
-/// Chosen by judgement, to lie well above rounding error; `bench/accuracy.py` checks the results.
-pub(super) const MAX_NULL_EXCESS: f64 = 1e-4;
 /// The approximate stage ends at a Newton decrement this small, in standard errors. Tuned for
 /// speed.
 pub(super) const APPROXIMATE_STAGE_DECREMENT: f64 = 3e-6;

@@ -6,7 +6,8 @@
 //! not ask for, is merely centred.
 //!
 //! Either all sites use all of the leader's numeric site covariates, or no site uses any. If each
-//! site decided alone, a scan's totals in two groups could differ by the sums of a single site.
+//! site decided alone, a scan's totals in two groups could differ by the sums of a single site. For
+//! the same reason, scans with site intercepts are in one subgroup only if they have the same sites.
 
 use cofit_core::Family;
 
@@ -130,8 +131,9 @@ impl FirstVisit<'_> {
             coefficients[0] += first.mean;
             all.extend(coefficients.iter().map(|&coefficient| f64::from(coefficient as f32)));
             // With one value for all members, a kernel can treat the variant as a constant dosage.
-            let lacks_variant = own > 0 && fits.iter().all(|fit| fit.counts[0] == 0.0);
+            // Each member decides alone, or another's calls would change its sums at this site only.
             for fit in fits {
+                let lacks_variant = own > 0 && fit.counts[0] == 0.0;
                 fit.filled_with = if lacks_variant { first.mean } else { fit.mean };
                 fit.at = variants.len();
             }

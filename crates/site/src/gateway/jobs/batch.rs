@@ -281,6 +281,8 @@ async fn build_model(
     };
     // Two scans of the same model then round alike, and so give the same digits.
     let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
-    let model = SiteModel::new(null_model, &columns).with_dither_key(dither_key);
+    let model = SiteModel::new(null_model, &columns)
+        .with_dither_key(dither_key)
+        .with_contributing_sites(plan.admitted.contributing.clone());
     Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }

@@ -56,7 +56,8 @@ impl SpeedMeter {
         self.unassigned_seconds += busy_threads as f64 * elapsed.as_secs_f64();
     }
 
-    /// Assigns the time since the last response to one that has computed this many rows.
+    /// Assigns the time since the last response to one that has computed this many rows. The first
+    /// response of each kind is not counted, because the worker has prepared its designs for it.
     pub(super) fn record(&mut self, kind: WorkKind, rows: usize, threads: u32) {
         let seconds = std::mem::take(&mut self.unassigned_seconds);
         let kept = (-seconds / (MEMORY * threads).as_secs_f64()).exp();
@@ -65,7 +66,7 @@ impl SpeedMeter {
             Some(cost) => {
                 (cost.seconds, cost.rows) = (cost.seconds + seconds, cost.rows + rows as f64)
             }
-            None => self.costs.push(Cost { kind, seconds, rows: rows as f64 }),
+            None => self.costs.push(Cost { kind, seconds: 0.0, rows: 0.0 }),
         }
     }
 
@@ -99,14 +100,34 @@ pub(super) fn relative_speeds<K: Copy + Ord>(meters: &[(K, &SpeedMeter)]) -> BTr
 mod tests {
     use super::*;
 
-    /// Returns a meter that has taken these times for 100 rows of tallies and these rows of series.
+    fn kind(work: SharedWork) -> WorkKind {
+        WorkKind::Shared(std::mem::discriminant(&work))
+    }
+
+    /// Returns a meter that has twice taken these times for 100 rows of tallies and these rows of series.
     fn meter(tally_seconds: f64, series_seconds: f64, series_rows: usize) -> SpeedMeter {
-        let kind = |work| WorkKind::Shared(std::mem::discriminant(&work));
-        let mut meter = SpeedMeter { unassigned_seconds: tally_seconds, ..SpeedMeter::default() };
-        meter.record(kind(SharedWork::Tally { enough: 1 }), 100, 1);
-        meter.unassigned_seconds = series_seconds;
-        meter.record(kind(SharedWork::Series(Default::default())), series_rows, 1);
+        let mut meter = SpeedMeter::default();
+        for _ in 0..2 {
+            meter.unassigned_seconds = tally_seconds;
+            meter.record(kind(SharedWork::Tally { enough: 1 }), 100, 1);
+            meter.unassigned_seconds = series_seconds;
+            meter.record(kind(SharedWork::Series(Default::default())), series_rows, 1);
+        }
         meter
+    }
+
+    #[test]
+    fn the_time_for_preparing_does_not_make_a_worker_with_fewer_tasks_slow() {
+        let [few, many] = [4, 20].map(|tasks| {
+            let mut meter = SpeedMeter { unassigned_seconds: 10.0, ..SpeedMeter::default() };
+            for _ in 0..tasks {
+                meter.unassigned_seconds += 1.0;
+                meter.record(kind(SharedWork::Tally { enough: 1 }), 100, 1);
+            }
+            meter
+        });
+        let speeds = relative_speeds(&[(0, &few), (1, &many)]);
+        assert!((speeds[&0] - 1.0).abs() < 0.05, "{speeds:?}");
     }
 
     #[test]

@@ -1,0 +1,20 @@
+# An exact total shows a part that only one site has
+
+**Status.** Open.
+
+**Found by.** A review of the shared pass, in the [unreleased work](../../experiments/unreleased-work/README.md)
+that followed 0.2.0.
+
+**How it showed.** If only one site has fractional dosages, `ALT_FREQ` and `N_CALLED` give the fractional part
+of its sum. If only one site has missing calls, `N_CALLED` gives their number.
+
+**Cause.** Counts and sums are exact, and the carrier filter looks at neither.
+
+**Fix.** None yet. Withholding such variants would remove every variant of a consortium in which one site
+imputes, and coarser columns would still leave the totals that the sites see.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.**
+`tests/known_issues/test_disclosure.py::test_a_row_does_not_show_the_fractional_part_of_one_sites_sum`, which is
+expected to fail.
