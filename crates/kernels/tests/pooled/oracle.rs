@@ -259,7 +259,8 @@ fn fisher_scoring(
         let trial: Vec<f64> =
             predictor.iter().zip(changes).map(|(eta, c)| eta + length * c).collect();
         let there = score(columns, outcome, &trial, kind);
-        if there.objective >= here.objective - 1e-9 {
+        // Without covariates many terms are equal, so the objective's rounding errors add up.
+        if there.objective >= here.objective - 1e-9 - 1e-11 * here.objective.abs() {
             beta += length * here.step[columns.len() - 1];
             (predictor, here) = (trial, there);
         } else {
