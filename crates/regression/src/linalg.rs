@@ -32,6 +32,17 @@ pub fn total(values: &[f64]) -> f64 {
     values.chunks(BLOCK).map(|block| block.iter().sum::<f64>()).sum()
 }
 
+/// Returns the sum of numbers that are not negative, to within its last digit (Kahan's summation).
+pub(crate) fn compensated_total(values: &[f64]) -> f64 {
+    let (mut sum, mut lost) = (0.0, 0.0);
+    for value in values {
+        let (before, more) = (sum, value + lost);
+        sum += more;
+        lost = more - (sum - before);
+    }
+    sum + lost
+}
+
 /// Adds `factor * source` to `target`. If one is longer, its extra entries are ignored.
 pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
     target.iter_mut().zip(source).for_each(|(t, s)| *t += factor * s);

@@ -111,6 +111,8 @@ pub(super) struct CallCounter {
     /// The sum of the codes. They are added as integers, which is exact, and divided once.
     codes: u64,
     denominator: u16,
+    /// What rounding has left out of the sum of dosages that are floats (Kahan's summation).
+    lost: f64,
 }
 
 impl CallCounter {
@@ -120,7 +122,7 @@ impl CallCounter {
 
     pub(crate) fn finish(&self) -> DosageCounts {
         let quantised = self.codes as f64 / f64::from(self.denominator.max(1));
-        DosageCounts { dosage: self.counts.dosage + quantised, ..self.counts }
+        DosageCounts { dosage: self.counts.dosage + self.lost + quantised, ..self.counts }
     }
 
     #[inline(always)]
@@ -148,7 +150,9 @@ impl CallCounter {
         for (&value, &mask) in rest.iter().zip(&sample_mask.masks[WAYS * whole.len()..]) {
             totals[0] += kept(value, mask);
         }
-        self.counts.dosage += totals.iter().sum::<f64>();
+        let (before, more) = (self.counts.dosage, totals.iter().sum::<f64>() + self.lost);
+        self.counts.dosage += more;
+        self.lost = more - (self.counts.dosage - before);
         let missing = if any_missing { count(values, sample_mask, f64::is_nan) } else { 0 };
         self.counts.called += sample_mask.analysed - missing;
         if self.counts.away_from_zero < self.enough {

@@ -16,7 +16,7 @@ use super::rows::SplitRows;
 pub(super) const MIN_RESIDUAL: f64 = 1e-25;
 /// A sample is poorly fitted if its logistic residual is larger than this. Derived: float32 gives
 /// any other sample's likelihood to within ten times its own precision.
-const MIN_POORLY_FITTED_RESIDUAL: f64 = 0.9;
+pub(super) const MIN_POORLY_FITTED_RESIDUAL: f64 = 0.9;
 /// The largest change of a poorly fitted sample's log odds for which float32 is accurate enough.
 /// Derived: the change multiplies the rounding error of the residual by up to its exponential.
 const MAX_F32_PREDICTOR_CHANGE: f64 = 2.5;

@@ -6,11 +6,13 @@ use std::ops::Range;
 use cofit_core::Family;
 
 use super::decoder::{DosageSource, VariantSlot};
-use super::design::{COVARIATES, PREDICTOR, RESIDUAL, RowMajorDesign};
+use super::design::{
+    COVARIATES, MIN_POORLY_FITTED_RESIDUAL, PREDICTOR, RESIDUAL, RowMajorDesign, weight_of,
+};
 use super::dosage_slice::DosageSlice;
 use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn};
 use super::rows::SplitRows;
-use crate::simd::{MAX_LANES, Real, SimdVector, reals};
+use crate::simd::{MAX_LANES, Real, SimdVector, reals, reals_mut};
 
 /// How many samples ahead rows are prefetched, so as to hide the memory latency.
 const PREFETCH_DISTANCE_SAMPLES: usize = 32;
@@ -225,8 +227,27 @@ impl<V: SimdVector> DesignTile<V> {
                 }
             },
         );
+        if V::Real::IS_SINGLE && self.family == Family::Logistic {
+            self.correct_weights(rows, samples);
+        }
         if let Some((males, _)) = &mut self.males {
             **males = self.store[COVARIATES + self.columns];
+        }
+    }
+
+    /// Computes the poorly fitted samples' weights again, in float64.
+    ///
+    /// Such a weight is about one minus the residual, which float32 may round to zero. A sample with an
+    /// outlying covariate can have so large a residualised genotype that it matters all the same.
+    fn correct_weights(&mut self, rows: &SplitRows, samples: SampleSelection) {
+        let residuals = reals(&self.store[RESIDUAL][..self.steps]);
+        let lanes = reals_mut(&mut self.weight[..]).iter_mut().zip(residuals);
+        for (index, (weight, residual)) in (self.start..).zip(lanes) {
+            if residual.wide().abs() > MIN_POORLY_FITTED_RESIDUAL
+                && let Some(exact) = rows.get(samples.row(index, rows)).nth(RESIDUAL)
+            {
+                *weight = Real::of(weight_of(exact));
+            }
         }
     }
 }

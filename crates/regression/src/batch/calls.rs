@@ -3,6 +3,7 @@
 
 use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex};
 
+use super::Called;
 use super::context::{BatchContext, BatchError};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers};
@@ -31,7 +32,17 @@ pub(crate) async fn count(
     variants: &[VariantIndex],
     group: SampleGroup,
 ) -> Result<Vec<DosageCounts>, BatchError> {
-    let work = Work::Count { group, enough: thresholds.carriers_counted_per_site() };
+    count_up_to(context, thresholds.carriers_counted_per_site(), variants, group).await
+}
+
+/// Does what [`count`] does. The workers need not count more than `enough` carriers.
+async fn count_up_to(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    enough: u32,
+    variants: &[VariantIndex],
+    group: SampleGroup,
+) -> Result<Vec<DosageCounts>, BatchError> {
+    let work = Work::Count { group, enough };
     let requests = variants.iter().map(|&variant| (variant, work.clone())).collect();
     let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
     context.ask(requests, |mut same| same.swap_remove(0), unpack).await
@@ -59,6 +70,24 @@ pub(crate) async fn filter_by_carriers(
         }
     }
     Ok(passed)
+}
+
+/// Pools the mean dosage again, to all of float64's digits, for each variant that lacks some dosages.
+///
+/// The first visit's means are rounded, and only its own bound counts that. Where no dosage is
+/// missing the mean merely centres the column, which changes no estimate.
+pub(crate) async fn pool_exact_means(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    called: &mut [Called],
+) -> Result<(), BatchError> {
+    let samples = context.model.null.sample_count();
+    let columns = called.iter_mut().map(|one| &mut one.column);
+    let filled = Vec::from_iter(columns.filter(|column| column.calls.samples < samples));
+    let variants = Vec::from_iter(filled.iter().map(|column| column.variant));
+    let counts = count_up_to(context, 0, &variants, SampleGroup::All).await?;
+    let exact = pool(context, variants.into_iter().zip(counts).collect()).await?;
+    filled.into_iter().zip(exact).for_each(|(column, exact)| *column = exact);
+    Ok(())
 }
 
 /// Pools each variant's number of calls and its mean dosage.

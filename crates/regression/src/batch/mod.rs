@@ -7,6 +7,8 @@
 //! 3. [`projection`] finds the collinear variants, and is the whole fit for a quantitative trait.
 //!
 //! 4. [`newton`] fits the rest by Newton-Raphson, with Firth's penalty where that is needed.
+//!
+//! [`rounding`] checks that float64 was enough for the estimates of the last two.
 
 mod calls;
 mod context;
@@ -15,11 +17,12 @@ mod null_stats;
 mod options;
 mod profile;
 mod projection;
+mod rounding;
 mod voters;
 
 use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
 
-pub(crate) use self::calls::GenotypeColumn;
+pub(crate) use self::calls::{GenotypeColumn, pool_exact_means};
 pub(crate) use self::context::BatchContext;
 pub use self::context::BatchError;
 use self::newton::NewtonFit;
@@ -27,6 +30,7 @@ use self::null_stats::BatchNullStats;
 pub(crate) use self::options::wants_firth;
 use self::profile::Unfinished;
 pub(crate) use self::profile::{NullProjection, SeriesStart, is_clear_of_covariates};
+use self::rounding::Candidate;
 use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
@@ -124,12 +128,17 @@ async fn fit_linear(
     null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
+    let (null, mut candidates) = (&context.model.null, Vec::new());
     for one in projection::project(context, columns, null_stats, rows).await? {
-        let (calls, estimate) = (one.column.calls, one.least_squares(&context.model.null));
-        let outcome = estimate.map_or(Outcome::NoConvergence(calls), |e| Outcome::Fitted(calls, e));
-        rows.push(Row { variant: one.column.variant, outcome });
+        let GenotypeColumn { variant, calls, .. } = one.column;
+        match one.least_squares(null) {
+            Some((estimate, sensitivity)) => {
+                candidates.push(Candidate::new(null, &one.column, estimate, sensitivity))
+            }
+            None => rows.push(Row { variant, outcome: Outcome::NoConvergence(calls) }),
+        }
     }
-    Ok(())
+    rounding::publish(context, candidates, rows).await
 }
 
 /// Fits the variants by maximum likelihood, and by Firth's method where that has no usable maximum.

@@ -8,6 +8,7 @@ use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::null_stats::BatchNullStats;
+use super::rounding::{MAX_PUBLISHED_ERROR, Sensitivity};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
 use crate::p_value::student_log10p;
@@ -22,8 +23,6 @@ const MAX_ONE_WORD_ERROR: f64 = 1e-8;
 /// The round is also repeated if rounding may change the residual sum of squares by more than this
 /// share. The value leaves a margin of 50 to the accuracy that is promised for the p-value.
 const MAX_ONE_WORD_RESIDUAL_ERROR: f64 = 2e-6;
-/// The accuracy that cofit promises for every published β and SE, less what their rounding takes.
-const MAX_PUBLISHED_ERROR: f64 = 9.5e-7;
 /// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
 /// the `pooled` tests of `cofit-kernels` check.
 const SUM_RELATIVE_ERROR: f64 = 4e-15;
@@ -184,7 +183,7 @@ impl Projected {
             return false;
         }
         null.family == Family::Logistic
-            || self.least_squares(null).is_some_and(|estimate| {
+            || self.least_squares(null).is_some_and(|(estimate, _)| {
                 let relative = self.errors[0] / self.unexplained;
                 let absolute = null.trait_unit() * self.errors[1] / self.unexplained;
                 // The p-value does not depend on the trait's units. It needs the share of the trait
@@ -196,11 +195,11 @@ impl Projected {
             })
     }
 
-    /// Returns the least-squares estimate.
+    /// Returns the least-squares estimate, and how much rounding matters to it.
     ///
     /// Returns `None` if the variant explains the trait so well that the residual is only rounding
     /// error, or if the estimate is too large for float64 to give it to the promised accuracy.
-    pub(super) fn least_squares(&self, null: &NullModel) -> Option<Estimate> {
+    pub(super) fn least_squares(&self, null: &NullModel) -> Option<(Estimate, Sensitivity)> {
         let slope = self.with_outcome / self.unexplained;
         let left = 1.0 - slope * self.with_outcome;
         let freedom = f64::from(null.residual_freedom());
@@ -209,17 +208,25 @@ impl Projected {
         // This is a typical error and not a bound, because a bound would reject many correct
         // estimates.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
-        let magnified = libm::hypot(se * self.cancelled, in_trait) / self.unexplained.sqrt();
+        // The fill for missing dosages, and a covariate that nearly copies the variant, are rounded
+        // before they are centred.
+        let (samples, called) = (f64::from(null.sample_count()), self.column.calls.samples);
+        let filled = (f64::from(called) * (1.0 - f64::from(called) / samples)).max(0.0);
+        let is_near_copy = self.unexplained < MIN_UNEXPLAINED_SHARE * self.cancelled.powi(2);
+        let copied = if is_near_copy { samples } else { 0.0 };
+        let uncentred = self.column.genotype.mean * (4.0 * filled + 0.25 * copied).sqrt();
+        let cancelled = libm::hypot(self.cancelled, uncentred);
+        let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
         let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
         (left > 1e-12 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
-            Estimate {
-                beta,
-                se,
-                chisq: (beta / se) * (beta / se),
-                log10p,
-                method: Method::LeastSquares,
-            }
+            let (chisq, method) = ((beta / se) * (beta / se), Method::LeastSquares);
+            let sensitivity = Sensitivity {
+                error: rounding,
+                information: self.unexplained,
+                cancelled: self.cancelled / samples.sqrt(),
+            };
+            (Estimate { beta, se, chisq, log10p, method }, sensitivity)
         })
     }
 }

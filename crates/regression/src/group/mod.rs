@@ -27,7 +27,7 @@ pub use self::task::{
     GroupShape, SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, series,
 };
 pub use self::union::CovariateUnion;
-use crate::batch::{BatchContext, Called, fit_called};
+use crate::batch::{BatchContext, Called, fit_called, pool_exact_means};
 use crate::{BatchError, IterationBudget, Partials, SiteModel, Task};
 
 /// One scan of a scan group, with its share of a batch.
@@ -101,10 +101,11 @@ pub async fn fit_group(
         let (GroupMember { model, variants }, visited) = (members[member], visited[member].take());
         async move {
             let (sum, workers) = (&mut sum, &mut workers);
-            let Some((mut rows, unfinished)) = visited else {
+            let Some((mut rows, mut unfinished)) = visited else {
                 return crate::fit_batch(model, thresholds, variants, budget, sum, workers).await;
             };
             let mut context = BatchContext { model, sum, workers };
+            pool_exact_means(&mut context, &mut unfinished).await?;
             fit_called(&mut context, unfinished, None, budget, &mut rows).await?;
             rows.sort_by_key(|row| row.variant);
             Ok(rows)

@@ -35,6 +35,9 @@ pub use self::site_model::SiteModel;
 pub(crate) use self::site_norms::{Norms, SiteNorms};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
+/// The largest value of (y - p)² / loss for a binary outcome. Derived.
+const MAX_SQUARED_RESIDUAL_PER_LOSS: f64 = 0.41;
+
 /// The fitted null model of a scan.
 ///
 /// It holds only pooled quantities, so it has the same bits at every site. Its *shared columns* are
@@ -125,6 +128,14 @@ impl NullModel {
         match self.family {
             Family::Logistic => self.leverage.weight,
             Family::Linear => self.samples.into(),
+        }
+    }
+
+    /// Returns an upper bound on the length of the pooled residuals, on the design's scale.
+    pub(crate) fn max_residual_length(&self) -> f64 {
+        match self.family {
+            Family::Logistic => (MAX_SQUARED_RESIDUAL_PER_LOSS * self.loss).sqrt(),
+            Family::Linear => 1.0,
         }
     }
 

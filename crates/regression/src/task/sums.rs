@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::linalg::{PackedTriangle, add_scaled, total};
+use crate::linalg::{PackedTriangle, add_scaled, compensated_total};
 
 /// One site's derivatives of the logistic log-likelihood for one variant, at one value of β.
 ///
@@ -101,7 +101,7 @@ impl DosageCounts {
             counts.away_from_two += u32::from(*dosage <= 1.5);
             *dosage = if dosage.is_nan() { 0.0 } else { *dosage };
         }
-        Self { dosage: total(dosages), ..counts }
+        Self { dosage: compensated_total(dosages), ..counts }
     }
 
     /// Returns the number of samples that carry the site's minor allele.

@@ -11,14 +11,17 @@ mod limits;
 mod remainder;
 mod system;
 
-use cofit_core::{Firth, Row, SecureSum};
+use cofit_core::{Estimate, Firth, Outcome, Row, SecureSum};
 
 pub(super) use self::fit::NewtonFit;
+use self::limits::MIN_DECREMENT;
 use self::system::{LocalPart, NewtonSystem};
 use super::IterationBudget;
+use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
-use crate::Workers;
+use super::rounding::{self, Candidate, Sensitivity};
 use crate::fixed_point::FixedPointLayout;
+use crate::{NullModel, Workers};
 
 /// The most rounds that a first pass spends on maximum likelihood. Tuned for speed: ordinary
 /// variants need three or four.
@@ -36,6 +39,7 @@ pub(crate) async fn run(
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
+    let mut candidates = Vec::new();
     for round in 1.. {
         if budget == IterationBudget::FirstPass {
             newton_fits.retain(|fit| match fit.is_penalised() {
@@ -67,9 +71,29 @@ pub(crate) async fn run(
                     NewtonSystem::from_totals(&model.null, local, totals, layout, site_count)
                 }),
             );
-            rows.extend(outcome.map(|outcome| Row { variant: fit.column.variant, outcome }));
+            match outcome {
+                Some(Outcome::Fitted(_, estimate)) => {
+                    candidates.push(candidate(&model.null, &fit.column, estimate))
+                }
+                Some(outcome) => rows.push(Row { variant: fit.column.variant, outcome }),
+                None => {}
+            }
             outcome.is_none()
         });
     }
-    Ok(())
+    rounding::publish(context, candidates, rows).await
+}
+
+/// Estimates the rounding error of a fit that has converged. It matters only to Firth's fits with an
+/// SE in the thousands.
+fn candidate(null: &NullModel, column: &GenotypeColumn, estimate: Estimate) -> Candidate {
+    let (Estimate { beta, se, .. }, all) = (estimate, &column.genotype.projection_coefficients);
+    let cancelled = match all.len().checked_sub(null.lengths.len()) {
+        Some(own) => 2.0 * null.basis.terms_along(&all[own..]),
+        None => 0.0,
+    };
+    let magnified = se * se * cancelled * null.max_residual_length();
+    let error = f64::EPSILON * (2.0 * beta.abs() + se + magnified) + 2.0 * MIN_DECREMENT * se;
+    let sensitivity = Sensitivity { error, information: 1.0 / (se * se), cancelled };
+    Candidate::new(null, column, estimate, sensitivity)
 }

@@ -10,7 +10,9 @@ use super::series::SeriesFields;
 use super::solve::Maximum;
 use super::{FirstVisit, SharedFit};
 use crate::batch::wants_firth;
+use crate::design::NamedCovariate;
 use crate::group::GroupError;
+use crate::group::columns::named_by_all;
 use crate::group::packing::{CappedField, Field, Totals, Upload};
 use crate::group::series::{
     CROSS_VARIANCE, FOURTH, LARGEST, SCORE, SECOND, SIXTH, SLOPE_VARIANCE, THIRD, VARIANCE, VECTORS,
@@ -31,8 +33,12 @@ const SIGMAS: f64 = 6.0;
 /// The allowance for the relative error of a power of h in float32. Derived for h²: it has the
 /// rounding of h twice, and its own.
 const F32_POWER_ERROR: f64 = 2e-7;
-/// The largest relative error of a dosage in float32. Derived.
-const F32_DOSAGE_ERROR: f64 = 6e-8;
+/// The largest relative error of a dosage in float32. Derived: the value of one code is rounded, and
+/// so is its product with the code.
+const F32_DOSAGE_ERROR: f64 = 1.2e-7;
+/// The allowance for the error of a combination of the covariates in float32, as a share of the sum
+/// of its terms' sizes. It has the rounding of each covariate, and of one partial sum for each.
+const F32_TERM_ERROR: f64 = 1.2e-7;
 /// The sites' rounding adds at most 1 divided by these to the two totals. Tuned for the fewest bytes.
 const RESOLUTIONS: [u64; 2] = [16, 256];
 
@@ -79,12 +85,26 @@ impl<'a> NoisyVector<'a> {
     }
 }
 
+/// Returns this site's weighted length of each direction column but the first, which is constant.
+fn direction_lengths(model: &SiteModel, covariates: &[&NamedCovariate]) -> Vec<f64> {
+    let length = |covariate: &&NamedCovariate| {
+        let mut whitened = model.design().coefficients_of(covariate);
+        if model.own_columns() > 0 {
+            whitened[0] *= model.ones_products.with_itself.sqrt();
+        }
+        model.norms.of(&whitened, 0.0).two
+    };
+    covariates[1..].iter().map(length).collect()
+}
+
 /// Returns this site's part of the systematic errors, and of the noise's standard deviations.
+/// `terms` is the sum of the weighted lengths of the covariates' terms in h.
 fn errors(
     model: &SiteModel,
     fit: &SharedFit,
     fields: &SeriesFields,
     sums: &[f64],
+    terms: f64,
     step: f64,
     sites: f64,
 ) -> [DerivativeErrors; 2] {
@@ -94,9 +114,14 @@ fn errors(
     let squares = sums[SECOND].max(0.0) + SIGMAS * sums[SECOND + VARIANCE].sqrt();
     let dosage_length = fit.mean * model.ones_products.with_itself.sqrt();
     let (mut error, mut noise) = ([0.0; 6], [0.0; 6]);
-    error[1] = cross.squared_noise
-        + F32_POWER_ERROR * squares
-        + 2.0 * F32_DOSAGE_ERROR * dosage_length * squares.sqrt();
+    // The mean's rounding is the same for everybody who lacks a dosage, so it does not average out.
+    let missing = f64::from(model.null.sample_count().saturating_sub(fit.called));
+    let missing_residual = missing.sqrt() * model.null.max_residual_length();
+    error[0] = SIGMAS * fit.mean_deviation * missing_residual / sites;
+    // Nor does that of h in float32, for people with the same dosage and covariates. It grows with the
+    // terms that cancel in h, as a year of birth does with the intercept where the sites differ in it.
+    let in_h = F32_DOSAGE_ERROR * (dosage_length + squares.sqrt()) + F32_TERM_ERROR * terms;
+    error[1] = cross.squared_noise + F32_POWER_ERROR * squares + 2.0 * in_h * squares.sqrt();
     noise[0] = deviation(SCORE, fit.score_field);
     noise[1] = deviation(SECOND, fields.moments[0]) + 2.0 * cross.deviation_along(&cross);
     if model.null.family == Family::Linear {
@@ -122,11 +147,13 @@ fn errors(
     let (k6_squared, k6_cubed) = (k6 * k6, k6 * k6 * k6);
     error[2] = 3.0 * with_k(&f, &f)
         + 3.0 * (cross.squared_noise * slope.squared_noise).sqrt()
-        + 2.0 * F32_POWER_ERROR * (squares * fourth).sqrt();
+        + 2.0 * F32_POWER_ERROR * (squares * fourth).sqrt()
+        + 3.0 * in_h * fourth.sqrt();
     error[3] = 4.0 * k6_cubed * f.two
         + 12.0 * (with_k(&q, &f) + (k4 * f.four).powi(2))
         + 3.0 * slope.squared_noise
-        + 3.0 * F32_POWER_ERROR * fourth;
+        + 3.0 * F32_POWER_ERROR * fourth
+        + 4.0 * in_h * sixth.sqrt();
     error[4] = k6_cubed * (k4 * k4 + 10.0 * q.two) + 15.0 * with_k(&q, &q);
     // The sixth derivative is bounded at the null fit, doubled, and multiplied by the most that a
     // weight can grow on the way to the estimate. That is an allowance, and not a proof.
@@ -166,10 +193,16 @@ fn candidate(fit: &SharedFit) -> Option<(&SeriesFields, Maximum)> {
 impl FirstVisit<'_> {
     pub(super) fn write_bounds(&self, upload: &mut Upload) -> Result<(), GroupError> {
         let capped = RESOLUTIONS.map(|resolution| CappedField::new(resolution, self.site_count));
+        let covariates = named_by_all(&self.subgroup.designs());
+        let members = self.subgroup.members.iter();
+        let lengths = Vec::from_iter(members.map(|one| direction_lengths(one.model, &covariates)));
         for fit in &self.fits {
             let Some((fields, at)) = candidate(fit) else { continue };
             let (model, sites) = (self.model(fit), self.site_count as f64);
-            let errors = errors(model, fit, fields, self.sums_of(fit), at.beta.abs(), sites);
+            let coefficients = &self.coefficients[fit.at * covariates.len() + 1..];
+            let terms = coefficients.iter().zip(&lengths[fit.member]).map(|(c, l)| c.abs() * l);
+            let errors =
+                errors(model, fit, fields, self.sums_of(fit), terms.sum(), at.beta.abs(), sites);
             let [error, noise] =
                 errors.map(|each| share_of_tolerance(&model.null, fit, &at, &each));
             upload.push_capped(capped[0], error);

@@ -15,6 +15,9 @@ use crate::{BatchError, SiteModel};
 const DOSAGE_BITS: u32 = 43;
 /// Its width for a trait in very large units. Derived: a field must fit a word.
 const MAX_DOSAGE_BITS: u32 = 62;
+/// The largest variance that the tally's rounding gives to one dosage. Derived: it rounds a float to
+/// a multiple of 2⁻³⁰.
+const TALLY_VARIANCE: f64 = 0.25 / (1u64 << 60) as f64;
 
 impl FirstVisit<'_> {
     pub(super) fn tally_tasks(&self, thresholds: &DisclosureThresholds) -> Vec<SharedTask> {
@@ -50,6 +53,7 @@ impl FirstVisit<'_> {
                     counts,
                     called: 0,
                     mean: 0.0,
+                    mean_deviation: 0.0,
                     filled_with: 0.0,
                     score: 0.0,
                     score_field: Field::count(0),
@@ -133,6 +137,8 @@ impl FirstVisit<'_> {
         for fit in &mut self.fits {
             let [called, dosage] = fields[fit.member].map(|field| totals.take(field));
             (fit.called, fit.mean) = (called as u32, (dosage / called.max(1.0)).clamp(0.0, 2.0));
+            let in_uploads = self.site_count as f64 * fields[fit.member][1].variance();
+            fit.mean_deviation = (called * TALLY_VARIANCE + in_uploads).sqrt() / called.max(1.0);
             let null = &self.subgroup.members[fit.member].model.null;
             fit.score_field = score_field(null, fit, self.site_count);
         }

@@ -40,6 +40,8 @@ pub(super) struct SharedFit {
     called: u32,
     /// The pooled mean dosage.
     pub mean: f64,
+    /// An upper bound on the standard deviation of the rounding in `mean`.
+    mean_deviation: f64,
     /// The dosage that replaced this site's missing ones. It differs from `mean` only if the site has
     /// no calls and its own intercept, which absorbs any constant.
     pub filled_with: f64,

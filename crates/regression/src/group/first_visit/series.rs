@@ -31,8 +31,6 @@ const STARTING_POINT_ERROR: f64 = 1e-5;
 /// The error that rounding may cause in the covariates' part of a starting point, times SE and
 /// divided by the root of the information. Tuned: with more, rare traits often need a third visit.
 const STARTING_COVARIATE_ERROR: f64 = 2e-6;
-/// The largest value of (y - p)² / loss for a binary outcome. Derived.
-const MAX_SQUARED_RESIDUAL_PER_LOSS: f64 = 0.41;
 
 /// The fields of one fit's sums. A quantitative trait uses only `moments[0]` and `cross`.
 #[derive(Clone, Copy)]
@@ -82,14 +80,10 @@ fn unit_for(error: f64, site_count: usize) -> f64 {
 }
 
 pub(super) fn score_field(null: &NullModel, fit: &SharedFit, site_count: usize) -> Field {
-    let residual_squares = match null.family {
-        Family::Logistic => MAX_SQUARED_RESIDUAL_PER_LOSS * null.loss,
-        Family::Linear => 1.0,
-    };
     // The information is not known yet, so this allows for a poorly imputed variant.
     let information = typical_information(null, fit) / 16.0;
     let error = ROUNDING_SHARE * tolerance(null, null.standard_error(information)) * information;
-    let range = 1.01 * fit.length() * residual_squares.sqrt();
+    let range = 1.01 * fit.length() * null.max_residual_length();
     Field::real(range, unit_for(error, site_count), site_count)
 }
 

@@ -1,0 +1,26 @@
+# The last digit of the fill for missing dosages moved huge estimates
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the fits.
+
+**How it showed.** With `--condition`, near copies of that variant which one site lacked were `OK` and off by up to
+8.5e-6, in least squares and in Firth's fit. Their SE was in the thousands.
+
+**Cause.** Even in float64 the two means that fill missing dosages are off by about 1e-16. That error is the same for
+everybody at the site, so it does not average out. The rule that withholds a least-squares estimate left it out, and
+logistic fits had no such rule.
+
+**Fix.** The sums of dosages use Kahan's summation. What remains is beyond float64, so one rule for both families
+([`rounding.rs`](../../crates/regression/src/batch/rounding.rs)) now gives such a row `NO_CONVERGENCE`. It first takes
+the residuals of the people without a dosage at their largest. If that is not enough, each site says whether its own
+exceed its share of the limit. Where males' dosages are halved the sites are not asked, and the row has no estimate. The
+rule is an estimate with a margin, and not a proof.
+
+**Cost.** More rows with a huge SE have no estimate, and some of those would have been right; [the
+figures](../../docs/performance.md#accuracy) are with those on accuracy. A doubtful row takes one more round, which
+[reveals a count of sites](../../docs/protocol.md).
+
+**Test.** `test_a_proxy_is_right_or_absent_where_a_site_lacks_it` in `tests/e2e/test_uncounted_rounding.py`.
+`a_quantitative_trait_in_any_units` used to accept estimates with an SE over 1e7 to within 1e-3. It now also accepts
+that such a row has none, if nearly everybody has a dosage of 2.
