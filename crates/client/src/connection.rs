@@ -51,7 +51,23 @@ impl CoordinatorApi for Analyst {
 }
 
 impl Analyst {
+    /// Sends a request, after the kept ledger position if the link is new.
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
+        self.is_position_checked &= self.link.is_some();
+        if !self.is_position_checked && !matches!(request, Request::Charter) {
+            if let Some(position) = self.remembered_position() {
+                self.exchange(&Request::Remembered(position)).await?;
+            }
+            self.is_position_checked = true;
+        }
+        let reply = self.exchange(request).await?;
+        if let Reply::Snapshot(snapshot) = &reply {
+            self.remember_position(&snapshot.head);
+        }
+        Ok(reply)
+    }
+
+    async fn exchange(&mut self, request: &Request) -> Result<Reply, Error> {
         // The link is put back only after a reply, so that the reply to a cancelled request is
         // never read as the next one's.
         let mut link = match self.link.take() {
@@ -59,7 +75,8 @@ impl Analyst {
             None => self.connect().await?,
         };
         link.sender.send(request);
-        let is_small = matches!(request, Request::Overview | Request::Status(_));
+        let is_small =
+            matches!(request, Request::Overview | Request::Status(_) | Request::Remembered(_));
         let has_other = self.charter.coordinators.len() > 1;
         let answer = tokio::select! {
             biased;

@@ -22,10 +22,12 @@ mod approver;
 mod connection;
 mod evidence;
 mod look_up;
+mod position;
 mod provenance;
 mod reader;
 mod results;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -70,9 +72,14 @@ pub struct Analyst {
     /// Is called when the client has learnt more of the charter. The chain that it is given may end
     /// in editions that are not trusted yet, so read it back with [`CharterChain::following_sites`].
     pub save_charter: Option<SaveCharterFn>,
+    /// The file in which to keep the ledger's position whenever rows are read, so that a ledger
+    /// which later lacks them is not served. By default none is kept.
+    pub position_file: Option<PathBuf>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
+    /// Whether the coordinator on `link` has compared the kept position with its ledger.
+    is_position_checked: bool,
     /// The coordinator to try first.
     preferred: usize,
 }
@@ -146,7 +153,9 @@ impl Analyst {
             identity,
             dialer,
             save_charter: None,
+            position_file: None,
             link: None,
+            is_position_checked: false,
             preferred: 0,
             request_lifetime: None,
             retry_timeout: Duration::from_secs(60),

@@ -352,6 +352,7 @@ impl AnalystProfile {
         let charter = latest.map_or(charter.clone(), |seen| charter.following_sites(&seen).into());
         let mut analyst =
             Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity)));
+        analyst.position_file = Some(crate::charter::file::position_path(&path));
         // A charter in a folder that cannot be written is brought up to date by each command anew.
         analyst.save_charter =
             Some(Box::new(move |seen| drop(crate::charter::file::remember(&path, seen))));

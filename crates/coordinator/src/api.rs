@@ -44,6 +44,10 @@ pub(crate) async fn answer(
         Request::AcceptLoss(acceptance) => {
             return crate::loss::accept(coordinator, acceptance).await;
         }
+        Request::Remembered(position) => {
+            let checked = coordinator.view.check_remembered(&position, &analyst.name, &charter);
+            return checked.await.map(|()| Reply::Done).map_err(request_error);
+        }
         // A client needs the charter to trust a new key, even to hear that the ledger is invalid.
         Request::Charter => return Ok(Reply::Charter(Box::new((*charter).clone()))),
         request => request,
@@ -79,9 +83,8 @@ impl RequestHandler<'_> {
             LedgerStatus::Verified => Ok(()),
             LedgerStatus::Invalid(reason) => Err(rejected(reason)),
             LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
-                "the coordinator is waiting for the sites to confirm the ledger's position; not ready: \
-                 {}. If one is gone for good, name it in the coordinator's `skip_witnesses`",
-                self.not_ready(&self.coordinator.charter().site_set())
+                "the coordinator {}",
+                self.coordinator.witnesses.obstacle()
             ))),
         }
     }
@@ -105,7 +108,7 @@ impl RequestHandler<'_> {
                     .map_err(request_error)?;
                 Reply::Done
             }
-            Request::AcceptLoss(_) | Request::Charter => {
+            Request::AcceptLoss(_) | Request::Charter | Request::Remembered(_) => {
                 unreachable!("it is answered whatever the ledger's status")
             }
             Request::Freeze(request) => self.freeze(request).await?,
@@ -203,6 +206,7 @@ impl RequestHandler<'_> {
             | Request::Document(_)
             | Request::WebLogin
             | Request::Charter
+            | Request::Remembered(_)
             | Request::WithKey(_)
             | Request::Freezes
             | Request::Variants(..) => Ok(()),
@@ -376,7 +380,9 @@ impl RequestHandler<'_> {
         let has_had_refusals = scan.has_had_refusals;
         let status = self.status(scan, upto).await.map_err(request_error)?;
         let accepted_losses = view.registry.borrow().accepted_losses.clone();
-        Ok(Snapshot { accepted_losses, request, site_sets, status, upto, has_had_refusals })
+        let head = *view.head.borrow();
+        let head = Signed::new(view.witnessed_form(head), &self.coordinator.identity.get());
+        Ok(Snapshot { head, accepted_losses, request, site_sets, status, upto, has_had_refusals })
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {

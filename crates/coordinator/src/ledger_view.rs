@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteSet};
-use cofit_ledger::maintenance::note_rollback;
+use cofit_ledger::maintenance::SeenPosition;
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError, RecordFilter};
+use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{
     Charter, CharterChain, Cohort, ControlRequest, Endorsement, LedgerGeneration, OnSiteLoss,
@@ -23,8 +24,9 @@ use tokio::sync::watch;
 use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
 use crate::control::ScanControls;
+use crate::evidence::{Finding, seen};
 use crate::lock;
-use crate::loss::AcceptedLoss;
+use crate::loss::{AcceptedLoss, PossibleLoss};
 use crate::scan::SiteWait;
 
 /// The longest wait for the sites to witness a write. It is short because most of them may be
@@ -61,6 +63,8 @@ pub(crate) enum LedgerEvent {
     Noticed(ScanId, Vec<String>),
     /// An analyst cancelled, resumed or reprioritised a scan.
     SignedControl(Box<Signed<ControlRequest>>),
+    /// A coordinator carried on although the ledger may lack entries.
+    PossibleLoss(PossibleLoss),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -112,8 +116,10 @@ pub(crate) struct ScanRegistry {
     pub scans: BTreeMap<ScanId, RegisteredScan>,
     pub history: HistoryIndex,
     pub generation: LedgerGeneration,
-    /// A description of each accepted loss, oldest first.
+    /// A description of each accepted or possible loss, oldest first.
     pub accepted_losses: Vec<String>,
+    /// The revoked keys whose missing positions have been given up.
+    pub dropped_keys: Vec<PublicKey>,
 }
 
 /// Whether the ledger is known to contain everything that the sites have witnessed.
@@ -140,10 +146,10 @@ pub(crate) struct LedgerView {
     pub witnessed: watch::Sender<u64>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
-    /// The newest position that the ledger must have before an invalid ledger is used again.
-    required: Mutex<WitnessedPosition>,
-    /// That position, while the ledger can be read and lacks it.
-    pub confirmed_loss: Mutex<Option<WitnessedPosition>>,
+    /// The positions that must be settled before an invalid ledger is used again.
+    required: Mutex<Vec<SeenPosition>>,
+    /// The newest of them that the ledger lacks, while it can be read.
+    pub confirmed_loss: Mutex<Option<SeenPosition>>,
     /// The first event that was skipped because it is damaged. Results are still served, but
     /// nothing is written until it is repaired, since the event could have said anything.
     pub damaged_event: Mutex<Option<u64>>,
@@ -256,7 +262,8 @@ impl LedgerView {
         let known = *self.head.borrow();
         let confirmed = self.ledger.confirm(witnessed).await?;
         if confirmed.head != known {
-            self.require_position(self.witnessed_form(known), "this coordinator").await?;
+            self.require_position(seen(self.witnessed_form(known), None), "this coordinator")
+                .await?;
             let mut events = Vec::new();
             let (after, upto) = (known.sequence, confirmed.head.sequence);
             for record in self.ledger.records(RecordFilter::Events, after, upto, usize::MAX).await?
@@ -294,7 +301,7 @@ impl LedgerView {
     /// ledger becomes [`LedgerStatus::Invalid`].
     pub(crate) async fn require_position(
         &self,
-        seen: WitnessedPosition,
+        seen: SeenPosition,
         witness: &str,
     ) -> Result<(), LedgerError> {
         let position = seen.position;
@@ -318,10 +325,11 @@ impl LedgerView {
         WitnessedPosition { generation: self.registry.borrow().generation, position }
     }
 
-    fn require(&self, position: WitnessedPosition) {
+    /// Adds a position to those that must be settled before an invalid ledger is used again.
+    pub(crate) fn require(&self, position: SeenPosition) {
         let mut required = lock(&self.required);
-        if position.is_after(&required) {
-            *required = position;
+        if !required.contains(&position) {
+            required.push(position);
         }
     }
 
@@ -334,7 +342,7 @@ impl LedgerView {
         let was_read = lock(&self.confirmed_loss).is_some();
         let head = *self.head.borrow();
         if !was_read {
-            self.require(self.witnessed_form(head));
+            self.require(seen(self.witnessed_form(head), None));
         }
         self.ledger.forget_position();
         if !was_read || self.ledger.head().await? != head {
@@ -344,13 +352,16 @@ impl LedgerView {
             *lock(&self.damaged_event) = None;
             self.read_new_events(0).await?;
         }
-        let required = *lock(&self.required);
-        let is_whole = required.generation < self.registry.borrow().generation
-            || self.ledger.contains(required.position).await?;
-        let loss = (!is_whole).then_some(required);
+        let required = lock(&self.required).clone();
+        let unsettled = self.update_note(required, &self.charter.get()).await?;
+        let missing = unsettled.into_iter().filter(|(_, finding)| *finding == Finding::Missing);
+        let missing: Vec<_> = missing.map(|(seen, _)| seen).collect();
+        missing.iter().for_each(|seen| self.require(seen.clone()));
+        let loss = missing.into_iter().max_by_key(|seen| (seen.generation, seen.position.sequence));
+        let is_whole = loss.is_none();
         *lock(&self.confirmed_loss) = loss;
-        note_rollback(&*self.ledger, loss.map(|loss| loss.position)).await?;
         if is_whole {
+            lock(&self.required).clear();
             self.status.send_replace(LedgerStatus::Unverified);
         }
         Ok(is_whole)
@@ -362,7 +373,8 @@ impl LedgerView {
         self.ledger.events(sequence - 1, sequence).await.is_ok()
     }
 
-    fn invalidate_if_corrupt(&self, error: LedgerError) -> LedgerError {
+    /// Marks the ledger as invalid if `error` says that it cannot be trusted, and returns `error`.
+    pub(crate) fn invalidate_if_corrupt(&self, error: LedgerError) -> LedgerError {
         if matches!(error, LedgerError::Corrupt(_))
             && !matches!(*self.status.borrow(), LedgerStatus::Invalid(_))
         {
@@ -418,6 +430,7 @@ impl ScanRegistry {
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, charter),
+            LedgerEvent::PossibleLoss(loss) => self.apply_possible_loss(sequence, loss),
             LedgerEvent::Admission(event) => self.apply_admission(event, charter),
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {

@@ -36,6 +36,7 @@ mod admission;
 mod api;
 mod charter;
 mod control;
+mod evidence;
 mod excerpts;
 mod health;
 mod lease;
@@ -149,10 +150,17 @@ impl Coordinator {
 
     /// Lets the coordinator start without hearing which ledger position these sites have witnessed.
     ///
-    /// This is for sites that are gone for good. If only they witnessed the newest entries, a
-    /// rollback of the ledger goes undetected.
+    /// This is for sites that are gone for good. A start that depends on it is recorded in the
+    /// ledger as a possible loss. If half of the sites or more are unheard, an approver must accept
+    /// that.
     pub fn skip_witnesses(&self, skipped_sites: SiteSet) {
         *lock(&self.witnesses.skipped_sites) = skipped_sites;
+    }
+
+    /// Returns a description of each loss that the ledger records, oldest first. Rows that were read
+    /// before the last of them may no longer be in the ledger.
+    pub fn recorded_losses(&self) -> Vec<String> {
+        self.view.registry.borrow().accepted_losses.clone()
     }
 
     /// Limits the memory for one member's messages, and separately for one analyst's stored

@@ -1,10 +1,12 @@
-//! Carries on after the ledger has lost entries for good, once an approver has accepted that.
+//! Carries on after the ledger has lost entries for good, and records that it has.
 //!
 //! The lost entries may have held published rows, which analysts may have exported. A scan that
 //! continued could publish other values for the same variants, so no unfinished scan continues.
 
 use std::time::Duration;
 
+use cofit_core::SiteSet;
+use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Reply, Response, ScanState};
 use cofit_protocol::{CharterChain, LossAcceptance, Signed};
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,17 @@ pub(crate) struct AcceptedLoss {
     lost_upto: u64,
 }
 
-/// Records an approver's acceptance in a ledger that was found to be rolled back.
+/// The ledger's record that entries may be lost, where nobody can tell whether they are.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PossibleLoss {
+    /// The ledger lacks a position that this revoked key signed, which its thief may have invented.
+    RevokedKey { key: PublicKey, lost_upto: u64 },
+    /// A coordinator started without these sites' reports, because of `skip_witnesses`.
+    SkippedWitnesses(SiteSet),
+}
+
+/// Records an approver's acceptance in a ledger that was found to be rolled back, or that too few
+/// sites are left to confirm.
 pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAcceptance>) -> Response {
     let (view, charter) = (&coordinator.view, coordinator.charter());
     if !signed.analyst(&charter).is_ok_and(|name| charter.is_approver(name)) {
@@ -38,22 +50,32 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
     if view.registry.borrow().generation == *generation {
         return Ok(Reply::Done);
     }
-    let Some(missing) = *lock(&view.confirmed_loss) else {
+    let confirmed = lock(&view.confirmed_loss).clone();
+    let confirmed = confirmed.map(|seen| (seen.generation, seen.position.sequence));
+    let is_unconfirmable = confirmed.is_none()
+        && *view.status.borrow() == LedgerStatus::Unverified
+        && coordinator.witnesses.needs_approver();
+    let possible = is_unconfirmable.then(|| (0, view.head.borrow().sequence + 1));
+    let Some((lost_generation, lost_upto)) = confirmed.or(possible) else {
         return Err(match *view.status.borrow() {
             LedgerStatus::Verified => rejected("the ledger lacks nothing that the sites remember"),
-            _ => cofit_protocol::analyst::RequestError::Unavailable(
-                "the coordinator has not found yet that the ledger was rolled back".into(),
-            ),
+            _ => cofit_protocol::analyst::RequestError::Unavailable(format!(
+                "the coordinator has not found yet that the ledger was rolled back, and {}",
+                coordinator.witnesses.obstacle()
+            )),
         });
     };
-    if *generation <= missing.generation.max(view.registry.borrow().generation) {
+    if generation.0 <= lost_generation.max(view.registry.borrow().generation.0) {
         return Err(rejected("your clock is behind the last accepted loss; set it, and try again"));
     }
 
     let key = format!("loss/{}", generation.0);
-    let loss = AcceptedLoss { lost_upto: missing.position.sequence, acceptance: signed };
+    let loss = AcceptedLoss { lost_upto, acceptance: signed };
     let entry = LedgerEvent::LossAccepted(Box::new(loss)).entry(Some(key));
     view.ledger.append(None, vec![entry]).await.map_err(request_error)?;
+    if is_unconfirmable {
+        coordinator.witnesses.record_approval();
+    }
     let mut status = view.status.subscribe();
     let is_served = async { drop(status.wait_for(|now| *now == LedgerStatus::Verified).await) };
     tokio::time::timeout(RECOVERY_WAIT, is_served).await.ok();
@@ -75,6 +97,28 @@ impl ScanRegistry {
             acceptance.past_analyst(charter).unwrap_or("an approver"),
             acceptance.body.reason
         );
+        self.record_loss(description);
+    }
+
+    /// Applies the possible loss in entry `sequence`, which also ends those scans.
+    pub(crate) fn apply_possible_loss(&mut self, sequence: u64, loss: PossibleLoss) {
+        let description = match loss {
+            PossibleLoss::RevokedKey { key, lost_upto } => {
+                self.dropped_keys.push(key);
+                format!(
+                    "ledger entries {sequence} to {lost_upto} or later may be lost: the ledger \
+                     lacks them, and the key that vouched for them, {key}, was revoked"
+                )
+            }
+            PossibleLoss::SkippedWitnesses(sites) => format!(
+                "ledger entries from {sequence} on may be lost: a coordinator started without \
+                 hearing from {sites}, because of `skip_witnesses`"
+            ),
+        };
+        self.record_loss(description);
+    }
+
+    fn record_loss(&mut self, description: String) {
         for scan in self.scans.values_mut().filter(|scan| !scan.is_closed_by_loss) {
             let state = match scan.state() {
                 ScanState::Complete | ScanState::Refused | ScanState::Failed => continue,

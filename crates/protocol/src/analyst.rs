@@ -64,6 +64,9 @@ pub enum Request {
     ControlNumber(ScanId),
     /// Asks for the digests of the freezes that this release can read in full, oldest first.
     Freezes,
+    /// Shows the [`Snapshot::head`] at which this analyst last read rows. A ledger that lacks it was
+    /// rolled back.
+    Remembered(Signed<crate::WitnessedPosition>),
 }
 
 /// A change to a scan that was already submitted.
@@ -277,4 +280,6 @@ pub struct Snapshot {
     pub has_had_refusals: bool,
     /// Describes each loss of ledger entries that the consortium has accepted.
     pub accepted_losses: Vec<String>,
+    /// The ledger's newest entry, signed by the coordinator for the analyst to remember.
+    pub head: Signed<crate::WitnessedPosition>,
 }

@@ -20,7 +20,10 @@ use crate::{
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToSite {
     /// Asks the site to remember this ledger position, so that a later rollback can be detected.
-    Witness(Signed<WitnessedPosition>),
+    ///
+    /// The second value is the site's own position, as the coordinator last compared it with the
+    /// ledger. The site gives up no other position for the new one.
+    Witness(Box<Signed<WitnessedPosition>>, Option<WitnessedPosition>),
     /// Gives the site data that several jobs share, so that it is sent only once.
     JobContext(ContextId, Box<JobContext>),
     /// Starts an epoch's key exchange among these sites. Each site replies with [`Reply::Offer`].

@@ -2,9 +2,10 @@
 
 use cofit_core::LedgerPosition;
 use cofit_core::format::{FormatError, Stored};
+use cofit_masking::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::Signable;
+use crate::{Charter, CharterChain, Signable};
 
 /// Identifies the ledger's history since the last accepted loss.
 ///
@@ -42,6 +43,27 @@ impl Stored for WitnessedPosition {
 
 impl Signable for WitnessedPosition {
     const DOMAIN: &'static str = "cofit ledger position";
+}
+
+impl CharterChain {
+    /// Iterates over the keys that were taken from a coordinator which stayed in the charter.
+    /// Removing a coordinator says nothing against its keys, so it revokes none.
+    pub fn revoked_coordinator_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let taken = self.editions().windows(2).flat_map(|pair| {
+            let (before, after) = (&pair[0].charter, &pair[1].charter);
+            let stayed = before.coordinators.iter();
+            let stayed = stayed.filter(|old| after.coordinators.iter().any(|c| c.name == old.name));
+            stayed.flat_map(|old| old.keys()).filter(|key| !after.lists_coordinator_key(key))
+        });
+        taken.filter(|key| !self.lists_coordinator_key(key)).copied()
+    }
+}
+
+impl Charter {
+    /// Returns whether `key` is a current or former key of one of the coordinators.
+    pub fn lists_coordinator_key(&self, key: &PublicKey) -> bool {
+        self.coordinators.iter().any(|coordinator| coordinator.keys().any(|held| held == key))
+    }
 }
 
 /// An approver's decision to carry on with a ledger that lacks entries which the sites witnessed.

@@ -24,6 +24,9 @@ const SUMMARY_PAUSE_FACTOR: u32 = 20;
 /// An in-memory copy of one scan's results.
 pub(crate) struct ScanReplica {
     pub id: ScanId,
+    /// The ledger's recorded losses and the scan's approvals when the replica was made. Its rows
+    /// and its description hold only while these stay the same.
+    pub basis: (Vec<String>, Vec<String>),
     pub last_access: Mutex<Instant>,
     /// Why the replica is not up to date, if it is not.
     pub stale_reason: Mutex<Option<String>>,
@@ -61,9 +64,9 @@ struct ReplicaUpdater {
 }
 
 impl ScanReplica {
-    pub(crate) fn new(id: ScanId) -> Self {
+    pub(crate) fn new(id: ScanId, basis: (Vec<String>, Vec<String>)) -> Self {
         let last_access = Mutex::new(Instant::now());
-        Self { id, last_access, stale_reason: Mutex::default(), contents: OnceLock::new() }
+        Self { id, basis, last_access, stale_reason: Mutex::default(), contents: OnceLock::new() }
     }
 
     /// Loads the scan, and then polls for changes. It never returns: drop the future to stop it.

@@ -37,8 +37,10 @@ impl ScanCache {
     ) -> Result<Arc<ScanReplica>, Error> {
         // Ask on every request, so that nothing is shown from a ledger that was found to be rolled
         // back.
-        client.status(&id).await?;
+        let status = client.status(&id).await?;
         let mut replicas = lock(&self.replicas);
+        let basis = (client.coordinator.recorded_losses(), status.approvals);
+        replicas.retain(|held, replica| *held != id || replica.basis == basis);
         if let Some(replica) = replicas.get(&id) {
             *lock(&replica.last_access) = Instant::now();
             return Ok(replica.clone());
@@ -46,7 +48,7 @@ impl ScanCache {
         if replicas.len() == MAX_REPLICAS {
             return Err(Error::Unavailable("too many scans are open; try again shortly".into()));
         }
-        let replica = Arc::new(ScanReplica::new(id.clone()));
+        let replica = Arc::new(ScanReplica::new(id.clone(), basis));
         replicas.insert(id, replica.clone());
         let kept = self.clone().update_until_idle(replica.clone(), client);
         tokio::task::spawn_blocking(|| Handle::current().block_on(kept));
@@ -54,10 +56,12 @@ impl ScanCache {
     }
 
     async fn update_until_idle(self: Arc<Self>, replica: Arc<ScanReplica>, client: LocalClient) {
+        let is_current = || lock(&self.replicas).values().any(|held| Arc::ptr_eq(held, &replica));
         let expired = async {
             let idle_timeout =
                 || if self.budget.has_waiters() { IDLE_TIMEOUT_WHEN_FULL } else { IDLE_TIMEOUT };
-            while lock(&replica.last_access).elapsed() < idle_timeout() {
+            let idle_time = || lock(&replica.last_access).elapsed();
+            while idle_time() < idle_timeout() && is_current() {
                 sleep(IDLE_TIMEOUT_WHEN_FULL / 6).await;
             }
         };
@@ -65,6 +69,6 @@ impl ScanCache {
             () = expired => {}
             () = replica.keep_updated(&self.budget, client) => {}
         }
-        lock(&self.replicas).remove(&replica.id);
+        lock(&self.replicas).retain(|_, held| !Arc::ptr_eq(held, &replica));
     }
 }

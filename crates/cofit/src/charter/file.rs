@@ -49,6 +49,11 @@ pub(crate) fn latest_path(path: &Path) -> PathBuf {
     beside(path, ".latest")
 }
 
+/// Returns where the ledger position is kept at which a user of the charter last read rows.
+pub(crate) fn position_path(path: &Path) -> PathBuf {
+    beside(path, ".position")
+}
+
 /// Returns where a coordinator sets the charter at `path` aside, if it diverges from the ledger's.
 pub(crate) fn diverged_path(path: &Path) -> PathBuf {
     beside(path, ".diverged")

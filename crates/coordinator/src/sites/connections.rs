@@ -136,7 +136,7 @@ impl SiteConnections {
             replaced = connections.insert(connection.site.clone(), connection.clone())
         });
         replaced.inspect(|old| self.close(old));
-        witnesses.announce_to(&connection.sender);
+        witnesses.record_connection(&connection.site);
 
         let error = loop {
             let message = match receiver.recv().await {
@@ -249,6 +249,11 @@ impl SiteConnections {
             }
             connections.changed().await.expect("the sender outlives this borrow");
         }
+    }
+
+    /// Sends a message to one site, if it is connected.
+    pub(crate) fn send_to(&self, site: &SiteName, message: &ToSite) {
+        self.connections.borrow().get(site).inspect(|connection| connection.sender.send(message));
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {

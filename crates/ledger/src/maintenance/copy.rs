@@ -23,6 +23,8 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     let (witnessed, head) = (source.0.witnessed().await?, source.0.head().await?);
     let target = SqliteLedger::open(directory).await?;
     let mut reached = require_prefix(&target, source).await?.sequence;
+    source.clear_settled_note(&target).await?;
+    source.copy_note_to(&target).await?;
     while reached < head.sequence {
         let page = source.0.page(reached, head.sequence, MAX_PAGE_BYTES).await?;
         let last = page.last().map(|last| last.record.position.sequence).filter(|&at| at > reached);
@@ -57,6 +59,7 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
 pub async fn restore(backup: &LedgerCopy, ledger: &dyn Ledger) -> Result<LedgerPosition> {
     let (witnessed, head) = (backup.0.witnessed().await?, backup.0.head().await?);
     let mut reached = require_prefix(ledger, backup).await?;
+    backup.copy_note_to(ledger).await?;
     while reached.sequence < head.sequence {
         let (mut end, mut entries) = (reached, Vec::new());
         for stored in backup.0.page(reached.sequence, head.sequence, MAX_PAGE_BYTES).await? {

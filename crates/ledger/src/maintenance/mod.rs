@@ -5,19 +5,21 @@
 
 mod check;
 mod copy;
+mod note;
 mod repair;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use async_trait::async_trait;
-use cofit_core::{Digest, LedgerPosition};
+use cofit_core::LedgerPosition;
 
 pub use check::{CheckReport, check};
 pub use copy::{backup, restore};
+pub use note::{SeenPosition, note_rollback, noted_positions};
 pub use repair::repair;
 
-use crate::{Ledger, LedgerRecord, Location, Result, postgres, sqlite};
+use crate::{LedgerRecord, Location, Result, postgres, sqlite};
 
 /// The most bytes of entry bodies that one step holds in memory.
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -67,48 +69,6 @@ impl LedgerCopy {
         Ok(position == LedgerPosition::default()
             || self.entry(position.sequence).await?.is_some_and(|e| e.position == position))
     }
-
-    /// Returns a position that the sites have witnessed and this copy lacks, if a coordinator has
-    /// noted one in it.
-    async fn missing_position(&self) -> Result<Option<LedgerPosition>> {
-        let Some(noted) = self.0.lease_holders(ROLLBACK_NOTE).await?.pop() else { return Ok(None) };
-        let parse = |(sequence, hash): (&str, &str)| {
-            let hash = Digest(*blake3::Hash::from_hex(hash).ok()?.as_bytes());
-            Some(LedgerPosition { sequence: sequence.parse().ok()?, hash })
-        };
-        let Some(position) = noted.split_once('/').and_then(parse) else { return Ok(None) };
-        Ok((!self.contains(position).await?).then_some(position))
-    }
-}
-
-/// The name of the lease whose holder is a position that the ledger should have and lacks.
-///
-/// A rolled-back ledger is consistent in itself, so [`check`] and [`backup`] depend on this note.
-/// It is a lease because it must not extend the chain, or the missing entries could not be restored.
-const ROLLBACK_NOTE: &str = "rolled back";
-
-/// Notes in `ledger` that it lacks a position which the sites have witnessed, or with `None`
-/// removes that note.
-///
-/// # Errors
-///
-/// Fails if the ledger cannot be written.
-pub async fn note_rollback(ledger: &dyn Ledger, missing: Option<LedgerPosition>) -> Result<()> {
-    const CENTURY: std::time::Duration = std::time::Duration::from_secs(100 * 365 * 86_400);
-    let wanted = missing.map(|position| format!("{}/{}", position.sequence, position.hash));
-    let noted = ledger.leases().await?.into_iter().find(|(name, _)| name == ROLLBACK_NOTE);
-    if noted.as_ref().map(|(_, holder)| holder) == wanted.as_ref() {
-        return Ok(());
-    }
-    if let Some((_, holder)) = noted
-        && let Some(lease) = ledger.lease(ROLLBACK_NOTE, &holder, CENTURY).await?
-    {
-        ledger.release(&lease).await?;
-    }
-    if let Some(holder) = wanted {
-        ledger.lease(ROLLBACK_NOTE, &holder, CENTURY).await?;
-    }
-    Ok(())
 }
 
 /// A row of the `entries` table, which may be damaged.

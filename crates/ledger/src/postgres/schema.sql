@@ -143,12 +143,15 @@ RETURNS cofit.answer LANGUAGE plpgsql AS $$
 DECLARE
     taken bigint;
     moment timestamptz;
+    fresh bigint;
 BEGIN
     IF NOT cofit.enter(known, known_hash) THEN RETURN cofit.reply('gone back'); END IF;
     moment = clock_timestamp();
-    INSERT INTO cofit.leases AS held VALUES (wanted, 1, taker, moment, moment + make_interval(secs => seconds))
+    -- A token starts from the time, so that a restored ledger repeats none that is still held.
+    fresh = extract(epoch FROM moment) * 1000;
+    INSERT INTO cofit.leases AS held VALUES (wanted, fresh, taker, moment, moment + make_interval(secs => seconds))
     ON CONFLICT (name) DO UPDATE
-    SET token = held.token + (held.holder IS DISTINCT FROM taker)::integer,
+    SET token = CASE WHEN held.holder = taker THEN held.token ELSE greatest(held.token + 1, fresh) END,
         holder = taker, renewed = moment, expires = excluded.expires
     WHERE held.holder IS NULL OR held.holder = taker OR held.expires <= moment OR held.renewed > moment
     RETURNING token INTO taken;

@@ -116,6 +116,8 @@ pub(super) fn published(db: &Connection, scan: &str) -> Result<Vec<u64>> {
 ///
 /// A lease that was renewed in the future counts as expired, so that setting the clock back cannot
 /// leave a scan with a dead holder. Safety depends on the fencing token, not on the clock.
+/// Takes or renews a lease. A new token is at least the time in milliseconds, so that a restored
+/// ledger does not give out a token that a paused coordinator still has.
 pub(super) fn lease(
     db: &Connection,
     name: String,
@@ -123,9 +125,10 @@ pub(super) fn lease(
     ttl: Duration,
 ) -> Result<Option<Lease>> {
     let mut take = db.prepare_cached(
-        "INSERT INTO leases VALUES (?1, 1, ?2, ?3, ?4)
+        "INSERT INTO leases VALUES (?1, max(1, ?3), ?2, ?3, ?4)
          ON CONFLICT (name) DO UPDATE
-         SET token = token + (holder IS NOT ?2), holder = ?2, renewed_ms = ?3, expires_ms = ?4
+         SET token = iif(holder IS ?2, token, max(token + 1, ?3)),
+             holder = ?2, renewed_ms = ?3, expires_ms = ?4
          WHERE holder IS NULL OR holder = ?2 OR expires_ms <= ?3 OR renewed_ms > ?3
          RETURNING token",
     )?;

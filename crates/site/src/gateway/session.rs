@@ -36,6 +36,9 @@ const MAX_PLAN_JOBS: usize = 128;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
+/// A position to remember, and the site's own position as the coordinator last checked it.
+type ShownPosition = (Signed<WitnessedPosition>, Option<WitnessedPosition>);
+
 /// Connects to `coordinator`, and handles its messages until the link fails.
 pub(super) async fn serve(
     site: &Arc<GatewayState>,
@@ -82,23 +85,26 @@ pub(super) async fn serve(
 /// during a write are skipped, apart from the last.
 async fn witness_positions(
     sender: AuditedSender,
-    mut positions: watch::Receiver<Option<Signed<WitnessedPosition>>>,
+    mut positions: watch::Receiver<Option<ShownPosition>>,
 ) {
     let GatewayState { witness, .. } = &*sender.site;
     let mut changes = witness.changes();
     changes.mark_changed();
+    // The last position that the site took from this coordinator, which needs no second check.
+    let mut taken = None;
     loop {
         tokio::select! {
             biased;
             shown = positions.changed() => if shown.is_err() { return },
             _ = changes.changed() => {}
         }
-        let position = positions.borrow_and_update().clone();
-        let position = position.filter(|p| p.is_from_coordinator(sender.site.charter()));
-        if let Some(position) = position
-            && let Err(error) = witness.remember(position).await
-        {
-            return sender.disconnect(&error);
+        let (shown, charter) = (positions.borrow_and_update().clone(), sender.site.charter());
+        if let Some((position, checked)) = shown.filter(|(p, _)| p.is_from_coordinator(charter)) {
+            match witness.remember(&position, &[checked, taken], charter).await {
+                Ok(true) => taken = Some(position.body),
+                Ok(false) => {}
+                Err(error) => return sender.disconnect(&error),
+            }
         }
         changes.mark_unchanged();
         sender.send(&FromSite::Witnessed(witness.state().await));
@@ -118,7 +124,7 @@ async fn report_capacity(sender: AuditedSender) {
 /// Everything that one coordinator has asked the gateway to hold.
 struct CoordinatorSession {
     sender: AuditedSender,
-    to_witness: watch::Sender<Option<Signed<WitnessedPosition>>>,
+    to_witness: watch::Sender<Option<ShownPosition>>,
     contexts: ContextCache,
     epochs: BTreeMap<EpochId, EpochMembership>,
     jobs: BTreeMap<JobId, RunningJob>,
@@ -163,7 +169,9 @@ impl CoordinatorSession {
     /// `reservation` counts the message against the coordinator's memory budget while it is kept.
     fn handle(&mut self, message: ToSite, reservation: Reservation) {
         let (id, handled) = match message {
-            ToSite::Witness(position) => return drop(self.to_witness.send(Some(position))),
+            ToSite::Witness(position, checked) => {
+                return drop(self.to_witness.send(Some((*position, checked))));
+            }
             ToSite::Charter(shown) => return self.sender.site.settings.membership.consider(*shown),
             ToSite::Approved(approval) => {
                 self.sender.site.accept_approval(&approval);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use cofit_core::durable;
 use cofit_core::format::Stored;
 use cofit_protocol::site::WitnessState;
-use cofit_protocol::{Charter, Signed, WitnessedPosition};
+use cofit_protocol::{CharterChain, Signed, WitnessedPosition};
 use tokio::sync::{Mutex, watch};
 
 use crate::blocking::run_blocking;
@@ -24,10 +24,10 @@ pub(super) struct LedgerWitness {
 impl LedgerWitness {
     /// Reads the position from `path`.
     ///
-    /// If the file is missing or unreadable, or no coordinator of the charter signed it, the site
-    /// has no position. That is safe, because a site that has just started does not count towards a
-    /// majority until a coordinator has shown it the ledger.
-    pub(super) fn open(path: PathBuf, charter: &Charter) -> Self {
+    /// If the file is missing or unreadable, or no coordinator of any edition of the charter signed
+    /// it, the site has no position. That is safe, because a site that has just started does not
+    /// count towards a majority until a coordinator has shown it the ledger.
+    pub(super) fn open(path: PathBuf, charter: &CharterChain) -> Self {
         let read = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error.to_string()),
@@ -40,7 +40,7 @@ impl LedgerWitness {
             );
             None
         });
-        let position = position.filter(|position| position.is_from_coordinator(charter));
+        let position = position.filter(|position| position.past_coordinator(charter).is_some());
         let state = Mutex::new(WitnessState { position, has_caught_up: false });
         Self { path, state, changes: watch::Sender::new(()) }
     }
@@ -55,22 +55,39 @@ impl LedgerWitness {
         self.state.lock().await.clone()
     }
 
-    /// Saves `position` durably if it is newer than the saved one, and marks the site as caught up.
-    /// The caller must have verified its signature.
+    /// Saves `position` durably if it is newer than the saved one or that one's key is revoked, and
+    /// marks the site as caught up. It returns whether the site now holds `position`. The caller
+    /// must have verified its signature.
+    ///
+    /// The saved position may be the last evidence of a rollback. So it is replaced only if it is
+    /// among `checked`, which are those that the coordinator has compared with its ledger.
     ///
     /// # Errors
     ///
     /// Fails if the file cannot be written, and then changes nothing in memory.
-    pub(super) async fn remember(&self, position: Signed<WitnessedPosition>) -> io::Result<()> {
+    pub(super) async fn remember(
+        &self,
+        position: &Signed<WitnessedPosition>,
+        checked: &[Option<WitnessedPosition>],
+        charter: &CharterChain,
+    ) -> io::Result<bool> {
         let mut state = self.state.lock().await;
-        if state.position.as_ref().is_none_or(|old| position.body.is_after(&old.body)) {
+        let supersedes = |old: &Signed<WitnessedPosition>| {
+            position.body.is_after(&old.body)
+                || (position.body != old.body
+                    && charter.revoked_coordinator_keys().any(|key| key == old.signer))
+        };
+        if state.position.as_ref().is_none_or(supersedes) {
+            if state.position.as_ref().is_some_and(|old| !checked.contains(&Some(old.body))) {
+                return Ok(false);
+            }
             let bytes = position.to_stored();
             let path = self.path.clone();
             run_blocking(move || durable::write(&path, &bytes)).await?;
-            state.position = Some(position);
+            state.position = Some(position.clone());
             self.changes.send_replace(());
         }
         state.has_caught_up = true;
-        Ok(())
+        Ok(state.position.as_ref().is_some_and(|held| held.body == position.body))
     }
 }

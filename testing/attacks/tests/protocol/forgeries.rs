@@ -111,10 +111,13 @@ fn a_made_up_ledger_position_stops_the_ledger_until_its_signer_is_revoked() {
         let position = LedgerPosition { sequence: u64::MAX, ..LedgerPosition::default() };
         attacker.send_to(
             &SITES,
-            &ToSite::Witness(Signed::new(
-                cofit_protocol::WitnessedPosition { position, ..Default::default() },
-                &thief,
-            )),
+            &ToSite::Witness(
+                Box::new(Signed::new(
+                    cofit_protocol::WitnessedPosition { position, ..Default::default() },
+                    &thief,
+                )),
+                None,
+            ),
         );
         sleep(Duration::from_secs(1)).await;
         let mut testbed = attacker.into_testbed();

@@ -98,8 +98,9 @@ async fn stalling_sites(testbed: &Testbed, upload: Option<Masked>) -> Vec<AbortO
         sites.push(spawn(async move {
             while let Ok(message) = receiver.recv().await {
                 let (id, reply) = match (message, &upload) {
-                    (ToSite::Witness(position), _) => {
-                        let memory = WitnessState { position: Some(position), has_caught_up: true };
+                    (ToSite::Witness(position, _), _) => {
+                        let memory =
+                            WitnessState { position: Some(*position), has_caught_up: true };
                         sender.send(&FromSite::Witnessed(memory));
                         continue;
                     }

@@ -79,8 +79,8 @@ impl Witnessing {
                 while let Ok(message) = receiver.recv().await {
                     let mut state = shared.lock().unwrap();
                     match message {
-                        ToSite::Witness(position) if disk == Disk::Saves => {
-                            *state = WitnessState { position: Some(position), ..caught_up() }
+                        ToSite::Witness(position, _) if disk == Disk::Saves => {
+                            *state = WitnessState { position: Some(*position), ..caught_up() }
                         }
                         ToSite::ReportPosition => {}
                         _ => continue,
@@ -137,6 +137,8 @@ fn serving_takes_a_majority_that_has_caught_up_or_else_every_site_that_is_not_sk
         (6, restarted.clone(), &[], true),
         (5, restarted.clone(), &["f"], true),
         (4, restarted.clone(), &["f"], false),
+        (4, restarted.clone(), &["e", "f"], true),
+        (3, restarted.clone(), &["d", "e", "f"], false),
     ] {
         run(None, async {
             let mut witnessing = Witnessing::start(Testbed::without_admission(), skipped);
@@ -156,6 +158,35 @@ fn only_a_position_that_a_coordinator_signed_stops_the_ledger() {
             assert_eq!(witnessing.reports_a_rollback().await, stops);
         });
     }
+}
+
+#[test]
+fn a_site_whose_position_has_an_unknown_signer_is_neither_counted_nor_overwritten() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        let doubtful = witnessing.connect(&SITES[..1], remembering("other"), Disk::Saves).await;
+        witnessing.connect(&SITES[1..4], caught_up(), Disk::Saves).await;
+        assert!(witnessing.serves().await.is_err());
+        witnessing.connect(&SITES[4..], caught_up(), Disk::Saves).await;
+        assert!(witnessing.serves().await.is_ok());
+        let held = doubtful.lock().unwrap().position.clone().unwrap();
+        assert_eq!(held.body.position.sequence, 1000);
+    });
+}
+
+#[test]
+fn no_position_is_shown_before_a_report_is_checked_or_from_an_invalid_ledger() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES[2..], caught_up(), Disk::Saves).await;
+        let returning = witnessing.connect(&SITES[..1], remembering("coordinator"), Disk::Saves);
+        let held = returning.await.lock().unwrap().position.clone().unwrap();
+        assert!(held.body.position.sequence == 1000 && witnessing.reports_a_rollback().await);
+
+        let restarted = WitnessState { position: None, has_caught_up: false };
+        let emptied = witnessing.connect(&SITES[1..2], restarted, Disk::Saves).await;
+        assert!(!emptied.lock().unwrap().has_caught_up);
+    });
 }
 
 #[test]

@@ -1,0 +1,28 @@
+//! Remembers how far the ledger had got when this analyst last read rows from it.
+//!
+//! If the ledger goes back together with every site that witnessed those rows, only their reader
+//! still knows. So the client shows its position to each coordinator that it connects to.
+
+use cofit_core::durable;
+use cofit_core::format::Stored;
+use cofit_protocol::{Signed, WitnessedPosition};
+
+use crate::Analyst;
+
+impl Analyst {
+    /// Reads the position that an earlier command has kept, if there is one.
+    pub(crate) fn remembered_position(&self) -> Option<Signed<WitnessedPosition>> {
+        Signed::from_stored(&std::fs::read(self.position_file.as_ref()?).ok()?).ok()
+    }
+
+    /// Keeps `position` unless a present coordinator has signed a later one. The coordinator that
+    /// sent it has already checked the earlier one. A file that cannot be written is no error,
+    /// since reading results needs no right to write there.
+    pub(crate) fn remember_position(&self, position: &Signed<WitnessedPosition>) {
+        let Some(path) = &self.position_file else { return };
+        let kept = self.remembered_position().filter(|p| p.is_from_coordinator(&self.charter));
+        if kept.is_none_or(|kept| position.body.is_after(&kept.body)) {
+            durable::write(path, &position.to_stored()).ok();
+        }
+    }
+}
