@@ -1,18 +1,17 @@
 # Backups drop the note of a rollback
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** The backup of a ledger that is known to be old passes `ledger check`, and so does its
 restore.
 
-**Cause.** The note is not copied. This comes from reading the code.
+**Cause.** Backups and restores copied only the entries and the watermark.
 
-**Fix.** None yet. Proposed: copy it.
+**Fix.** Both copy the note before any entry. A backup loses its note once its source has none and has grown. See [the
+rule](../witnesses.md#the-rule-for-evidence).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_rollbacks.py::test_the_backup_of_a_rolled_back_ledger_does_not_pass_as_sound`, which
-is expected to fail.
+**Test.** `tests/faults/test_rollbacks.py::test_the_note_outlasts_the_sites_positions_and_goes_into_every_copy`.

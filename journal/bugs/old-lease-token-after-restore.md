@@ -1,16 +1,17 @@
 # An old lease token passes after a restore
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** A coordinator that was only paused during a restore wrote under another's lease. No row was
 lost or doubled.
 
-**Cause.** Tokens start again at 1, and the holder is not compared. This comes from reading the code.
+**Cause.** Tokens began at 1 in a restored ledger.
 
-**Fix.** None yet. Proposed: compare the holder too.
+**Fix.** A new holder's token is at least the time in milliseconds. A PostgreSQL schema that an earlier release created
+keeps its function for leases, so there the fix takes a restore into an empty database.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** None. It has no test yet.
+**Test.** `tests/faults/test_rollbacks.py::test_a_restored_ledger_gives_out_no_earlier_lease_token`.

@@ -1,18 +1,20 @@
 # A returning site's proof of a loss is overwritten
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** Once the old ledger has grown longer, a skipped site that returns takes its position, and
 the loss is never noticed.
 
-**Cause.** The coordinator shows its position before it has checked the site's. This comes from reading the
-code.
+**Cause.** A coordinator showed its position as soon as a site connected, and the site took any position with a higher
+number.
 
-**Fix.** None yet. Proposed: check the site's first report before showing it anything.
+**Fix.** A site is shown a position only after its report was checked, and gives up only the position that the
+coordinator names as checked. See [the rule](../witnesses.md#the-rule-for-evidence).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A message has changed. A site that connects catches up one round trip later, which was not measured.
 
-**Test.** `tests/known_issues/test_rollbacks.py::test_a_skipped_witness_that_returns_reveals_the_rollback`,
-which is expected to fail.
+**Test.** `tests/faults/test_rollbacks.py::test_a_start_without_a_witness_is_recorded_and_the_witness_is_heard_later`,
+and `no_position_is_shown_before_a_report_is_checked_or_from_an_invalid_ledger` in
+`testing/attacks/tests/protocol/witnesses.rs`.

@@ -1,17 +1,17 @@
 # No row is served after a stolen coordinator key is revoked
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** The thief, or any lying coordinator, had shown the sites a later position.
 
-**Cause.** A running gateway keeps the position that the revoked key signed. This comes from reading the code.
+**Cause.** A running gateway replaced its position only by a later one. A restarted one dropped it with no record,
+although it may have stood for real rows.
 
-**Fix.** None yet. Proposed: drop it when the charter changes.
+**Fix.** The coordinator records a possible loss once half of the sites have accepted the revocation, and the sites then
+take its position. See [the rule](../witnesses.md#the-rule-for-evidence).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** If the ledger lacks what the key signed, unfinished scans end and every later export says so.
 
-**Test.**
-`tests/known_issues/test_serving.py::test_scans_publish_again_once_a_stolen_coordinator_key_is_revoked`, which
-is expected to fail.
+**Test.** `tests/faults/test_rollbacks.py::test_what_a_revoked_key_vouched_for_is_given_up_on_the_record`.

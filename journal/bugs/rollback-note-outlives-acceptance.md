@@ -1,18 +1,17 @@
 # The note of a rollback can outlive its acceptance
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** If the coordinator dies just after `accept-loss`, then `backup`, `check` and `doctor` fail
 for ever.
 
-**Cause.** Only the running coordinator that wrote the note removes it. This comes from reading the code.
+**Cause.** Only the coordinator that had found the rollback removed the note, up to a second after the acceptance.
 
-**Fix.** None yet. Proposed: read the note at start, and record in it which loss it is about.
+**Fix.** Every coordinator judges the note, and removes what is settled. See [the
+rule](../witnesses.md#the-rule-for-evidence).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_rollbacks.py::test_the_note_of_a_rollback_goes_although_the_coordinator_dies_on_accepting`,
-which is expected to fail.
+**Test.** `tests/faults/test_rollbacks.py::test_a_starting_coordinator_removes_the_note_of_an_accepted_loss`.

@@ -1,17 +1,18 @@
 # A coordinator on an invalid ledger lets emptied sites vouch for an old one
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** With a second coordinator left on the former ledger, two emptied sites and one away, an old
 ledger was served.
 
-**Cause.** A coordinator goes on showing its last position after it has found its ledger invalid. This comes
-from reading the code.
+**Cause.** It went on showing its last position to each site that connected, which then counted as caught up.
 
-**Fix.** None yet. Proposed: stop showing it at once.
+**Fix.** Positions are shown only while the ledger is verified, and not just after a pause. See [the
+rule](../witnesses.md#the-rule-for-evidence).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** None. It takes two ledgers and four faults, and has no test yet.
+**Test.** `no_position_is_shown_before_a_report_is_checked_or_from_an_invalid_ledger` in
+`testing/attacks/tests/protocol/witnesses.rs`.

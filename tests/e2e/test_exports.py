@@ -153,7 +153,7 @@ def test_a_backup_brings_back_a_ledger_whose_disk_was_lost(scan, tmp_path):
     assert cluster.results(scan.id, tmp_path / "again.tsv").read_bytes() == scan.tsv.read_bytes()
 
 
-def test_a_backup_that_lacks_results_is_served_only_once_every_site_forgets_them(tmp_path):
+def test_a_backup_that_lacks_results_is_served_only_once_its_loss_is_accepted(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=900, variants=600)
     with Cluster(data, tmp_path / "state", rules=NO_ADMISSION) as cluster:
         ledger, coordinator = cluster.state / "ledger", cluster.node(role="coordinator")["name"]
@@ -174,5 +174,7 @@ def test_a_backup_that_lacks_results_is_served_only_once_every_site_forgets_them
             Path(node["state_dir"], "ledger-position").unlink(missing_ok=True)
         for node in nodes:
             cluster.start(node["name"])
+        assert "was rolled back" in cluster.run("scan", "status", kept, check=False).stderr
+        cluster.as_approver("ledger", "accept-loss", "--reason", "no newer copy")
         assert cluster.scan_status(kept)["state"] == "complete"
         assert cluster.scan("--pheno", "disease").read_bytes() == lost

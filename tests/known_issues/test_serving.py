@@ -76,23 +76,6 @@ def test_a_coordinator_that_restarts_on_a_full_disk_serves_results(start_rig):
         require_served(rig.cluster, scan)
 
 
-@known_issue("a running gateway keeps the position that a revoked key signed")
-def test_scans_publish_again_once_a_stolen_coordinator_key_is_revoked(start, tmp_path):
-    cluster = start(coordinators=2)
-    cluster.kill("coordinator-2")
-    true = backup(cluster)
-    for _ in range(5):  # The thief's coordinator shows the sites a longer ledger of its own.
-        finish(cluster, *DISEASE)
-    cluster.kill(COORDINATOR)
-    roll_back(cluster, true)
-    stolen = public_key(cluster.config(COORDINATOR))
-    amend_charter(cluster, "rotate", f"--coordinator={COORDINATOR},{new_key(tmp_path / 'new.key')}")
-    amend_charter(cluster, "revoke", stolen)
-    amend(cluster.config(COORDINATOR), key=tmp_path / "new.key")
-    cluster.start(COORDINATOR)
-    require(completes_soon(cluster, cluster.submit(*HEIGHT)), "the scan publishes nothing")
-
-
 @known_issue("an analyst's own charter must have their new key")
 def test_an_analyst_who_rotates_can_keep_their_charter(start, tmp_path):
     cluster = start()
