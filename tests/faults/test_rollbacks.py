@@ -40,6 +40,10 @@ class Consortium(Cluster):
         (self.state / "ledger").rename(self.state.parent / "lost")
         self.ledger("restore", copy, check=True)
 
+    def value(self, query):
+        with closing(sqlite3.connect(self.state / "ledger/ledger.sqlite", timeout=60)) as db:
+            return (db.execute(query).fetchone() or [None])[0]
+
     def position(self, gateway):
         return self.state / "state" / gateway / "ledger-position"
 
@@ -166,12 +170,11 @@ def test_skipping_half_of_the_sites_takes_an_approver(start):
 def test_a_start_without_a_witness_is_recorded_and_the_witness_is_heard_later(start):
     cluster = start()
     kept = cluster.finish(*HEIGHT)
-    old = cluster.backup()
     cluster.kill(GATEWAYS[0])  # So the last site is one of the two witnesses of the next entry.
+    old = cluster.backup()
+    entries = json.loads(cluster.ledger("check", "--json", at=old).stdout)["entries"]
     cluster.submit(*DISEASE)
-    earlier = cluster.position(GATEWAYS[2]).read_bytes()
-    cluster.submit(*DISEASE)
-    until(lambda: cluster.position(GATEWAYS[2]).read_bytes() != earlier, "the site to witness it")
+    until(lambda: cluster.value("SELECT witnessed FROM watermark") > entries, "its witnesses")
     cluster.stop(HUB, *GATEWAYS[1:])
     cluster.roll_back(old)
     for gateway in GATEWAYS[:2]:
@@ -224,9 +227,7 @@ def test_the_web_page_drops_its_rows_when_their_loss_is_accepted(start):
 
 def test_a_restored_ledger_gives_out_no_earlier_lease_token(start):
     def token():
-        with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as db:
-            query = "SELECT token FROM leases WHERE name = ?"
-            return (db.execute(query, [f"scan/{scan}"]).fetchone() or [None])[0]
+        return cluster.value(f"SELECT token FROM leases WHERE name = 'scan/{scan}'")
 
     cluster = start()
     cluster.kill("site01-worker-1")

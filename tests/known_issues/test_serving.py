@@ -5,25 +5,21 @@ import shutil
 import urllib.request
 
 from e2e.cluster import until
-from e2e.settings import amend, settings_of
+from e2e.settings import settings_of
 from operating.support import names, restart
 from operating.test_charter import is_accepted, profile
 
 from .marker import known_issue, require
 from .support import (
     COORDINATOR,
-    DISEASE,
     HEIGHT,
     add_analyst,
     amend_charter,
     answers_soon,
-    backup,
-    completes_soon,
     finish,
     kill,
     new_key,
     public_key,
-    roll_back,
     soon,
     start_nodes,
 )
