@@ -1,17 +1,17 @@
 # A damaged list of variants stops every backup
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** One flipped bit in a batch's list of variants makes a backup copy nothing.
 
-**Cause.** The damaged batch claims another batch's variants in the copy. This comes from reading the code.
+**Cause.** The damaged batch claimed another batch's variants in the copy, whose trigger then rejected the
+sound batch.
 
-**Fix.** None yet. Proposed: make no claims for an unsound entry.
+**Fix.** In a copy, only a sound entry claims variants or keeps a key that another entry has too.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** An unfinished scan with a damaged batch waits for a repair after a restore.
 
 **Test.**
-`tests/known_issues/test_ledger_damage.py::test_a_backup_copies_the_entries_beside_a_damaged_list_of_variants`,
-which is expected to fail.
+`tests/faults/test_ledger_damage.py::TestCopying::test_a_damaged_list_of_variants_costs_a_backup_one_entry`.

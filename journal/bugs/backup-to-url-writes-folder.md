@@ -1,18 +1,18 @@
 # `ledger backup` to a URL writes a local folder
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
 **How it showed.** The command says that the database holds the entries. It writes a folder whose name has the
 password.
 
-**Cause.** The destination is always taken as a path. This comes from reading the code.
+**Cause.** The destination was always taken as a path.
 
-**Fix.** None yet. Proposed: parse it as a location, or refuse a URL.
+**Fix.** A backup refuses a URL, and both commands refuse the source itself as the destination. A restore
+takes a URL as its source.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
 **Test.**
-`tests/known_issues/test_operator_commands.py::test_a_backup_to_a_database_that_does_not_exist_fails`, which
-is expected to fail.
+`tests/faults/test_ledger_damage.py::TestCopying::test_a_backup_refuses_a_url_and_the_ledger_itself`.

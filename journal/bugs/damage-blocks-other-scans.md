@@ -1,17 +1,17 @@
 # A damaged scan fails `verify` and downloads of other scans
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** `verify` rejects a sound scan's file that has no sidecar, and its web download waits.
 
-**Cause.** `verify` stops at the first scan that it cannot read, and a download takes the only permit before
-it has its rows. This comes from reading the code.
+**Cause.** `verify` stopped at the first scan that it could not read, and a download held the only permit
+while it waited for rows that would not come.
 
-**Fix.** None yet. Proposed: skip unreadable scans, and take the permit later.
+**Fix.** `verify` tries the other scans, and names the unreadable one if none matches. A download fails as
+soon as its rows turn out to be missing.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_ledger_damage.py::test_a_damaged_scan_does_not_fail_the_export_of_another`,
-which is expected to fail.
+**Test.** `tests/faults/test_ledger_damage.py::TestReading::test_a_damaged_scan_does_not_hold_up_another`.

@@ -1,20 +1,21 @@
 # A damaged write-ahead log drops later commits, and a backup passes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the ledger.
 
 **How it showed.** After a crash and one flipped bit in SQLite's log, the newest rows of running scans are
 gone, and a backup succeeds without them.
 
-**Cause.** SQLite ignores the log from the damaged frame on, and a backup does not check the log. This comes
-from reading the code.
+**Cause.** SQLite ignores the log from the damaged frame on, and overwrites it with the next write. A backup
+did not check the log.
 
-**Fix.** None yet. Proposed: make the backup check the log and fail. The commits themselves need a second
-copy.
+**Fix.** Before the first write, the entries after the damaged frame are read from the log's pages and put
+back, and a copy of the log is kept. A backup copies them too, and then fails. Damage to the log's last
+transaction still looks like a write that the crash cut short; the sites notice if it was witnessed.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A start reads the log once more, and a backup checks its source's structures, which reads the whole
+file. Not measured.
 
-**Test.**
-`tests/known_issues/test_ledger_damage.py::test_a_backup_does_not_succeed_without_the_commits_that_a_damaged_log_hides`,
-which is expected to fail.
+**Test.** `the_commits_that_a_damaged_log_hides_are_backed_up_and_recovered` in
+`crates/ledger/tests/ledger/damage.rs`, and `crates/ledger/tests/ledger/random_damage.rs`.

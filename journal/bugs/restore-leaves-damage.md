@@ -1,17 +1,15 @@
 # `ledger restore` over a damaged ledger leaves the damage
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
 **How it showed.** The command succeeds, and the scan still lacks rows.
 
-**Cause.** Only the newest entries are compared. This comes from reading the code.
+**Cause.** Only the newest entries were compared.
 
-**Fix.** None yet. Proposed: check the destination.
+**Fix.** A restore reads the whole ledger back, and fails if it is not sound.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A restore reads the ledger once more. Not measured.
 
-**Test.**
-`tests/known_issues/test_operator_commands.py::test_a_restore_over_a_damaged_ledger_mends_it_or_fails`, which
-is expected to fail.
+**Test.** `tests/faults/test_ledger_damage.py::TestCopying::test_a_restore_over_a_damaged_ledger_fails`.

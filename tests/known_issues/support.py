@@ -1,10 +1,9 @@
 """Steps that the tests of several subjects share."""
 
 import shutil
-import sqlite3
 import subprocess
 import time
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
 from e2e.cluster import cofit, paused, until
@@ -111,32 +110,6 @@ def roll_back(cluster, copy):
     """Replaces the embedded ledger by a backup. The coordinators must be stopped."""
     (cluster.state / "ledger").rename(cluster.state.parent / "lost")
     ledger(cluster, "restore", copy, check=True)
-
-
-@contextmanager
-def tables(folder):
-    """An embedded ledger's database, without its triggers while the block lasts."""
-    with closing(sqlite3.connect(folder / "ledger.sqlite", timeout=60)) as db, db:
-        triggers = db.execute("SELECT name, sql FROM sqlite_master WHERE type = 'trigger'")
-        triggers = triggers.fetchall()
-        for name, _ in triggers:
-            db.execute(f"DROP TRIGGER {name}")
-        yield db
-        for _, definition in triggers:
-            db.execute(definition)
-
-
-def damage(cluster, where):
-    """Flips a bit in the body of the newest entry that meets an SQL condition."""
-    with tables(cluster.state / "ledger") as db:
-        query = f"SELECT sequence, body FROM entries WHERE {where} ORDER BY sequence DESC"
-        sequence, body = db.execute(query).fetchall()[0]
-        flipped = body[:-1] + bytes([body[-1] ^ 1])
-        db.execute("UPDATE entries SET body = ? WHERE sequence = ?", (flipped, sequence))
-
-
-def batch_of(scan):
-    return f"kind = 'batch' AND name = '{scan}'"
 
 
 def amend_charter(cluster, verb, *words):

@@ -11,37 +11,11 @@ from operating.support import restart
 
 from .marker import known_issue, require
 from .study import MODEL, Study, snps, write_records
-from .support import (
-    COORDINATOR,
-    HEIGHT,
-    backup,
-    batch_of,
-    completes_soon,
-    damage,
-    finish,
-    ledger,
-)
+from .support import COORDINATOR, HEIGHT, completes_soon, finish, ledger
 
 
 def nobodys_database():
     return f"postgres://cofit:secret@127.0.0.1:{free_port()}/cofit"
-
-
-@known_issue("ledger backup takes a URL for a folder's name")
-def test_a_backup_to_a_database_that_does_not_exist_fails(start, tmp_path):
-    words = ["ledger", "backup", nobodys_database(), "--ledger", start().state / "ledger"]
-    done = cofit(*words, check=False, cwd=tmp_path)
-    require(done.returncode, done.stdout)
-
-
-@known_issue("ledger restore compares only the newest entry")
-def test_a_restore_over_a_damaged_ledger_mends_it_or_fails(start):
-    cluster = start()
-    scan, copy = finish(cluster, *HEIGHT), backup(cluster)
-    cluster.kill(COORDINATOR)
-    damage(cluster, batch_of(scan))
-    if ledger(cluster, "restore", copy).returncode == 0:
-        require(ledger(cluster, "check").returncode == 0, "the restore leaves the damage")
 
 
 @known_issue("local up ignores --ledger for an existing cluster")

@@ -70,9 +70,11 @@ pub(crate) async fn run(
             print_head(&backup.display().to_string(), head, output)
         }
         LedgerCommand::Restore(CopyArgs { backup, ledger }) => {
-            let backup = LedgerCopy::open_directory(&backup)?;
-            let ledger = cofit_ledger::open(&ledger.url).await?;
-            print_head("the ledger", maintenance::restore(&backup, &*ledger).await?, output)
+            let backup = match backup.to_str() {
+                Some(url) => LedgerCopy::open(url).await?,
+                None => LedgerCopy::open_directory(&backup)?,
+            };
+            print_head("the ledger", maintenance::restore(&backup, &ledger.url).await?, output)
         }
         LedgerCommand::Repair { source, ledger } => {
             let source = LedgerCopy::open(&source).await?;

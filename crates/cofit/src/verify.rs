@@ -139,8 +139,17 @@ async fn against_ledger(
         None => analyst.list().await?.into_iter().rev().map(|status| status.id).collect(),
     };
     let mut nearest: Option<Mismatch> = None;
+    let mut unreadable = None;
     for id in candidates {
-        let results = analyst.results(&id).await?;
+        let results = match analyst.results(&id).await {
+            Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
+            Err(error) => {
+                let context = format!("scan {id} cannot be read, and no other matches the file");
+                unreadable.get_or_insert(anyhow::Error::from(error).context(context));
+                continue;
+            }
+            Ok(results) => results,
+        };
         match compare(&results, &args.file) {
             Ok(Checked { rows, lacking, superseded, has_every_status, .. }) => {
                 warn_of_mixture(results.provenance.mixture());
@@ -163,6 +172,7 @@ async fn against_ledger(
             }
         }
     }
+    unreadable.map_or(Ok(()), Err)?;
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
 }
 

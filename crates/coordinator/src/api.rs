@@ -138,7 +138,10 @@ impl RequestHandler<'_> {
                         .map_err(request_error)?,
                 ))
             }
-            Request::List => Reply::List(self.list().await.map_err(request_error)?),
+            Request::List => match view.doubt("the list of scans may lack some") {
+                Some(doubt) => return Err(rejected(doubt)),
+                None => Reply::List(self.list().await.map_err(request_error)?),
+            },
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
                 if upto > view.ledger.witnessed().await.map_err(request_error)? {
@@ -173,8 +176,10 @@ impl RequestHandler<'_> {
             // write rules that out.
             view.confirm(0).await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
         }
-        view.scan(id)
-            .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
+        view.scan(id).ok_or_else(|| {
+            let doubt = view.doubt(&format!("scan {id} cannot be found"));
+            rejected(doubt.unwrap_or(format!("there is no scan {id}; see `cofit scan list`")))
+        })
     }
 
     /// Appends entries to the ledger, and waits briefly for the sites to witness them.
@@ -375,10 +380,12 @@ impl RequestHandler<'_> {
         // The watermark is read before the scan, so that the scan lists the plan of every batch up
         // to the watermark.
         let upto = *view.witnessed.borrow();
-        let scan = self.scan(id).await?;
+        let mut scan = self.scan(id).await?;
+        view.add_unannounced_plan(&mut scan).await.map_err(request_error)?;
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
-        let status = self.status(scan, upto).await.map_err(request_error)?;
+        let mut status = self.status(scan, upto).await.map_err(request_error)?;
+        view.count_lost_batch(&mut status).await.map_err(request_error)?;
         let accepted_losses = view.registry.borrow().accepted_losses.clone();
         let head = *view.head.borrow();
         let head = Signed::new(view.witnessed_form(head), &self.coordinator.identity.get());
@@ -387,16 +394,21 @@ impl RequestHandler<'_> {
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {
         let (view, request) = (&self.coordinator.view, &scan.request.body);
-        let progress = view.ledger.progress(&scan.id.0, upto).await?;
+        let mut progress = view.ledger.progress(&scan.id.0, upto).await?;
         let cohort = self.coordinator.cohort(&scan).await?;
         let variants = if request.dry_run { 0 } else { request.variants.count() };
+        let mut note = ProgressStats::from_note(&progress.note)?;
+        // No hash covers the stored count, so what the hashed entries say comes first.
+        progress.published = match scan.state() {
+            ScanState::Complete if scan.ended <= upto => variants,
+            _ => progress.published.max(note.counts.total()),
+        };
         let state = match scan.state() {
             ScanState::Complete if progress.published < variants => ScanState::Running,
             state => state,
         };
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
-        let mut note = ProgressStats::from_note(&progress.note)?;
         bytes_up.append(&mut note.bytes_up);
         let waits =
             if state.has_ended() { Vec::new() } else { self.waits(&scan, progress.published) };
@@ -411,6 +423,7 @@ impl RequestHandler<'_> {
         let approvals = view.registry.borrow().approvals_of(&scan);
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
+        notices.extend(view.doubt("the scan's state and notices may be out of date"));
         let why_waiting = || {
             let causes = waits.iter().map(SiteWait::to_string);
             let causes: Vec<_> = self.lack_of_witnesses().into_iter().chain(causes).collect();

@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
 use crate::control::ScanControls;
+use crate::damage::damaged_event;
 use crate::evidence::{Finding, seen};
 use crate::lock;
 use crate::loss::{AcceptedLoss, PossibleLoss};
@@ -97,6 +98,8 @@ pub(crate) struct RegisteredScan {
     pub cohort: Option<Cohort>,
     pub notices: Vec<String>,
     pub terminal_status: Option<TerminalStatus>,
+    /// The sequence number of the entry that last said that the scan had ended.
+    pub ended: u64,
     /// The sites that the scan was waiting for when its driver last said.
     pub waits: Vec<SiteWait>,
     /// Whether the scan has ever ended as incomplete, even if it was resumed since.
@@ -150,9 +153,11 @@ pub(crate) struct LedgerView {
     required: Mutex<Vec<SeenPosition>>,
     /// The newest of them that the ledger lacks, while it can be read.
     pub confirmed_loss: Mutex<Option<SeenPosition>>,
-    /// The first event that was skipped because it is damaged. Results are still served, but
-    /// nothing is written until it is repaired, since the event could have said anything.
+    /// The first event that is damaged. Results are still served, but nothing is written until it
+    /// is repaired.
     pub damaged_event: Mutex<Option<u64>>,
+    /// The first damaged event that had to be skipped. It could have said anything.
+    pub skipped_event: Mutex<Option<u64>>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
@@ -168,6 +173,7 @@ impl LedgerView {
             required: Mutex::default(),
             confirmed_loss: Mutex::default(),
             damaged_event: Mutex::default(),
+            skipped_event: Mutex::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
             head: watch::Sender::default(),
@@ -269,11 +275,7 @@ impl LedgerView {
             for record in self.ledger.records(RecordFilter::Events, after, upto, usize::MAX).await?
             {
                 let sequence = record.position.sequence;
-                let Some(body) = record.into_body() else {
-                    tracing::error!("{}", damaged_event(sequence));
-                    lock(&self.damaged_event).get_or_insert(sequence);
-                    continue;
-                };
+                let Some(body) = self.event_body(record).await else { continue };
                 let unreadable = |error| {
                     let reason = format!("cannot read ledger entry {sequence}: {error}");
                     self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
@@ -314,6 +316,7 @@ impl LedgerView {
             return Ok(());
         }
         self.require(seen);
+        self.require_sound_entry(position.sequence).await?;
         Err(self.invalidate_if_corrupt(LedgerError::Corrupt(format!(
             "it was rolled back: {witness} remembers entry {}, which is not among its {} entries",
             position.sequence, head.sequence
@@ -350,6 +353,7 @@ impl LedgerView {
             self.registry.send_replace(ScanRegistry::default());
             *lock(&self.recorded_charter) = RecordedCharter::default();
             *lock(&self.damaged_event) = None;
+            *lock(&self.skipped_event) = None;
             self.read_new_events(0).await?;
         }
         let required = lock(&self.required).clone();
@@ -365,12 +369,6 @@ impl LedgerView {
             self.status.send_replace(LedgerStatus::Unverified);
         }
         Ok(is_whole)
-    }
-
-    /// Returns whether an event was skipped as damaged, and has been repaired since.
-    pub(crate) async fn is_event_repaired(&self) -> bool {
-        let Some(sequence) = *lock(&self.damaged_event) else { return false };
-        self.ledger.events(sequence - 1, sequence).await.is_ok()
     }
 
     /// Marks the ledger as invalid if `error` says that it cannot be trusted, and returns `error`.
@@ -406,13 +404,6 @@ impl LedgerView {
     }
 }
 
-fn damaged_event(sequence: u64) -> LedgerError {
-    LedgerError::Corrupt(format!(
-        "entry {sequence} does not match its hash. Published results are served, but no scan runs \
-         until `cofit ledger repair` has replaced it"
-    ))
-}
-
 impl ScanRegistry {
     /// Returns the scan that this analyst submitted with this request key.
     pub(crate) fn with_request_key(&self, analyst: &str, key: &str) -> Option<&RegisteredScan> {
@@ -443,6 +434,7 @@ impl ScanRegistry {
                     site_sets: Vec::new(),
                     cohort: None,
                     terminal_status: None,
+                    ended: 0,
                     waits: Vec::new(),
                     has_had_refusals: false,
                     is_closed_by_loss: false,
@@ -466,9 +458,10 @@ impl ScanRegistry {
             LedgerEvent::Noticed(scan, notices) => {
                 self.update(&scan, |scan| scan.add_notices(notices))
             }
-            LedgerEvent::Ended(scan, terminal_status) => {
-                self.update(&scan, |scan| scan.terminate(terminal_status))
-            }
+            LedgerEvent::Ended(scan, terminal_status) => self.update(&scan, |scan| {
+                scan.ended = sequence;
+                scan.terminate(terminal_status)
+            }),
             LedgerEvent::Controlled(scan, control) => {
                 self.update(&scan, |scan| scan.apply_unsigned_control(control))
             }

@@ -36,6 +36,7 @@ mod admission;
 mod api;
 mod charter;
 mod control;
+mod damage;
 mod evidence;
 mod excerpts;
 mod health;

@@ -3,6 +3,8 @@
 use cofit_core::LedgerPosition;
 use serde::{Deserialize, Serialize};
 
+pub(crate) const ADVICE_ON_DAMAGE: &str = "; run `cofit ledger check`, which says how to repair it";
+
 /// The result of a ledger operation.
 pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
 
@@ -29,6 +31,17 @@ pub enum LedgerError {
     /// retry will not help.
     #[error("the ledger cannot be trusted: {0}")]
     Corrupt(String),
+    /// A copy cannot be made in the place that was named.
+    #[error("{0}")]
+    Unsuitable(String),
+}
+
+/// Turns a failure that damage has caused into `None`, for a caller that has another way to try.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(LedgerError::Corrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl LedgerError {
@@ -50,11 +63,11 @@ impl LedgerError {
     pub(crate) fn unsupported_version(found: i64, ours: i64) -> Self {
         Self::Corrupt(format!(
             "its schema is version {found} and this program knows version {ours}; run the release \
-             of cofit that wrote it"
+             of cofit that wrote it or, if there is none, restore a backup, since it is damaged"
         ))
     }
 
     pub(crate) fn damaged(what: impl std::fmt::Display) -> Self {
-        Self::Corrupt(format!("{what}; run `cofit ledger check`, which says how to repair it"))
+        Self::Corrupt(format!("{what}{ADVICE_ON_DAMAGE}"))
     }
 }

@@ -23,6 +23,7 @@
 //! # cofit_ledger::Result::<()>::Ok(()) }).unwrap();
 //! ```
 
+mod derived;
 mod error;
 pub mod maintenance;
 mod memory;
@@ -135,12 +136,17 @@ pub trait Ledger: Send + Sync {
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>>;
 
-    /// Returns how many variants `scan` has published in the entries up to `upto`.
+    /// Returns how many variants `scan` has published in the entries up to `upto`. If damage
+    /// leaves that in doubt, the count is higher than that of the batches which can be read.
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount>;
 
     /// Returns the published variants of `scan` as a bitmap.
     ///
     /// Variant `v` is bit `v % 64` of word `v / 64`. Trailing zero words are omitted.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`LedgerError::Corrupt`] if damage leaves the answer or the scan's count in doubt.
     async fn published(&self, scan: &str) -> Result<Vec<u64>>;
 
     /// Takes or renews the lease `name` for `ttl`, or returns `None` if another holder has it.
@@ -222,6 +228,7 @@ pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
 }
 
 /// The place that a ledger's URL names.
+#[derive(Clone, Copy)]
 enum Location<'a> {
     Directory(&'a Path),
     Postgres(&'a str),

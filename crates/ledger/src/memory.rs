@@ -114,12 +114,8 @@ impl MemorySnapshot {
         after: u64,
         upto: u64,
     ) -> impl Iterator<Item = &'a LedgerRecord> {
-        let (kind, name) = selection.filter();
         let range = self.records.iter().take(upto as usize).skip(after as usize);
-        range.map(Arc::as_ref).filter(move |LedgerRecord { content, .. }| {
-            kind.is_none_or(|kind| content.kind == kind)
-                && (name.is_none() || content.name.as_deref() == name)
-        })
+        range.map(Arc::as_ref).filter(|record| selection.matches(record))
     }
 }
 

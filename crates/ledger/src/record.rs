@@ -62,14 +62,23 @@ impl RecordFilter {
             Self::Batches(scan) => (Some(BATCH), Some(scan)),
         }
     }
+
+    pub(crate) fn matches(&self, record: &LedgerRecord) -> bool {
+        let (kind, name) = self.filter();
+        kind.is_none_or(|kind| record.content.kind == kind)
+            && (name.is_none() || record.content.name.as_deref() == name)
+    }
 }
 
 pub(crate) const EVENT: &str = "event";
 pub(crate) const DOCUMENT: &str = "document";
 pub(crate) const BATCH: &str = "batch";
 
+/// The largest entry in which a flipped bit is sought. The search takes quadratic time.
+const MAX_CORRECTED_BYTES: usize = 8 << 10;
+
 /// An entry in the form of the columns of the `entries` table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EntryColumns {
     pub kind: String,
     /// The key of an event or document, or the scan of a batch.
@@ -111,11 +120,11 @@ impl EntryColumns {
 
     /// Returns a batch's variants as the indices and values of 64-bit bitmap words.
     pub(crate) fn words(&self) -> Vec<(u32, i64)> {
-        serde_json::from_str(&self.variants).unwrap_or_default()
+        words(&self.variants)
     }
 
     pub(crate) fn variant_count(&self) -> u64 {
-        self.words().iter().map(|(_, bits)| u64::from(bits.count_ones())).sum()
+        count_variants(&self.variants)
     }
 
     pub(crate) fn digest(&self) -> Digest {
@@ -125,6 +134,15 @@ impl EntryColumns {
             &(&self.kind, &self.name, &self.variants, &self.note, body),
         )
     }
+}
+
+/// Parses a stored list of variants. One that damage has made invalid is empty.
+pub(crate) fn words(variants: &str) -> Vec<(u32, i64)> {
+    serde_json::from_str(variants).unwrap_or_default()
+}
+
+pub(crate) fn count_variants(variants: &str) -> u64 {
+    words(variants).iter().map(|(_, bits)| u64::from(bits.count_ones())).sum()
 }
 
 /// Extends the ledger's hash chain by one entry.
@@ -153,11 +171,65 @@ pub struct LedgerRecord {
 }
 
 impl LedgerRecord {
+    /// Returns a damaged record that stands for an entry of which nothing can be read.
+    pub(crate) fn unreadable(sequence: u64) -> Self {
+        let position = LedgerPosition { sequence, ..LedgerPosition::default() };
+        Self { position, previous: position.hash, content: EntryColumns::default() }
+    }
+
     /// Returns whether the record's hash matches its content and the preceding hash.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub fn is_sound(&self) -> bool {
+        self.computed_position() == self.position
+    }
+
+    fn computed_position(&self) -> LedgerPosition {
         let sequence = self.position.sequence.saturating_sub(1);
-        let before = LedgerPosition { sequence, hash: self.previous };
-        before.followed_by(self.content.digest()) == self.position
+        LedgerPosition { sequence, hash: self.previous }.followed_by(self.content.digest())
+    }
+
+    /// Returns the sound record, if this is one or is small and differs from one in a single bit.
+    /// The hash proves the correction.
+    pub fn corrected(&self) -> Option<Self> {
+        let computed = self.computed_position();
+        let differences = computed.hash.0.iter().zip(self.position.hash.0).map(|(a, b)| a ^ b);
+        if differences.map(u8::count_ones).sum::<u32>() <= 1 {
+            return Some(Self { position: computed, ..self.clone() });
+        }
+        let EntryColumns { kind, name, variants, note, body } = &self.content;
+        let name = name.as_deref().unwrap_or_default().as_bytes();
+        let columns =
+            [&self.previous.0[..], kind.as_bytes(), name, variants.as_bytes(), note, body];
+        if columns.iter().map(|column| column.len()).sum::<usize>() > MAX_CORRECTED_BYTES {
+            return None;
+        }
+        let with_flip = |column: usize, bit: usize| {
+            let (mut record, mut bytes) = (self.clone(), columns[column].to_vec());
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            match column {
+                0 => record.previous = Digest(bytes.try_into().ok()?),
+                1 => record.content.kind = String::from_utf8(bytes).ok()?,
+                2 => record.content.name = Some(String::from_utf8(bytes).ok()?),
+                3 => record.content.variants = String::from_utf8(bytes).ok()?,
+                4 => record.content.note = bytes,
+                _ => record.content.body = bytes,
+            }
+            Some(record).filter(Self::is_sound)
+        };
+        let in_column =
+            |column: usize| (0..columns[column].len() * 8).find_map(|bit| with_flip(column, bit));
+        (0..columns.len()).find_map(in_column)
+    }
+
+    /// Returns a kind and a name that the tables accept. An entry whose kind is lost may have been
+    /// an event, which is the kind whose loss matters most.
+    pub(crate) fn storable_key(&self) -> (&'static str, Option<String>) {
+        let name = self.content.name.clone();
+        match self.content.kind.as_str() {
+            BATCH if name.is_some() => (BATCH, name),
+            DOCUMENT if name.is_some() => (DOCUMENT, name),
+            EVENT => (EVENT, name),
+            _ => (EVENT, None),
+        }
     }
 
     /// Returns the entry's body, or `None` if the record is damaged.

@@ -3,6 +3,7 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -91,6 +92,12 @@ async fn wait_for_rows(
             if contents.is_complete && has_all {
                 return Ok(contents);
             }
+        }
+        // Waiting for rows that will not come would hold up the downloads of other scans.
+        if replica.is_stuck.load(Ordering::Relaxed)
+            && let Some(reason) = crate::lock(&replica.stale_reason).clone()
+        {
+            return Err(HttpError::unavailable(reason));
         }
         sleep(Duration::from_millis(50)).await;
     }

@@ -1,5 +1,6 @@
 //! Keeps a verified copy of one scan's rows up to date while a browser is viewing it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub(crate) struct ScanReplica {
     pub last_access: Mutex<Instant>,
     /// Why the replica is not up to date, if it is not.
     pub stale_reason: Mutex<Option<String>>,
+    /// Whether that reason is one that waiting does not remove, such as damage to the ledger.
+    pub is_stuck: AtomicBool,
     /// The rows, which are set once memory is reserved and the variant list is loaded.
     pub contents: OnceLock<Arc<RwLock<ReplicaContents>>>,
 }
@@ -66,7 +69,20 @@ struct ReplicaUpdater {
 impl ScanReplica {
     pub(crate) fn new(id: ScanId, basis: (Vec<String>, Vec<String>)) -> Self {
         let last_access = Mutex::new(Instant::now());
-        Self { id, basis, last_access, stale_reason: Mutex::default(), contents: OnceLock::new() }
+        Self {
+            id,
+            basis,
+            last_access,
+            stale_reason: Mutex::default(),
+            is_stuck: AtomicBool::new(false),
+            contents: OnceLock::new(),
+        }
+    }
+
+    fn set_failure(&self, failure: Option<&Error>) {
+        *lock(&self.stale_reason) = failure.map(Error::to_string);
+        let is_stuck = failure.is_some_and(|error| !matches!(error, Error::Unavailable(_)));
+        self.is_stuck.store(is_stuck, Ordering::Relaxed);
     }
 
     /// Loads the scan, and then polls for changes. It never returns: drop the future to stop it.
@@ -74,14 +90,14 @@ impl ScanReplica {
         let mut updater = loop {
             match self.open(budget, client.clone()).await {
                 Ok(updater) => break updater,
-                Err(error) => *lock(&self.stale_reason) = Some(error.to_string()),
+                Err(error) => self.set_failure(Some(&error)),
             }
             sleep(POLL_INTERVAL).await;
         };
-        *lock(&self.stale_reason) = None;
+        self.set_failure(None);
         loop {
             let outcome = updater.catch_up(&self.id).await;
-            *lock(&self.stale_reason) = outcome.as_ref().err().map(Error::to_string);
+            self.set_failure(outcome.as_ref().err());
             if matches!(outcome, Err(Error::Untrusted(_))) {
                 // A record failed verification, and continuing would leave a gap in the rows.
                 return std::future::pending().await;

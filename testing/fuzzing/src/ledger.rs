@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use cofit_ledger::maintenance::{LedgerCopy, check, restore};
+use cofit_ledger::maintenance::{LedgerCopy, check, replay};
 use cofit_ledger::{Entry, Ledger, MemoryLedger, Result, SqliteLedger};
 
 use crate::consortium::BASELINE;
@@ -43,7 +43,7 @@ pub(crate) fn file(edits: &[u8]) {
         let _ = (ledger.progress(scan, u64::MAX).await, ledger.published(scan).await);
         let _ = (ledger.leases().await, ledger.lease("scan", "other", Duration::ZERO).await);
         let copy = LedgerCopy::open_directory(folder.path())?;
-        let _ = (check(&copy).await, restore(&copy, &MemoryLedger::new()).await);
+        let _ = (check(&copy).await, replay(&copy, &MemoryLedger::new()).await);
         let (scan, variants) = (scan.clone(), vec![7]);
         let batch = Entry::Batch { scan, variants, body: Vec::new(), note: Vec::new() };
         ledger.append(None, vec![batch]).await.map(drop)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::LazyLock;
 
-use cofit_ledger::maintenance::{LedgerCopy, restore};
+use cofit_ledger::maintenance::{LedgerCopy, replay};
 use cofit_ledger::{MemoryLedger, MemorySnapshot};
 use cofit_masking::Identity;
 use cofit_protocol::{CharterChain, ScanId};
@@ -100,6 +100,6 @@ fn ledger() -> MemorySnapshot {
         lzma_rs::xz_decompress(&mut compressed, &mut file).expect("the ledger is compressed");
     }
     let copy = LedgerCopy::open_directory(folder.path()).expect("an earlier ledger opens");
-    crate::runtime(0).block_on(restore(&copy, &ledger)).expect("an earlier ledger is sound");
+    crate::runtime(0).block_on(replay(&copy, &ledger)).expect("an earlier ledger is sound");
     ledger.snapshot()
 }

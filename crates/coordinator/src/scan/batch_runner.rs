@@ -56,7 +56,13 @@ impl ScanDriver {
 
     async fn published(&self) -> Result<PublishedVariants, LedgerError> {
         self.wait_for_commit().await;
-        Ok(PublishedVariants(self.coordinator.view.ledger.published(&self.scan.id.0).await?))
+        let view = &self.coordinator.view;
+        match view.ledger.published(&self.scan.id.0).await {
+            // The scan waits for a repair, and its status says so.
+            damaged @ Err(LedgerError::Corrupt(_)) => view.record_write_error(damaged),
+            published => published,
+        }
+        .map(PublishedVariants)
     }
 
     async fn unpublished(&self) -> Result<impl Iterator<Item = VariantIndex>, LedgerError> {

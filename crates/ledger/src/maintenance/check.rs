@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use cofit_core::LedgerPosition;
 
-use super::{ClaimSum, LedgerCopy, MAX_PAGE_BYTES, StoredEntry};
+use super::walk::{Walk, WalkedEntry};
+use super::{ClaimSum, Extent, LedgerCopy, StoredEntry, note_damage};
+use crate::error::unless_damaged;
 use crate::record::BATCH;
 use crate::{LedgerError, Result};
 
@@ -18,13 +20,23 @@ pub struct CheckReport {
     pub head: LedgerPosition,
     /// The sequence numbers of the entries that are damaged or missing, in order.
     pub damaged_entries: Vec<u64>,
-    /// The entries whose running count of published variants is wrong, with the right counts.
-    pub(super) wrong_counts: Vec<(u64, i64)>,
-    /// The scans whose claims do not match their batches.
-    pub(super) wrong_claims: Vec<String>,
+    pub(super) wrong_counts: Vec<WrongCount>,
+    /// Whether the claims differ from those that the sound batches make.
+    pub(super) has_wrong_claims: bool,
+    /// Whether there may be entries after `head` that cannot be read.
+    pub(super) lacks_newest_entries: bool,
+    /// Whether a body cannot be read at all, as when PostgreSQL's index of large values is damaged.
+    pub(super) has_unreadable_bodies: bool,
     pub(super) structural_damage: Vec<String>,
     /// A position that the sites have witnessed and the ledger lacks.
     pub missing_position: Option<LedgerPosition>,
+}
+
+/// An entry whose running count of published variants differs from that of the sound batches.
+pub(super) struct WrongCount {
+    pub sequence: u64,
+    pub right: i64,
+    pub is_too_low: bool,
 }
 
 impl CheckReport {
@@ -37,12 +49,10 @@ impl CheckReport {
             let listed: Vec<_> = listed.map(|sequence| format!("entry {sequence}")).collect();
             let (count, listed) = (self.damaged_entries.len(), listed.join(", "));
             problems.push(format!("{count} of its entries are damaged ({listed}); {REPAIR}"));
-        } else if !self.wrong_counts.is_empty() || !self.wrong_claims.is_empty() {
+        } else if !self.wrong_counts.is_empty() || self.has_wrong_claims {
             problems.push(format!("its record of the published variants is damaged; {REPAIR}"));
         }
-        problems.extend(self.structural_damage.iter().map(|damage| {
-            format!("its database is damaged ({damage}); see \"Damage\" in docs/ledger.md")
-        }));
+        problems.extend(self.structural_damage.iter().map(|what| describe_structural_damage(what)));
         problems.extend(self.missing_position.map(rolled_back));
         problems
     }
@@ -60,6 +70,11 @@ impl CheckReport {
             Err(LedgerError::Corrupt(problems.join("; ")))
         }
     }
+}
+
+pub(super) fn describe_structural_damage(damage: &str) -> String {
+    let damage = damage.strip_suffix(crate::error::ADVICE_ON_DAMAGE).unwrap_or(damage);
+    format!("its database is damaged ({damage}); see \"Damage\" in docs/ledger.md")
 }
 
 pub(super) fn rolled_back(missing: LedgerPosition) -> String {
@@ -86,55 +101,49 @@ pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
 }
 
 async fn fill(report: &mut CheckReport, copy: &LedgerCopy) -> Result<()> {
-    report.structural_damage = copy.0.structural_damage().await?;
-    report.missing_position = copy.missing_position().await?;
-    let witnessed = copy.0.witnessed().await?;
-    let (stored_claims, upto) = copy.0.claim_sums().await?;
-    if witnessed > upto {
-        report.structural_damage.push(format!("entry {witnessed} was witnessed, and is missing"));
+    report.lacks_newest_entries = true;
+    let Extent { mut last, witnessed, damage } = copy.extent().await?;
+    report.structural_damage = damage;
+    let damage = &mut report.structural_damage;
+    report.missing_position = note_damage(copy.missing_position().await, damage)?.flatten();
+    let (stored_claims, head) = note_damage(copy.0.claim_sums().await, damage)?.unzip();
+    // A ledger in use may have grown since, and the claims are those of its newer head.
+    if damage.is_empty() {
+        last = head.unwrap_or(last);
     }
 
     let mut scans = BTreeMap::<String, (i64, ClaimSum)>::new();
-    while report.head.sequence < upto {
-        let page = copy.0.page(report.head.sequence, upto, MAX_PAGE_BYTES).await?;
-        if page.is_empty() {
-            return Err(LedgerError::Corrupt(format!("entry {upto} cannot be found")));
-        }
-        for StoredEntry { record, published } in page {
-            let (before, sequence) = (report.head, record.position.sequence);
-            if sequence <= before.sequence || sequence - before.sequence > u64::from(u16::MAX) {
-                return Err(LedgerError::Corrupt(format!("entry {sequence} is out of order")));
-            }
-            report.damaged_entries.extend(before.sequence + 1..sequence);
-            // After a damaged entry, the hash that this one should follow is not known.
-            let follows = record.previous == before.hash
-                || report.damaged_entries.last() == Some(&(sequence - 1));
+    let mut walk = Walk::new(copy, 0, last);
+    while let Some(page) = walk.next_page().await? {
+        for WalkedEntry { stored: StoredEntry { record, published }, is_sound, is_intact } in page {
+            let sequence = record.position.sequence;
             report.head = record.position;
-            if !record.is_sound() || !follows {
+            if !is_intact {
                 report.damaged_entries.push(sequence);
+            }
+            if !is_sound {
+                report.has_unreadable_bodies |= record.content.body.is_empty();
                 continue;
             }
-            let mut expected = 0;
+            let mut right = 0;
             if let Some(scan) = record.content.name.clone().filter(|_| record.content.kind == BATCH)
             {
                 let (count, claims) = scans.entry(scan).or_default();
                 record.content.words().into_iter().for_each(|(word, bits)| claims.add(word, bits));
                 *count += record.content.variant_count() as i64;
-                expected = *count;
+                right = *count;
             }
-            if published != expected {
-                report.wrong_counts.push((sequence, expected));
+            if published != right {
+                let is_too_low = published < right;
+                report.wrong_counts.push(WrongCount { sequence, right, is_too_low });
             }
         }
     }
+    report.lacks_newest_entries =
+        witnessed > last || unless_damaged(copy.0.head().await)?.is_none();
 
-    let differs = |scan: &&String| {
-        stored_claims.get(*scan).copied().unwrap_or_default()
-            != scans.get(*scan).map(|&(_, claims)| claims).unwrap_or_default()
-    };
-    report.wrong_claims =
-        scans.keys().chain(stored_claims.keys()).filter(differs).cloned().collect();
-    report.wrong_claims.sort();
-    report.wrong_claims.dedup();
+    let claims = scans.into_iter().map(|(scan, (_, claims))| (scan, claims));
+    let claims: BTreeMap<_, _> = claims.filter(|(_, claims)| claims.rows > 0).collect();
+    report.has_wrong_claims = stored_claims != Some(claims);
     Ok(())
 }

@@ -1,100 +1,208 @@
 //! Backs up and restores a ledger by copying its entries.
 //!
 //! The hash chain depends only on the entries, so one ledger's entries give the same positions in
-//! another, whichever back ends the two use.
+//! another, whichever back ends the two use. A damaged entry is copied as it is, and one that cannot
+//! be read leaves an empty one in its place, so that a repair can mend the copy later.
 
 use std::path::Path;
 
 use cofit_core::LedgerPosition;
 
-use super::check::rolled_back;
-use super::{LedgerCopy, MAX_PAGE_BYTES, check};
-use crate::{Ledger, LedgerError, Result, SqliteLedger, sqlite};
+use super::check::{describe_structural_damage, rolled_back};
+use super::repair::correct_derived_values;
+use super::walk::Walk;
+use super::{Extent, LedgerCopy, StoredEntry};
+use crate::error::unless_damaged;
+use crate::{Ledger, LedgerError, Location, Result, SqliteLedger, postgres, sqlite};
 
 /// Copies a ledger into an embedded ledger in `directory`, reads the whole copy back, and returns
 /// its head. If the directory holds an earlier backup, only new entries are copied.
 ///
 /// # Errors
 ///
-/// Returns [`LedgerError::Corrupt`] if the backup has entries that the source lacks. It also does so
-/// if the backup is damaged, or the source was rolled back, but only after it has copied every
-/// entry: one damaged entry must not leave the later ones without a backup.
+/// Returns [`LedgerError::Corrupt`] if the backup has witnessed entries that the source lacks. It
+/// also does so if either is damaged, or the source was rolled back, but only after it has copied
+/// every entry: one damaged entry must not leave the later ones without a backup.
 pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosition> {
-    let (witnessed, head) = (source.0.witnessed().await?, source.0.head().await?);
-    let target = SqliteLedger::open(directory).await?;
-    let mut reached = require_prefix(&target, source).await?.sequence;
-    source.clear_settled_note(&target).await?;
-    source.copy_note_to(&target).await?;
-    while reached < head.sequence {
-        let page = source.0.page(reached, head.sequence, MAX_PAGE_BYTES).await?;
-        let last = page.last().map(|last| last.record.position.sequence).filter(|&at| at > reached);
-        reached = last.ok_or_else(|| LedgerError::damaged("its entries are out of order"))?;
-        sqlite::insert_verbatim(directory, page)?;
+    if !matches!(Location::parse(&directory.to_string_lossy()), Ok(Location::Directory(_))) {
+        return Err(LedgerError::Unsuitable(
+            "a backup is a directory, and not a URL. To fill a database, back up into a directory \
+             and run `cofit ledger restore` with that"
+                .into(),
+        ));
     }
-    target.confirm(witnessed.min(head.sequence)).await?;
+    let destination = Location::Directory(directory);
+    require_another_place(source, destination)?;
+    let mut extent = source.extent().await?;
+    let target = SqliteLedger::open(directory).await?;
+    let (held, shared) = compare(source, extent.last, destination, &target).await?;
+    if shared < held {
+        // A member that a failover left behind can have commits that were never acknowledged. They
+        // give way only once the sites have witnessed other entries in their place.
+        if shared < target.witnessed().await?.max(1) || extent.witnessed <= shared {
+            return Err(not_in_source(shared + 1));
+        }
+        sqlite::set_aside(directory, shared)?;
+        tracing::warn!(
+            "the backup's entries {} to {held} were never witnessed, and the ledger has others in \
+             their place; they are kept in the backup's table `set_aside`",
+            shared + 1
+        );
+    }
+    unless_damaged(source.clear_settled_note(&target).await)?;
+    source.copy_note_to(&target).await?;
+    copy_entries(source, shared, &mut extent, destination, &target).await?;
 
-    let report = check(&LedgerCopy::open_directory(directory)?).await?;
-    let head = report.require_sound().map_err(|_| {
-        LedgerError::Corrupt(format!(
-            "the backup in {} is not sound: {}. `cofit ledger check` shows whether the ledger \
-             itself has the same damage",
+    let report = correct_derived_values(destination).await?;
+    let mut problems = Vec::new();
+    if report.require_sound().is_err() {
+        problems.push(format!(
+            "the backup in {} is not sound: {}. It has every entry that could be read, and `cofit \
+             ledger check` shows whether the ledger itself has the same damage",
             directory.display(),
             report.problems().join("; ")
-        ))
-    })?;
-    match source.missing_position().await? {
-        Some(missing) => Err(LedgerError::Corrupt(rolled_back(missing))),
-        None => Ok(head),
+        ));
     }
+    problems.extend(source_damage("the ledger", &extent));
+    if extent.damage.is_empty() {
+        problems.extend(source.missing_position().await?.map(rolled_back));
+    }
+    outcome(report.head, problems)
 }
 
-/// Copies a backup into `ledger`, and returns the new head.
+/// Copies a backup into the ledger at `url`, reads that back, and returns its head.
 ///
 /// The ledger must be empty, or an older state of the one that was backed up.
 ///
 /// # Errors
 ///
-/// Returns [`LedgerError::Corrupt`] if the ledger has entries that the backup lacks, or if an entry
-/// that is to be copied is damaged. Errors of either back end are passed on.
-pub async fn restore(backup: &LedgerCopy, ledger: &dyn Ledger) -> Result<LedgerPosition> {
-    let (witnessed, head) = (backup.0.witnessed().await?, backup.0.head().await?);
-    let mut reached = require_prefix(ledger, backup).await?;
-    backup.copy_note_to(ledger).await?;
-    while reached.sequence < head.sequence {
-        let (mut end, mut entries) = (reached, Vec::new());
-        for stored in backup.0.page(reached.sequence, head.sequence, MAX_PAGE_BYTES).await? {
-            if !stored.record.is_sound() || stored.record.previous != end.hash {
-                break;
-            }
-            end = stored.record.position;
-            entries.push(stored.record.into_entry());
-        }
-        if entries.is_empty() {
-            let sequence = end.sequence + 1;
-            return Err(LedgerError::damaged(format!("entry {sequence} of the backup is damaged")));
-        }
-        reached = ledger.append(None, entries).await?;
-        if reached != end {
-            return Err(LedgerError::Corrupt(
-                "something else wrote to the destination during the copy; stop its coordinators \
-                 and copy into an empty directory or database"
-                    .into(),
-            ));
-        }
+/// Returns [`LedgerError::Corrupt`] if the ledger has entries that the backup lacks. It also does so
+/// if either is damaged, but only after it has copied every entry.
+pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
+    let destination = Location::parse(url)?;
+    require_another_place(backup, destination)?;
+    let mut extent = backup.extent().await?;
+    let target = crate::open(url).await?;
+    let (held, shared) = compare(backup, extent.last, destination, &*target).await?;
+    if shared < held {
+        return Err(not_in_source(shared + 1));
     }
-    Ok(ledger.confirm(witnessed).await?.head)
+    backup.copy_note_to(&*target).await?;
+    copy_entries(backup, held, &mut extent, destination, &*target).await?;
+
+    let mut report = correct_derived_values(destination).await?;
+    // Whether the ledger is new enough is for a coordinator and the sites to say.
+    report.missing_position = None;
+    let mut problems = Vec::new();
+    if report.require_sound().is_err() {
+        problems.push(format!(
+            "the ledger has every entry of the backup that could be read, but is not sound: {}. A \
+             coordinator serves the rest meanwhile; see \"Damage\" in docs/ledger.md",
+            report.problems().join("; ")
+        ));
+    }
+    problems.extend(source_damage("the backup", &extent));
+    outcome(report.head, problems)
 }
 
-/// Returns the head of `target`, provided that `source` has it too.
-async fn require_prefix(target: &dyn Ledger, source: &LedgerCopy) -> Result<LedgerPosition> {
-    let head = target.head().await?;
-    if source.contains(head).await? {
-        return Ok(head);
+/// Appends a sound copy's entries to an empty ledger of any kind, and returns the new head.
+///
+/// # Errors
+///
+/// Returns [`LedgerError::Corrupt`] at the first damaged entry, or if the ledger was not empty.
+pub async fn replay(backup: &LedgerCopy, ledger: &dyn Ledger) -> Result<LedgerPosition> {
+    let (witnessed, head) = (backup.0.witnessed().await?, backup.0.head().await?);
+    let mut walk = Walk::new(backup, 0, head.sequence);
+    while let Some(page) = walk.next_page().await? {
+        if let Some(damaged) = page.iter().find(|entry| !entry.is_sound) {
+            let sequence = damaged.stored.record.position.sequence;
+            return Err(LedgerError::damaged(format!("entry {sequence} of the backup is damaged")));
+        }
+        let entries = page.into_iter().map(|entry| entry.stored.record.into_entry());
+        ledger.append(None, entries.collect()).await?;
     }
-    Err(LedgerError::Corrupt(format!(
-        "the destination's entry {} is not in the source, so the source was rolled back, or one of \
-         them is damaged or another consortium's. Nothing is ever overwritten: run \
-         `cofit ledger check` on both, or copy into an empty directory or database",
-        head.sequence
-    )))
+    let reached = ledger.confirm(witnessed).await?.head;
+    if reached == head { Ok(head) } else { Err(not_in_source(reached.sequence)) }
+}
+
+fn require_another_place(source: &LedgerCopy, destination: Location) -> Result<()> {
+    if !source.0.is_at(destination) {
+        return Ok(());
+    }
+    let reason = "the source and the destination are the same ledger; name another destination";
+    Err(LedgerError::Unsuitable(reason.into()))
+}
+
+/// Returns how many entries the destination has, and how many of them the source has too. Where an
+/// entry is damaged in either, the one before it decides.
+async fn compare(
+    source: &LedgerCopy,
+    source_last: u64,
+    destination: Location<'_>,
+    target: &dyn Ledger,
+) -> Result<(u64, u64)> {
+    let (held, copy) = (target.head().await?.sequence, LedgerCopy::open_at(destination).await?);
+    let mut shared = held.min(source_last);
+    // Below the watermark it is enough to know that the two differ.
+    let witnessed = target.witnessed().await?;
+    for sequence in (1..=shared).rev() {
+        let (ours, theirs) = (copy.entry(sequence).await?, source.entry(sequence).await?);
+        if !ours.record.is_sound() || !theirs.record.is_sound() {
+            continue;
+        }
+        if ours.record.position == theirs.record.position {
+            break;
+        }
+        shared = sequence - 1;
+        if shared < witnessed {
+            break;
+        }
+    }
+    Ok((held, shared))
+}
+
+/// Copies the entries after `after`, and adds the damage that it meets to `extent`.
+async fn copy_entries(
+    source: &LedgerCopy,
+    after: u64,
+    extent: &mut Extent,
+    destination: Location<'_>,
+    target: &dyn Ledger,
+) -> Result<()> {
+    let (mut walk, mut reached) = (Walk::new(source, after, extent.last), after);
+    loop {
+        let page = match walk.next_page().await {
+            Ok(Some(page)) => page,
+            Ok(None) => break,
+            Err(LedgerError::Corrupt(damage)) => {
+                extent.damage.push(damage);
+                break;
+            }
+            Err(error) => return Err(error),
+        };
+        reached += page.len() as u64;
+        let page: Vec<StoredEntry> = page.into_iter().map(|entry| entry.stored).collect();
+        match destination {
+            Location::Directory(directory) => sqlite::add_copies(directory, &page)?,
+            Location::Postgres(url) => postgres::add_copies(url, &page).await?,
+        }
+    }
+    target.confirm(extent.witnessed.min(reached)).await.map(drop)
+}
+
+fn source_damage(source: &str, extent: &Extent) -> Option<String> {
+    let damage = describe_structural_damage(extent.damage.first()?);
+    Some(format!("all that could be read of {source} was copied, but {damage}"))
+}
+
+fn outcome(head: LedgerPosition, problems: Vec<String>) -> Result<LedgerPosition> {
+    if problems.is_empty() { Ok(head) } else { Err(LedgerError::Corrupt(problems.join("; "))) }
+}
+
+fn not_in_source(sequence: u64) -> LedgerError {
+    LedgerError::Corrupt(format!(
+        "the destination's entry {sequence} is not in the source, so the source was rolled back, \
+         or one of them is damaged or another consortium's. Nothing is ever overwritten: run \
+         `cofit ledger check` on both, or copy into an empty directory or database"
+    ))
 }

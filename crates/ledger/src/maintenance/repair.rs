@@ -1,7 +1,8 @@
 //! Replaces a ledger's damaged entries with sound ones from another copy.
 
-use super::{CheckReport, Corrections, LedgerCopy, check};
-use crate::{LedgerError, Location, Result, postgres, sqlite};
+use super::{CheckReport, Corrections, LedgerCopy, StoredEntry, check};
+use crate::error::unless_damaged;
+use crate::{LedgerRecord, Location, Result, postgres, sqlite};
 
 /// Repairs the ledger at `url`, which may be in use, from `source`. Returns how many entries were
 /// replaced, and a fresh check of the ledger.
@@ -11,49 +12,86 @@ use crate::{LedgerError, Location, Result, postgres, sqlite};
 ///
 /// # Errors
 ///
-/// Fails if either database cannot be reached, or the ledger cannot be written. An entry that the
-/// source cannot supply stays in the report as damaged.
+/// Fails if either database cannot be reached, or the ledger cannot be written. Damage that cannot
+/// be mended stays in the report.
 pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckReport)> {
-    let ledger = LedgerCopy::open(url).await?;
-    let found = check(&ledger).await?;
-    let mut entries = Vec::<crate::LedgerRecord>::new();
+    let location = Location::parse(url)?;
+    let ledger = LedgerCopy::open_at(location).await?;
+    let mut found = check(&ledger).await?;
+    if let Location::Postgres(url) = location
+        && (found.has_unreadable_bodies || !found.structural_damage.is_empty())
+    {
+        postgres::rebuild_indices(url).await?;
+        found = check(&ledger).await?;
+    }
+    let mut entries = Vec::<StoredEntry>::new();
     // Going backwards, the next entry is sound or already replaced, and names this one's hash.
     for &sequence in found.damaged_entries.iter().rev() {
-        let Some(candidate) = source.entry(sequence).await?.filter(|e| e.is_sound()) else {
-            continue;
+        let next = match entries.last().filter(|e| e.record.position.sequence == sequence + 1) {
+            Some(next) => next.record.clone(),
+            None => ledger.entry(sequence + 1).await?.record,
         };
-        let next = match entries.last().filter(|next| next.position.sequence == sequence + 1) {
-            Some(next) => Some(next.clone()),
-            None => ledger.entry(sequence + 1).await?,
-        };
-        let is_expected = next.is_some_and(|next| next.previous == candidate.position.hash)
-            || ledger.entry(sequence).await?.is_some_and(|stored| {
-                stored.position == candidate.position
-                    || (stored.previous, stored.content.digest())
-                        == (candidate.previous, candidate.content.digest())
-            });
-        if is_expected {
-            entries.push(candidate);
-        }
+        entries.extend(replacement(&ledger, source, sequence, &next).await?);
     }
 
     // A directory that no process had open is read without locks, and would not show the changes.
     drop(ledger);
-    let replaced = entries.len();
-    apply(url, Corrections { entries, ..Corrections::default() }).await?;
-    // The counts and the claims follow from the entries, so they can be judged only now.
-    let report = check(&LedgerCopy::open(url).await?).await?;
-    if !report.damaged_entries.is_empty() || report.problems().is_empty() {
-        return Ok((replaced, report));
+    let mut replaced = 0;
+    if !entries.is_empty() || !found.structural_damage.is_empty() {
+        let is_every_entry = entries.len() == found.damaged_entries.len();
+        let last = Some(found.head.sequence).filter(|_| is_every_entry);
+        replaced = apply(location, Corrections { entries, last, ..Corrections::default() }).await?;
     }
-    let (counts, claims) = (report.wrong_counts, report.wrong_claims);
-    apply(url, Corrections { entries: Vec::new(), counts, claims }).await?;
-    Ok((replaced, check(&LedgerCopy::open(url).await?).await?))
+    Ok((replaced, correct_derived_values(location).await?))
 }
 
-async fn apply(url: &str, corrections: Corrections) -> Result<(), LedgerError> {
-    match Location::parse(url)? {
-        Location::Directory(directory) => sqlite::correct(directory, &corrections),
-        Location::Postgres(url) => postgres::correct(url, &corrections).await,
+/// Finds the entry that belongs at `sequence`, in the source or in what is left of it in the ledger.
+async fn replacement(
+    ledger: &LedgerCopy,
+    source: &LedgerCopy,
+    sequence: u64,
+    next: &LedgerRecord,
+) -> Result<Option<StoredEntry>> {
+    let (own, offered) = (ledger.entry(sequence).await?, source.entry(sequence).await?);
+    let (stored, candidate) = (&own.record, &offered.record);
+    let is_expected = next.previous == candidate.position.hash
+        || stored.position == candidate.position
+        || (stored.previous, stored.content.digest())
+            == (candidate.previous, candidate.content.digest());
+    if candidate.is_sound() && is_expected {
+        return Ok(Some(offered));
     }
+    let Some(record) = own.record.corrected() else { return Ok(None) };
+    let is_in_chain = next.previous == record.position.hash
+        || (!next.is_sound()
+            && ledger.entry(sequence - 1).await?.record.position.hash == record.previous);
+    Ok(is_in_chain.then_some(StoredEntry { record, published: own.published }))
+}
+
+/// Checks a ledger, corrects the counts and the claims as far as its entries prove them wrong, and
+/// returns a check of the outcome.
+pub(super) async fn correct_derived_values(location: Location<'_>) -> Result<CheckReport> {
+    let report = check(&LedgerCopy::open_at(location).await?).await?;
+    // The sound batches give only a lower limit while another entry may be a batch too.
+    let is_whole = report.damaged_entries.is_empty() && !report.lacks_newest_entries;
+    let counts = report.wrong_counts.iter().filter(|count| is_whole || count.is_too_low);
+    let counts: Vec<_> = counts.map(|count| (count.sequence, count.right)).collect();
+    let derives_claims = is_whole && report.has_wrong_claims;
+    if counts.is_empty() && !derives_claims {
+        return Ok(report);
+    }
+    apply(location, Corrections { counts, derives_claims, ..Corrections::default() }).await?;
+    check(&LedgerCopy::open_at(location).await?).await
+}
+
+/// Returns how many entries were replaced. Damage that stops a correction changes nothing, and the
+/// next check reports it.
+async fn apply(location: Location<'_>, corrections: Corrections) -> Result<usize> {
+    let replaced = match location {
+        Location::Directory(directory) => {
+            sqlite::correct(directory, &corrections).map(|()| corrections.entries.len())
+        }
+        Location::Postgres(url) => postgres::correct(url, &corrections).await,
+    };
+    Ok(unless_damaged(replaced)?.unwrap_or(0))
 }

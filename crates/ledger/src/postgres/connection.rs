@@ -106,6 +106,8 @@ impl HostConnection {
             while let Some(Ok(message)) = messages.next().await {
                 if let AsyncMessage::Notice(notice) = message
                     && notice.parsed_severity() == Some(Severity::Warning)
+                    // A warning about a damaged page is followed by an error that says so.
+                    && *notice.code() != SqlState::DATA_CORRUPTED
                 {
                     flag.store(true, Ordering::SeqCst);
                 }

@@ -1,34 +1,54 @@
-//! Reads a ledger on any PostgreSQL host without writing to it, and makes the writes of a repair.
+//! Reads a ledger on any PostgreSQL host without writing to it, also where pages are damaged.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 
 use async_trait::async_trait;
 use cofit_core::LedgerPosition;
+use tokio::sync::OnceCell;
 use tokio_postgres::types::Type;
 
 use super::connection::{HostConnection, SqlParameter};
-use super::queries::{RECORD_COLUMNS, check_version, column, count, position, record};
+use super::queries::{RECORD_COLUMNS, SCHEMA_VERSION, column, count, position, record};
 use super::url;
-use crate::maintenance::{ClaimSum, CopyReader, Corrections, StoredEntry};
+use crate::error::unless_damaged;
+use crate::maintenance::{ClaimSum, CopyReader, StoredEntry};
 use crate::record::to_sql_integer;
-use crate::{LedgerError, Result};
+use crate::{LedgerError, Location, Result};
 
 /// The amount of data from which the time limit of a statement that reads a whole table is derived.
-const WHOLE_TABLE_BYTES: usize = 1 << 31;
+pub(super) const WHOLE_TABLE_BYTES: usize = 1 << 31;
+/// Reads that between them use every table and index, but for the entries' bodies.
+const PROBES: [&str; 8] = [
+    "SELECT ctid FROM cofit.entries",
+    "SELECT sequence FROM cofit.entries ORDER BY sequence",
+    "SELECT sequence FROM cofit.entries WHERE kind = 'event' ORDER BY sequence",
+    "SELECT sequence FROM cofit.entries ORDER BY kind, name, sequence",
+    "SELECT name FROM cofit.entries WHERE kind <> 'batch' ORDER BY kind, name",
+    "SELECT bits FROM cofit.claims ORDER BY scan, word, sequence",
+    "SELECT token FROM cofit.leases ORDER BY name",
+    "SELECT version FROM cofit.watermark",
+];
 
 /// A read-only connection to the primary or to a replica.
 pub(crate) struct PostgresCopy {
     connection: HostConnection,
     is_primary: bool,
     host_count: usize,
+    url: String,
+    /// Where each entry is in its table. This is read only once damage has been met.
+    places: OnceCell<BTreeMap<u64, String>>,
 }
 
 impl PostgresCopy {
     pub(crate) async fn open(url: &str) -> Result<Self> {
         let hosts = url::hosts(url)?;
-        let copy =
-            |connection, is_primary| Self { connection, is_primary, host_count: hosts.len() };
+        let copy = |connection, is_primary| Self {
+            connection,
+            is_primary,
+            host_count: hosts.len(),
+            url: url.into(),
+            places: OnceCell::new(),
+        };
         let no_primary = match HostConnection::to_primary(&hosts).await {
             Ok(primary) => return copy(primary, true).with_ledger().await,
             Err(error) => error,
@@ -36,7 +56,7 @@ impl PostgresCopy {
         let mut furthest = None::<(u64, Self)>;
         for connection in HostConnection::to_all(&hosts).await {
             let Ok(replica) = copy(connection, false).with_ledger().await else { continue };
-            let entries = replica.head().await?.sequence;
+            let entries = unless_damaged(replica.head().await)?.map_or(0, |head| head.sequence);
             if furthest.as_ref().is_none_or(|&(most, _)| entries > most) {
                 furthest = Some((entries, replica));
             }
@@ -51,8 +71,40 @@ impl PostgresCopy {
             let database: String = column(&row, 1)?;
             return Err(LedgerError::Absent(format!("the database {database}")));
         }
-        check_version(&self.connection).await?;
-        Ok(self)
+        let version = self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await;
+        match unless_damaged(version)?.map(|row| column(&row, 0)).transpose()? {
+            Some(SCHEMA_VERSION) | None => Ok(self),
+            Some(version) => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
+        }
+    }
+
+    /// Finds the entries without an index, and leaves out the pages that cannot be read.
+    async fn places(&self) -> Result<&BTreeMap<u64, String>> {
+        let find = || async {
+            let sql =
+                "SELECT pg_relation_size('cofit.entries') / current_setting('block_size')::int";
+            let pages = count(&self.connection.row(sql, &[], 0).await?, 0)?;
+            let (mut places, mut pending) = (BTreeMap::new(), vec![(0u64, pages)]);
+            while let Some((start, end)) = pending.pop() {
+                let sql = format!(
+                    "SELECT sequence, ctid::text FROM cofit.entries
+                     WHERE ctid >= '({start},0)' AND ctid <= '({},65535)'",
+                    end.saturating_sub(1)
+                );
+                let rows = self.connection.rows(&sql, &[], WHOLE_TABLE_BYTES).await;
+                let Some(rows) = unless_damaged(rows)? else {
+                    let middle = start.midpoint(end);
+                    pending
+                        .extend([(start, middle), (middle, end)].iter().filter(|_| middle > start));
+                    continue;
+                };
+                for row in rows {
+                    places.extend(count(&row, 0).ok().zip(column(&row, 1).ok()));
+                }
+            }
+            Ok(places)
+        };
+        self.places.get_or_try_init(find).await
     }
 }
 
@@ -64,6 +116,30 @@ impl CopyReader for PostgresCopy {
 
     async fn witnessed(&self) -> Result<u64> {
         count(&self.connection.row("SELECT witnessed FROM cofit.watermark", &[], 0).await?, 0)
+    }
+
+    async fn last_salvaged(&self) -> Result<u64> {
+        let places = self.places().await?;
+        let mut plausible = places.range(..=places.len() as u64 + crate::maintenance::MAX_GAP);
+        Ok(plausible.next_back().map_or(0, |(sequence, _)| *sequence))
+    }
+
+    async fn salvage(&self, sequence: u64) -> Result<Vec<StoredEntry>> {
+        let Some(place) = self.places().await?.get(&sequence) else { return Ok(Vec::new()) };
+        for large in ["variants, note, body", "variants, note, NULL", "NULL, NULL, NULL"] {
+            let sql = format!(
+                "SELECT sequence, hash, previous, kind, name, {large}, published
+                 FROM cofit.entries WHERE ctid = '{place}'"
+            );
+            if let Some(rows) = unless_damaged(self.connection.rows(&sql, &[], 16 << 20).await)? {
+                return Ok(rows.iter().flat_map(stored).collect());
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn is_at(&self, location: Location) -> bool {
+        matches!(location, Location::Postgres(url) if url == self.url)
     }
 
     async fn page(&self, after: u64, upto: u64, max_bytes: usize) -> Result<Vec<StoredEntry>> {
@@ -78,8 +154,7 @@ impl CopyReader for PostgresCopy {
         let parameters: [SqlParameter; 3] =
             [(&after, Type::INT8), (&upto, Type::INT8), (&most, Type::INT8)];
         let rows = self.connection.rows(&sql, &parameters, max_bytes + (16 << 20)).await?;
-        let entry = |row| Ok(StoredEntry { record: record(row)?, published: column(row, 8)? });
-        rows.iter().map(entry).collect()
+        rows.iter().map(stored).collect()
     }
 
     async fn claim_sums(&self) -> Result<(BTreeMap<String, ClaimSum>, u64)> {
@@ -104,6 +179,13 @@ impl CopyReader for PostgresCopy {
 
     /// PostgreSQL reports damage to its own pages as errors, if it has data checksums.
     async fn structural_damage(&self) -> Result<Vec<String>> {
+        for probe in PROBES {
+            let sql = format!("SELECT count(probe) FROM ({probe} OFFSET 0) AS probe");
+            match self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await {
+                Err(LedgerError::Corrupt(damage)) => return Ok(vec![damage]),
+                result => result?,
+            };
+        }
         Ok(Vec::new())
     }
 
@@ -142,45 +224,6 @@ impl CopyReader for PostgresCopy {
     }
 }
 
-/// Applies a repair's corrections on the primary, in one transaction.
-pub(crate) async fn correct(url: &str, corrections: &Corrections) -> Result<()> {
-    let bytes = |bytes: &[u8]| {
-        let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-        format!("decode('{hex}', 'hex')")
-    };
-    let text = |text: &str| format!("convert_from({}, 'UTF8')", bytes(text.as_bytes()));
-    let mut script = String::from(
-        "SET LOCAL synchronous_commit = on; UPDATE cofit.watermark SET writes = writes + 1;
-         ALTER TABLE cofit.entries DISABLE TRIGGER USER; ALTER TABLE cofit.claims DISABLE TRIGGER USER;",
-    );
-    let mut add = |statement: std::fmt::Arguments| script.write_fmt(statement).expect("a string");
-    for record in &corrections.entries {
-        let (sequence, content) = (record.position.sequence, &record.content);
-        add(format_args!(
-            "DELETE FROM cofit.entries WHERE sequence = {sequence};
-             INSERT INTO cofit.entries VALUES ({sequence}, {}, {}, {}, {}, 0, {}, {}, {});",
-            bytes(&record.position.hash.0),
-            bytes(&record.previous.0),
-            text(&content.kind),
-            content.name.as_deref().map_or("NULL".into(), text),
-            text(&content.variants),
-            bytes(&content.note),
-            bytes(&content.body),
-        ));
-    }
-    for (sequence, count) in &corrections.counts {
-        add(format_args!(
-            "UPDATE cofit.entries SET published = {count} WHERE sequence = {sequence};"
-        ));
-    }
-    for scan in corrections.claims.iter().map(|scan| text(scan)) {
-        add(format_args!(
-            "DELETE FROM cofit.claims WHERE scan = {scan};
-             INSERT INTO cofit.claims SELECT name, (claim ->> 0)::integer, (claim ->> 1)::bigint, sequence
-             FROM cofit.entries, json_array_elements(variants::json) AS claim
-             WHERE kind = 'batch' AND name = {scan};"
-        ));
-    }
-    script += "ALTER TABLE cofit.entries ENABLE TRIGGER USER; ALTER TABLE cofit.claims ENABLE TRIGGER USER";
-    HostConnection::to_primary(&url::hosts(url)?).await?.script(&script, WHOLE_TABLE_BYTES).await
+fn stored(row: &tokio_postgres::Row) -> Result<StoredEntry> {
+    Ok(StoredEntry { record: record(row)?, published: column(row, 8).unwrap_or(0) })
 }

@@ -1,6 +1,7 @@
 //! The back end on PostgreSQL, which finds the primary again after a failover.
 
 mod connection;
+mod corrections;
 mod maintenance;
 mod queries;
 mod tls;
@@ -15,13 +16,15 @@ use async_trait::async_trait;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
+use crate::derived::{self, BatchList, StoredLists};
 use crate::record::{AcknowledgedPosition, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
 use connection::HostConnection;
-pub(crate) use maintenance::{PostgresCopy, correct};
+pub(crate) use corrections::{add_copies, correct, rebuild_indices};
+pub(crate) use maintenance::PostgresCopy;
 use queries::Queries;
 
 /// How long [`PostgresLedger::open`] waits for one of several hosts to become the primary.
@@ -179,11 +182,11 @@ impl Ledger for PostgresLedger {
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        with_connection!(self.reads, progress(scan, upto))
+        derived::progress(self, scan, upto).await
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
-        with_connection!(self.reads, published(scan))
+        derived::published(self, scan).await
     }
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
@@ -200,6 +203,17 @@ impl Ledger for PostgresLedger {
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
         with_connection!(self.reads, leases())
+    }
+}
+
+#[async_trait]
+impl StoredLists for PostgresLedger {
+    async fn newest_lists(&self, scan: &str, upto: u64) -> Result<(Vec<BatchList>, Vec<u8>)> {
+        with_connection!(self.reads, newest_lists(scan, upto))
+    }
+
+    async fn claims_and_lists(&self, scan: &str) -> Result<(Vec<(u32, i64)>, Vec<BatchList>)> {
+        with_connection!(self.reads, claims_and_lists(scan))
     }
 }
 

@@ -11,10 +11,12 @@ use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
 use super::connection::{HostConnection, SqlParameter};
-use crate::record::{AcknowledgedPosition, EntryColumns, bitmap, to_sql_integer};
-use crate::{Confirmed, Lease, LedgerError, LedgerRecord, PublishedCount, RecordFilter, Result};
+use crate::derived::BatchList;
+use crate::error::unless_damaged;
+use crate::record::{AcknowledgedPosition, EntryColumns, to_sql_integer};
+use crate::{Confirmed, Lease, LedgerError, LedgerRecord, RecordFilter, Result};
 
-const SCHEMA_VERSION: i64 = 1;
+pub(super) const SCHEMA_VERSION: i64 = 1;
 pub(super) const RECORD_COLUMNS: &str =
     "sequence, hash, previous, kind, name, variants, note, body";
 /// The most rows that one statement returns. A longer read uses several statements.
@@ -192,6 +194,8 @@ impl Queries<'_> {
         count(&self.connection.row("SELECT witnessed FROM cofit.watermark", &[], 0).await?, 0)
     }
 
+    /// One damaged page fails a whole statement, so a range that fails is halved until it is one
+    /// entry, which is returned as a damaged record.
     pub(super) async fn records(
         self,
         selection: &RecordFilter,
@@ -200,6 +204,38 @@ impl Queries<'_> {
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
         let upto = upto.min(self.durable(upto).await?.sequence);
+        if let RecordFilter::Document(_) = selection {
+            return self.read_range(selection, after, upto, max_bytes).await;
+        }
+        let (mut records, mut span) = (Vec::new(), upto);
+        while after < upto && (records.is_empty() || max_bytes == usize::MAX) {
+            let end = upto.min(after.saturating_add(span));
+            match unless_damaged(self.read_range(selection, after, end, max_bytes).await)? {
+                Some(read) => {
+                    records.extend(read);
+                    (after, span) = (end, span.saturating_mul(2));
+                }
+                None if end > after + 1 => span = (end - after) / 2,
+                None => {
+                    let columns =
+                        "sequence, hash, previous, kind, name, variants, note, NULL::bytea";
+                    let rest = unless_damaged(self.page(columns, selection, after, end, 0).await)?;
+                    let rest = rest.unwrap_or_default().first().map(record).transpose()?;
+                    records.push(rest.unwrap_or_else(|| LedgerRecord::unreadable(end)));
+                    after = end;
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    async fn read_range(
+        self,
+        selection: &RecordFilter,
+        mut after: u64,
+        upto: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<LedgerRecord>> {
         let (mut records, mut taken_bytes) = (Vec::new(), 0);
         loop {
             // The sizes are read first, to choose the rows that fit and the timeout for reading
@@ -249,32 +285,47 @@ impl Queries<'_> {
         self.connection.rows(&sql, &parameters, bytes).await
     }
 
-    pub(super) async fn progress(self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        let upto = to_sql_integer(upto.min(self.durable(upto).await?.sequence));
-        let sql = format!(
-            "SELECT {RECORD_COLUMNS}, published FROM cofit.entries
-             WHERE kind = 'batch' AND name = $1 AND sequence <= $2 ORDER BY sequence DESC LIMIT 1"
-        );
-        match self
-            .connection
-            .rows(&sql, &[(&scan, Type::TEXT), (&upto, Type::INT8)], 0)
-            .await?
-            .pop()
-        {
-            Some(row) => {
-                Ok(PublishedCount { published: count(&row, 8)?, note: record(&row)?.into_note() })
+    pub(super) async fn newest_lists(
+        self,
+        scan: &str,
+        upto: u64,
+    ) -> Result<(Vec<BatchList>, Vec<u8>)> {
+        let upto = upto.min(self.durable(upto).await?.sequence);
+        let rows = self.lists(scan, upto, "DESC LIMIT 2", 0).await?;
+        let mut note = Vec::new();
+        if let Some(sequence) = rows.first().map(|row| count(row, 2)).transpose()? {
+            let (everything, after) = (RecordFilter::Everything, sequence.saturating_sub(1));
+            let newest = self.page(RECORD_COLUMNS, &everything, after, sequence, 0).await;
+            if let Some(row) = unless_damaged(newest)?.unwrap_or_default().pop() {
+                note = record(&row)?.into_note();
             }
-            None => Ok(PublishedCount::default()),
         }
+        Ok((rows.iter().map(list).collect::<Result<_>>()?, note))
     }
 
-    pub(super) async fn published(self, scan: &str) -> Result<Vec<u64>> {
-        let upto = to_sql_integer(self.durable(u64::MAX).await?.sequence);
+    pub(super) async fn claims_and_lists(
+        self,
+        scan: &str,
+    ) -> Result<(Vec<(u32, i64)>, Vec<BatchList>)> {
+        let upto = self.durable(u64::MAX).await?.sequence;
         let sql = "SELECT word::bigint, bits FROM cofit.claims WHERE scan = $1 AND sequence <= $2";
-        let parameters: [SqlParameter; 2] = [(&scan, Type::TEXT), (&upto, Type::INT8)];
+        let parameters: [SqlParameter; 2] =
+            [(&scan, Type::TEXT), (&to_sql_integer(upto), Type::INT8)];
         let rows = self.connection.rows(sql, &parameters, 16 << 20).await?;
         let claims = rows.iter().map(|row| Ok((count(row, 0)? as u32, column(row, 1)?)));
-        bitmap(claims.collect::<Result<Vec<_>>>()?)
+        let claims = claims.collect::<Result<_>>()?;
+        let lists = self.lists(scan, upto, "", 16 << 20).await?;
+        Ok((claims, lists.iter().map(list).collect::<Result<_>>()?))
+    }
+
+    async fn lists(self, scan: &str, upto: u64, order: &str, bytes: usize) -> Result<Vec<Row>> {
+        let sql = format!(
+            "SELECT published, variants, sequence FROM cofit.entries
+             WHERE kind = 'batch' AND name = $1 AND sequence <= $2 ORDER BY sequence {order}"
+        );
+        let parameters: [SqlParameter; 2] =
+            [(&scan, Type::TEXT), (&to_sql_integer(upto), Type::INT8)];
+        self.connection.rows(&sql, &parameters, bytes).await
     }
 
     pub(super) async fn leases(self) -> Result<Vec<(String, String)>> {
@@ -286,7 +337,7 @@ impl Queries<'_> {
     }
 }
 
-pub(super) async fn check_version(connection: &HostConnection) -> Result<()> {
+async fn check_version(connection: &HostConnection) -> Result<()> {
     match column(&connection.row("SELECT version FROM cofit.watermark", &[], 0).await?, 0)? {
         SCHEMA_VERSION => Ok(()),
         version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
@@ -309,13 +360,23 @@ pub(super) fn position(row: &Row) -> Result<LedgerPosition> {
     Ok(LedgerPosition { sequence: count(row, 0)?, hash: digest(row, 1)? })
 }
 
+fn list(row: &Row) -> Result<BatchList> {
+    Ok(BatchList { published: column(row, 0)?, variants: column(row, 1)? })
+}
+
+/// Reads a row of `entries`. A value that cannot be decoded gives a record that fails its hash.
 pub(super) fn record(row: &Row) -> Result<LedgerRecord> {
     let content = EntryColumns {
-        kind: column(row, 3)?,
-        name: column(row, 4)?,
-        variants: column(row, 5)?,
-        note: column(row, 6)?,
-        body: column(row, 7)?,
+        kind: column(row, 3).unwrap_or_default(),
+        name: column(row, 4).unwrap_or_default(),
+        variants: column(row, 5).unwrap_or_default(),
+        note: column(row, 6).unwrap_or_default(),
+        body: column(row, 7).unwrap_or_default(),
     };
-    Ok(LedgerRecord { position: position(row)?, previous: digest(row, 2)?, content })
+    let [hash, previous] = [1, 2].map(|index| digest(row, index).unwrap_or(Digest([0; 32])));
+    Ok(LedgerRecord {
+        position: LedgerPosition { sequence: count(row, 0)?, hash },
+        previous,
+        content,
+    })
 }

@@ -11,7 +11,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
-use super::{SqliteRequest, encode, queries, wal};
+use super::{SqliteRequest, corrections, encode, queries, reads, wal};
 use crate::{LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
@@ -102,8 +102,11 @@ impl SqliteDatabase {
         let answer = run(&transaction, request)?;
         if writes {
             transaction.execute("UPDATE watermark SET writes = writes + 1", [])?;
+            transaction.commit()?;
+        } else {
+            // SQLite refuses to commit after it has met damage, even if the read got round it.
+            transaction.rollback()?;
         }
-        transaction.commit()?;
         if self.open.as_ref().is_none_or(|(_, opened)| *opened != self.files()) {
             return Err(LedgerError::Unavailable("its files were replaced during a call".into()));
         }
@@ -155,6 +158,7 @@ impl SqliteDatabase {
                 directory.sync_all()?;
             }
         }
+        corrections::recover_log(&self.directory)?;
         self.connection().map(|_| ())
     }
 }
@@ -204,12 +208,14 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
         SqliteRequest::Witnessed => encode_ok(queries::witnessed(db)?),
         SqliteRequest::Contains(position) => encode_ok(queries::contains(db, position)?),
         SqliteRequest::Records { selection, after, upto, max_bytes } => {
-            encode_ok(queries::records(db, &selection, after, upto, max_bytes)?)
+            encode_ok(reads::records(db, &selection, after, upto, max_bytes)?)
         }
-        SqliteRequest::PublishedCount { scan, upto } => {
-            encode_ok(queries::progress(db, &scan, upto)?)
+        SqliteRequest::NewestLists { scan, upto } => {
+            encode_ok(reads::newest_lists(db, &scan, upto)?)
         }
-        SqliteRequest::Published { scan } => encode_ok(queries::published(db, &scan)?),
+        SqliteRequest::ClaimsAndLists { scan } => {
+            encode_ok((reads::claims(db, &scan)?, reads::lists(db, &scan)?))
+        }
         SqliteRequest::Leases => encode_ok(queries::leases(db)?),
     })
 }
@@ -229,7 +235,11 @@ impl From<rusqlite::Error> for LedgerError {
             }
             ErrorCode::DiskFull => Self::DiskFull(reason),
             _ if failure.extended_code == ffi::SQLITE_IOERR_SHMSIZE => Self::DiskFull(reason),
-            ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase => Self::damaged(reason),
+            ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::TooBig => {
+                Self::damaged(reason)
+            }
+            // The statements are fixed, so one that is invalid has met a damaged schema.
+            _ if failure.extended_code == ffi::SQLITE_ERROR => Self::damaged(reason),
             _ => Self::Unavailable(reason),
         }
     }

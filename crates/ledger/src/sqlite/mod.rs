@@ -3,10 +3,13 @@
 //! Each call becomes a [`SqliteRequest`]. Reads and writes go through separate queues, so that a
 //! read never waits for a write to be synchronised to disk.
 
+mod corrections;
 mod database;
 mod helper;
 mod maintenance;
+mod pages;
 mod queries;
+mod reads;
 mod wal;
 
 use cofit_core::LedgerPosition;
@@ -17,14 +20,16 @@ use async_trait::async_trait;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::derived::{self, BatchList, StoredLists};
 use crate::record::{AcknowledgedPosition, BATCH, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
     Result,
 };
+pub(crate) use corrections::{add_copies, correct, set_aside};
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
-pub(crate) use maintenance::{SqliteCopy, correct, insert_verbatim};
+pub(crate) use maintenance::SqliteCopy;
 
 /// One call to the ledger, in a form that can be sent to a helper process.
 #[derive(Serialize, Deserialize)]
@@ -38,8 +43,8 @@ enum SqliteRequest {
     Witnessed,
     Contains(LedgerPosition),
     Records { selection: RecordFilter, after: u64, upto: u64, max_bytes: usize },
-    PublishedCount { scan: String, upto: u64 },
-    Published { scan: String },
+    NewestLists { scan: String, upto: u64 },
+    ClaimsAndLists { scan: String },
     Leases,
 }
 
@@ -132,11 +137,11 @@ impl Ledger for SqliteLedger {
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        self.call(SqliteRequest::PublishedCount { scan: scan.into(), upto }).await
+        derived::progress(self, scan, upto).await
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
-        self.call(SqliteRequest::Published { scan: scan.into() }).await
+        derived::published(self, scan).await
     }
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
@@ -153,6 +158,17 @@ impl Ledger for SqliteLedger {
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
         self.call(SqliteRequest::Leases).await
+    }
+}
+
+#[async_trait]
+impl StoredLists for SqliteLedger {
+    async fn newest_lists(&self, scan: &str, upto: u64) -> Result<(Vec<BatchList>, Vec<u8>)> {
+        self.call(SqliteRequest::NewestLists { scan: scan.into(), upto }).await
+    }
+
+    async fn claims_and_lists(&self, scan: &str) -> Result<(Vec<(u32, i64)>, Vec<BatchList>)> {
+        self.call(SqliteRequest::ClaimsAndLists { scan: scan.into() }).await
     }
 }
 

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 
+use super::pages::PAGE_BYTES;
+
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// How long a checkpoint waits for readers. Writers are blocked meanwhile.
@@ -24,16 +26,62 @@ pub(super) fn checkpoint(connection: &Connection) {
     connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").ok();
 }
 
+/// Returns the number of a damaged frame. A log that is read during a write can look damaged, but
+/// not twice at the same frame.
+pub(super) fn lasting_damage(path: &Path) -> io::Result<Option<u64>> {
+    let Some(frame) = damaged_frame(path)? else { return Ok(None) };
+    Ok(damaged_frame(path)?.filter(|&again| again == frame))
+}
+
+/// Returns the number and content of each page that the log has, oldest first, up to its last sound
+/// transaction. Unlike SQLite, it reads on after a damaged frame.
+pub(super) fn committed_frames(path: &Path) -> io::Result<Vec<(u32, Vec<u8>)>> {
+    let log = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        log => log?,
+    };
+    if log.len() < HEADER_BYTES + FRAME_HEADER_BYTES {
+        return Ok(Vec::new());
+    }
+    let (header, frames) = log.split_at(HEADER_BYTES);
+    let mut previous = stored_checksum(&header[24..]);
+    let mut is_big_endian = header[3] & 1 == 1;
+    let mut salts = &header[16..24];
+    if checksum([0, 0], &header[..24], is_big_endian) != previous || *salts == [0; 8] {
+        // The frames repeat the salts, and the newest frames are at the start of the file.
+        let mut repeated = frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES).map(|f| &f[8..16]);
+        salts = repeated.find(|salts| **salts != [0; 8]).unwrap_or(salts);
+        is_big_endian = cfg!(target_endian = "big");
+    }
+    let (mut pages, mut committed, mut is_sound) = (Vec::new(), 0, true);
+    for frame in frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES) {
+        let sum = checksum(previous, &frame[..8], is_big_endian);
+        let sum = checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
+        previous = stored_checksum(&frame[16..]);
+        is_sound &= sum == previous && frame[8..16] == *salts;
+        pages.push((u32::from_be_bytes(word(frame)), frame[FRAME_HEADER_BYTES..].to_vec()));
+        if frame[4..8] != [0; 4] && std::mem::replace(&mut is_sound, true) {
+            committed = pages.len();
+        }
+    }
+    pages.truncate(committed);
+    Ok(pages)
+}
+
 /// Returns the number of a frame that fails its checksum although a later transaction follows it.
 /// The header counts as frame 0. A crash can tear only the last transaction, so this is damage.
-pub(super) fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
+fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
     let mut header = [0; HEADER_BYTES];
     let mut log = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => BufReader::new(file?),
     };
-    if log.read_exact(&mut header).is_err() || header == [0; HEADER_BYTES] {
+    if log.read_exact(&mut header).is_err() {
         return Ok(None);
+    }
+    if header == [0; HEADER_BYTES] {
+        // Either the first write never reached the disk, or the log's first sector is lost.
+        return Ok((!committed_frames(path)?.is_empty()).then_some(0));
     }
     let is_big_endian = header[3] & 1 == 1;
     let page_bytes = u32::from_be_bytes(word(&header[8..])) as usize;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_core::LedgerPosition;
-use cofit_ledger::maintenance::{LedgerCopy, backup, restore};
+use cofit_ledger::maintenance::{LedgerCopy, backup, replay};
 use cofit_ledger::{Entry, Ledger, LedgerError, MemoryLedger, PublishedCount};
 
 macro_rules! conformance {
@@ -197,12 +197,12 @@ pub(crate) async fn a_backup_restores_the_same_chain([ledger, _]: Handles) {
     original.confirm(4).await.unwrap();
     assert_eq!(backup(&open(&live).unwrap(), directory.path()).await, Ok(head));
     let copy = open(&directory).unwrap();
-    assert_eq!(restore(&copy, &*ledger).await, Ok(head));
+    assert_eq!(replay(&copy, &*ledger).await, Ok(head));
     assert_eq!(ledger.witnessed().await, Ok(4));
     assert_eq!(ledger.published("a").await, original.published("a").await);
 
     ledger.append(None, vec![event(None, "new")]).await.unwrap();
-    assert!(restore(&copy, &*ledger).await.is_err());
+    assert!(replay(&copy, &*ledger).await.is_err());
     let newer = original.append(None, vec![event(None, "new")]).await.unwrap();
     assert_eq!(backup(&open(&live).unwrap(), directory.path()).await, Ok(newer));
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair, restore};
+use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair, replay};
 use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 
 use crate::conformance::{ALL, batch, event};
@@ -95,6 +95,8 @@ async fn altered(sql: &str) -> (tempfile::TempDir, LedgerCopy) {
     let fork = fork.path().join("ledger.sqlite");
     database.execute("ATTACH ?1 AS fork", [fork.to_str()]).unwrap();
     database.execute_batch(&format!("DROP TRIGGER main.entries_never_change; {sql}")).unwrap();
+    // Until then the file has the original rows, which a copy would find and take.
+    database.execute_batch("PRAGMA main.wal_checkpoint(TRUNCATE)").unwrap();
     let copy = LedgerCopy::open_directory(directory.path()).unwrap();
     (directory, copy)
 }
@@ -107,7 +109,7 @@ async fn a_sound_entry_of_another_chain_is_found_and_not_restored() {
     )
     .await;
     assert_eq!(check(&copy).await.unwrap().damaged_entries, [2]);
-    let error = restore(&copy, &MemoryLedger::new()).await.unwrap_err().to_string();
+    let error = replay(&copy, &MemoryLedger::new()).await.unwrap_err().to_string();
     assert!(error.contains("entry 2 of the backup is damaged"), "{error}");
 }
 
@@ -117,4 +119,58 @@ async fn a_huge_sequence_number_is_not_taken_for_that_many_lost_entries() {
         altered("UPDATE main.entries SET sequence = 1000000 WHERE sequence = 3").await;
     let report = check(&copy).await.unwrap();
     assert!(report.damaged_entries.is_empty() && report.require_sound().is_err());
+}
+
+#[tokio::test]
+async fn the_commits_that_a_damaged_log_hides_are_backed_up_and_recovered() {
+    let [live, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    for variant in 0..5 {
+        ledger.append(None, vec![batch("a", [variant], "rows")]).await.unwrap();
+    }
+    let (head, expected) = (ledger.head().await.unwrap(), contents(live.path()).await);
+    let copy = copy_with_flip(live.path(), "ledger.sqlite-wal", 4000);
+    let outcome = backup(&LedgerCopy::open_directory(copy.path()).unwrap(), spare.path()).await;
+    assert!(outcome.unwrap_err().to_string().contains("fails its checksum"));
+    let saved = check(&LedgerCopy::open_directory(spare.path()).unwrap()).await.unwrap();
+    assert_eq!(saved.require_sound(), Ok(head));
+    assert_eq!(contents(copy.path()).await, expected);
+}
+
+/// A member that a failover left behind has an entry that the new primary never had.
+#[tokio::test]
+async fn a_backup_gives_up_entries_only_if_they_were_never_witnessed_and_others_were() {
+    for (former_witnessed, present_witnessed) in [(1, 3), (2, 3), (1, 1)] {
+        let [former, present, spare] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let mut outcomes = Vec::new();
+        for (directory, bodies, witnessed) in [
+            (&former, &["first", "never acknowledged"][..], former_witnessed),
+            (&present, &["first", "second", "third"], present_witnessed),
+        ] {
+            let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+            let entries = bodies.iter().zip(0..).map(|(body, n)| batch("a", [n], body));
+            let head = ledger.append(None, entries.collect()).await.unwrap();
+            ledger.confirm(witnessed).await.unwrap();
+            let source = LedgerCopy::open_directory(directory.path()).unwrap();
+            outcomes.push(backup(&source, spare.path()).await == Ok(head));
+        }
+        let gives_way = (former_witnessed, present_witnessed) == (1, 3);
+        assert_eq!(outcomes, [true, gives_way]);
+        let database = rusqlite::Connection::open(spare.path().join("ledger.sqlite")).unwrap();
+        let table = if gives_way { "set_aside" } else { "entries" };
+        let sql = format!("SELECT body FROM {table} WHERE sequence = 2");
+        let kept: Vec<u8> = database.query_row(&sql, [], |row| row.get(0)).unwrap();
+        assert_eq!(kept, b"never acknowledged");
+    }
+}
+
+#[tokio::test]
+async fn an_entry_that_lost_its_link_does_not_renumber_the_later_ones() {
+    let (_directory, copy) =
+        altered("UPDATE main.entries SET previous = zeroblob(32) WHERE sequence = 2").await;
+    let spare = tempfile::tempdir().unwrap();
+    assert!(backup(&copy, spare.path()).await.is_err());
+    let saved = SqliteLedger::open(spare.path()).await.unwrap();
+    assert!(saved.events(1, 2).await.is_err());
+    assert_eq!(saved.events(2, ALL).await, Ok(vec![(3, b"3".into())]));
 }

@@ -5,6 +5,7 @@ mod conformance;
 mod damage;
 mod failover;
 mod postgres;
+mod random_damage;
 mod server;
 mod sqlite;
 

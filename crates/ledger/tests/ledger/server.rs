@@ -24,7 +24,7 @@ impl Server {
         let server = Self { directory: tempfile::tempdir().unwrap(), port: free_ports(1) };
         server.run(
             r#"((EUID)) || chown nobody .
-            owned initdb --no-sync -A trust -U cofit --locale C data
+            owned initdb --no-sync --data-checksums -A trust -U cofit --locale C data
             printf "port = $2 \n unix_socket_directories = '' \n fsync = off \n" >>data/postgresql.conf"#,
         );
         server.restart("");

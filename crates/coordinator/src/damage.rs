@@ -1,0 +1,92 @@
+//! Keeps a coordinator's answers true while entries of its ledger are damaged.
+
+use cofit_ledger::{LedgerError, LedgerRecord, RecordFilter};
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::keys;
+
+use crate::ledger_view::{LedgerView, RegisteredScan};
+use crate::lock;
+
+pub(crate) fn damaged_event(sequence: u64) -> LedgerError {
+    LedgerError::Corrupt(format!(
+        "entry {sequence} does not match its hash. Published results are served, but no scan runs \
+         until `cofit ledger repair` has replaced it"
+    ))
+}
+
+impl LedgerView {
+    /// Returns an event's body, which may be recovered from a record with one flipped bit. Any
+    /// damage is noted.
+    pub(crate) async fn event_body(&self, record: LedgerRecord) -> Option<Vec<u8>> {
+        if record.is_sound() {
+            return record.into_body();
+        }
+        let sequence = record.position.sequence;
+        tracing::error!("{}", damaged_event(sequence));
+        lock(&self.damaged_event).get_or_insert(sequence);
+        let corrected = tokio::task::spawn_blocking(move || record.corrected()).await;
+        match corrected.ok().flatten().map(LedgerRecord::into_entry) {
+            Some(cofit_ledger::Entry::Event { body, .. }) => return Some(body),
+            Some(_) => {}
+            None => drop(lock(&self.skipped_event).get_or_insert(sequence)),
+        }
+        None
+    }
+
+    /// Returns whether an event was damaged, and has been repaired since.
+    pub(crate) async fn is_event_repaired(&self) -> bool {
+        let Some(sequence) = *lock(&self.damaged_event) else { return false };
+        self.ledger.events(sequence - 1, sequence).await.is_ok()
+    }
+
+    /// Says that `what` may be wrong, if an event was skipped.
+    pub(crate) fn doubt(&self, what: &str) -> Option<String> {
+        let sequence = (*lock(&self.skipped_event))?;
+        Some(format!(
+            "{what}, because entry {sequence} of the ledger is damaged; ask the coordinator's \
+             operator to run `cofit ledger repair`"
+        ))
+    }
+
+    /// Makes the ledger invalid if this entry is there but damaged, which is not a rollback.
+    pub(crate) async fn require_sound_entry(&self, sequence: u64) -> Result<(), LedgerError> {
+        let after = sequence.saturating_sub(1);
+        let records = self.ledger.records(RecordFilter::Everything, after, sequence, 0).await?;
+        if records.iter().all(LedgerRecord::is_sound) {
+            return Ok(());
+        }
+        Err(self.invalidate_if_corrupt(LedgerError::Corrupt(format!(
+            "entry {sequence}, which the sites remember, is damaged; try `cofit ledger repair` first"
+        ))))
+    }
+
+    /// Adds the plan on all of a scan's sites, if the event that announced it may have been skipped.
+    pub(crate) async fn add_unannounced_plan(
+        &self,
+        scan: &mut RegisteredScan,
+    ) -> Result<(), LedgerError> {
+        let sites = &scan.request.body.sites;
+        if lock(&self.skipped_event).is_some()
+            && !scan.site_sets.contains(sites)
+            && self.ledger.document(&keys::plan(&scan.id, sites)).await?.is_some()
+        {
+            scan.site_sets.push(sites.clone());
+        }
+        Ok(())
+    }
+
+    /// Makes an export of a stopped scan report missing rows, if its claims show a batch that
+    /// cannot be found. No count covers the loss of the newest batch.
+    pub(crate) async fn count_lost_batch(
+        &self,
+        status: &mut ScanStatus,
+    ) -> Result<(), LedgerError> {
+        if status.state.has_ended() && status.state != ScanState::Complete {
+            match self.ledger.published(&status.id.0).await {
+                Err(LedgerError::Corrupt(_)) => status.published += 1,
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,302 @@
+//! Damages real bytes of both kinds of ledger at random. Every read must then give the right answer
+//! or report damage, a copy must have every entry that was not hit, and a repair must do no harm.
+//!
+//! `COFIT_DAMAGE_SEEDS=0..500` runs other seeds than the few of the suite.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use cofit_core::{Digest, LedgerPosition};
+use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair, restore};
+use cofit_ledger::{Entry, Ledger, LedgerError, RecordFilter, Result, open};
+use tempfile::TempDir;
+
+use crate::conformance::{ALL, LONG, batch, document, event};
+use crate::server::Server;
+
+const PAGE: usize = 8192;
+const SCANS: [&str; 2] = ["a", "b"];
+const BATCHES: u32 = 14;
+
+/// The generator SplitMix64.
+struct Random(u64);
+
+impl Random {
+    fn below(&mut self, limit: usize) -> usize {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        (mixed ^ (mixed >> 31)) as usize % limit
+    }
+}
+
+fn seeds(in_the_suite: u64) -> Range<u64> {
+    let Ok(range) = std::env::var("COFIT_DAMAGE_SEEDS") else { return 0..in_the_suite };
+    let (start, end) = range.split_once("..").expect("a range such as 0..500");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Two scans side by side, of small and large batches. The last few entries are all batches, which
+/// the embedded ledger keeps in its log.
+fn entries() -> Vec<Entry> {
+    let mut entries = Vec::new();
+    for n in 0..BATCHES {
+        if n < 10 {
+            entries.push(event((n % 2 == 0).then_some(&format!("key {n}")), &format!("event {n}")));
+            entries.push(document(&format!("document {n}"), &"text".repeat(1 << n)));
+        }
+        for scan in SCANS {
+            let mut entry = batch(scan, 100 * n..100 * n + 100, "note");
+            if let Entry::Batch { body, .. } = &mut entry {
+                body.extend(vec![b'x'; [300, 3000, 20_000][n as usize % 3]]);
+            }
+            entries.push(entry);
+        }
+    }
+    entries
+}
+
+/// A sound ledger's answers, and backups of half of it and of all of it.
+struct Original {
+    answers: Answers,
+    hashes: Vec<[u8; 32]>,
+    backups: [TempDir; 2],
+}
+
+impl Original {
+    async fn write(url: &str) -> Self {
+        let (ledger, entries) = (open(url).await.unwrap(), entries());
+        let (mut hashes, backups) = (Vec::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        ledger.lease("scan/a", "holder", LONG).await.unwrap();
+        for (half, folder) in entries.chunks(entries.len().div_ceil(2)).zip(&backups) {
+            for entry in half {
+                hashes.push(ledger.append(None, vec![entry.clone()]).await.unwrap().hash.0);
+            }
+            // Damage to the log's last transaction looks like a write that a crash cut short.
+            for _ in 0..3 {
+                ledger.confirm(hashes.len() as u64).await.unwrap();
+            }
+            backup(&LedgerCopy::open(url).await.unwrap(), folder.path()).await.unwrap();
+        }
+        Self { answers: Answers::of(&*ledger).await, hashes, backups }
+    }
+
+    /// Returns which entries of an embedded ledger are the original ones.
+    async fn entries_in(&self, directory: &Path) -> BTreeSet<u64> {
+        if !directory.join("ledger.sqlite").exists() {
+            return BTreeSet::new();
+        }
+        let ledger = open(text(directory)).await.unwrap();
+        let mut records =
+            ledger.records(RecordFilter::Everything, 0, ALL, usize::MAX).await.unwrap();
+        records.retain(|record| record.is_sound());
+        for position in records.iter().map(|record| record.position) {
+            assert_eq!(position.hash.0, self.hashes[position.sequence as usize - 1]);
+        }
+        records.iter().map(|record| record.position.sequence).collect()
+    }
+
+    /// Reads the ledger as a coordinator does, and returns the names of the answers that it got.
+    async fn answers_from(&self, url: &str) -> BTreeSet<String> {
+        let Some(ledger) = unless_damaged(open(url).await) else { return BTreeSet::new() };
+        // The sites tell a coordinator the newest position, and it serves nothing without that.
+        let (sequence, hash) = (self.hashes.len() as u64, Digest(*self.hashes.last().unwrap()));
+        if unless_damaged(ledger.contains(LedgerPosition { sequence, hash }).await) != Some(true) {
+            return BTreeSet::new();
+        }
+        let (found, right) = (Answers::of(&*ledger).await, &self.answers);
+        for (name, answer) in &found.values {
+            assert!(right.values.contains(&(name.clone(), answer.clone())), "{name} is wrong");
+        }
+        let mut names: BTreeSet<_> = found.values.into_iter().map(|(name, _)| name).collect();
+        for (scan, rows) in SCANS.iter().zip(found.scans) {
+            let Some((count, batches)) = rows else { continue };
+            let is_noticed =
+                count > 100 * batches as u64 || !names.contains(&format!("the variants of {scan}"));
+            assert!(batches == BATCHES as usize || is_noticed, "{scan} lacks rows unnoticed");
+            if (count, batches) == (100 * u64::from(BATCHES), BATCHES as usize) {
+                names.insert(format!("the export of {scan}"));
+            }
+        }
+        names
+    }
+
+    /// Uses every tool on a damaged ledger. At most `hit` entries have bytes where the damage is.
+    async fn try_tools(&self, url: &str, hit: usize, random: &mut Random) -> &'static str {
+        let (everything, scratch) = (self.answers.values.len() + 2, tempfile::tempdir().unwrap());
+        let (copied, restored) = (scratch.path().join("copied"), scratch.path().join("restored"));
+        let Some(copy) = unless_damaged(LedgerCopy::open(url).await) else {
+            assert_eq!(hit, usize::MAX, "the ledger cannot be opened");
+            return "unreadable";
+        };
+        let is_sound = check(&copy).await.unwrap().problems().is_empty();
+        let has_succeeded = unless_damaged(backup(&copy, &copied).await).is_some();
+        drop(copy);
+        let saved = self.entries_in(&copied).await;
+        let lost = self.hashes.len() - saved.len();
+        assert!(lost <= if has_succeeded { 0 } else { hit }, "the backup lacks {lost} entries");
+        if let Ok(copy) = LedgerCopy::open_directory(&copied) {
+            unless_damaged(restore(&copy, text(&restored)).await);
+            assert_eq!(self.entries_in(&restored).await, saved);
+        }
+
+        let before = self.answers_from(url).await;
+        assert!(!is_sound || before.len() == everything, "the check missed damage");
+        let source =
+            LedgerCopy::open_directory(self.backups[random.below(4).min(1)].path()).unwrap();
+        let report = unless_damaged(repair(url, &source).await);
+        let after = self.answers_from(url).await;
+        assert!(after.is_superset(&before), "the repair lost {:?}", before.difference(&after));
+        let is_mended = report.is_some_and(|(_, report)| report.problems().is_empty());
+        assert!(!is_mended || after.len() == everything, "the repair left damage unnoticed");
+        match (is_sound, is_mended) {
+            (true, _) => "harmless",
+            (false, true) => "repaired",
+            (false, false) => "reported",
+        }
+    }
+
+    /// Damages a file, and returns how many entries may have bytes on the page that was hit.
+    fn damage(&self, file: &Path, random: &mut Random) -> (usize, usize) {
+        let mut bytes = fs::read(file).unwrap();
+        // The filling of the bodies and the free space would otherwise take nearly every hit.
+        let tries = if random.below(4) == 0 { 1 } else { 10_000 };
+        let mut places = (0..tries).map(|_| random.below(bytes.len()));
+        let at = places.find(|&at| tries == 1 || ![0, b'x'].contains(&bytes[at])).unwrap_or(0);
+        let near = match file.to_string_lossy().ends_with("-wal") {
+            true => at.saturating_sub(2 * PAGE)..bytes.len().min(at + 2 * PAGE),
+            false => at / PAGE * PAGE..at / PAGE * PAGE + PAGE,
+        };
+        let is_near = |hash: &&[u8; 32]| bytes[near.clone()].windows(32).any(|held| held == *hash);
+        let hit = self.hashes.iter().filter(is_near).count().max(4);
+        let size = [0, 0, 0, 1, 512, 4096][random.below(6)];
+        if size == 0 {
+            bytes[at] ^= 1 << random.below(8);
+        } else {
+            let (start, is_zeroed) = (at - at % size, random.below(2) == 0);
+            for byte in bytes.iter_mut().skip(start).take(size) {
+                *byte = if is_zeroed { 0 } else { random.below(256) as u8 };
+            }
+        }
+        println!("{size} bytes (or one bit) at {at} of {}", file.display());
+        fs::write(file, bytes).unwrap();
+        (at, hit)
+    }
+}
+
+/// What a ledger answers, without the reads that report damage.
+struct Answers {
+    values: Vec<(String, String)>,
+    /// For each scan, its count of variants and how many batches could be read.
+    scans: Vec<Option<(u64, usize)>>,
+}
+
+impl Answers {
+    async fn of(ledger: &dyn Ledger) -> Self {
+        fn shown(answer: Result<impl std::fmt::Debug>) -> Option<String> {
+            unless_damaged(answer).map(|answer| format!("{answer:?}"))
+        }
+        let mut values = vec![("the events".to_owned(), shown(ledger.events(0, ALL).await))];
+        for key in (0..10).map(|n| format!("document {n}")) {
+            values.push((key.clone(), shown(ledger.document(&key).await)));
+        }
+        let mut scans = Vec::new();
+        for scan in SCANS {
+            values.push((format!("the variants of {scan}"), shown(ledger.published(scan).await)));
+            let (mut after, mut read) = (0, 0);
+            let is_finished = loop {
+                let page = unless_damaged(ledger.batches(scan, after, ALL, 30_000).await);
+                let Some(page) = page else { break false };
+                let Some(&(last, _)) = page.last() else { break true };
+                (after, read) = (last, read + page.len());
+                for (sequence, body) in page {
+                    let digest = blake3::hash(&body).to_string();
+                    values.push((format!("batch {sequence} of {scan}"), Some(digest)));
+                }
+            };
+            let count = unless_damaged(ledger.progress(scan, ALL).await).filter(|_| is_finished);
+            scans.push(count.map(|count| (count.published, read)));
+        }
+        let values = values.into_iter().filter_map(|(name, answer)| Some((name, answer?)));
+        Self { values: values.collect(), scans }
+    }
+}
+
+/// Requires that a failure names damage as its cause.
+#[track_caller]
+fn unless_damaged<T>(result: Result<T>) -> Option<T> {
+    match result {
+        Err(LedgerError::Corrupt(_)) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+#[tokio::test]
+async fn in_the_embedded_ledger() {
+    const SCHEMA_VERSION: Range<usize> = 60..64;
+    let live = tempfile::tempdir().unwrap();
+    let original = Original::write(text(live.path())).await;
+    for seed in seeds(60) {
+        let (mut random, copy) = (Random(seed), tempfile::tempdir().unwrap());
+        let files = ["ledger.sqlite", "ledger.sqlite-wal"];
+        for name in files {
+            fs::copy(live.path().join(name), copy.path().join(name)).unwrap();
+        }
+        print!("seed {seed}: ");
+        let (at, hit) = original.damage(&copy.path().join(files[random.below(4) / 3]), &mut random);
+        let hit = if SCHEMA_VERSION.contains(&at) { usize::MAX } else { hit };
+        println!("{}", original.try_tools(text(copy.path()), hit, &mut random).await);
+    }
+}
+
+#[tokio::test]
+async fn in_postgres() {
+    let server = Server::start();
+    let (client, database) = (server.client().await, |name| {
+        format!("postgres://cofit@127.0.0.1:{}/{name}", server.port)
+    });
+    client.batch_execute("CREATE DATABASE original").await.unwrap();
+    let original = Original::write(&database("original")).await;
+    let files = server.run(
+        r#"psql -At -h 127.0.0.1 -p $2 -U cofit original -c "
+            WITH ours AS (SELECT * FROM pg_class WHERE relnamespace = 'cofit'::regnamespace)
+            SELECT relfilenode, relkind::text || relnamespace::regnamespace FROM pg_class
+            WHERE pg_relation_size(oid) > 0 AND (oid IN (SELECT oid FROM ours)
+                OR oid IN (SELECT reltoastrelid FROM ours)
+                OR oid IN (SELECT indexrelid FROM pg_index, ours WHERE indrelid = reltoastrelid))
+            ORDER BY oid""#,
+    );
+    let files: Vec<_> = files.lines().map(|line| line.split_once('|').unwrap()).collect();
+    // Each table counts three times, since there are more indices.
+    let tables = files.iter().filter(|(_, kind)| !kind.starts_with('i'));
+    let files: Vec<_> = files.iter().chain(tables.clone()).chain(tables).collect();
+    for seed in seeds(12) {
+        // A copy of the files goes past the server's cache, so the damage is read from the disk.
+        for sql in [
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'original'",
+            "DROP DATABASE IF EXISTS damaged WITH (FORCE)",
+            "CREATE DATABASE damaged TEMPLATE original STRATEGY FILE_COPY",
+        ] {
+            client.batch_execute(sql).await.unwrap();
+        }
+        let sql = "SELECT oid::text FROM pg_database WHERE datname = 'damaged'";
+        let folder: String = client.query_one(sql, &[]).await.unwrap().get(0);
+        let mut random = Random(seed);
+        let (name, kind) = files[random.below(files.len())];
+        let file: PathBuf = [text(server.path()), "data/base", &folder, name].iter().collect();
+        print!("seed {seed}: ");
+        let (at, hit) = original.damage(&file, &mut random);
+        // Only a repair gets past the first page of an index, or past the index of large values.
+        let is_index = kind.starts_with('i');
+        let hit = if is_index && (at < PAGE || kind.ends_with("toast")) { usize::MAX } else { hit };
+        let outcome = original.try_tools(&database("damaged"), hit, &mut random).await;
+        println!("{outcome}");
+        assert!(!is_index || outcome != "reported", "an index was not rebuilt");
+    }
+}

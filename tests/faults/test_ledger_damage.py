@@ -1,0 +1,244 @@
+"""A damaged ledger gives the right answer, or a failure that names the damage."""
+
+import json
+import shutil
+import sqlite3
+from contextlib import closing, contextmanager
+
+import pytest
+from e2e.browser import fetch, sign_in
+from e2e.cluster import Cluster, cofit, paused, processes_under, synth, until
+from e2e.ports import free_port
+
+from .plain_postgres import Server
+
+COORDINATOR, WORKER, PAGE = "coordinator-1", "site01-worker-1", 8192
+
+
+@contextmanager
+def tables(folder):
+    """An embedded ledger's database, without its triggers while the block lasts."""
+    with closing(sqlite3.connect(folder / "ledger.sqlite", timeout=60)) as db, db:
+        triggers = db.execute("SELECT name, sql FROM sqlite_master WHERE type = 'trigger'")
+        triggers = triggers.fetchall()
+        for name, _ in triggers:
+            db.execute(f"DROP TRIGGER {name}")
+        yield db
+        for _, definition in triggers:
+            db.execute(definition)
+
+
+def damage(folder, where, mask=1):
+    """Flips bits in the body of the newest entry that meets an SQL condition, and names it."""
+    with tables(folder) as db:
+        query = f"SELECT sequence, body FROM entries WHERE {where} ORDER BY sequence DESC"
+        sequence, body = db.execute(query).fetchall()[0]
+        flipped = body[:-1] + bytes([body[-1] ^ mask])
+        db.execute("UPDATE entries SET body = ? WHERE sequence = ?", (flipped, sequence))
+    return f"entry {sequence}"
+
+
+def batch_of(scan):
+    return f"kind = 'batch' AND name = '{scan}'"
+
+
+def flip(path, at):
+    data = bytearray(path.read_bytes())
+    data[at] ^= 1
+    path.write_bytes(data)
+
+
+def ledger(url, *words, check=True, **options):
+    return cofit("ledger", *words, "--ledger", url, "--json", check=check, **options)
+
+
+def failure(done):
+    assert done.returncode != 0, done.stdout
+    return done.stderr
+
+
+def sound_entries(url):
+    report = json.loads(ledger(url, "check", check=False).stdout)
+    return report["entries"] - len(report["damaged_entries"])
+
+
+def stop_coordinator(cluster):
+    if cluster.node(name=COORDINATOR)["pid"]:
+        cluster.kill(COORDINATOR)
+    until(lambda: not processes_under(cluster.state / "ledger"), "the ledger's helpers to end")
+
+
+class Study:
+    """Two complete scans, with a backup from after each. No test adds an entry."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.ledger, self.rows = cluster, cluster.state / "ledger", {}
+        self.old_backup, self.backup = folder / "old", folder / "whole"
+        for trait, backup in [("height", self.old_backup), ("disease", self.backup)]:
+            cluster.wait(scan := cluster.submit("--pheno", trait))
+            self.rows[scan] = cluster.results(scan).read_bytes()
+            ledger(self.ledger, "backup", backup)
+        stop_coordinator(cluster)
+        ledger(self.ledger, "backup", self.backup)
+        (self.older, self.newer), self.entries = self.rows, sound_entries(self.backup)
+
+    def start(self):
+        self.cluster.start(COORDINATOR)
+
+    def export(self, scan, out):
+        return self.cluster.run("scan", "results", scan, "--out", out, check=False)
+
+    def is_exported(self, scan, folder):
+        return self.cluster.results(scan, folder / f"{scan}.tsv").read_bytes() == self.rows[scan]
+
+
+@pytest.fixture(scope="module")
+def finished(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("damage")
+    data = synth(folder / "data", sites=3, people=900, variants=6000)
+    with Cluster(data, folder / "state", policy="none") as cluster:
+        yield Study(cluster, folder)
+
+
+@pytest.fixture
+def study(finished):
+    """The study with a sound ledger, whose coordinator is stopped."""
+    stop_coordinator(finished.cluster)
+    shutil.rmtree(finished.ledger)
+    shutil.copytree(finished.backup, finished.ledger)
+    return finished
+
+
+class TestReading:
+    def test_a_damaged_count_does_not_empty_an_export(self, study, tmp_path):
+        with tables(study.ledger) as db:
+            assert db.execute("UPDATE entries SET published = 0 WHERE published = 6000").rowcount
+        study.start()
+        assert study.is_exported(study.older, tmp_path)
+        assert study.cluster.scan_status(study.older)["state"] == "complete"
+
+    @pytest.mark.parametrize("name", ["request/%", "made %"])
+    def test_a_flipped_bit_in_an_event_does_not_hide_its_scan(self, study, tmp_path, name):
+        damage(study.ledger, f"kind = 'event' AND name LIKE '{name}'")
+        study.start()
+        assert study.newer in study.cluster.run("scan", "list").stdout
+        assert study.is_exported(study.newer, tmp_path)
+        ledger(study.ledger, "repair", study.ledger)
+
+    def test_a_lost_event_is_named_by_the_answers_that_it_may_change(self, study, tmp_path):
+        entry = damage(study.ledger, "kind = 'event' AND name LIKE 'request/%'", mask=255)
+        study.start()
+        assert entry in failure(study.cluster.run("scan", "list", check=False))
+        assert entry in failure(study.export(study.newer, tmp_path / "newer.tsv"))
+        other = study.export(study.older, tmp_path / "older.tsv")
+        assert other.returncode == 0 and entry in other.stderr
+
+    def test_a_damaged_scan_does_not_hold_up_another(self, study, tmp_path):
+        damage(study.ledger, batch_of(study.newer))
+        study.start()
+        (tmp_path / "bare.tsv").write_bytes(study.rows[study.older])
+        study.cluster.run("verify", tmp_path / "bare.tsv")
+
+        address, secret = sign_in(study.cluster)
+        for scan, expected in [(study.newer, 503), (study.older, 200)]:
+            ticket = fetch(f"{address}/api/ticket", secret, "POST")[1].decode()
+            status, body = fetch(f"{address}/download/{scan}/results.tsv.gz?ticket={ticket}")
+            assert status == expected and (status == 200 or b"ledger check" in body)
+
+
+class TestCopying:
+    def test_a_damaged_list_of_variants_costs_a_backup_one_entry(self, study, tmp_path):
+        with tables(study.ledger) as db:
+            query = f"SELECT sequence, variants FROM entries WHERE {batch_of(study.older)}"
+            (first, own), *_, (_, later) = sorted(db.execute(query).fetchall())
+            both = json.dumps([json.loads(later)[0], *json.loads(own)[1:]], separators=(",", ":"))
+            db.execute("UPDATE entries SET variants = ? WHERE sequence = ?", (both, first))
+        said = failure(ledger(study.ledger, "backup", tmp_path / "backup", check=False))
+        assert f"entry {first}" in said
+        assert sound_entries(tmp_path / "backup") == study.entries - 1
+
+    def test_a_zeroed_page_costs_only_its_entries(self, study, tmp_path):
+        file = study.ledger / "ledger.sqlite"
+        with tables(study.ledger) as db:
+            query = f"SELECT hash, previous FROM entries WHERE {batch_of(study.older)}"
+            links = db.execute(query).fetchall()
+        data, link = bytearray(file.read_bytes()), b"".join(links[len(links) // 2])
+        while (at := data.find(link)) >= 0:
+            data[at // PAGE * PAGE : (at // PAGE + 1) * PAGE] = bytes(PAGE)
+        file.write_bytes(data)
+        assert "damaged" in failure(ledger(study.ledger, "backup", tmp_path / "new", check=False))
+        assert sound_entries(tmp_path / "new") >= study.entries - 10
+        study.start()
+        assert "lacks" in failure(study.export(study.older, tmp_path / "rest.tsv"))
+        assert len((tmp_path / "rest.tsv").read_bytes()) > len(study.rows[study.older]) / 4
+
+        ledger(tmp_path / "new", "repair", study.backup)
+        assert sound_entries(tmp_path / "new") == study.entries
+
+    def test_a_damaged_postgres_page_costs_only_its_entries(self, study, tmp_path):
+        with Server() as server:
+            ledger(server.url(), "restore", study.backup)
+            bodies = server.sql(
+                "SELECT pg_relation_filepath(reltoastrelid) FROM pg_class "
+                "WHERE oid = 'cofit.entries'::regclass"
+            )
+            server.run("pg_ctl", "-D", "data", "stop")
+            server.run("pg_checksums", "--enable", "--no-sync", "-D", "data", check=False)
+            file = server.folder / "data" / bodies
+            flip(file, file.stat().st_size // 2 // PAGE * PAGE + 8000)
+            options = f"-p {server.port} -c unix_socket_directories="
+            server.run("pg_ctl", "-D", "data", "-l", "log", "-o", options, "start")
+
+            said = failure(ledger(server.url(), "backup", tmp_path / "new", check=False))
+            assert "entries are damaged" in said
+            assert sound_entries(tmp_path / "new") >= study.entries - 4
+            ledger(server.url(), "repair", study.backup)
+            assert sound_entries(server.url()) == study.entries
+
+    def test_a_partial_repair_mends_the_scan_that_the_backup_has(self, study, tmp_path):
+        damage(study.ledger, batch_of(study.older), mask=255)
+        entry = damage(study.ledger, batch_of(study.newer), mask=255)
+        assert entry in failure(ledger(study.ledger, "repair", study.old_backup, check=False))
+        study.start()
+        assert study.is_exported(study.older, tmp_path)
+        assert study.older in study.cluster.run("scan", "list").stdout
+
+    def test_a_restore_copies_the_entries_after_a_damaged_one(self, study, tmp_path):
+        backup = study.ledger.rename(tmp_path / "backup")
+        entry = damage(backup, batch_of(study.older))
+        with Server() as server:
+            for url in [study.ledger, server.url()]:
+                assert entry in failure(ledger(url, "restore", backup, check=False))
+                assert sound_entries(url) == study.entries - 1
+        study.start()
+        assert study.is_exported(study.newer, tmp_path)
+        assert "lacks" in failure(study.export(study.older, tmp_path / "rest.tsv"))
+
+    def test_a_restore_over_a_damaged_ledger_fails(self, study):
+        entry = damage(study.ledger, batch_of(study.older))
+        assert entry in failure(ledger(study.ledger, "restore", study.backup, check=False))
+
+    def test_a_backup_refuses_a_url_and_the_ledger_itself(self, study, tmp_path):
+        url = f"postgres://cofit:secret@127.0.0.1:{free_port()}/cofit"
+        said = failure(ledger(study.ledger, "backup", url, check=False, cwd=tmp_path))
+        assert "not a URL" in said and "secret" not in said and not any(tmp_path.iterdir())
+        assert "same ledger" in failure(ledger(study.ledger, "backup", study.ledger, check=False))
+
+
+def test_a_damaged_claim_does_not_publish_a_variant_twice(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=30_000)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        with paused(cluster.node(name=WORKER)["pid"]):
+            scan = cluster.submit("--pheno", "disease")
+            cluster.hold_midway(scan, WORKER)
+            cluster.run("scan", "cancel", scan)
+            stop_coordinator(cluster)
+            with tables(cluster.state / "ledger") as db:
+                first = "(SELECT min(word) FROM claims)"
+                lowered = f"UPDATE claims SET bits = bits & (bits - 1) WHERE word = {first}"
+                assert db.execute(lowered).rowcount
+            cluster.start(COORDINATOR)
+        cluster.run("scan", "resume", scan)
+        assert cluster.outcome(scan)["published"] == 30_000
+        cluster.results(scan)
+        ledger(cluster.state / "ledger", "backup", tmp_path / "backup")
